@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use reqpath_agent::{HostClock, HttpTransport, Shipper, ShipperConfig, Tally, UNWRITTEN_BYTES_MAX, Urls};
+use reqpath_agent::{Boot, HostClock, HttpTransport, Shipper, ShipperConfig, Tally, UNWRITTEN_BYTES_MAX, Urls};
 use reqpath_capture::{Options, Report, Rules, Totals, file};
 use reqpath_offline::Recording;
 use reqpath_platform::LocalDisk;
@@ -65,6 +65,8 @@ pub struct Args {
 }
 
 type Sink<'a> = &'a mut dyn FnMut(Report) -> Result<()>;
+
+type Clocks = (HostClock, Boot);
 
 #[derive(Default)]
 struct Flags {
@@ -145,7 +147,7 @@ fn file_source(path: PathBuf, options: Options, local: Vec<IpAddr>) -> Source {
 }
 
 #[cfg(target_os = "linux")]
-fn live_source(options: Options, args: &Args) -> Result<(Source, HostClock)> {
+fn live_source(options: Options, args: &Args) -> Result<(Source, Clocks)> {
     use reqpath_capture::live::{Capture, Scope, SteadyClock, Tap};
     // Under a flood, reports of tens of megabytes come and go many times a second. Kept for the usual second, their
     // memory would take the agent past its limit.
@@ -163,11 +165,12 @@ fn live_source(options: Options, args: &Args) -> Result<(Source, HostClock)> {
         let tell = |spans| tally.into_iter().for_each(|tally| tally.add(spans));
         capture.run(&flags.stop, tell, || flags.awaits_report.load(Ordering::Relaxed), sink)
     });
-    Ok((source, Arc::new(move || clock.now_ns())))
+    let id = SteadyClock::boot_id().unwrap_or_else(|| Boot::unique().id);
+    Ok((source, (Arc::new(move || clock.now_ns()), Boot { id, uptime_ns: Arc::new(SteadyClock::uptime_ns) })))
 }
 
 #[cfg(not(target_os = "linux"))]
-fn live_source(_: Options, _: &Args) -> Result<(Source, HostClock)> {
+fn live_source(_: Options, _: &Args) -> Result<(Source, Clocks)> {
     bail!("live capture needs Linux; record with tcpdump and pass --pcap")
 }
 
@@ -236,12 +239,12 @@ async fn start_shipper(
     args: &Args,
     host: Name,
     urls: Urls,
-    live_clock: Option<HostClock>,
+    live_clocks: Option<Clocks>,
 ) -> Result<(Shipper, Option<Arc<Tally>>)> {
     let http = args.credentials.client_for(&urls)?;
     let mut config =
         ShipperConfig { spool_bytes_max: u64::from(args.spool_mib) << 20, ..ShipperConfig::new(host, urls) };
-    if let Some(clock) = live_clock {
+    if let Some(clocks) = live_clocks {
         let default = || Path::new("reqpath-data").join(format!("agent-{host}").replace('/', "-"));
         let folder = args.spool.clone().unwrap_or_else(default);
         match LocalDisk::open(folder.clone()).and_then(|disk| Ok((disk, Tally::open(&folder)?))) {
@@ -258,7 +261,7 @@ async fn start_shipper(
                 return Err(cause).context("cannot open the spool (each agent needs its own --host and --spool)");
             }
         }
-        config.clock = clock;
+        (config.clock, config.boot) = clocks;
     }
     let tally = config.tally.clone();
     let shipper = Shipper::start(config, Arc::new(HttpTransport(http))).await?;

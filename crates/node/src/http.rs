@@ -95,12 +95,12 @@ async fn ingest(
     State(ingest): State<Arc<Ingest>>,
     headers: HeaderMap,
     body: Bytes,
-) -> Result<Bytes, (StatusCode, String)> {
+) -> Result<impl IntoResponse, (StatusCode, String)> {
     if headers.get(CONTENT_TYPE).is_none_or(|given| given != Shipment::CONTENT_TYPE) {
         return Err((StatusCode::UNSUPPORTED_MEDIA_TYPE, format!("expected {}", Shipment::CONTENT_TYPE)));
     }
     match ingest.receive(body).await {
-        Ok(ack) => Ok(ack.encode()),
+        Ok(ack) => Ok(([(Shipment::LEVEL_HEADER, ack.level.to_string())], ack.encode())),
         Err(error @ IngestError::Unreadable(_)) => Err((StatusCode::BAD_REQUEST, error.to_string())),
         Err(error) => Err(unavailable(error)),
     }

@@ -38,7 +38,8 @@ pub use lull::Lull;
 pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::{Record, Recorder};
 pub use shipment::{
-    AGENT_CRASHED, Ack, CaptureGap, EncodedBatch, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport,
+    AGENT_CRASHED, Ack, BatchId, CaptureGap, EncodedBatch, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId,
+    StreamReport,
 };
 pub use span::{Endpoint, Kind, Span, SpanId};
 pub use stuck::Stuck;

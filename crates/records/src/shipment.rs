@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Name;
+use crate::{Batch, Name, TIME_NS_MAX};
 
 pub const SHIPMENT_BYTES_MAX: usize = 8 << 20;
 /// Why spans were dropped that a crash caught on their way to the spool.
@@ -15,6 +15,23 @@ impl Shipment {
     /// Where on a node's HTTP address shipments are posted, and as what.
     pub const PATH: &str = "/api/ingest";
     pub const CONTENT_TYPE: &str = "application/x-reqpath-shipment";
+    /// The header of an answer that has [`Ack::level`]. Agents of earlier releases would refuse it in the body.
+    pub const LEVEL_HEADER: &str = "reqpath-level";
+    /// The least feature level at which a cluster reads the tagged sections of shipments and batches.
+    pub const LEVEL_WITH_SECTIONS: u32 = 3;
+
+    pub fn new(host: Name, stream: StreamId, report: StreamReport, batches: Vec<EncodedBatch>) -> Self {
+        Shipment { host, stream, report, batches, position: None }
+    }
+
+    /// As much of it as any cluster reads.
+    pub fn remove_sections(&mut self) {
+        self.position = None;
+        for batch in &mut self.batches {
+            batch.cut_offset_ns = 0;
+            Batch::take_sections(&mut batch.body);
+        }
+    }
 }
 
 /// Drawn at random at each start of an agent, so that batch numbers are never reused.
@@ -29,17 +46,49 @@ pub struct Shipment {
     pub report: StreamReport,
     /// Consecutive, from the first that is not acknowledged. May be empty.
     pub batches: Vec<EncodedBatch>,
+    /// `None` unless the agent knows that its cluster reads sections.
+    pub position: Option<Position>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Who sends a shipment, and what it follows on from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Position {
+    /// The stream of the agent's present run, which also ships those that earlier runs left.
+    pub run: StreamId,
+    /// The batch before the shipment's first: the last that is acknowledged. `None` at a stream's start, and if the
+    /// spool no longer has it.
+    pub after: Option<BatchId>,
+}
+
+/// A machine that goes back to a snapshot uses a stream's numbers again, but not at the same nanoseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchId {
+    pub number: u64,
+    pub cut_ns: i64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EncodedBatch {
     /// Counts from zero in each stream, without gaps.
     pub number: u64,
     /// How many spans it holds, open ones aside. Kept outside the body so that an unreadable batch can be counted.
     pub spans: u32,
-    /// When the batch entered the spool, in cluster time as well as the agent knows it.
+    /// When the batch entered the spool, in cluster time as well as the agent knew it then. It never changes.
     pub cut_ns: i64,
+    /// How far that has since turned out to be ahead of cluster time.
+    pub cut_offset_ns: i64,
     pub body: Bytes,
+}
+
+impl EncodedBatch {
+    pub fn id(&self) -> BatchId {
+        BatchId { number: self.number, cut_ns: self.cut_ns }
+    }
+
+    pub fn cluster_cut_ns(&self) -> i64 {
+        self.cut_ns.saturating_sub(self.cut_offset_ns).clamp(-TIME_NS_MAX, TIME_NS_MAX)
+    }
 }
 
 /// The agent's own running counts for a stream, in spans: `captured = acknowledged + in_flight + dropped`.
@@ -63,7 +112,7 @@ pub struct CaptureGap {
     pub until_ns: i64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ack {
     /// All batches below this number are durable, or counted as refused. A cluster that is behind takes fewer than
     /// it was sent, or none, and the agent sends the rest again after a pause.
@@ -73,4 +122,6 @@ pub struct Ack {
     pub replied_ns: i64,
     /// The HTTP address of the node that links this host. Shipping there saves a hop.
     pub owner_url: Option<String>,
+    /// The cluster's feature level. Zero from a node that does not tell it.
+    pub level: u32,
 }

@@ -98,13 +98,18 @@ prop_compose! {
         bodies in vec((any::<u32>(), time(), vec(any::<u8>(), 0..40)), 0..4),
         (dropped, unseen) in (btree_map(name(), 0..99u64, 0..3), btree_map(name(), any::<u64>(), 0..3)),
         gaps in vec((time(), time()).prop_map(|(from_ns, until_ns)| CaptureGap { from_ns, until_ns }), 0..3),
+        position in option::of((any::<u64>(), option::of((0..1u64 << 40, time())), time())),
     ) -> Shipment {
+        let cut_offset_ns = position.map_or(0, |(.., offset_ns)| offset_ns);
+        let position = position.map(|(run, after, _)| {
+            Position { run: StreamId(run), after: after.map(|(number, cut_ns)| BatchId { number, cut_ns }) }
+        });
         let batches = (first.into()..).zip(bodies).map(|(number, (spans, cut_ns, body))| {
-            EncodedBatch { number, spans, cut_ns, body: body.into() }
+            EncodedBatch { number, spans, cut_ns, cut_offset_ns, body: body.into() }
         });
         let captured = captured.into();
         let report = StreamReport { captured, acknowledged: 3, in_flight: 4, dropped, unseen, gaps, ended };
-        Shipment { host: "h1".into(), stream: StreamId(stream), report, batches: batches.collect() }
+        Shipment { host: "h1".into(), stream: StreamId(stream), report, batches: batches.collect(), position }
     }
 }
 
@@ -149,8 +154,18 @@ proptest! {
         later.0.pop();
         [9, 70, 500].into_iter().for_each(|tag| later.section(tag, |out| out.text("news")));
         later.end_sections();
-        prop_assert!(!Batch::has_sections(&batch.clone().without_sections().encode()));
         prop_assert_eq!(Batch::decode(&later.0), Ok(batch));
+    }
+
+    #[test]
+    fn a_batch_without_its_sections_keeps_its_rows_and_gets_them_back(mut batch in batch()) {
+        let (whole, mut body) = (batch.encode(), batch.encode());
+        let sections = Batch::take_sections(&mut body);
+        batch.spans.iter_mut().chain(&mut batch.open).for_each(|span| span.facts = Default::default());
+        prop_assert!(!Batch::has_sections(&body));
+        prop_assert_eq!(Batch::decode(&body), Ok(Batch { coverage: None, processes: Vec::new(), ..batch }));
+        Batch::put_sections(&mut body, &sections);
+        prop_assert_eq!(body, whole);
     }
 
     #[test]
@@ -195,7 +210,7 @@ proptest! {
 
     #[test]
     fn an_ack_survives(next_number in any::<u64>(), times in (time(), time()), owner_url in option::of(".*")) {
-        let ack = Ack { next_number, received_ns: times.0, replied_ns: times.1, owner_url };
+        let ack = Ack { next_number, received_ns: times.0, replied_ns: times.1, owner_url, level: 0 };
         prop_assert_eq!(Ack::decode(&ack.encode()), Ok(ack));
     }
 }

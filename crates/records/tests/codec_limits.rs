@@ -16,7 +16,9 @@ fn batch_of(spans: Vec<Span>) -> Batch {
 }
 
 fn shipment_of(numbers: impl Iterator<Item = u64>, body: Bytes) -> Shipment {
-    let batches = numbers.map(|number| EncodedBatch { number, spans: 1, cut_ns: 5, body: body.clone() }).collect();
+    let batches = numbers
+        .map(|number| EncodedBatch { number, spans: 1, cut_ns: 5, cut_offset_ns: 0, body: body.clone() })
+        .collect();
     let report = StreamReport {
         captured: 9,
         acknowledged: 5,
@@ -26,7 +28,7 @@ fn shipment_of(numbers: impl Iterator<Item = u64>, body: Bytes) -> Shipment {
         gaps: vec![CaptureGap { from_ns: 1, until_ns: 2 }],
         ended: true,
     };
-    Shipment { host: "h1".into(), stream: StreamId(77), report, batches }
+    Shipment::new("h1".into(), StreamId(77), report, batches)
 }
 
 fn refusal(batch: Batch) -> Option<&'static str> {
@@ -42,7 +44,13 @@ fn the_first_formats_still_open() {
         lossy: true,
         ..batch_of(vec![span(), Span { id: SpanId(2), ..span() }])
     };
-    let ack = Ack { next_number: 5, received_ns: 6, replied_ns: 7, owner_url: Some("http://localhost:7700".into()) };
+    let ack = Ack {
+        next_number: 5,
+        received_ns: 6,
+        replied_ns: 7,
+        owner_url: Some("http://localhost:7700".into()),
+        ..Ack::default()
+    };
     let shipment = Shipment::decode(&Bytes::from_static(include_bytes!("fixtures/shipment-v1"))).unwrap();
     assert_eq!(Batch::decode(&shipment.batches[0].body), Ok(batch));
     assert_eq!(shipment, shipment_of(4..5, shipment.batches[0].body.clone()));

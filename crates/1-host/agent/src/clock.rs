@@ -1,92 +1,94 @@
 //! Cluster time as an agent knows it, from round trips.
 //!
-//! The estimate hangs on the monotonic clock, not the host's, so a step of the host's clock shows in the very next
-//! anchor without waiting for a round trip.
+//! The estimate hangs on the machine's uptime, which never steps and which all runs of one boot share. So a step of the
+//! host's clock shows in the very next anchor, and one answer dates all that was cut since the machine started.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use reqpath_records::{Ack, BATCH_BYTES_MAX, Batch, ClockAnchor, EncodedBatch};
+use reqpath_records::{Ack, BATCH_BYTES_MAX, Batch, ClockAnchor, EncodedBatch, MILLISECOND_NS, TIME_NS_MAX};
 use tokio::time::Instant;
 
 /// Two quartz clocks are taken to drift apart by at most one part in this many (200 ppm).
 const DRIFT_DIVISOR: i64 = 5_000;
+/// About what a clock that nobody sets gains or loses in a reboot.
+const GUESS_UNCERTAINTY_NS: i64 = 500 * MILLISECOND_NS;
 
+/// Unix nanoseconds on the clock that times the host's spans.
+pub type HostClock = Arc<dyn Fn() -> i64 + Send + Sync>;
+
+/// One start of a machine.
+#[derive(Clone)]
+pub struct Boot {
+    pub id: u64,
+    pub uptime_ns: Arc<dyn Fn() -> i64 + Send + Sync>,
+}
+
+impl Boot {
+    /// For a source that shares no clock with any other run.
+    pub fn unique() -> Self {
+        let began = Instant::now();
+        Boot { id: rand::random(), uptime_ns: Arc::new(move || began.elapsed().as_nanos() as i64) }
+    }
+}
+
+/// What cluster time was at one moment of a boot.
 #[derive(Clone, Copy)]
 pub(crate) struct ClusterTime {
-    at: Instant,
-    cluster_ns: i64,
-    uncertainty_ns: i64,
+    pub uptime_ns: i64,
+    pub cluster_ns: i64,
+    pub uncertainty_ns: i64,
 }
 
 impl ClusterTime {
-    pub fn from_round_trip(sent: Instant, answered: Instant, ack: &Ack) -> Self {
-        let (round_trip_ns, held_ns) =
-            ((answered - sent).as_nanos() as i64, ack.replied_ns.saturating_sub(ack.received_ns));
+    /// `uptime_ns` is when the answer came.
+    pub fn from_round_trip(took: Duration, uptime_ns: i64, ack: &Ack) -> Self {
+        let (round_trip_ns, held_ns) = (took.as_nanos() as i64, ack.replied_ns.saturating_sub(ack.received_ns));
         // Otherwise cluster time leapt while the node held the request.
         let held_ns = if (0..=round_trip_ns).contains(&held_ns) { held_ns } else { 0 };
         let one_way_ns = (round_trip_ns - held_ns) / 2;
-        ClusterTime { at: answered, cluster_ns: ack.replied_ns.saturating_add(one_way_ns), uncertainty_ns: one_way_ns }
+        ClusterTime { uptime_ns, cluster_ns: ack.replied_ns.saturating_add(one_way_ns), uncertainty_ns: one_way_ns }
     }
 
     /// Keeps the tighter estimate, unless they disagree: then cluster time itself has moved.
     pub fn refine(self, newer: Self) -> Self {
-        let older = self.advanced_to(newer.at);
+        let older = self.at(newer.uptime_ns);
         let agree = older.cluster_ns.abs_diff(newer.cluster_ns) <= (older.uncertainty_ns + newer.uncertainty_ns) as u64;
         if agree && older.uncertainty_ns < newer.uncertainty_ns { older } else { newer }
     }
 
-    pub fn anchor(self, host_now_ns: i64) -> ClockAnchor {
-        self.anchor_at(Instant::now(), host_now_ns)
+    /// Of a clock that showed `host_ns` at that uptime.
+    pub fn anchor(self, uptime_ns: i64, host_ns: i64) -> ClockAnchor {
+        let then = self.at(uptime_ns);
+        let offset_ns = host_ns.saturating_sub(then.cluster_ns).clamp(-TIME_NS_MAX, TIME_NS_MAX);
+        ClockAnchor { offset_ns, uncertainty_ns: then.uncertainty_ns }
     }
 
-    fn anchor_at(self, at: Instant, host_ns: i64) -> ClockAnchor {
-        let then = self.advanced_to(at);
-        ClockAnchor { offset_ns: host_ns.saturating_sub(then.cluster_ns), uncertainty_ns: then.uncertainty_ns }
-    }
-
-    fn advanced_to(self, at: Instant) -> Self {
-        let elapsed_ns = (at - self.at).as_nanos() as i64 - (self.at - at).as_nanos() as i64;
+    pub fn at(self, uptime_ns: i64) -> Self {
+        let elapsed_ns = uptime_ns.saturating_sub(self.uptime_ns);
         ClusterTime {
-            at,
+            uptime_ns,
             cluster_ns: self.cluster_ns.saturating_add(elapsed_ns),
-            uncertainty_ns: self.uncertainty_ns + elapsed_ns.abs() / DRIFT_DIVISOR,
+            uncertainty_ns: self.uncertainty_ns + elapsed_ns.saturating_abs() / DRIFT_DIVISOR,
         }
     }
 }
 
-/// The batches that were cut before any answer, which get their anchors when they are sent.
-///
-/// Their `cut_ns` stays the host's own time, since a node tells a repeat by it, and the spool's files have it so.
-#[derive(Default)]
-pub(crate) struct Undated {
-    /// When the host's clock showed each `cut_ns`. It may have been set since.
-    cuts: BTreeMap<i64, Instant>,
-    /// By the first answer, so that a batch is the same each time that it is sent.
-    time: Option<ClusterTime>,
+/// How a stream dates the batches that it cut before any answer.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Dating {
+    /// `None` in a spool of an earlier release.
+    pub boot: Option<u64>,
+    /// As some run of that boot has heard it.
+    pub time: Option<ClusterTime>,
+    /// For want of that: its clock is taken to be as far off as the next run's, unless it would then overlap that run.
+    pub guessed_offset_ns: i64,
 }
 
-impl Undated {
-    pub fn note(&mut self, cut_ns: i64, at: Instant) {
-        self.cuts.insert(cut_ns, at);
-    }
-
-    pub fn forget(&mut self) {
-        self.cuts.clear();
-    }
-
-    pub fn hear(&mut self, time: ClusterTime) {
-        self.time.get_or_insert(time);
-    }
-
-    /// Until the first answer only one batch leaves, which is the greeting.
-    pub fn hold_back(&self, batches: &mut Vec<EncodedBatch>) {
-        if self.time.is_none() && batches.iter().any(|batch| self.cuts.contains_key(&batch.cut_ns)) {
-            batches.truncate(1);
-        }
-    }
-
-    pub fn anchor(&self, batch: &EncodedBatch) -> Option<ClockAnchor> {
-        Some(self.time?.anchor_at(*self.cuts.get(&batch.cut_ns)?, batch.cut_ns))
+impl Dating {
+    pub fn anchor(self, uptime_ns: i64, host_ns: i64) -> ClockAnchor {
+        let guess = ClockAnchor { offset_ns: self.guessed_offset_ns, uncertainty_ns: GUESS_UNCERTAINTY_NS };
+        self.time.map_or(guess, |time| time.anchor(uptime_ns, host_ns))
     }
 }
 

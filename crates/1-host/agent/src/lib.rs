@@ -12,7 +12,8 @@ mod shipper;
 mod split;
 mod spool;
 
+pub use clock::{Boot, HostClock};
 pub use http::{HttpTransport, Urls, http_client, http_client_with, parse_url};
 pub use sender::Transport;
-pub use shipper::{HostClock, Shipper, ShipperConfig, ShipperStatus, UNWRITTEN_BYTES_MAX};
+pub use shipper::{Shipper, ShipperConfig, ShipperStatus, UNWRITTEN_BYTES_MAX};
 pub use spool::Tally;

@@ -18,6 +18,7 @@ use crate::clock::{ClusterTime, add_anchor};
 use crate::nodes::{Nodes, Place};
 use crate::request_size::RequestSize;
 use crate::shipper::Shared;
+use crate::spool::Preparation;
 
 /// After push-back, or when every node has failed.
 const PAUSE: Duration = Duration::from_millis(400);
@@ -46,12 +47,14 @@ pub(crate) struct Sender {
     nodes: Nodes,
     random: SmallRng,
     size: RequestSize,
+    /// The cluster's, by the latest answer.
+    level: u32,
 }
 
 impl Sender {
     pub fn new(shared: Arc<Shared>, transport: Arc<dyn Transport>, urls: &Urls, mut random: SmallRng) -> Self {
         let nodes = Nodes::new(urls, &mut random);
-        Sender { shared, transport, nodes, random, size: RequestSize::new() }
+        Sender { shared, transport, nodes, random, size: RequestSize::new(), level: 0 }
     }
 
     pub async fn run(mut self) {
@@ -123,19 +126,22 @@ impl Sender {
     }
 
     async fn next_shipment(&self) -> (Shipment, StreamReport) {
-        let (order, report, (mut shipment, places)) = {
+        let (order, report, (mut shipment, preparations)) = {
             let mut state = self.shared.state.lock();
             let mut shipment = state.spool.shipment(self.size.bytes);
-            state.undated.hold_back(&mut shipment.0.batches);
+            // Any other batch waits to be dated, and to learn what form the cluster reads.
+            shipment.0.batches.retain(|it| state.cluster_time.is_some() || state.has_greeted && it.number == 0);
             let stream = state.spool.due();
             (stream.order, stream.report(), shipment)
         };
-        for (batch, place) in shipment.batches.iter_mut().zip(places) {
-            if let (Some(log), Some(place)) = (&self.shared.log, place) {
+        for (batch, Preparation { read_from, anchor }) in shipment.batches.iter_mut().zip(preparations) {
+            if let (Some(log), Some(place)) = (&self.shared.log, read_from) {
                 batch.body = log.read_body(order, place).await;
             }
-            let anchor = self.shared.state.lock().undated.anchor(batch);
             anchor.into_iter().for_each(|anchor| add_anchor(batch, anchor));
+        }
+        if self.level < Shipment::LEVEL_WITH_SECTIONS {
+            shipment.remove_sections();
         }
         (shipment, report)
     }
@@ -143,13 +149,20 @@ impl Sender {
     async fn handle_ack(&mut self, Request { node, numbers, report, sent }: Request, ack: &Ack) {
         let took = sent.elapsed();
         self.nodes.answered(node, took, ack.owner_url.as_deref());
-        let sample = ClusterTime::from_round_trip(sent, Instant::now(), ack);
-        let stream_is_done = report.ended && numbers.is_none() && self.shared.state.lock().spool.is_oldest_due();
+        self.level = ack.level;
+        let sample = ClusterTime::from_round_trip(took, (self.shared.boot.uptime_ns)(), ack);
+        let stream_is_done = report.ended && numbers.is_none() && {
+            let spool = &mut self.shared.state.lock().spool;
+            spool.is_oldest_due() && spool.due().is_empty()
+        };
         let (order, spent_segments) = {
             let mut state = self.shared.state.lock();
             state.error = None;
-            state.undated.hear(sample);
+            if state.cluster_time.is_none() {
+                state.spool.learn_time(sample, (self.shared.clock)());
+            }
             state.cluster_time = Some(state.cluster_time.map_or(sample, |known| known.refine(sample)));
+            state.spool.running().dating.time = state.cluster_time;
             let stream = state.spool.due();
             stream.confirmed = Some(report);
             // An answer can vouch only for what was sent, whatever number it names.

@@ -17,9 +17,8 @@ use reqpath_records::{
 };
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
 
-use crate::clock::{ClusterTime, Undated};
+use crate::clock::{Boot, ClusterTime, Dating, HostClock};
 use crate::coverage::Declarer;
 use crate::sender::Sender;
 use crate::split::{self, Piece};
@@ -37,13 +36,11 @@ const SEGMENT_BYTES_MAX: u64 = 4 << 20;
 /// How often a stream that has ended looks whether a slow disk is ready for the rest.
 const LAST_WRITES_PAUSE: Duration = Duration::from_millis(50);
 
-/// Unix nanoseconds on the clock that times the host's spans.
-pub type HostClock = Arc<dyn Fn() -> i64 + Send + Sync>;
-
 pub struct ShipperConfig {
     pub host: Name,
     pub urls: Urls,
     pub clock: HostClock,
+    pub boot: Boot,
     /// Where the spool lives, for this shipper alone. Without one it is in memory, and is lost in a crash.
     pub disk: Option<Arc<dyn Disk>>,
     /// For a source whose spans take a while to reach `ship`, and cannot be made again after a crash.
@@ -58,7 +55,16 @@ impl ShipperConfig {
     /// The system's clock, a spool of 256 MiB in memory, and a fresh seed.
     pub fn new(host: Name, urls: Urls) -> Self {
         let clock = Arc::new(reqpath_records::wall_ns);
-        ShipperConfig { host, urls, clock, disk: None, tally: None, spool_bytes_max: 256 << 20, seed: rand::random() }
+        ShipperConfig {
+            host,
+            urls,
+            clock,
+            boot: Boot::unique(),
+            disk: None,
+            tally: None,
+            spool_bytes_max: 256 << 20,
+            seed: rand::random(),
+        }
     }
 }
 
@@ -77,7 +83,6 @@ pub struct ShipperStatus {
 pub struct Shipper {
     shared: Arc<Shared>,
     host: Name,
-    clock: HostClock,
     spool_bytes_max: u64,
     tally: Option<Arc<Tally>>,
     /// The latest counts, which reach the spool with the next batch.
@@ -89,6 +94,8 @@ pub struct Shipper {
 pub(crate) struct Shared {
     pub state: Mutex<State>,
     pub log: Option<Log>,
+    pub clock: HostClock,
+    pub boot: Boot,
     pub spooled: Notify,
     pub acknowledged: Notify,
 }
@@ -96,18 +103,10 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub spool: Spool,
     pub cluster_time: Option<ClusterTime>,
-    pub undated: Undated,
+    /// The running stream begins with a greeting.
+    pub has_greeted: bool,
     pub error: Option<String>,
     pub finished: bool,
-}
-
-impl State {
-    fn anchor(&mut self, host_now_ns: i64) -> Option<ClockAnchor> {
-        if self.spool.running().is_empty() {
-            self.undated.forget();
-        }
-        self.cluster_time.map(|time| time.anchor(host_now_ns))
-    }
 }
 
 /// What a source can wait for.
@@ -116,6 +115,15 @@ enum Patience {
     None,
     ForDisk,
     ForRoom,
+}
+
+/// The moment at which a batch enters the spool.
+#[derive(Clone, Copy)]
+struct Cut {
+    /// Cluster time if there is an anchor, and otherwise the host's.
+    time_ns: i64,
+    uptime_ns: i64,
+    anchor: Option<ClockAnchor>,
 }
 
 /// What the previous write left for the next.
@@ -141,7 +149,7 @@ struct Tail {
 impl Shipper {
     /// Begins by sending what earlier starts left on the disk.
     pub async fn start(config: ShipperConfig, transport: Arc<dyn Transport>) -> io::Result<Shipper> {
-        let ShipperConfig { host, urls, clock, disk, tally, spool_bytes_max, seed } = config;
+        let ShipperConfig { host, urls, clock, boot, disk, tally, spool_bytes_max, seed } = config;
         if host.as_str().len() > NAME_BYTES_MAX {
             return Err(io::Error::other(format!("the host's name is longer than {NAME_BYTES_MAX} bytes")));
         }
@@ -150,7 +158,7 @@ impl Shipper {
             Some(log) => recover(log).await?,
             None => Default::default(),
         };
-        let entry = tally.as_ref().map_or_else(Entry::default, |tally| tally.entry());
+        let entry = tally.as_ref().map_or_else(Entry::default, |tally| earlier.latest_tally(tally.entry(), boot.id));
         let lossy = earlier.lost_in_crash(entry) > 0;
         if let Some(log) = &log {
             earlier.count_in_crashed_stream(entry, log).await;
@@ -164,18 +172,18 @@ impl Shipper {
             .max(entry.order.saturating_add(u64::from(tally.is_some())))
             .max((clock() / MILLISECOND_NS).max(0) as u64);
         let run = StreamId(random.random());
-        earlier.streams.push(Stream::new(order, host, run));
-        let (spool, undated) = (Spool::new(earlier.streams), Undated::default());
-        let state = State { spool, cluster_time: None, undated, error: None, finished: false };
-        let shared = Arc::new(Shared { state: state.into(), log, spooled: Notify::new(), acknowledged: Notify::new() });
+        let (mut stream, declarer) = (Stream::new(order, host, run), Declarer::new(boot.id, run.0));
+        let of_this_boot = earlier.streams.iter().map(|it| it.dating).rfind(|it| it.boot == Some(boot.id));
+        stream.dating = of_this_boot.unwrap_or(Dating { boot: Some(boot.id), ..Dating::default() });
+        earlier.streams.push(stream);
+        let spool = Spool::new(earlier.streams);
+        let state = State { spool, cluster_time: None, has_greeted: false, error: None, finished: false }.into();
+        let shared = Arc::new(Shared { state, log, clock, boot, spooled: Notify::new(), acknowledged: Notify::new() });
 
         let mut sender = JoinSet::new();
         sender.spawn(reqpath_platform::owned(Sender::new(shared.clone(), transport, &urls, random).run()));
-        let (counts, tail) = (
-            Mutex::default(),
-            Tail { blind_since_ns, lossy, declarer: Declarer::new(0, run.0), ..Tail::default() }.into(),
-        );
-        let shipper = Shipper { shared, host, clock, spool_bytes_max, tally, counts, tail, _sender: sender };
+        let (counts, tail) = (Mutex::default(), Tail { blind_since_ns, lossy, declarer, ..Tail::default() }.into());
+        let shipper = Shipper { shared, host, spool_bytes_max, tally, counts, tail, _sender: sender };
         let mut accounted = 0;
         if lost > 0 {
             shipper.count_dropped(AGENT_CRASHED, lost);
@@ -190,8 +198,9 @@ impl Shipper {
     pub async fn greet(&self, mut addresses: Vec<IpAddr>) {
         addresses.truncate(BATCH_ADDRESSES_MAX);
         let piece = Piece { spans: 0, body: Batch::greeting(self.host, addresses).encode() };
-        let cut_ns = (self.clock)().clamp(-TIME_NS_MAX, TIME_NS_MAX);
-        self.commit(&mut *self.tail.lock().await, Some((piece, cut_ns))).await;
+        let cut = self.cut_now();
+        self.shared.state.lock().has_greeted = true;
+        self.commit(&mut *self.tail.lock().await, Some((piece, cut))).await;
         self.shared.state.lock().spool.owes_greeting = true;
     }
 
@@ -244,7 +253,7 @@ impl Shipper {
     pub async fn finish(&self) -> StreamReport {
         let mut tail = self.tail.lock().await;
         if !std::mem::replace(&mut self.counts.lock().ended, true) {
-            self.end_blindness(&mut tail, (self.clock)());
+            self.end_blindness(&mut tail, (self.shared.clock)());
             self.commit(&mut tail, None).await;
             while self.write_missed(&mut tail).await || tail.disk_is_behind && self.has_unwritten() {
                 tokio::time::sleep(if tail.disk_is_behind { LAST_WRITES_PAUSE } else { Duration::ZERO }).await;
@@ -267,11 +276,10 @@ impl Shipper {
         reasons.into_iter().for_each(|reason| self.count_dropped(reason, 1));
         tail.declarer.declare(&mut batch, invalid);
         batch.lossy |= self.has_dropped_more(tail) | std::mem::take(&mut tail.lossy);
-        let (host_now_ns, now) = ((self.clock)(), Instant::now());
-        batch.anchor = self.shared.state.lock().anchor(host_now_ns);
-        let cut_ns = (host_now_ns - batch.anchor.map_or(0, |anchor| anchor.offset_ns)).clamp(-TIME_NS_MAX, TIME_NS_MAX);
+        let cut = self.cut_now();
+        batch.anchor = cut.anchor;
 
-        let (watermark_ns, last, is_undated) = (batch.watermark_ns, batch.last, batch.anchor.is_none());
+        let (watermark_ns, last) = (batch.watermark_ns, batch.last);
         let is_declared = batch.coverage.is_some();
         self.end_blindness(tail, watermark_ns);
         let mut pieces = Vec::new();
@@ -288,10 +296,7 @@ impl Shipper {
             } else if !has_room(&self.shared.state.lock()) {
                 break;
             }
-            if is_undated {
-                self.shared.state.lock().undated.note(cut_ns, now);
-            }
-            self.commit(tail, pieces.next().map(|piece| (piece, cut_ns))).await;
+            self.commit(tail, pieces.next().map(|piece| (piece, cut))).await;
         }
 
         // Dropping the newest, before it has a number, means that nothing dropped was ever sent.
@@ -306,10 +311,17 @@ impl Shipper {
             farewell.coverage = (last && is_declared).then(|| Coverage::since(watermark_ns, watermark_ns, Vec::new()));
             tail.declarer.declare(&mut farewell, Vec::new());
             farewell.lossy = true;
-            self.commit(tail, last.then(|| (Piece { spans: 0, body: farewell.encode() }, cut_ns))).await;
+            self.commit(tail, last.then(|| (Piece { spans: 0, body: farewell.encode() }, cut))).await;
         }
         self.change_tally(|entry| entry.watermark_ns = watermark_ns);
         self.write_missed(tail).await;
+    }
+
+    fn cut_now(&self) -> Cut {
+        let (host_ns, uptime_ns) = ((self.shared.clock)(), (self.shared.boot.uptime_ns)());
+        let anchor = self.shared.state.lock().cluster_time.map(|time| time.anchor(uptime_ns, host_ns));
+        let time_ns = host_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
+        Cut { time_ns: time_ns.clamp(-TIME_NS_MAX, TIME_NS_MAX), uptime_ns, anchor }
     }
 
     /// Since this was last asked.
@@ -369,20 +381,29 @@ impl Shipper {
 
     /// Writes the counts, and the piece if there is one, and only then lets the sender see them. Says how many
     /// of the stream's spans would still be stored or counted after a crash.
-    async fn commit(&self, tail: &mut Tail, piece: Option<(Piece, i64)>) -> u64 {
+    async fn commit(&self, tail: &mut Tail, piece: Option<(Piece, Cut)>) -> u64 {
         let counts = {
             let mut counts = self.counts.lock();
             counts.captured += piece.as_ref().map_or(0, |(piece, _)| u64::from(piece.spans));
             counts.clone()
         };
         tail.serial += 1;
+        let cut_uptime_ns = piece.as_ref().filter(|(_, cut)| cut.anchor.is_none()).map(|(_, cut)| cut.uptime_ns);
         let (order, mut frame) = {
             let mut state = self.shared.state.lock();
             let stream = state.spool.running();
             let number = stream.next_number();
-            let batch = piece.map(|(Piece { spans, body }, cut_ns)| EncodedBatch { number, spans, cut_ns, body });
+            let batch = piece.map(|(Piece { spans, body }, cut)| EncodedBatch {
+                number,
+                spans,
+                cut_ns: cut.time_ns,
+                cut_offset_ns: 0,
+                body,
+            });
             (stream.order, stream.frame(tail.serial, counts.clone(), batch))
         };
+        frame.cut_uptime_ns = cut_uptime_ns;
+        frame.begun = self.tally.as_ref().map(|it| it.entry()).filter(|it| it.order == order).map(|it| it.made);
         let mut safe_spans = counts.captured;
         if let Some(log) = &self.shared.log
             && !self.write(tail, log, order, &frame).await
@@ -408,7 +429,7 @@ impl Shipper {
         if let Some(batch) = frame.shipment.batches.pop() {
             let body_bytes = batch.body.len();
             let batch = if only_on_disk { EncodedBatch { body: Bytes::new(), ..batch } } else { batch };
-            stream.push(Queued { batch, body_bytes, place: tail.place.clone() });
+            stream.push(Queued { batch, body_bytes, place: tail.place.clone(), cut_uptime_ns });
         }
         self.shared.spooled.notify_one();
         safe_spans

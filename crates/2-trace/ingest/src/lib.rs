@@ -99,6 +99,7 @@ impl Ingest {
     async fn answer(&self, request: Bytes) -> Result<Ack, IngestError> {
         let (received, received_ns) = (Instant::now(), self.catalog.now_ns());
         let shipment = Shipment::decode(&request)?;
+        shipment.batches.iter().try_for_each(|batch| Batch::check_version(&batch.body))?;
         let host = shipment.host;
         let newest = shipment.batches.last().cloned();
         let weight = (request.len() + SHIPMENT_OVERHEAD_BYTES) as u32;
@@ -110,7 +111,8 @@ impl Ingest {
         // Before the answer, which would replace what the agent knows of the time.
         newest.into_iter().for_each(|batch| self.learn_time(host, &batch, received));
         let owner_url = self.catalog.read(|state| owner_url(state, host));
-        Ok(Ack { next_number, received_ns, replied_ns: self.catalog.now_ns(), owner_url })
+        let (replied_ns, level) = (self.catalog.now_ns(), self.catalog.level());
+        Ok(Ack { next_number, received_ns, replied_ns, owner_url, level })
     }
 
     /// An agent that ran through an unmeasured outage has carried cluster time on its own monotonic clock. If its

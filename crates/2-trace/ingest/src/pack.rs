@@ -17,6 +17,8 @@ pub(crate) struct Parcel {
     shipment: Shipment,
     owner: Seat,
     cut_ns_max: i64,
+    /// Every node reads sections, and tagged heads.
+    is_tagged: bool,
     /// Of the shipment as it was sent: its spans, and the number after its batches that are known to be taken.
     sent_spans: u64,
     next_number: u64,
@@ -47,7 +49,9 @@ impl Parcel {
         let sent_spans = shipment.batches.iter().map(|batch| u64::from(batch.spans)).sum();
         let next_number = last.map_or(0, |last| last.next_number(&shipment.batches));
         let next_number = shipment.batches.first().map_or(0, |first| first.number).max(next_number);
-        let cuts_ns = shipment.batches.extract_if(.., |batch| batch.number < next_number).map(|it| it.cut_ns).collect();
+        let left_out = Vec::from_iter(shipment.batches.extract_if(.., |it| it.number < next_number).map(|it| it.id()));
+        shipment.position.iter_mut().for_each(|position| position.after = left_out.last().copied().or(position.after));
+        let cuts_ns = left_out.iter().map(|id| id.cut_ns).collect();
         let owner = state.groups.of_host(shipment.host).owner;
         let standing = state.roster.standing(owner);
         let limit_ns = standing.map_or(state.roster.linked_ns(), |it| it.linked_ns) + AHEAD_OF_LINKING_NS_MAX;
@@ -61,7 +65,8 @@ impl Parcel {
             false if limit_ns < now_ns => limit_ns,
             false => i64::MAX,
         };
-        Parcel { shipment, owner, cut_ns_max, sent_spans, next_number, cuts_ns }
+        let is_tagged = state.settings.has_third_level();
+        Parcel { shipment, owner, cut_ns_max, is_tagged, sent_spans, next_number, cuts_ns }
     }
 }
 
@@ -104,7 +109,7 @@ impl Pack {
                 }
             }
         }
-        let head = Arrival::encode_all(&arrivals);
+        let head = Arrival::encode_all(&arrivals, parcels.iter().any(|parcel| parcel.is_tagged));
         let next_number = |(parcel, arrival): (&Parcel, &Arrival)| {
             arrival.batches.last().map_or(parcel.next_number, |last| last.number.saturating_add(1))
         };
@@ -151,16 +156,21 @@ impl Pack {
     }
 }
 
-fn arrival(Parcel { shipment, sent_spans, cut_ns_max, .. }: &Parcel, now_ns: i64) -> (Arrival, Vec<Sighting>) {
+fn arrival(
+    Parcel { shipment, sent_spans, cut_ns_max, is_tagged, .. }: &Parcel,
+    now_ns: i64,
+) -> (Arrival, Vec<Sighting>) {
     let (mut batches, mut sightings) = (Vec::new(), Vec::new());
-    for batch in &shipment.batches {
+    // The agent hears the cluster's level with the answer, and sends the others again in a form that it reads.
+    for batch in shipment.batches.iter().take_while(|batch| *is_tagged || !Batch::has_sections(&batch.body)) {
+        let is_due = batch.cluster_cut_ns() <= *cut_ns_max;
         // Only a batch with no spans can be a greeting, which is never pushed back.
-        let read = (batch.cut_ns <= *cut_ns_max || batch.spans == 0).then(|| examine(batch, shipment.host));
+        let read = (is_due || batch.spans == 0).then(|| examine(batch, shipment.host));
         let taken = match read {
-            Some(Ok(read)) if read.is_greeting() || batch.cut_ns <= *cut_ns_max => {
+            Some(Ok(read)) if read.is_greeting() || is_due => {
                 let watermark_ns = read.cluster_watermark_ns();
                 let (taken, time_ns) = match read.is_greeting() {
-                    true => (Taken::Greeting, batch.cut_ns),
+                    true => (Taken::Greeting, batch.cluster_cut_ns()),
                     false => (Taken::Stored { bytes: 0..0, watermark_ns }, watermark_ns.saturating_sub(BATCH_NS)),
                 };
                 let Batch { host, mut addresses, last: is_last, .. } = read;
@@ -172,13 +182,14 @@ fn arrival(Parcel { shipment, sent_spans, cut_ns_max, .. }: &Parcel, now_ns: i64
             Some(Err(reason)) => Taken::Refused(reason.into()),
             _ => break,
         };
-        batches.push(BatchArrival { number: batch.number, spans: batch.spans, cut_ns: batch.cut_ns, taken });
+        let &EncodedBatch { number, spans, cut_ns, cut_offset_ns, .. } = batch;
+        batches.push(BatchArrival { number, spans, cut_ns, cut_offset_ns, taken });
     }
     let (taken, left) = shipment.batches.split_at(batches.len());
     let last_before_more = taken.last().filter(|_| *sent_spans < shipment.report.in_flight);
-    let backlog_since_ns = left.first().or(last_before_more).map(|batch| batch.cut_ns);
-    let Shipment { host, stream, ref report, .. } = *shipment;
-    (Arrival { host, stream, report: report.clone(), batches, backlog_since_ns }, sightings)
+    let backlog_since_ns = left.first().or(last_before_more).map(EncodedBatch::cluster_cut_ns);
+    let Shipment { host, stream, ref report, position, .. } = *shipment;
+    (Arrival { host, stream, report: report.clone(), batches, backlog_since_ns, position }, sightings)
 }
 
 /// A batch is read in full before it is taken, so that no later stage meets one that it cannot read.
@@ -199,10 +210,29 @@ mod tests {
 
     fn parcel(last: Option<&Last>, numbers: Range<u64>, later_ns: i64) -> Parcel {
         let batch =
-            |number| EncodedBatch { number, spans: 1, cut_ns: number as i64 * 10 + later_ns, body: Bytes::new() };
+            |number| EncodedBatch { number, spans: 1, cut_ns: number as i64 * 10 + later_ns, ..Default::default() };
         let batches = numbers.map(batch).collect();
-        let shipment = Shipment { host: "h".into(), stream: StreamId(1), report: Default::default(), batches };
+        let shipment = Shipment::new("h".into(), StreamId(1), Default::default(), batches);
         Parcel::new(last, shipment, &State::default(), 0)
+    }
+
+    #[test]
+    fn a_batch_that_some_node_could_not_read_is_not_acknowledged() {
+        let plain = Batch::empty("h".into(), 1);
+        let bodies = [plain.encode(), Batch { coverage: Some(Default::default()), ..plain }.encode()];
+        for (is_tagged, taken) in [(false, 1), (true, 2)] {
+            let mut parcel = Parcel { is_tagged, ..parcel(None, 0..2, 0) };
+            parcel
+                .shipment
+                .batches
+                .iter_mut()
+                .zip(&bodies)
+                .for_each(|(it, body)| (it.spans, it.body) = (0, body.clone()));
+            let pack = Pack::new(vec![parcel], 0);
+            let head = pack.parts.last().unwrap();
+            assert_eq!((pack.next_numbers[0], reqpath_platform::tagged::is_tagged(head)), (taken, is_tagged));
+            assert_eq!(Arrival::decode_all(head).unwrap()[0].batches.len(), taken as usize);
+        }
     }
 
     #[test]

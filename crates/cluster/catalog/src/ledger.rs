@@ -1,6 +1,7 @@
 //! One host's account of its spans: what its agent says that it captured, against what the cluster took.
 
 mod branches;
+mod unverified;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -9,6 +10,7 @@ use reqpath_records::{AGENT_CRASHED, CaptureGap, Name, SECOND_NS, StreamId, Stre
 use serde::{Deserialize, Serialize};
 
 use self::branches::Branches;
+use self::unverified::Unverified;
 use crate::command::QuietStream;
 use crate::pack::{BatchArrival, Taken};
 
@@ -47,6 +49,7 @@ pub struct StreamMemo {
     /// When such a stream last brought more than a greeting. Its agent had no earlier stream left to ship by then.
     shipping_ns: Option<i64>,
     branches: Branches,
+    unverified: Unverified,
     folded: VecDeque<StreamId>,
     missed: Vec<Missed>,
     /// Last reports that only the catalog has, since their packs were lost. They count, and decide no batch's fate.
@@ -177,7 +180,8 @@ impl Account {
     /// Whether a batch that came then, after so many spans of its stream, repeats spans that were counted as missing.
     /// Some of them may be in traces all the same.
     pub fn was_given_up(&self, id: StreamId, batch: &BatchArrival, spans_before: u64, now_ns: i64) -> bool {
-        self.missed(id).is_some_and(|it| spans_before < it.taken && (batch.cut_ns..=now_ns).contains(&it.at_ns))
+        self.missed(id)
+            .is_some_and(|it| spans_before < it.taken && (batch.cluster_cut_ns()..=now_ns).contains(&it.at_ns))
     }
 
     fn missed(&self, id: StreamId) -> Option<Missed> {
@@ -336,6 +340,7 @@ impl Account {
         for unheard in self.memo.unread.iter().filter(|unread| self.stream(unread.id).is_none()) {
             Stream { taken: 0, ..unheard.clone() }.add_to(&mut total, None);
         }
+        self.memo.unverified.add_to(&mut total);
         Ledger {
             captured: total.captured,
             stored: self.stored,

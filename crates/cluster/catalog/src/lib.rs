@@ -33,7 +33,7 @@ pub use handle::{Catalog, ProposeError};
 pub use hosts::{Host, HostNews, Hosts};
 pub use ledger::{Account, StreamMemo, add_intake};
 pub use level::{LEVEL, RaiseError};
-pub use pack::{Arrival, BatchArrival, Taken};
+pub use pack::{Arrival, BatchArrival, CLOCK_SLACK_NS, Taken};
 pub use retention::{Budget, Kept, Retention, RetentionOrder};
 pub use roster::{Bar, Moment, Node, PULSE_INTERVAL, Roster, Seated, Worker};
 pub use settings::{Profile, Settings, SettingsCommand};

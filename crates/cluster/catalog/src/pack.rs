@@ -2,11 +2,17 @@
 
 use std::ops::Range;
 
-use reqpath_platform::tagged::Unreadable;
-use reqpath_records::{Name, StreamId, StreamReport};
+use reqpath_platform::tagged::{self, Unreadable};
+use reqpath_records::{BatchId, Name, Position, SECOND_NS, StreamId, StreamReport, TIME_NS_MAX};
 use serde::{Deserialize, Serialize};
 
+/// The positional form, which lacks what a shipment's sections said.
 const VERSION: u8 = 1;
+
+/// How far an agent that has had an answer may be from cluster time.
+pub const CLOCK_SLACK_NS: i64 = SECOND_NS;
+
+type Positional = (Name, StreamId, StreamReport, Vec<(u64, u32, i64, Taken)>, Option<i64>);
 
 /// One shipment, less its bodies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,8 +22,9 @@ pub struct Arrival {
     pub report: StreamReport,
     /// Any of them may be in an earlier pack too.
     pub batches: Vec<BatchArrival>,
-    /// When the oldest batch that is left in the agent's spool was cut, if any is left.
+    /// When the oldest batch that is left of the stream was cut, if any is left.
     pub backlog_since_ns: Option<i64>,
+    pub position: Option<Position>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +32,22 @@ pub struct BatchArrival {
     pub number: u64,
     pub spans: u32,
     pub cut_ns: i64,
+    pub cut_offset_ns: i64,
     pub taken: Taken,
+}
+
+impl BatchArrival {
+    pub fn new(number: u64, spans: u32, cut_ns: i64, taken: Taken) -> Self {
+        BatchArrival { number, spans, cut_ns, cut_offset_ns: 0, taken }
+    }
+
+    pub fn id(&self) -> BatchId {
+        BatchId { number: self.number, cut_ns: self.cut_ns }
+    }
+
+    pub fn cluster_cut_ns(&self) -> i64 {
+        self.cut_ns.saturating_sub(self.cut_offset_ns).clamp(-TIME_NS_MAX, TIME_NS_MAX)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,12 +63,28 @@ pub enum Taken {
 }
 
 impl Arrival {
-    pub fn encode_all(arrivals: &[Arrival]) -> Vec<u8> {
-        postcard::to_extend(arrivals, vec![VERSION]).expect("arrivals serialize")
+    pub fn new(host: Name, stream: StreamId, report: StreamReport, batches: Vec<BatchArrival>) -> Self {
+        Arrival { host, stream, report, batches, backlog_since_ns: None, position: None }
+    }
+
+    pub fn encode_all(arrivals: &[Arrival], is_tagged: bool) -> Vec<u8> {
+        if is_tagged {
+            return tagged::encode_compressed(&arrivals);
+        }
+        let positional = |it: &Arrival| -> Positional {
+            let batches = it.batches.iter().map(|batch| (batch.number, batch.spans, batch.cut_ns, batch.taken.clone()));
+            (it.host, it.stream, it.report.clone(), batches.collect(), it.backlog_since_ns)
+        };
+        let arrivals = Vec::from_iter(arrivals.iter().map(positional));
+        postcard::to_extend(&arrivals, vec![VERSION]).expect("arrivals serialize")
     }
 
     pub fn decode_all(head: &[u8]) -> Result<Vec<Arrival>, Unreadable> {
-        let arrivals = head.strip_prefix(&[VERSION]).ok_or(Unreadable::because("a pack is from a later release"))?;
-        postcard::from_bytes(arrivals).map_err(Unreadable::because)
+        let Some(arrivals) = head.strip_prefix(&[VERSION]) else { return tagged::decode(head) };
+        let arrival = |(host, stream, report, batches, backlog_since_ns): Positional| {
+            let batch = |(number, spans, cut_ns, taken)| BatchArrival::new(number, spans, cut_ns, taken);
+            Arrival { backlog_since_ns, ..Arrival::new(host, stream, report, batches.into_iter().map(batch).collect()) }
+        };
+        Ok(postcard::from_bytes::<Vec<_>>(arrivals).map_err(Unreadable::because)?.into_iter().map(arrival).collect())
     }
 }

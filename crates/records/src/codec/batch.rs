@@ -75,10 +75,36 @@ impl Batch {
         bytes.first() == Some(&VERSION_WITH_SECTIONS)
     }
 
-    /// As much of it as a cluster can take that does not read sections.
-    pub fn without_sections(mut self) -> Batch {
-        self.spans.iter_mut().chain(&mut self.open).for_each(|span| span.facts = Facts::default());
-        Batch { coverage: None, processes: Vec::new(), ..self }
+    /// Fails if an encoded batch is of a later release.
+    pub fn check_version(bytes: &[u8]) -> Result<(), DecodeError> {
+        let later = bytes.first().filter(|&&version| version > VERSION_WITH_SECTIONS);
+        later.map_or(Ok(()), |&version| Err(DecodeError::UnknownVersion(version)))
+    }
+
+    /// Leaves as much of an encoded batch as a cluster can take that does not read sections.
+    pub fn take_sections(body: &mut Bytes) -> Bytes {
+        let mut input = Reader(body);
+        let mut rows = || Self::decode_rows(&mut input, Allowance::Unlimited, |_| Allowance::Unlimited, 0);
+        if !Self::has_sections(body) || rows().is_err() {
+            return Bytes::new();
+        }
+        let sections = body.slice_ref(input.0);
+        *body = [&[VERSION_WITH_SHARES], &body[1..body.len() - sections.len()]].concat().into();
+        sections
+    }
+
+    /// Undoes [`take_sections`](Self::take_sections).
+    pub fn put_sections(body: &mut Bytes, sections: &[u8]) {
+        if let Some(rows) = body.get(1..).filter(|_| !sections.is_empty()) {
+            *body = [&[VERSION_WITH_SECTIONS], rows, sections].concat().into();
+        }
+    }
+
+    /// Reads only the first bytes.
+    pub fn has_anchor(bytes: &[u8]) -> Result<bool, DecodeError> {
+        let mut input = Reader(bytes);
+        let (_version, _host, _watermark_ns) = (input.take(1)?, input.text()?, input.signed()?);
+        input.flags().map(|[_lossy, _last, anchored]| anchored)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Batch, DecodeError> {
@@ -103,11 +129,27 @@ impl Batch {
     ) -> Result<(Batch, usize), DecodeError> {
         check_limit(bytes.len() as u64, BATCH_BYTES_MAX, "bytes in a batch")?;
         let mut input = Reader(bytes);
-        input.version(bytes.first().map_or(VERSION, |&found| found.clamp(VERSION, VERSION_WITH_SECTIONS)))?;
+        let (mut batch, rows) = Self::decode_rows(&mut input, for_host, of_host, kept_max)?;
+        if Self::has_sections(bytes) {
+            let allowance = of_host(batch.host);
+            sections::read(&mut batch, rows, allowance, &mut input)?;
+        }
+        input.finish()?;
+        Ok((batch, rows[0]))
+    }
+
+    /// Also counts the ended and the open spans.
+    fn decode_rows(
+        input: &mut Reader,
+        for_host: Allowance,
+        of_host: fn(Name) -> Allowance,
+        kept_max: usize,
+    ) -> Result<(Batch, [usize; 2]), DecodeError> {
+        input.version(input.0.first().map_or(VERSION, |&found| found.clamp(VERSION, VERSION_WITH_SECTIONS)))?;
         let host = for_host.name(input.text()?)?;
         let watermark_ns = checked_time(input.signed()?)?;
         let [lossy, last, anchored] = input.flags()?;
-        let anchor = anchored.then(|| read_anchor(&mut input)).transpose()?;
+        let anchor = anchored.then(|| read_anchor(input)).transpose()?;
         let addresses = input.list(BATCH_ADDRESSES_MAX, "addresses in a batch", |input| {
             Ok(Ipv6Addr::from(input.address()?).to_canonical())
         })?;
@@ -117,14 +159,10 @@ impl Batch {
         let names = Names { host, allowance: of_host(host), known: Vec::new() };
         let (shapes, peers) = Default::default();
         let mut decoder = RowDecoder { id_bytes, id_high, previous_start_ns: watermark_ns, names, shapes, peers };
-        let (spans, count) = decoder.rows(&mut input, kept_max)?;
-        let (open, open_count) = decoder.rows(&mut input, kept_max)?;
-        let mut batch = Batch { spans, open, addresses, anchor, lossy, last, ..Batch::empty(host, watermark_ns) };
-        if Self::has_sections(bytes) {
-            sections::read(&mut batch, [count, open_count], of_host(host), &mut input)?;
-        }
-        input.finish()?;
-        Ok((batch, count))
+        let (spans, count) = decoder.rows(input, kept_max)?;
+        let (open, open_count) = decoder.rows(input, kept_max)?;
+        let batch = Batch { spans, open, addresses, anchor, lossy, last, ..Batch::empty(host, watermark_ns) };
+        Ok((batch, [count, open_count]))
     }
 }
 

@@ -1,4 +1,7 @@
-//! A shipment and its answer as bytes: a version, the fields, and a CRC-32 of both.
+//! A shipment and its answer as bytes: a version, the fields, and a CRC-32 of all that.
+//!
+//! From version 2 on, tagged sections follow a shipment's fields. A reader skips those that it does not know, and
+//! whatever follows the part that it knows of one.
 
 use std::collections::BTreeMap;
 
@@ -8,9 +11,16 @@ use super::allowance::Allowance;
 use super::batch::checked_time;
 use super::wire::{Reader, Writer};
 use super::{DecodeError, check_limit};
-use crate::{Ack, CaptureGap, EncodedBatch, Name, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport};
+use crate::{
+    Ack, BatchId, CaptureGap, EncodedBatch, Name, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport,
+};
 
 const VERSION: u8 = 1;
+const VERSION_WITH_SECTIONS: u8 = 2;
+
+const RUN: usize = 0;
+const AFTER: usize = 1;
+const CUT_OFFSETS: usize = 2;
 
 pub const SHIPMENT_BATCHES_MAX: usize = 1024;
 /// Applies to each of a report's lists: drop reasons, unseen reasons and gaps.
@@ -21,7 +31,7 @@ const COUNT_MAX: usize = 1 << 48;
 impl Shipment {
     pub fn encode(&self) -> Bytes {
         let body_bytes: usize = self.batches.iter().map(|batch| batch.body.len() + 32).sum();
-        seal(body_bytes, |out| {
+        seal(if self.position.is_some() { VERSION_WITH_SECTIONS } else { VERSION }, body_bytes, |out| {
             out.text(self.host.as_str());
             out.fixed(self.stream.0, 8);
             write_report(&self.report, out);
@@ -33,32 +43,64 @@ impl Shipment {
                 out.number(batch.body.len() as u64);
                 out.0.extend_from_slice(&batch.body);
             }
+            self.position.into_iter().for_each(|position| self.write_sections(position, out));
         })
+    }
+
+    fn write_sections(&self, Position { run, after }: Position, out: &mut Writer) {
+        out.section(RUN, |out| out.fixed(run.0, 8));
+        if let Some(after) = after {
+            out.section(AFTER, |out| {
+                out.number(after.number);
+                out.signed(after.cut_ns);
+            });
+        }
+        if self.batches.iter().any(|batch| batch.cut_offset_ns != 0) {
+            out.section(CUT_OFFSETS, |out| self.batches.iter().for_each(|batch| out.signed(batch.cut_offset_ns)));
+        }
+        out.end_sections();
     }
 
     /// The batches' bodies are slices of `bytes`, and are not looked into.
     pub fn decode(bytes: &Bytes) -> Result<Shipment, DecodeError> {
         check_limit(bytes.len() as u64, SHIPMENT_BYTES_MAX, "bytes in a shipment")?;
-        let mut input = unseal(bytes)?;
+        let mut input = unseal(bytes, VERSION_WITH_SECTIONS)?;
         let host = Allowance::NewHost.name(input.text()?)?;
         let stream = StreamId(input.fixed(8)?);
         let report = read_report(&mut input, host)?;
-        let batches: Vec<_> = input.list(SHIPMENT_BATCHES_MAX, "batches in a shipment", |input| {
+        let mut batches: Vec<_> = input.list(SHIPMENT_BATCHES_MAX, "batches in a shipment", |input| {
             let (number, spans, cut_ns) = (read_count(input)?, input.narrow()?, checked_time(input.signed()?)?);
             let length = input.narrow()?;
-            Ok(EncodedBatch { number, spans, cut_ns, body: bytes.slice_ref(input.take(length)?) })
+            Ok(EncodedBatch { number, spans, cut_ns, cut_offset_ns: 0, body: bytes.slice_ref(input.take(length)?) })
         })?;
+        let position =
+            (bytes[0] == VERSION_WITH_SECTIONS).then(|| read_sections(&mut input, &mut batches)).transpose()?;
         input.finish()?;
         if !batches.is_sorted_by(|earlier, later| earlier.number + 1 == later.number) {
             return Err(DecodeError::Malformed("batch numbers are not consecutive"));
         }
-        Ok(Shipment { host, stream, report, batches })
+        Ok(Shipment { host, stream, report, batches, position })
     }
 }
 
+fn read_sections(input: &mut Reader, batches: &mut [EncodedBatch]) -> Result<Position, DecodeError> {
+    let time = |input: &mut Reader| checked_time(input.signed()?);
+    let mut position = Position::default();
+    while let Some((tag, section)) = &mut input.section()? {
+        match *tag {
+            AFTER => position.after = Some(BatchId { number: read_count(section)?, cut_ns: time(section)? }),
+            RUN => position.run = StreamId(section.fixed(8)?),
+            CUT_OFFSETS => batches.iter_mut().try_for_each(|it| time(section).map(|ns| it.cut_offset_ns = ns))?,
+            _ => {}
+        }
+    }
+    Ok(position)
+}
+
 impl Ack {
+    /// The level travels apart, in [`Shipment::LEVEL_HEADER`].
     pub fn encode(&self) -> Bytes {
-        seal(0, |out| {
+        seal(VERSION, 0, |out| {
             out.number(self.next_number);
             out.signed(self.received_ns);
             out.signed(self.replied_ns);
@@ -68,28 +110,28 @@ impl Ack {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Ack, DecodeError> {
-        let mut input = unseal(bytes)?;
+        let mut input = unseal(bytes, VERSION)?;
         let next_number = input.number()?;
         let (received_ns, replied_ns) = (checked_time(input.signed()?)?, checked_time(input.signed()?)?);
         let [has_owner] = input.flags()?;
         let owner_url = has_owner.then(|| input.text().map(str::to_owned)).transpose()?;
         input.finish()?;
-        Ok(Ack { next_number, received_ns, replied_ns, owner_url })
+        Ok(Ack { next_number, received_ns, replied_ns, owner_url, level: 0 })
     }
 }
 
-fn seal(bytes_expected: usize, write: impl FnOnce(&mut Writer)) -> Bytes {
+fn seal(version: u8, bytes_expected: usize, write: impl FnOnce(&mut Writer)) -> Bytes {
     let mut out = Writer(Vec::with_capacity(bytes_expected + 256));
-    out.0.push(VERSION);
+    out.0.push(version);
     write(&mut out);
     out.fixed(crc32fast::hash(&out.0).into(), 4);
     out.0.into()
 }
 
-fn unseal(bytes: &[u8]) -> Result<Reader<'_>, DecodeError> {
+fn unseal(bytes: &[u8], newest: u8) -> Result<Reader<'_>, DecodeError> {
     let (content, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
     let mut input = Reader(content);
-    input.version(VERSION)?;
+    input.version(content.first().map_or(VERSION, |&found| found.clamp(VERSION, newest)))?;
     if crc32fast::hash(content) == u32::from_le_bytes(*checksum) { Ok(input) } else { Err(DecodeError::Checksum) }
 }
 

@@ -10,13 +10,15 @@ mod tally;
 
 use std::collections::VecDeque;
 
-use reqpath_records::Shipment;
+use reqpath_records::{Position, Shipment, TIME_NS_MAX};
+
+use crate::clock::ClusterTime;
 
 pub(crate) use catch_up::{CatchUp, Written};
 pub(crate) use frame::Frame;
 pub(crate) use log::{Log, Place, WRITE_ERRORS, WRITE_LIMIT, no_answer};
 pub(crate) use recover::recover;
-pub(crate) use stream::{Alias, Queued, Stream};
+pub(crate) use stream::{Alias, Preparation, Queued, Stream};
 pub(crate) use tally::Entry;
 pub use tally::Tally;
 
@@ -72,11 +74,31 @@ impl Spool {
     }
 
     /// Of the stream that is due. No other batch may pass an older stream's.
-    pub fn shipment(&mut self, bytes_max: usize) -> (Shipment, Vec<Option<Place>>) {
-        let bytes_max = if self.is_oldest_due() { bytes_max } else { 0 };
-        let (mut shipment, places) = self.due().shipment(bytes_max);
+    pub fn shipment(&mut self, bytes_max: usize) -> (Shipment, Vec<Preparation>) {
+        let (index, bytes_max) = if self.is_oldest_due() { (0, bytes_max) } else { (self.streams.len() - 1, 0) };
+        let stream = &self.streams[index];
+        let (mut shipment, preparations) = stream.shipment(bytes_max);
         shipment.batches.retain(|_| self.turn != Some(Turn::Introduction));
-        (shipment, places)
+        shipment.position = Some(Position { after: stream.after, run: self.running().id });
+        (shipment, preparations)
+    }
+
+    /// Dates all that was cut before this run's first answer. The host's clock showed `host_ns` at that answer.
+    pub fn learn_time(&mut self, time: ClusterTime, host_ns: i64) {
+        let boot = self.running().dating.boot;
+        let (mut offset_ns, mut next_ns) = (time.anchor(time.uptime_ns, host_ns).offset_ns, time.at(0).cluster_ns);
+        for stream in self.streams.iter_mut().rev() {
+            if stream.dating.boot == boot {
+                stream.dating.time = Some(time);
+            }
+            if let Some(cut_ns) = stream.last_undated_cut_ns().filter(|_| stream.dating.time.is_none()) {
+                // A spool of an earlier release may be of this boot.
+                let limit_ns = if stream.dating.boot.is_some() { next_ns } else { time.cluster_ns };
+                offset_ns = offset_ns.max(cut_ns.saturating_sub(limit_ns)).min(TIME_NS_MAX);
+                stream.dating.guessed_offset_ns = offset_ns;
+            }
+            next_ns = stream.first_cut_ns().map_or(next_ns, |cut_ns| cut_ns.min(next_ns));
+        }
     }
 
     /// False if only the running stream is left.

@@ -10,6 +10,7 @@ use reqpath_records::{AGENT_CRASHED, Batch, EncodedBatch, StreamReport};
 use super::frame::Frame;
 use super::log::{ALIAS, FOLDER, VERSION, WRITE_ERRORS};
 use super::{Alias, Entry, Log, Place, Queued, Stream};
+use crate::clock::Dating;
 
 #[derive(Default)]
 pub(crate) struct Recovered {
@@ -17,9 +18,22 @@ pub(crate) struct Recovered {
     pub next_order: u64,
     /// Of the latest batch.
     pub watermark_ns: Option<i64>,
+    /// The last stream's tally, as of its last write.
+    begun: Option<u64>,
 }
 
 impl Recovered {
+    /// The tally's own file is not synced, so after a power loss it may be behind the spool.
+    pub fn latest_tally(&self, tally: Entry, boot: u64) -> Entry {
+        match self.streams.last().filter(|stream| stream.dating.boot != Some(boot)).zip(self.begun) {
+            Some((stream, begun)) if stream.order == tally.order => Entry { made: tally.made.max(begun), ..tally },
+            Some((stream, made)) if stream.order > tally.order => {
+                Entry { order: stream.order, made, accounted: 0, ..tally }
+            }
+            _ => tally,
+        }
+    }
+
     /// Spans that the previous start made but neither spooled nor counted.
     pub fn lost_in_crash(&self, tally: Entry) -> u64 {
         let captured = match self.streams.last() {
@@ -57,6 +71,8 @@ struct Found {
     ends: BTreeMap<u64, u64>,
     /// Some frame was written while later batches waited in memory.
     was_behind: bool,
+    /// Some batch has neither an anchor nor a trailer.
+    lacks_uptimes: bool,
 }
 
 pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
@@ -95,7 +111,10 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
                 .or(recovered.watermark_ns);
         }
         match found.latest.take() {
-            Some(latest) => recovered.streams.push(found.into_stream(order, latest)),
+            Some(latest) => {
+                recovered.begun = latest.begun;
+                recovered.streams.push(found.into_stream(order, latest));
+            }
             None => log.remove_stream(order, found.segments).await,
         }
     }
@@ -120,8 +139,10 @@ impl Found {
                 self.ends.insert(segment, batch.number.saturating_add(1));
                 self.was_behind |= batch.number.saturating_add(1) < frame.next_number;
                 let (body_bytes, place) = (batch.body.len(), Some(Place { segment, range }));
+                let cut_uptime_ns = frame.cut_uptime_ns.or((Batch::has_anchor(&batch.body) == Ok(false)).then_some(0));
+                self.lacks_uptimes |= cut_uptime_ns != frame.cut_uptime_ns;
                 let batch = EncodedBatch { body: Bytes::new(), ..batch };
-                self.batches.push(Queued { batch, body_bytes, place });
+                self.batches.push(Queued { batch, body_bytes, place, cut_uptime_ns });
             }
             if self.latest.as_ref().is_none_or(|latest| latest.serial < frame.serial) {
                 self.latest = Some(frame);
@@ -132,7 +153,8 @@ impl Found {
     /// A damaged batch keeps its number and an empty body, so that the cluster counts its spans as refused. But where
     /// writes have failed or lagged, the missing batches never reached the disk and went with the crash.
     fn into_stream(mut self, order: u64, latest: Frame) -> Stream {
-        let Frame { first_number, next_number, mut shipment, .. } = latest;
+        let Frame { first_number, next_number, mut shipment, dating, .. } = latest;
+        let after = self.batches.iter().map(|found| found.batch.id()).find(|id| id.number + 1 == first_number);
         let waiting = first_number..next_number.max(first_number);
         self.batches.retain(|found| waiting.contains(&found.batch.number));
         let spans_found: u64 = self.batches.iter().map(|found| u64::from(found.batch.spans)).sum();
@@ -144,8 +166,8 @@ impl Found {
             waiting.filter(|number| self.batches.binary_search_by_key(number, number_of).is_err()).collect();
         self.batches.extend(missing.iter().map(|&number| {
             let spans = if Some(&number) == missing.last() { spans_missing as u32 } else { 0 };
-            let batch = EncodedBatch { number, spans, cut_ns: 0, body: Bytes::new() };
-            Queued { batch, body_bytes: 0, place: None }
+            let batch = EncodedBatch { number, spans, ..EncodedBatch::default() };
+            Queued { batch, body_bytes: 0, place: None, cut_uptime_ns: None }
         }));
         self.batches.sort_unstable_by_key(number_of);
 
@@ -157,6 +179,8 @@ impl Found {
         let ends = self.segments.iter().skip(1).copied().chain([next_number]);
         let end = |(segment, end): (u64, u64)| (segment, end.max(self.ends.get(&segment).copied().unwrap_or(0)));
         stream.segments = self.segments.iter().copied().zip(ends).map(end).collect();
+        (stream.dating, stream.after) =
+            (if self.lacks_uptimes { Dating::default() } else { dating }, after.filter(|_| self.alias.is_none()));
         stream.alias = self.alias;
         // Batches from before an alias began were acknowledged, though no frame may say so yet.
         stream.acknowledge(0);

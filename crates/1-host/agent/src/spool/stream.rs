@@ -3,10 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use reqpath_records::{EncodedBatch, Name, SHIPMENT_BATCHES_MAX, Shipment, StreamId, StreamReport};
+use reqpath_records::{
+    BatchId, ClockAnchor, EncodedBatch, Name, SHIPMENT_BATCHES_MAX, Shipment, StreamId, StreamReport,
+};
 
 use super::Place;
 use super::frame::Frame;
+use crate::clock::Dating;
 
 /// What a batch costs beyond its body, on disk or in memory, roughly.
 const BATCH_OVERHEAD_BYTES: u64 = 160;
@@ -21,6 +24,9 @@ pub(crate) struct Stream {
     /// The report that a node last answered.
     pub confirmed: Option<StreamReport>,
     pub alias: Option<Alias>,
+    pub dating: Dating,
+    /// Its last acknowledged batch, if that is known.
+    pub after: Option<BatchId>,
     /// The number of the first batch that is not acknowledged.
     pub first_number: u64,
     /// Its files of batches, oldest first, each with the number that follows its last batch.
@@ -38,6 +44,14 @@ pub(crate) struct Queued {
     pub batch: EncodedBatch,
     pub body_bytes: usize,
     pub place: Option<Place>,
+    /// When it was cut, if it has no anchor. Its `cut_ns` is then the host's own time.
+    pub cut_uptime_ns: Option<i64>,
+}
+
+/// What is left to do to a batch's body before it leaves.
+pub(crate) struct Preparation {
+    pub read_from: Option<Place>,
+    pub anchor: Option<ClockAnchor>,
 }
 
 /// The name that release 0.1.0 gave a stream which its cluster had forgotten. Numbers and counts start again from these.
@@ -72,6 +86,8 @@ impl Stream {
             counts,
             confirmed,
             alias,
+            dating: Dating::default(),
+            after: None,
             first_number: 0,
             segments,
             unwritten_bytes,
@@ -129,8 +145,8 @@ impl Stream {
     pub fn frame(&self, serial: u64, counts: StreamReport, batch: Option<EncodedBatch>) -> Frame {
         let report = balance(counts, self.in_flight + batch.as_ref().map_or(0, |batch| batch.spans.into()));
         let next_number = self.next_number() + u64::from(batch.is_some());
-        let shipment = Shipment { host: self.host, stream: self.id, report, batches: batch.into_iter().collect() };
-        Frame { serial, first_number: self.first_number, next_number, shipment }
+        let shipment = Shipment::new(self.host, self.id, report, batch.into_iter().collect());
+        Frame { dating: self.dating, ..Frame::new(serial, self.first_number..next_number, shipment) }
     }
 
     /// The oldest run of batches that are in no file, up to about `bytes_max`, each with the stream's present state.
@@ -145,7 +161,7 @@ impl Stream {
         let frame = |queued: &Queued| {
             let mut frame = self.frame(serial, self.counts.clone(), None);
             frame.shipment.batches.push(queued.batch.clone());
-            frame
+            Frame { cut_uptime_ns: queued.cut_uptime_ns, ..frame }
         };
         run.map(frame).collect()
     }
@@ -164,23 +180,36 @@ impl Stream {
         }
     }
 
-    /// The oldest batches within `bytes_max`, but at least one, with where to read each body that is not in memory.
-    pub fn shipment(&self, bytes_max: usize) -> (Shipment, Vec<Option<Place>>) {
+    /// The oldest batches within `bytes_max`, but at least one.
+    pub fn shipment(&self, bytes_max: usize) -> (Shipment, Vec<Preparation>) {
         let mut bytes = 0;
         let chosen = self.queue.iter().take(SHIPMENT_BATCHES_MAX).enumerate().take_while(|(index, queued)| {
             bytes += queued.body_bytes;
             *index == 0 || bytes <= bytes_max
         });
-        let on_the_wire = |(_, queued): (usize, &Queued)| {
-            let batch = EncodedBatch { number: queued.batch.number - self.number_base(), ..queued.batch.clone() };
-            (batch, queued.place.clone().filter(|_| queued.batch.body.is_empty()))
-        };
-        let (batches, places) = chosen.map(on_the_wire).unzip();
+        let (batches, preparations) = chosen.map(|(_, queued)| self.on_the_wire(queued)).unzip();
         let (stream, report) = match &self.alias {
             Some(alias) => (alias.id, since(self.report(), &alias.counts)),
             None => (self.id, self.report()),
         };
-        (Shipment { host: self.host, stream, report, batches }, places)
+        (Shipment::new(self.host, stream, report, batches), preparations)
+    }
+
+    fn on_the_wire(&self, Queued { batch, place, cut_uptime_ns, .. }: &Queued) -> (EncodedBatch, Preparation) {
+        let anchor = cut_uptime_ns.map(|uptime_ns| self.dating.anchor(uptime_ns, batch.cut_ns));
+        let (number, cut_offset_ns) = (batch.number - self.number_base(), anchor.map_or(0, |it| it.offset_ns));
+        let read_from = place.clone().filter(|_| batch.body.is_empty());
+        (EncodedBatch { number, cut_offset_ns, ..batch.clone() }, Preparation { read_from, anchor })
+    }
+
+    /// When its oldest waiting batch was cut, in cluster time. Damaged batches have no time.
+    pub fn first_cut_ns(&self) -> Option<i64> {
+        self.queue.iter().find(|queued| queued.body_bytes > 0).map(|first| self.on_the_wire(first).0.cluster_cut_ns())
+    }
+
+    /// On the host's clock.
+    pub fn last_undated_cut_ns(&self) -> Option<i64> {
+        self.queue.iter().rfind(|queued| queued.cut_uptime_ns.is_some()).map(|queued| queued.batch.cut_ns)
     }
 
     /// Takes a number as the cluster counts.
@@ -188,6 +217,7 @@ impl Stream {
         let next_number = next_number.saturating_add(self.number_base());
         while let Some(queued) = self.queue.pop_front_if(|queued| queued.batch.number < next_number) {
             self.first_number += 1;
+            self.after = (self.alias.is_none() && queued.body_bytes > 0).then(|| queued.batch.id());
             self.bytes -= Queued::cost(queued.body_bytes);
             self.unwritten_bytes -= queued.unwritten_bytes();
             self.unwritten_spans -= queued.unwritten_spans();

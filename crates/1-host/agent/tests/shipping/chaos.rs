@@ -52,7 +52,7 @@ fn simulate(seed: u64) {
                 disturb(&rig, &dice);
                 sleep(dice.duration(Duration::ZERO..=Duration::from_secs(3))).await;
             }
-            if dice.chance(0.5) { rig.host.lose_power() } else { rig.host.process().kill() }
+            if dice.chance(0.5) { rig.lose_power() } else { rig.host.process().kill() }
         }
         {
             let mut ingest = rig.ingest();
@@ -83,7 +83,7 @@ fn files_of_a_finished_stream_that_a_power_loss_brings_back_do_no_harm() {
             rig.finish(&shipper).await;
             rig.ingest().pushing_back = true;
             rig.boot(2000).await.ship(batch(20..30)).await;
-            rig.host.lose_power();
+            rig.lose_power();
             rig.ingest().pushing_back = false;
             rig.finish(&*rig.boot(2000).await).await;
             assert_eq!(rig.ingest().ledger().stored, 30);

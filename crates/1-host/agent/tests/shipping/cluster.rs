@@ -19,6 +19,8 @@ pub struct Ingest {
     /// Acknowledged by an earlier cluster.
     pub missing: u64,
     pub owner_url: Option<String>,
+    /// It reads no sections.
+    pub is_older: bool,
     pub pushing_back: bool,
     pub silent: BTreeSet<String>,
     pub unable_to_commit: bool,
@@ -31,19 +33,28 @@ pub struct Ingest {
 #[derive(Default)]
 pub struct Stream {
     next_number: u64,
+    cuts_ns: BTreeMap<u64, i64>,
     pub report: StreamReport,
 }
 
 impl Ingest {
     /// Returns the stream's next number.
     pub fn take(&mut self, shipment: Shipment) -> u64 {
-        let Shipment { stream, report, batches, .. } = shipment;
+        let Shipment { stream, report, batches, position, .. } = shipment;
+        let has_sections = position.is_some() || batches.iter().any(|batch| Batch::has_sections(&batch.body));
+        assert!(!(self.is_older && has_sections), "the cluster cannot read this");
         assert_eq!(report.captured, report.acknowledged + report.in_flight + report.dropped.values().sum::<u64>());
         let stream = self.streams.entry(stream).or_default();
         if let Some(first) = batches.first().filter(|first| first.number > stream.next_number) {
             (stream.next_number, self.missing) = (first.number, self.missing + report.acknowledged);
         }
         let next_number = stream.next_number;
+        for id in position.and_then(|it| it.after).into_iter().chain(batches.iter().map(|batch| batch.id())) {
+            assert!(
+                id.cut_ns == 0 || *stream.cuts_ns.entry(id.number).or_insert(id.cut_ns) == id.cut_ns,
+                "the chain is broken"
+            );
+        }
         if report.captured >= stream.report.captured {
             stream.report = report;
         }
@@ -111,7 +122,8 @@ impl Transport for Cluster {
         if is_lost {
             Err("connection reset".into())
         } else {
-            Ok(Ack { next_number, received_ns, replied_ns, owner_url })
+            let level = Shipment::LEVEL_WITH_SECTIONS - u32::from(self.ingest.lock().is_older);
+            Ok(Ack { next_number, received_ns, replied_ns, owner_url, level })
         }
     }
 }

@@ -162,20 +162,28 @@ fn a_disk_that_hangs_holds_up_neither_the_source_nor_the_shipping() {
     }
 }
 
+/// What began after the last sync leaves no trace on the disk, however much it was.
 #[test]
-#[should_panic(expected = "spans that a power loss took are in no count")]
-fn known_issue_a_power_loss_takes_spans_uncounted() {
-    run(1, |world| async move {
-        let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
-        let (_shipper, tally) = boot(&rig, &folder).await;
-        let path = folder.path().join("tally.v1");
-        let on_disk = std::fs::read(&path).unwrap();
-        tally.add(10);
-        rig.host.process().kill();
-        std::fs::write(&path, on_disk).unwrap();
-        rig.finish(&boot(&rig, &folder).await.0).await;
-        assert_eq!(rig.ingest().ledger().captured, 10, "spans that a power loss took are in no count");
-    });
+fn spans_that_a_power_loss_takes_are_counted_up_to_the_last_sync_and_then_lie_in_a_gap() {
+    for after_last_sync in [0, 1000] {
+        run(1, |world| async move {
+            let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+            let (shipper, tally) = boot(&rig, &folder).await;
+            let path = folder.path().join("tally.v1");
+            let on_disk = std::fs::read(&path).unwrap();
+            tally.add(15);
+            shipper.ship(batch(0..10)).await;
+            tally.add(after_last_sync);
+            rig.lose_power();
+            std::fs::write(&path, on_disk).unwrap();
+            let (shipper, _) = boot(&rig, &folder).await;
+            shipper.ship(batch(9000..9000)).await;
+            let gap = CaptureGap { from_ns: batch(0..10).watermark_ns, until_ns: batch(9000..9000).watermark_ns };
+            assert_eq!(rig.finish(&shipper).await.gaps, [gap]);
+            let ledger = rig.ingest().ledger();
+            assert_eq!((ledger.captured, ledger.dropped), (15, 5));
+        });
+    }
 }
 
 #[test]

@@ -7,11 +7,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reqpath_agent::{HttpTransport, Shipper, ShipperConfig, Transport, Urls, http_client};
 use reqpath_platform::LocalDisk;
-use reqpath_records::{Ack, Shipment, StreamId};
+use reqpath_records::{Ack, Batch, Shipment, StreamId};
 use tokio::net::TcpListener;
 
 use crate::cluster::Ingest;
-use crate::rig::batch;
+use crate::rig::{batch, wait_ms};
 
 async fn serve(router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -31,7 +31,7 @@ async fn batches_reach_the_one_working_node_over_http_from_a_real_disk() {
     let handler = async move |headers: HeaderMap, body: Bytes| {
         assert_eq!(headers["content-type"], "application/x-reqpath-shipment");
         let next_number = served.lock().take(Shipment::decode(&body).unwrap());
-        Ack { next_number, received_ns: 0, replied_ns: 0, owner_url: None }.encode()
+        Ack { next_number, ..Ack::default() }.encode()
     };
     let urls = [
         serve_answer(StatusCode::SERVICE_UNAVAILABLE, "no leader").await,
@@ -51,9 +51,34 @@ async fn batches_reach_the_one_working_node_over_http_from_a_real_disk() {
 }
 
 #[tokio::test]
+async fn an_agent_goes_on_when_a_cluster_of_the_earlier_release_takes_the_place_of_its_own() {
+    let ingest = Arc::<Mutex<Ingest>>::default();
+    let served = ingest.clone();
+    let handler = async move |body: Bytes| {
+        let (shipment, mut ingest) = (Shipment::decode(&body).unwrap(), served.lock());
+        if ingest.is_older && shipment.position.is_some() {
+            return Err(StatusCode::BAD_REQUEST);
+        }
+        let level = (!ingest.is_older).then_some([(Shipment::LEVEL_HEADER, "3")]);
+        Ok((level, Ack { next_number: ingest.take(shipment), ..Ack::default() }.encode()))
+    };
+    let url = serve(Router::new().route(Shipment::PATH, post(handler))).await;
+    let config = ShipperConfig::new("h1".into(), url.parse().unwrap());
+    let shipper = Shipper::start(config, Arc::new(HttpTransport(http_client().unwrap()))).await.unwrap();
+    for first in [0, 10] {
+        shipper.ship(Batch { coverage: Some(Default::default()), ..batch(first..first + 10) }).await;
+        while shipper.status().report.in_flight > 0 {
+            wait_ms(5).await;
+        }
+        ingest.lock().is_older = true;
+    }
+    assert_eq!(Vec::from_iter(ingest.lock().batches.iter().map(|it| it.coverage.is_some())), [true, false]);
+}
+
+#[tokio::test]
 async fn a_refusal_is_passed_on_in_the_nodes_words() {
     let url = serve_answer(StatusCode::SERVICE_UNAVAILABLE, "no leader\n").await;
-    let shipment = Shipment { host: "h1".into(), stream: StreamId(1), report: Default::default(), batches: vec![] };
+    let shipment = Shipment::new("h1".into(), StreamId(1), Default::default(), vec![]);
     let error = HttpTransport(http_client().unwrap()).send(&url, &shipment).await.unwrap_err();
     assert_eq!(error, "503 Service Unavailable: no leader");
 }

@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::MutexGuard;
-use reqpath_agent::{Shipper, ShipperConfig, Tally};
+use parking_lot::{Mutex, MutexGuard};
+use reqpath_agent::{Boot, Shipper, ShipperConfig, Tally};
 use reqpath_platform::simulation::{Host, World};
 use reqpath_records::{Batch, Instance, Kind, Span, SpanId, StreamReport};
 use tokio::time::{sleep, timeout};
@@ -51,11 +51,21 @@ pub fn batch(ids: Range<u64>) -> Batch {
 pub struct Rig {
     pub host: Arc<Host>,
     pub cluster: Arc<Cluster>,
+    boot: Mutex<Boot>,
 }
 
 impl Rig {
     pub fn new(world: World) -> Self {
-        Rig { host: world.host("h1"), cluster: Arc::new(Cluster { world, ingest: Default::default() }) }
+        Rig {
+            host: world.host("h1"),
+            cluster: Arc::new(Cluster { world, ingest: Default::default() }),
+            boot: Boot::unique().into(),
+        }
+    }
+
+    pub fn lose_power(&self) {
+        self.host.lose_power();
+        *self.boot.lock() = Boot::unique();
     }
 
     pub fn ingest(&self) -> MutexGuard<'_, Ingest> {
@@ -76,6 +86,7 @@ impl Rig {
         let config = ShipperConfig {
             seed: platform.machine.random(),
             clock: Arc::new(move || platform.machine.wall_ns()),
+            boot: self.boot.lock().clone(),
             disk: Some(platform.disk),
             spool_bytes_max,
             tally,

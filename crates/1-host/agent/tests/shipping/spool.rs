@@ -69,7 +69,7 @@ fn damage_to_the_spool_is_counted_and_costs_only_what_it_touches() {
                 shipper.ship(batch(first..first + 100)).await;
             }
             shipper.ship(batch(1000..1000)).await;
-            rig.host.lose_power();
+            rig.lose_power();
             rig.host.disk.corrupt(&rig.host.disk.paths()[0]);
             rig.ingest().pushing_back = false;
             let report = rig.finish(&*rig.boot(ROOMY).await).await;
@@ -108,7 +108,7 @@ fn a_stream_goes_on_to_a_new_cluster_through_a_crash() {
                 shipper.ship(batch(first..first + 100)).await;
             }
             wait_ms(world.dice.below(40) as u64).await;
-            rig.host.lose_power();
+            rig.lose_power();
             rig.finish(&*rig.boot(ROOMY).await).await;
             assert_eq!(rig.ingest().ledger().dropped, 100 + 7);
             assert_eq!(rig.ingest().span_ids(), (100..500).collect::<Vec<_>>());

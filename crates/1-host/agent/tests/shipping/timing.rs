@@ -148,3 +148,45 @@ fn batches_that_were_cut_before_any_answer_get_the_anchor_of_the_clock_that_time
         }
     });
 }
+
+/// Three runs that no node answers, under clocks that are set by these steps. Returns the error of each batch's anchor.
+async fn errors_after_restarts(rig: &Rig, steps_s: [i64; 3], stop: impl Fn()) -> Vec<i64> {
+    rig.ingest().silent.extend(URLS.map(Into::into));
+    let mut offsets_ns = vec![0];
+    for (run, step_s) in (0..).zip(steps_s) {
+        rig.host.jump_clock(step_s * SECOND_NS);
+        offsets_ns.push(offsets_ns[run as usize] + step_s * SECOND_NS);
+        rig.boot(ROOMY).await.ship(batch(run * 10..run * 10 + 10)).await;
+        wait_ms(5000).await;
+        stop();
+    }
+    rig.ingest().silent.clear();
+    rig.finish(&*rig.boot(ROOMY).await).await;
+    let ingest = rig.ingest();
+    assert_eq!(ingest.batches.len(), 3);
+    ingest
+        .batches
+        .iter()
+        .zip(&offsets_ns[1..])
+        .map(|(batch, ns)| (batch.anchor.unwrap().offset_ns - ns).abs())
+        .collect()
+}
+
+#[test]
+fn one_answer_dates_what_every_run_of_its_boot_has_cut() {
+    run(1, |world| async move {
+        let errors_ns = errors_after_restarts(&Rig::new(world), [3600, -7200, 20], || {}).await;
+        assert!(errors_ns.iter().all(|&ns| ns < 5 * MILLISECOND_NS), "{errors_ns:?}");
+    });
+}
+
+#[test]
+fn a_boot_that_never_had_an_answer_goes_by_the_clock_of_the_next() {
+    for offset_s in [3600, -3600] {
+        run(1, |world| async move {
+            let rig = Rig::new(world);
+            let errors_ns = errors_after_restarts(&rig, [offset_s, 0, 0], || rig.lose_power()).await;
+            assert!(errors_ns.iter().all(|&ns| ns < 5 * MILLISECOND_NS), "{errors_ns:?}");
+        });
+    }
+}

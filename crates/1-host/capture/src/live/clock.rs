@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use nix::time::{ClockId, clock_getres, clock_gettime};
+use reqpath_records::Name;
 
 /// A smaller change may be only the error of reading two clocks in turn.
 const NOISE_NS: i64 = 20_000;
@@ -44,7 +45,18 @@ impl SteadyClock {
     }
 
     pub fn now_ns(self) -> i64 {
-        self.at_boot_ns(read_ns(ClockId::CLOCK_BOOTTIME))
+        self.at_boot_ns(Self::uptime_ns())
+    }
+
+    pub fn uptime_ns() -> i64 {
+        read_ns(ClockId::CLOCK_BOOTTIME)
+    }
+
+    /// The same in all processes that share that uptime. A time namespace can give a container another.
+    pub fn boot_id() -> Option<u64> {
+        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+        let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+        Some(Name::new(&(boot + &offsets)).stable_hash())
     }
 
     /// What it shows when the machine has been up for so long, by `CLOCK_BOOTTIME`.

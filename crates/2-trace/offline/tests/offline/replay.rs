@@ -27,7 +27,7 @@ impl Transport for Collector {
             batches.insert((shipment.host, batch.number), (now_ns, Batch::decode(&batch.body).unwrap()));
         }
         let next_number = batches.keys().filter(|(host, _)| *host == shipment.host).count() as u64;
-        Ok(Ack { next_number, received_ns: now_ns, replied_ns: now_ns, owner_url: None })
+        Ok(Ack { next_number, received_ns: now_ns, replied_ns: now_ns, ..Ack::default() })
     }
 }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use reqpath_blobs::BlobId;
-use reqpath_catalog::{Account, Arrival, Moment, Taken};
+use reqpath_catalog::{Account, Arrival, CLOCK_SLACK_NS, Moment, Taken};
 use reqpath_link::Robbed;
 use reqpath_records::status::Ledger;
 use reqpath_records::{BATCH_SPANS_MAX, SECOND_NS, Seat, Span, StreamId};
@@ -122,7 +122,9 @@ pub(crate) struct Entered {
 impl Book {
     /// For a host whose checkpoint is lost. Its ordinals begin beyond any that it had.
     pub(super) fn after_loss(account: Account, next_ordinal: u64) -> Self {
-        Book { account, next_ordinal, sealed: Ordinals::below(next_ordinal, std::iter::empty()), ..Book::default() }
+        let sealed = Ordinals::below(next_ordinal, std::iter::empty());
+        // Its next arrival is not its first, so only a watermark can show that it is up to date.
+        Book { account, next_ordinal, sealed, first_heard_ns: Some(0), ..Book::default() }
     }
 
     /// Takes the batches that are not repeats.
@@ -137,7 +139,6 @@ impl Book {
         self.shipped_through_ns = self.shipped_through_ns(&arrival).min(at.time_ns);
         let horizon_ns = horizon_ns.min(self.former_horizon_ns.unwrap_or(i64::MAX));
         let mut spans_before = arrival.report.acknowledged;
-        let is_earlier_start = arrival.report.ended && self.account.has_unfinished_besides(arrival.stream);
         let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
         self.pass_over(missing);
         for mut batch in arrival.batches {
@@ -151,22 +152,23 @@ impl Book {
                 continue;
             }
             self.losses.take(arrival.stream, &batch, at.time_ns);
-            if is_new_start && self.sealed.end() > self.next_ordinal && !self.repeats_lost_pack(batch.cut_ns) {
+            if is_new_start && self.sealed.end() > self.next_ordinal && !self.repeats_lost_pack(batch.cluster_cut_ns())
+            {
                 // Receipts have used the ordinals of a lost pack, whose stream has not said how many there were.
                 self.unexplained_ns = self.overrun_ns;
                 self.pass_over(self.sealed.end() - self.next_ordinal);
             }
-            let Taken::Stored { bytes, watermark_ns } = batch.taken else {
+            let Taken::Stored { bytes, watermark_ns } = batch.taken.clone() else {
                 self.pass_over(u64::from(batch.spans).min(BATCH_SPANS_MAX as u64));
                 continue;
             };
             let ordinals = self.next_ordinal..self.next_ordinal + u64::from(batch.spans);
-            // A start that never had an answer went by its host's clock, so a time to come says nothing of its age.
-            let watermark_ns = if is_earlier_start && watermark_ns > at.time_ns { i64::MIN } else { watermark_ns };
+            // A time to come says nothing of how far the host has come.
+            let watermark_ns = if watermark_ns > at.time_ns + CLOCK_SLACK_NS { i64::MIN } else { watermark_ns };
             // A node that was paused can commit a batch of an earlier stream long after. No clock may set it ahead.
             (self.next_ordinal, self.watermark_ns) =
                 (ordinals.end, self.watermark_ns.max(watermark_ns).min(at.time_ns));
-            let cut_ns = batch.cut_ns.min(at.time_ns);
+            let cut_ns = batch.cluster_cut_ns().min(at.time_ns);
             let (due_ns, stream) = (cut_ns.max(horizon_ns), arrival.stream);
             self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns, cut_ns, stream });
         }
@@ -174,7 +176,7 @@ impl Book {
 
     /// To be called before the arrival is heard. It speaks of one stream, and a restarted agent may have more in others.
     fn shipped_through_ns(&self, Arrival { stream, report, batches, backlog_since_ns, .. }: &Arrival) -> i64 {
-        let last_cut_ns = batches.iter().rfind(|it| !matches!(it.taken, Taken::Greeting)).map(|batch| batch.cut_ns);
+        let last_cut_ns = batches.iter().rfind(|it| !matches!(it.taken, Taken::Greeting)).map(|it| it.cluster_cut_ns());
         let is_beginning = !report.ended && last_cut_ns.is_none() && self.account.next_number(*stream) <= 1;
         match *backlog_since_ns {
             // It was pushed back, so this stream is the oldest that its agent has.

@@ -22,7 +22,7 @@ pub(crate) struct Losses {
 impl Losses {
     /// To be called before the account hears the arrival.
     pub(super) fn hear(&mut self, arrival: &Arrival, account: &Account, now_ns: i64) {
-        let first_cut_ns = arrival.batches.first().map_or(now_ns, |batch| batch.cut_ns);
+        let first_cut_ns = arrival.batches.first().map_or(now_ns, |batch| batch.cluster_cut_ns());
         let (heard_ns, dropped) = account.last_heard(arrival.stream).unwrap_or((first_cut_ns, 0));
         if arrival.report.dropped.values().fold(0, |sum: u64, &count| sum.saturating_add(count)) > dropped {
             self.note(heard_ns, now_ns);
@@ -35,7 +35,7 @@ impl Losses {
         let (until_ns, is_refused) = match batch.taken {
             Taken::Greeting => return,
             Taken::Stored { watermark_ns, .. } => (watermark_ns.min(now_ns), false),
-            Taken::Refused(_) => (batch.cut_ns.min(now_ns), true),
+            Taken::Refused(_) => (batch.cluster_cut_ns().min(now_ns), true),
         };
         let has_hole = std::mem::take(&mut self.has_hole);
         if let Some((earlier, from_ns)) = self.reached.replace((stream, until_ns))

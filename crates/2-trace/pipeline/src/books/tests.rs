@@ -24,7 +24,8 @@ fn arrival(host: &str, stream: u64, numbers: Range<u64>) -> Arrival {
         host: host.into(),
         stream: StreamId(stream),
         report: StreamReport { captured, acknowledged, in_flight: captured - acknowledged, ..Default::default() },
-        batches: numbers.map(|number| BatchArrival { number, spans: 10, cut_ns: 0, taken: taken.clone() }).collect(),
+        batches: numbers.map(|number| BatchArrival::new(number, 10, 0, taken.clone())).collect(),
+        position: None,
         backlog_since_ns: None,
     }
 }
@@ -202,7 +203,7 @@ fn a_stream_that_waits_behind_an_old_one_is_not_taken_for_lost_after_a_further_r
     let mut books = Books::of_all();
     let greeting = |stream, in_flight| {
         let report = StreamReport { captured: in_flight, in_flight, ..Default::default() };
-        let batches = vec![BatchArrival { number: 0, spans: 0, cut_ns: 0, taken: Taken::Greeting }];
+        let batches = vec![BatchArrival::new(0, 0, 0, Taken::Greeting)];
         Arrival { report, batches, ..arrival("h", stream, 0..0) }
     };
     let mut old = arrival("h", 1, 0..1);
@@ -268,10 +269,8 @@ fn a_host_that_has_only_greeted_is_behind_since_then() {
     assert_eq!(books.through_checkpoint().book("h").reported_ns(), at(1.0).time_ns);
 }
 
-/// As that of an agent that has restarted under a clock set ahead, until it has an anchor.
 #[test]
-#[should_panic(expected = "it passes as prompt")]
-fn known_issue_a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come() {
+fn a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come() {
     let (mut books, mut ahead) = (Books::of_all(), arrival("h", 1, 0..1));
     ahead.batches[0].taken = Taken::Stored { bytes: 0..1, watermark_ns: at(3600.0).time_ns };
     books.enter(pack(), at(30.0), Some(vec![ahead]));

@@ -4,9 +4,12 @@
 //! batch is known by its number and its cut together, and from the first that differs the stream has a *branch*. That
 //! gets an id and counts of its own, and is a stream like any other to the rest of the books.
 //!
+//! A shipment names the batch that it follows on from, and so its branch. During an upgrade it may not, and is then
+//! placed by its counts.
+//!
 //! Only recent cuts are kept. An older number is new if its cut is later than all that were forgotten. But until its
 //! first answer such an agent reckons cluster time on from the snapshot's, so its batches look like repeats that a paused
-//! node has held up. They are passed over, and counted as missing once a branch follows on from them.
+//! node has held up. They are passed over, and counted as [unverified](super::unverified) once a branch follows on from them.
 //!
 //! If it restarts first, it ships them as an old copy of its disk ships repeats. But such a copy holds no more than the
 //! stream has had waiting at once, so what lies beyond that is new.
@@ -15,17 +18,15 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use reqpath_records::{Name, SECOND_NS, StreamId, StreamReport};
+use reqpath_records::{BatchId, Name, StreamId, StreamReport};
 use serde::{Deserialize, Serialize};
 
 use super::{ABANDONED_AFTER_NS, Account, Stream, sum, take_count};
-use crate::pack::{Arrival, BatchArrival};
+use crate::pack::{Arrival, BatchArrival, CLOCK_SLACK_NS};
 
 /// About 8 s. Every checkpoint holds them.
 const RECENT_CUTS_MAX: usize = 32;
 const DOUBTFUL_RUNS_MAX: usize = 8;
-/// How far an agent that has had an answer may be from cluster time.
-const CLOCK_SLACK_NS: i64 = SECOND_NS;
 /// What an agent gives a batch that its spool has lost.
 const UNKNOWN_CUT_NS: i64 = 0;
 
@@ -127,6 +128,12 @@ impl Trail {
         self.recent_ns.back().copied().filter(|_| is_dated)
     }
 
+    /// `None` if either cut is unknown.
+    fn ends_with(&self, id: BatchId) -> Option<bool> {
+        let last_ns = *self.recent_ns.back().filter(|&&ns| ns != UNKNOWN_CUT_NS && id.cut_ns != UNKNOWN_CUT_NS)?;
+        Some((self.next_number, last_ns) == (id.number + 1, id.cut_ns))
+    }
+
     /// As its agent counts them.
     fn spans_taken(&self, stream: &Stream) -> u64 {
         stream.taken.saturating_add(self.base.as_ref().map_or(0, |base| base.acknowledged))
@@ -210,17 +217,28 @@ impl Account {
     /// To be called before an arrival is heard. Puts it in the terms of the branch that it belongs to, and returns false
     /// if it has nothing to tell.
     pub fn follow_branches(&mut self, arrival: &mut Arrival, now_ns: i64) -> bool {
-        let Some(family) = Family::of(self, arrival, now_ns) else { return true };
+        let Some(family) = Family::of(self, arrival, now_ns) else {
+            self.memo.unverified.settle(arrival, spans_before(arrival, arrival.batches.len()));
+            return true;
+        };
         let (repeats, is_alone, way) = (family.repeats, family.is_alone(), family.way());
         let is_heard = |(_, stream): &&(&Trail, &Stream)| now_ns - stream.heard_ns < ABANDONED_AFTER_NS;
         let are_side_by_side = family.members.iter().filter(is_heard).count() > 1;
+        let is_chained = family.members.iter().any(|(trail, _)| family.follows(trail) == Some(true));
         let goes_on = matches!(way, Way::Along(_));
+        let [first, end] = [repeats, arrival.batches.len()].map(|index| spans_before(arrival, index));
+        match way {
+            Way::Repeat(_) if repeats == 0 && !is_chained => {}
+            Way::Repeat(_) => self.memo.unverified.settle(arrival, first),
+            Way::Along(_) | Way::Fork(_) => self.memo.unverified.settle(arrival, end),
+        }
         let id = match way {
             Way::Along(id) => id,
             Way::Fork(index) => self.fork(arrival, repeats..index),
             Way::Repeat(id) => {
                 if repeats < arrival.batches.len() {
                     self.memo.branches.note_run(run_of(arrival, repeats..arrival.batches.len()));
+                    self.memo.unverified.doubt(arrival, first..end);
                 }
                 let Some(id) = id else { return false };
                 if !is_alone {
@@ -255,6 +273,8 @@ impl Account {
         let spans = spans_before(arrival, doubtful.end).saturating_sub(arrival.report.acknowledged);
         let report = &mut arrival.report;
         (report.acknowledged, report.in_flight) = (report.acknowledged + spans, report.in_flight.saturating_sub(spans));
+        let before_branches = &mut self.memo.unverified.before_branches;
+        *before_branches = before_branches.saturating_add(report.acknowledged.saturating_sub(acknowledged));
 
         // Its losses up to the snapshot have been counted, and are at most the original's.
         let original = self.stream(origin).map_or(&*report, |stream| &stream.report);
@@ -307,7 +327,9 @@ impl<'a> Family<'a> {
             let is_later = |trail: &Trail| trail.latest_ns() <= Some(next.cut_ns.saturating_add(CLOCK_SLACK_NS));
             let goes_on = |trail: &Trail, stream: &Stream| {
                 trail.next_number == next.number
-                    && (self.has_last_repeat(trail) || self.fits(trail, stream) && is_later(trail))
+                    && self
+                        .follows(trail)
+                        .unwrap_or_else(|| self.has_last_repeat(trail) || self.fits(trail, stream) && is_later(trail))
             };
             if let Some(id) = self.nearest(goes_on) {
                 return Way::Along(id);
@@ -324,7 +346,9 @@ impl<'a> Family<'a> {
                     || report.captured <= stream.report.captured
                     || report.acknowledged >= stream.report.acknowledged
             }
-            false if batches.is_empty() => trail.spans_taken(stream) == report.acknowledged,
+            false if batches.is_empty() => {
+                self.follows(trail).unwrap_or(trail.spans_taken(stream) == report.acknowledged)
+            }
             false => self.repeats == batches.len() && self.has_last_repeat(trail) && self.fits(trail, stream),
         }))
     }
@@ -365,6 +389,12 @@ impl<'a> Family<'a> {
         self.repeats < batches.len()
             && spooled(report) > spooled(&stream.report)
             && trail.backlog_max.is_some_and(|max| report.in_flight > max)
+    }
+
+    /// Whether what comes after the arrival's repeats follows on from the trail's last batch, if its agent says.
+    fn follows(&self, trail: &Trail) -> Option<bool> {
+        let last_repeat = self.arrival.batches[..self.repeats].last().map(BatchArrival::id);
+        trail.ends_with(last_repeat.or(self.arrival.position?.after)?)
     }
 
     fn has_last_repeat(&self, trail: &Trail) -> bool {

@@ -21,7 +21,7 @@ impl Spool {
     fn cut(&mut self, spans: u32) {
         let (number, taken) = (self.next_number, Taken::Stored { bytes: 0..1, watermark_ns: 0 });
         let cut_ns = (number as i64 + 1) * SECOND_NS / 4 + self.skew_ns;
-        self.waiting.push_back(BatchArrival { number, spans, cut_ns, taken });
+        self.waiting.push_back(BatchArrival::new(number, spans, cut_ns, taken));
         self.next_number += 1;
         self.report.captured += u64::from(spans);
         self.report.in_flight += u64::from(spans);
@@ -39,6 +39,7 @@ impl Spool {
             report: self.report.clone(),
             batches: self.waiting.iter().take(count).cloned().collect(),
             backlog_since_ns: self.waiting.get(count).map(|batch| batch.cut_ns),
+            position: None,
         };
         if account.follow_branches(&mut arrival, now_ns) {
             account.hear(arrival.stream, arrival.report, now_ns);

@@ -30,7 +30,11 @@ impl Rig {
 
     async fn restart_agent(&self, agent: usize, clock_step_ns: i64) {
         let down_for = self.world.dice.duration(SECOND / 10..=SECOND);
-        self.befall(agent, Mishap { down_for, disk: None, forgets_open_spans: true, clock_step_ns }).await;
+        self.befall(
+            agent,
+            Mishap { down_for, disk: None, forgets_open_spans: true, keeps_uptime: true, clock_step_ns },
+        )
+        .await;
     }
 
     pub(super) async fn cut_agent(&self, agent: usize) {

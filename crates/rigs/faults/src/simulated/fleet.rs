@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use reqpath_agent::{Shipper, ShipperConfig, Transport, Urls};
+use reqpath_agent::{Boot, Shipper, ShipperConfig, Transport, Urls};
 use reqpath_platform::simulation::{DiskImage, Host, World};
 use reqpath_records::{Batch, Name};
 use reqpath_sim::{Handover, Mesh};
@@ -30,6 +30,8 @@ pub struct Mishap {
     pub disk: Option<DiskImage>,
     /// It then knows nothing of the spans that had begun.
     pub forgets_open_spans: bool,
+    /// Its uptime runs on, as if only the agent had stopped.
+    pub keeps_uptime: bool,
     /// Its clock is then set by this much.
     pub clock_step_ns: i64,
 }
@@ -117,12 +119,12 @@ impl Fleet {
 
 impl Agent {
     async fn run(self, mut batches: UnboundedReceiver<Handover>, mut mishaps: UnboundedReceiver<Mishap>) {
-        let mut missed_batches = false;
+        let (mut missed_batches, mut boot) = (false, Boot { id: 0, ..Boot::unique() });
         loop {
             let mishap = tokio::select! {
                 biased;
                 Some(mishap) = mishaps.recv() => mishap,
-                () = self.ship_all(&mut batches, missed_batches) => return,
+                () = self.ship_all(&mut batches, boot.clone(), missed_batches) => return,
             };
             self.machine.lose_power();
             self.history.excuse(self.host.name, self.in_hand.take());
@@ -133,6 +135,7 @@ impl Agent {
             sleep(mishap.down_for).await;
             while batches.try_recv().is_ok() {}
             missed_batches = true;
+            boot = if mishap.keeps_uptime { boot } else { Boot { id: boot.id + 1, ..Boot::unique() } };
             self.set_by_ns.update(|by_ns| by_ns + mishap.clock_step_ns);
             if mishap.forgets_open_spans {
                 self.sees_from_ns.set(self.host.clock.at(self.world.now_ns() - self.host.late_ns));
@@ -154,12 +157,13 @@ impl Agent {
         }
     }
 
-    async fn ship_all(&self, batches: &mut UnboundedReceiver<Handover>, mut missed_batches: bool) {
+    async fn ship_all(&self, batches: &mut UnboundedReceiver<Handover>, boot: Boot, mut missed_batches: bool) {
         let (host, world, set_by_ns) = (self.host, self.world.clone(), self.set_by_ns.get());
         let config = ShipperConfig {
             host: host.name,
             urls: self.urls.clone(),
             clock: Arc::new(move || host.clock.at(world.now_ns()) + set_by_ns),
+            boot,
             disk: Some(self.machine.disk.clone()),
             tally: None,
             spool_bytes_max: self.spool_bytes_max,

@@ -47,6 +47,21 @@ fn no_reason_blames_a_prompt_agent_beside_one_that_dies() {
 }
 
 #[test]
+fn no_reason_names_an_agent_that_was_prompt_and_died_just_as_all_nodes_restarted() {
+    // The agents die in second 12.
+    for (seed, at) in (48..).zip([22, 23, 24, 25].map(|halves| halves * SECOND / 2)) {
+        let mut scenario = prompt(seed, &[Strike::at_worst(Fault::RestartAll, at, SECOND)]);
+        scenario.options.dead_agents = 3;
+        assert!(!marked(&survive(&scenario).1, "agent_silent").is_empty());
+    }
+}
+
+#[test]
+fn nor_does_one_in_the_seed_that_first_showed_it() {
+    survive(&Scenario::drawn(300_022));
+}
+
+#[test]
 fn a_hosts_next_owner_does_not_take_the_place_of_its_empty_batches_for_a_pause() {
     for seed in [22, 49] {
         let verdict = Scenario::drawn(seed).run().unwrap().0;
@@ -86,10 +101,8 @@ fn an_agent_that_restarts_twice_in_an_outage_has_its_backlog_joined() {
     }
 }
 
-/// The horizon is then prompt, and does not wait for batches that have no anchor. On a wide link it comes in time.
 #[test]
-#[should_panic(expected = "the backlog is sealed apart")]
-fn known_issue_an_agent_that_restarts_twice_while_agents_are_cut_off_has_its_backlog_joined() {
+fn an_agent_that_restarts_twice_while_agents_are_cut_off_has_its_backlog_joined() {
     join_a_backlog_with_two_restarts(Some(2.0), |rig, is_away| rig.fleet.uplink.set_cut(is_away));
 }
 

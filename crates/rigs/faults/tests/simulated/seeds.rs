@@ -43,14 +43,6 @@ fn seeds_that_once_failed_pass_with_true_reasons() {
     }
 }
 
-/// An agent dies just as all nodes restart.
-#[test]
-#[should_panic(expected = "a reason blames a prompt agent")]
-fn known_issue_no_reason_names_an_agent_that_was_prompt_and_died_later() {
-    let verdict = Scenario::drawn(300_022).run().unwrap().0;
-    assert!(verdict.is_clean(), "{verdict}");
-}
-
 /// In the first the override's answer is lost. In the second the only node is lost just after a second has joined.
 #[test]
 fn ordeals_that_once_failed_pass() {

@@ -391,7 +391,7 @@ async fn ingest(State(tracer): Shared, body: Bytes) -> Vec<u8> {
     let is_moved = tracer.flaw == Flaw::MovesItsClock && wall_ns() > tracer.start_ns + SECOND_NS;
     let [received_ns, replied_ns] =
         [-1, 1].map(|sign| wall_ns() + i64::from(is_moved) * (MOVED_NS + sign * 20 * MILLISECOND_NS));
-    Ack { next_number: *next_number, received_ns, replied_ns, owner_url: None }.encode().into()
+    Ack { next_number: *next_number, received_ns, replied_ns, ..Ack::default() }.encode().into()
 }
 
 async fn status(State(tracer): Shared) -> Response {

@@ -2,6 +2,7 @@
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use reqpath_records::{BatchId, Position};
 
 use super::*;
 
@@ -71,27 +72,53 @@ fn they_are_counted_if_the_snapshot_is_too_old_to_tell_them_from_repeats() {
     }
 }
 
-/// Its next start ships them just as an old copy of the disk ships its repeats.
-#[test]
-#[should_panic(expected = "neither stored nor counted")]
-fn known_issue_they_are_counted_too_if_the_agent_restarts_before_that_answer() {
-    let mut books = Books::of_all();
-    [cut_from(0, arrival("h", 1, 0..500)), ended(after_revert(2..4))].into_iter().for_each(|it| books.ship(it));
-    assert_eq!(books.ledger("h").captured, 5020, "some spans are neither stored nor counted");
+fn unverified(counts: &BTreeMap<Name, u64>) -> u64 {
+    counts.get(&"unverified_repeats".into()).copied().unwrap_or(0)
 }
 
-/// The original went on to batch 8, in a history that the restore gave up.
+fn shipped_by(run: u64, arrival: Arrival) -> Arrival {
+    Arrival { position: Some(Position { run: StreamId(run), after: None }), ..ended(arrival) }
+}
+
+/// Its next start ships them just as an old copy of the disk ships its repeats, so they are not called lost.
 #[test]
-#[should_panic(expected = "neither stored nor counted")]
-fn known_issue_what_a_revert_and_a_restore_both_forget_is_counted() {
+fn they_are_shown_as_unverified_if_the_agent_restarts_before_that_answer() {
     let mut books = Books::of_all();
-    books.ship(cut_from(0, arrival("h", 1, 0..2)));
-    let mut restored = books.through_checkpoint();
-    books.ship(cut_from(2, arrival("h", 1, 2..8)));
-    let reverted = cut_from(100, arrival("h", 1, 4..6));
-    [&mut books, &mut restored].into_iter().for_each(|books| books.ship(reverted.clone()));
-    assert_eq!(books.ledger("h").captured, 100);
-    assert_eq!(restored.ledger("h").captured, 100, "some spans are neither stored nor counted");
+    books.ship(shipped_by(1, cut_from(0, arrival("h", 1, 0..500))));
+    for run in 1..10 {
+        [2..3, 2..4, 2..3].into_iter().for_each(|numbers| books.ship(shipped_by(run, after_revert(numbers))));
+        books = books.through_checkpoint();
+        let ledger = books.ledger("h");
+        assert_eq!((ledger.captured, unverified(&ledger.unseen)), (5000, 20 * run));
+    }
+    books.ship(ended(after_revert(2..4)));
+    assert_eq!(unverified(&books.ledger("h").unseen), 200, "an agent of the earlier release names no run");
+}
+
+#[test]
+fn repeats_are_not_in_doubt_once_a_later_one_is_known() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..500)));
+    let mut ship = |numbers: Range<u64>| {
+        books.ship(shipped_by(2, cut_from(numbers.start as i64, arrival("h", 1, numbers))));
+        unverified(&books.ledger("h").unseen)
+    };
+    assert_eq!([ship(0..100), ship(100..500), ship(500..500), ship(0..100)], [1000, 0, 0, 0]);
+}
+
+/// Whether the original went on after the snapshot was known only to the history that the restore gave up.
+#[test]
+fn a_restored_cluster_counts_what_a_reverted_agent_knows_of() {
+    for original_end in [4, 8] {
+        let mut books = Books::of_all();
+        books.ship(cut_from(0, arrival("h", 1, 0..2)));
+        let mut restored = books.through_checkpoint();
+        books.ship(cut_from(2, arrival("h", 1, 2..original_end)));
+        let reverted = cut_from(100, arrival("h", 1, 4..6));
+        [&mut books, &mut restored].into_iter().for_each(|books| books.ship(reverted.clone()));
+        assert_eq!(books.ledger("h").captured, 10 * original_end + 20);
+        assert_eq!((restored.ledger("h").captured, restored.ledger("h").dropped), (60, 20));
+    }
 }
 
 #[test]
@@ -141,6 +168,8 @@ struct Agent {
     report: StreamReport,
     /// Its monotonic clock stood still while it was a snapshot.
     behind_ns: i64,
+    after: Option<BatchId>,
+    is_chained: bool,
 }
 
 impl Agent {
@@ -148,7 +177,7 @@ impl Agent {
     fn cut(&mut self, spans: u32, now_ns: i64, serial: u32) {
         let taken = Taken::Stored { bytes: serial..serial + 1, watermark_ns: 0 };
         let cut_ns = now_ns - self.behind_ns + i64::from(serial);
-        self.waiting.push_back(BatchArrival { number: self.next_number, spans, cut_ns, taken });
+        self.waiting.push_back(BatchArrival::new(self.next_number, spans, cut_ns, taken));
         self.next_number += 1;
         self.report.captured += u64::from(spans);
         self.report.in_flight += u64::from(spans);
@@ -157,10 +186,12 @@ impl Agent {
     fn shipment(&self, count: usize) -> Arrival {
         let batches = self.waiting.iter().take(count).cloned().collect();
         let backlog_since_ns = self.waiting.get(count).map(|batch| batch.cut_ns);
-        Arrival { report: self.report.clone(), batches, backlog_since_ns, ..arrival("h", 1, 0..0) }
+        let position = self.is_chained.then_some(Position { run: StreamId(1), after: self.after });
+        Arrival { report: self.report.clone(), batches, backlog_since_ns, position, ..arrival("h", 1, 0..0) }
     }
 
     fn hear_answer(&mut self, count: usize) {
+        self.after = self.waiting.range(..count).next_back().map(BatchArrival::id).or(self.after);
         let spans: u64 = self.waiting.drain(..count).map(|batch| u64::from(batch.spans)).sum();
         self.report.acknowledged += spans;
         self.report.in_flight -= spans;
@@ -170,28 +201,35 @@ impl Agent {
 
 #[test]
 fn copies_with_lost_answers_and_held_up_shipments_have_each_span_stored_once_or_counted() {
-    let beyond_flight = overcounts().into_iter().filter(|(_, over, in_flight)| over > in_flight);
-    assert_eq!(
-        Vec::from_iter(beyond_flight.map(|(seed, ..)| seed)),
-        [47, 75, 103],
-        "only these count held-up shipments too"
-    );
+    for is_chained in [false, true] {
+        let beyond_flight = run_copies(is_chained).into_iter().filter(|it| it.overcount > it.in_flight);
+        let seeds = Vec::from_iter(beyond_flight.map(|it| it.seed));
+        assert_eq!(seeds, [47, 75, 103], "only these count held-up shipments too");
+    }
 }
 
 #[test]
-#[should_panic(expected = "stored spans are counted as lost")]
-fn known_issue_no_span_of_a_copy_is_both_stored_and_counted() {
-    assert!(overcounts().iter().all(|&(_, over, _)| over == 0), "stored spans are counted as lost");
+fn copies_that_chain_their_batches_never_share_a_branch() {
+    assert_eq!(run_copies(true).iter().filter(|it| it.are_mixed).count(), 0);
 }
 
-/// By seed: how many more spans are counted than were made, and how many the copies had in flight at the snapshot.
-fn overcounts() -> Vec<(u64, u64, u64)> {
-    let mut overcounts = Vec::new();
+struct Copies {
+    seed: u64,
+    /// How many more spans are counted than were made, and how many the copies had in flight at the snapshot.
+    overcount: u64,
+    in_flight: u64,
+    /// Some branch has batches that two of them cut after the snapshot.
+    are_mixed: bool,
+}
+
+fn run_copies(is_chained: bool) -> Vec<Copies> {
+    let mut outcomes = Vec::new();
     for seed in 0..400 {
         let (mut random, mut books) = (SmallRng::seed_from_u64(seed), Books::of_all());
-        let (mut agents, mut snapshot, mut held) = (vec![Agent::default()], Agent::default(), Vec::new());
+        let (mut agents, mut snapshot, mut held) =
+            (vec![Agent { is_chained, ..Agent::default() }], Agent::default(), Vec::new());
         let (age, copies, is_steady) = ([0, 3, 20, 100][seed as usize % 4], seed / 4 % 4, seed / 16 % 2 == 0);
-        let (mut made, mut serial, mut on_their_way) = (0, 0, 0);
+        let (mut made, mut serial, mut on_their_way, mut cut_by) = (0, 0, 0, BTreeMap::new());
         for tick in 0..320 {
             let now = at(tick as f64 / 4.0);
             if tick == 50 {
@@ -203,10 +241,11 @@ fn overcounts() -> Vec<(u64, u64, u64)> {
                 agents.push(Agent { behind_ns: now.time_ns - at(12.5).time_ns, ..snapshot.clone() });
             }
             let is_calm = tick >= 300;
-            for agent in &mut agents {
+            for (index, agent) in agents.iter_mut().enumerate() {
                 let spans = if is_steady { 10 } else { random.random_range(0..30) };
                 (made, serial) = (made + u64::from(spans), serial + 1);
                 agent.cut(spans, now.time_ns, serial);
+                cut_by.extend((tick >= 50).then_some((serial, index)));
                 let shipment = agent.shipment(if is_calm { 999 } else { random.random_range(0..8) });
                 let (count, fate) = (shipment.batches.len(), if is_calm { 9 } else { random.random_range(0..10) });
                 match fate {
@@ -228,7 +267,18 @@ fn overcounts() -> Vec<(u64, u64, u64)> {
         let doubted = copies * on_their_way;
         assert!((made..=made + doubted).contains(&ledger.captured), "seed {seed}: {made} {ledger:?}");
         assert!(ledger.in_flight == 0 && (age > 3 || ledger.stored == made), "seed {seed}: {made} {ledger:?}");
-        overcounts.push((seed, ledger.captured - made, copies * snapshot.report.in_flight));
+        let overcount = ledger.captured - made;
+        assert_eq!(
+            ledger.dropped,
+            unverified(&ledger.dropped_by_reason),
+            "seed {seed}: stored spans may be called lost"
+        );
+        let mut agent_of = BTreeMap::new();
+        let are_mixed = books.book("h").batches().any(|batch| {
+            cut_by.get(&batch.bytes.start).is_some_and(|agent| *agent_of.entry(batch.stream).or_insert(agent) != agent)
+        });
+        outcomes.push(Copies { seed, overcount, in_flight: copies * snapshot.report.in_flight, are_mixed });
     }
-    overcounts
+    println!("{} seeds mix copies", outcomes.iter().filter(|it| it.are_mixed).count());
+    outcomes
 }
