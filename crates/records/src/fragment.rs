@@ -4,7 +4,39 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockAnchor, Lull, Name, Span, SpanId};
+use crate::{Batch, BatchEnd, ClockAnchor, Lull, Name, Span, SpanId, Uncovered};
+
+/// Batches of one host that no linker has had yet. Their spans can be joined meanwhile, so only the traces that they are
+/// part of wait for that linker.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Announced {
+    pub spans: Vec<Span>,
+    pub progress: HostProgress,
+}
+
+impl Announced {
+    /// `None` without a batch.
+    pub fn of(before: Option<BatchEnd>, batches: &[Batch]) -> Option<Self> {
+        let newest @ &Batch { host, watermark_ns, anchor, last, .. } = batches.last()?;
+        let turn = |ns: i64| ns.div_euclid(Linked::ANNOUNCE_EVERY_NS);
+        let known_ns =
+            before.map(|it| it.watermark_ns).filter(|&ns| ns < watermark_ns && turn(ns) == turn(watermark_ns));
+        let open = newest.open.iter().filter(|span| Some(span.start_ns) >= known_ns);
+        let progress = HostProgress {
+            linked_ns: watermark_ns,
+            watermark_ns,
+            anchor,
+            uncovered: Uncovered::among(before, batches),
+            is_declared: newest.coverage.is_some(),
+            last,
+            ..HostProgress::new(host)
+        };
+        Some(Announced {
+            spans: batches.iter().flat_map(|batch| &batch.spans).chain(open).copied().collect(),
+            progress,
+        })
+    }
+}
 
 /// One step's output for one host. Every span of a batch ends in exactly one fragment.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,6 +61,8 @@ pub struct Linked {
     pub is_undated: bool,
     /// Its agent has fallen silent and these are what was held, so the progress is no sign of life.
     pub is_flush: bool,
+    /// Its batches were [`Announced`], so the progress has been told already.
+    pub is_announced: bool,
     pub progress: HostProgress,
 }
 
@@ -38,10 +72,7 @@ impl Linked {
 
     /// Of a host that has not been linked at all.
     pub fn empty(host: Name) -> Self {
-        let (linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns, lulls, last) = Default::default();
-        let progress =
-            HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns, lulls, last };
-        Linked::with(progress)
+        Linked::with(HostProgress::new(host))
     }
 
     /// Of a step that gave nothing else.
@@ -59,6 +90,7 @@ impl Linked {
             former_clocks,
             is_undated: false,
             is_flush: false,
+            is_announced: false,
             progress,
         }
     }
@@ -145,13 +177,20 @@ pub struct HostProgress {
     pub watermark_ns: i64,
     pub addresses: Vec<IpAddr>,
     pub anchor: Option<ClockAnchor>,
-    /// On the host's clock, from the start of this step's first lossy batch to the end of its last.
-    pub lossy_ns: Option<(i64, i64)>,
-    /// On the host's clock, the last time for which it has no batches, as when its agent was being restarted.
-    pub paused_ns: Option<(i64, i64)>,
+    /// In this step's batches, and just before them.
+    pub uncovered: Vec<Uncovered>,
+    /// Its agent declares its coverage.
+    pub is_declared: bool,
     /// Only for the node that holds the fragments.
     #[serde(skip)]
     pub lulls: Vec<Lull>,
     /// The agent said that it was stopping.
     pub last: bool,
+}
+
+impl HostProgress {
+    pub fn new(host: Name) -> Self {
+        let (linked_ns, watermark_ns, addresses, anchor, uncovered, is_declared, lulls, last) = Default::default();
+        HostProgress { host, linked_ns, watermark_ns, addresses, anchor, uncovered, is_declared, lulls, last }
+    }
 }

@@ -21,6 +21,7 @@ mod text;
 mod trace;
 mod trace_line;
 mod trouble;
+mod uncovered;
 mod view;
 mod vocabulary;
 
@@ -33,7 +34,7 @@ pub use codec::{
 };
 pub use coverage::{Coverage, Loss, Process};
 pub use facts::{Facts, Fingerprint, Form, Ids};
-pub use fragment::{Call, FormerClock, Fragment, HostProgress, Inference, Linked, Parentless, RunnerUp};
+pub use fragment::{Announced, Call, FormerClock, Fragment, HostProgress, Inference, Linked, Parentless, RunnerUp};
 pub use lull::Lull;
 pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::{Record, Recorder};
@@ -46,6 +47,7 @@ pub use stuck::Stuck;
 pub use trace::{Cause, FirstFailure, PlacedSpan, Reason, Trace, TraceId};
 pub use trace_line::TraceLine;
 pub use trouble::Trouble;
+pub use uncovered::{BatchEnd, Lapse, Uncovered};
 pub use view::{KnownHost, SEATS, SECTORS, Seat, Seats, View};
 pub use vocabulary::{Exchange, Outcome, Protocol, Rule};
 

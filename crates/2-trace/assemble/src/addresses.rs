@@ -4,13 +4,13 @@ use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::net::IpAddr;
 
-use reqpath_records::{Endpoint, Name};
+use reqpath_records::{Endpoint, Name, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The latest are kept. With this many hosts at once, an address such as a container bridge's says nothing about who is behind it.
 const TENURES_MAX: usize = 8;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Addresses {
     tenures: FxHashMap<[u8; 16], Vec<Tenure>>,
     by_host: FxHashMap<Name, Vec<[u8; 16]>>,
@@ -19,6 +19,7 @@ pub(crate) struct Addresses {
 }
 
 /// In cluster time.
+#[derive(Clone)]
 struct Tenure {
     host: Name,
     from_ns: i64,
@@ -31,6 +32,12 @@ impl Tenure {
     fn recency(&self) -> impl Ord + use<> {
         (self.until_ns, self.claimed_ns, self.host)
     }
+}
+
+/// Beyond any translation that the span's own host made.
+#[inline]
+pub(crate) fn peer_of(span: &Span) -> Endpoint {
+    span.facts.real_peer.unwrap_or(span.peer)
 }
 
 fn octets(ip: IpAddr) -> [u8; 16] {

@@ -1,31 +1,30 @@
 //! One seat's share of assembling, in shards that run side by side.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rayon::prelude::*;
 use reqpath_records::wire::Writer;
-use reqpath_records::{FormerClock, KnownHost, Linked, Name, Seat, Span, Trace, View};
+use reqpath_records::{Announced, FormerClock, KnownHost, Linked, Name, SECOND_NS, Seat, Span, Trace, View};
 use rustc_hash::FxHashMap;
 
 use crate::fleet::Fleet;
-use crate::mail::{LANES, SeqHash, Standing, place, seat_at, shard_at};
+use crate::mail::{LANES, SeqHash, Standing, join_number, place, seat_at, shard_at};
 use crate::post::{Outbox, Post};
 use crate::progress::Progress;
 use crate::shard::{Shard, letters_in};
 use crate::wire::envelope::{
-    Envelope, FORMER_CLOCKS, LETTERS, LOST_CALLS, MISSING_CALLS, MalformedMessage, NEWS, PROGRESS, Part,
+    Envelope, FORMER_CLOCKS, HOST_RECORDS, LETTERS, LOST_CALLS, MISSING_CALLS, MalformedMessage, NEWS, PROGRESS, Part,
 };
 use crate::wire::letters::Parcel;
 use crate::wire::{Glossaries, Glossary, Told};
-use crate::{ClockReport, Origin};
+use crate::{Backlog, ClockReport, Holder, IpNet, Origin};
 
 /// Less work than this, in letters, takes one thread under 10 ms. Waking others costs more than it saves.
 const PARALLEL_WORK_MIN: usize = 40_000;
 /// More letters to its own shards than this wait for a seat's next step, as those to other seats must.
 const EXTRA_PASS_WORK_MAX: usize = 512;
-const LORE_VERSION: [u8; 2] = [0xff, 3];
 
 #[derive(Default)]
 pub struct Step {
@@ -53,6 +52,8 @@ struct Stay {
     view: Arc<View>,
     /// Of the seats that have been heard in the present view.
     horizons_ns: BTreeMap<Seat, i64>,
+    /// Those that have heard all the others in it.
+    settled: BTreeSet<Seat>,
     glossaries: Glossaries,
     /// In order of arrival.
     received: Vec<Received>,
@@ -63,8 +64,11 @@ struct Stay {
     /// Not yet known to the fleet: from this seat's linkers, and from other seats'.
     own_progress: Vec<Progress>,
     other_progress: Vec<Progress>,
+    /// Of the hosts with announced batches: the watermark up to which each has been linked.
+    linked_ns: FxHashMap<Name, i64>,
     /// What the other seats have yet to hear.
     former_clocks: Vec<(Name, FormerClock)>,
+    has_records_to_tell: bool,
     /// The progress that each seat has told in the present view, this one included.
     told: BTreeMap<Seat, Told>,
     /// For the next step to return.
@@ -88,13 +92,16 @@ impl Stay {
             me,
             view,
             horizons_ns,
+            settled: BTreeSet::new(),
             glossaries,
             received,
             early,
             own_letters,
             own_progress,
             other_progress,
+            linked_ns: FxHashMap::default(),
             former_clocks: Vec::new(),
+            has_records_to_tell: false,
             told,
             done,
         }
@@ -132,6 +139,16 @@ impl Assembler {
         Assembler { tag, fleet: Fleet::new(), shards: (0..stay.own_letters.len()).map(shard).collect(), stay }
     }
 
+    /// Another that has learned as much, and holds no fragment and no progress.
+    pub fn fork(&self) -> Self {
+        let mut fork = Assembler { fleet: self.fleet.clone(), ..Assembler::new(self.shards.len(), self.tag) };
+        for (new, old) in fork.shards.iter_mut().zip(&self.shards) {
+            new.gatherer.habits = old.gatherer.habits.clone();
+        }
+        fork.fleet.forget_progress();
+        fork
+    }
+
     /// Drops all fragments and progress, and keeps what it has learned. From now on it keeps each fragment until that
     /// is [released](Self::release).
     pub fn take_seat(&mut self, me: Seat) {
@@ -160,6 +177,9 @@ impl Assembler {
         stay.clear_own_letters();
         stay.told.clear();
         stay.horizons_ns.clear();
+        stay.settled.clear();
+        stay.linked_ns.clear();
+        stay.has_records_to_tell = true;
         stay.glossaries.keep_only(&view.seats);
         fleet.forget_progress();
         for_each(shards.iter_mut().collect(), PARALLEL_WORK_MIN, |shard| {
@@ -182,26 +202,52 @@ impl Assembler {
     }
 
     /// The hosts whose spans the cluster cannot read, so that their agents are not blamed.
-    pub fn note_out_of_reach(&mut self, mut hosts: Vec<Name>) {
-        hosts.sort_unstable();
-        self.fleet.out_of_reach = hosts;
+    pub fn note_out_of_reach(&mut self, hosts: Vec<Name>) {
+        let backlog = Backlog { held_by: Holder::Cluster, awaited_until_ns: i64::MIN };
+        self.note_backlogs(hosts.into_iter().map(|host| (host, backlog)).collect());
     }
 
-    /// What it has learned of silent hosts, and of addresses that are no host's own, for [`take_lore`](Self::take_lore).
+    /// Replaces those of all hosts.
+    pub fn note_backlogs(&mut self, backlogs: Vec<(Name, Backlog)>) {
+        self.fleet.coverage.backlogs = backlogs.into_iter().collect();
+    }
+
+    /// No agent runs at or behind these addresses, so calls to and from them wait for nobody.
+    pub fn declare_unmonitored(&mut self, ranges: Vec<IpNet>) {
+        self.fleet.unmonitored = ranges;
+    }
+
+    /// What it has learned of its hosts' coverage, and of addresses that are no host's own, for [`take_lore`](Self::take_lore).
     pub fn lore(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(LORE_VERSION, self.fleet.lore(), self.fleet.roll())).expect("lore serializes")
+        self.fleet.lore()
     }
 
     /// Lore that cannot be read is learned again.
     pub fn take_lore(&mut self, lore: &[u8]) {
-        if let Some(Ok((lore, rest))) = lore.strip_prefix(&LORE_VERSION).map(postcard::take_from_bytes) {
-            self.fleet.take_lore(lore);
-            self.fleet.take_roll(postcard::from_bytes(rest).unwrap_or_default());
-        }
+        self.fleet.take_lore(lore);
+        self.stay.has_records_to_tell = true;
     }
 
     fn shard_of(&self, host: Name) -> usize {
         (host.stable_hash() >> 32) as usize % self.shards.len()
+    }
+
+    /// Joins spans before they are linked. Their other sides then wait for them with no deadline, and no other span does.
+    /// Each host's come in order. In a new view, those that are still unlinked come again before the first horizon.
+    pub fn announce(&mut self, announced: &[&Announced]) {
+        let mut by_shard = vec![Vec::new(); self.shards.len()];
+        for Announced { spans, progress } in announced {
+            by_shard[self.shard_of(progress.host)].push(spans);
+            self.fleet.coverage.note_uncovered(progress.host, &progress.uncovered);
+            let ends_ns = || spans.iter().filter_map(|span| span.end_ns).fold(progress.watermark_ns, i64::min);
+            let linked_ns = *self.stay.linked_ns.entry(progress.host).or_insert_with(ends_ns);
+            let unlinked_s = progress.watermark_ns.abs_diff(linked_ns) / SECOND_NS as u64;
+            self.stay.own_progress.push(Progress::of(progress, unlinked_s.try_into().unwrap_or(u32::MAX)));
+        }
+        let work = announced.iter().map(|announced| announced.spans.len()).sum();
+        for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, spans)| {
+            shard.post.stubs(spans.into_iter().flatten(), Standing::Open);
+        });
     }
 
     /// Takes the output of this seat's linkers, each host's in order.
@@ -213,7 +259,14 @@ impl Assembler {
                 self.fleet.clocks.note_former(linked.progress.host, former);
                 self.stay.former_clocks.push((linked.progress.host, former));
             }
-            self.stay.own_progress.extend((!linked.is_flush).then(|| Progress::of(&linked.progress)));
+            let progress = &linked.progress;
+            self.fleet.coverage.note_uncovered(progress.host, &progress.uncovered);
+            if linked.is_announced {
+                self.stay.linked_ns.insert(progress.host, progress.watermark_ns);
+            } else if !linked.is_flush {
+                self.stay.linked_ns.remove(&progress.host);
+                self.stay.own_progress.push(Progress::of(progress, 0));
+            }
         }
         let work = linked.iter().map(|linked| 2 * linked.fragments.len() + linked.unfinished.len()).sum();
         for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, linked)| {
@@ -226,7 +279,8 @@ impl Assembler {
     pub fn announce_again(&mut self, since_view: u64, unfinished: &[Span], sealed_calls: &[Span]) {
         for (spans, standing) in [(unfinished, Standing::Open), (sealed_calls, Standing::Sealed)] {
             let Some(shard) = spans.first().map(|span| self.shard_of(span.instance.host())) else { continue };
-            let has_moved = |span: &&Span| self.stay.view.joins_since[SeqHash::of(span.seq).sector()] > since_view;
+            let has_moved =
+                |span: &&Span| self.stay.view.joins_since[SeqHash::of(join_number(span)).sector()] > since_view;
             self.shards[shard].post.stubs(spans.iter().filter(has_moved), standing);
         }
     }
@@ -259,7 +313,7 @@ impl Assembler {
     /// Each seat's messages must arrive once and in order. After an error the assembler needs a new seat.
     pub fn receive(&mut self, from: Seat, message: Bytes) -> Result<(), MalformedMessage> {
         let stay = &mut self.stay;
-        let Envelope { view, horizon_ns, shards, parts } = Envelope::open(&message)?;
+        let Envelope { view, horizon_ns, is_settled, shards, parts } = Envelope::open(&message)?;
         if view > stay.view.number {
             stay.early.push((from, message.clone()));
             return Ok(());
@@ -286,6 +340,10 @@ impl Assembler {
                     let clocks: Vec<_> = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
                     clocks.into_iter().for_each(|(host, former)| self.fleet.clocks.note_former(host, former));
                 }
+                HOST_RECORDS => {
+                    let records: Vec<_> = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
+                    records.into_iter().for_each(|it| self.fleet.coverage.recall(it, false, &mut self.fleet.roles));
+                }
                 NEWS => {
                     let news: Glossary = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
                     glossaries[shard].extend(news, &mut self.fleet.roles);
@@ -298,27 +356,31 @@ impl Assembler {
             }
         }
         stay.horizons_ns.extend(is_present.then_some((from, horizon_ns)));
+        stay.settled.extend((is_present && is_settled).then_some(from));
         Ok(())
     }
 
-    /// `horizon_ns` says that every batch that this seat's hosts shipped up to then has been given to `accept`. It
+    /// `horizon_ns` says that every batch that this seat's hosts shipped up to then has been announced or accepted. It
     /// falls if the seat is to take over hosts that are further behind.
     /// Deadlines follow the least horizon of all seats, so a backlog delays traces but does not cut them short.
     pub fn step(&mut self, now_ns: i64, horizon_ns: i64) -> Step {
         let before_ns = self.stay.horizons_ns.insert(self.stay.me, horizon_ns);
         let are_all_heard = self.stay.horizons_ns.len() == self.stay.view.seats.iter().count();
         let least_ns = self.stay.horizons_ns.values().copied().min().filter(|_| are_all_heard);
-        (self.fleet.now_ns, self.fleet.horizon_ns) = (now_ns, self.fleet.horizon_ns.max(least_ns.unwrap_or(i64::MIN)));
-        self.fleet.was_settled = self.fleet.is_settled;
-        (self.fleet.is_settled, self.fleet.is_caught_up) = (are_all_heard, least_ns >= Some(self.fleet.horizon_ns));
+        self.fleet.set_time(now_ns, least_ns.unwrap_or(i64::MIN));
+        let has_just_settled = are_all_heard && self.stay.settled.insert(self.stay.me);
+        self.fleet.was_settled = std::mem::replace(&mut self.fleet.is_settled, are_all_heard);
+        // What this seat sends again to itself comes in its next step.
+        self.fleet.is_repaired = self.stay.settled.len() == self.stay.view.seats.iter().count() && !has_just_settled;
         self.fleet.seated_ns = self.fleet.seated_ns.min(if are_all_heard { now_ns } else { i64::MAX });
         if are_all_heard {
             self.fleet.note_view(self.stay.view.number);
         }
         let mut progress = std::mem::take(&mut self.stay.own_progress);
-        self.stay.other_progress.iter_mut().chain(&mut progress).for_each(|progress| self.fleet.hear(progress));
-        self.stay.other_progress.clear();
-        self.fleet.find_laggards();
+        self.stay.other_progress.drain(..).for_each(|mut progress| self.fleet.hear(&mut progress, false));
+        progress.iter_mut().for_each(|progress| self.fleet.hear(progress, true));
+        let Fleet { coverage, clocks, roles, horizon_ns: reached_ns, .. } = &mut self.fleet;
+        coverage.advance([now_ns, *reached_ns], least_ns >= Some(*reached_ns), clocks, roles);
         self.pass();
         while self.is_worth_another_pass() {
             self.pass();
@@ -335,8 +397,8 @@ impl Assembler {
         }
         self.fleet.clocks.solve(now_ns);
         self.fleet.tidy();
-        done.outgoing.extend(self.messages(&progress, before_ns != Some(horizon_ns)));
-        Step { has_more: self.bytes_for(self.stay.me) > 0, ..done }
+        done.outgoing.extend(self.messages(&progress, before_ns != Some(horizon_ns) || has_just_settled));
+        Step { has_more: has_just_settled || self.bytes_for(self.stay.me) > 0, ..done }
     }
 
     fn bytes_for(&self, seat: Seat) -> usize {
@@ -372,7 +434,7 @@ impl Assembler {
         stay.clear_own_letters();
     }
 
-    fn messages(&mut self, progress: &[Progress], horizon_moved: bool) -> Vec<(Seat, Bytes)> {
+    fn messages(&mut self, progress: &[Progress], has_new_header: bool) -> Vec<(Seat, Bytes)> {
         let (view, horizon_ns) = (self.stay.view.number, self.stay.horizons_ns[&self.stay.me]);
         let (told, mut hosts) = (self.stay.told.entry(self.stay.me).or_default(), Writer::default());
         progress.iter().for_each(|progress| told.write(progress, &mut hosts));
@@ -382,13 +444,17 @@ impl Assembler {
         let lost_calls = encode_unless(lost_calls.is_empty(), &lost_calls);
         let former_clocks = std::mem::take(&mut self.stay.former_clocks);
         let former_clocks = encode_unless(former_clocks.is_empty(), &former_clocks);
+        let tells_records = horizon_ns > i64::MIN && std::mem::take(&mut self.stay.has_records_to_tell);
+        let records = if tells_records { self.fleet.coverage.records_to_tell(&self.fleet.roles) } else { Vec::new() };
+        let (records, is_settled) = (encode_unless(records.is_empty(), &records), self.fleet.is_settled);
         let for_all = [
+            Part::of(HOST_RECORDS, &records),
             Part::of(PROGRESS, &hosts.0),
             Part::of(MISSING_CALLS, &missing_calls),
             Part::of(LOST_CALLS, &lost_calls),
             Part::of(FORMER_CLOCKS, &former_clocks),
         ];
-        let is_for_all = horizon_moved || for_all.iter().any(|part| !part.bytes.is_empty());
+        let is_for_all = has_new_header || for_all.iter().any(|part| !part.bytes.is_empty());
         let has_news = |&seat: &Seat| is_for_all || self.bytes_for(seat) > 0;
         let peers: Vec<Seat> = self.peers().filter(has_news).collect();
         let message_for = |peer| {
@@ -404,7 +470,7 @@ impl Assembler {
                     bytes,
                 }));
             }
-            let message = Envelope { view, horizon_ns, shards: self.shards.len(), parts }.close();
+            let message = Envelope { view, horizon_ns, is_settled, shards: self.shards.len(), parts }.close();
             let shards = self.stay.glossaries.shards_of(peer);
             self.shards.iter_mut().for_each(|shard| shard.post.outbox_mut(peer).clear(shards));
             (peer, message)
@@ -429,7 +495,7 @@ impl Assembler {
 
     /// Whether a host's progress has come, and with it whatever its agent knows of its clock.
     pub fn has_heard(&self, host: reqpath_records::Name) -> bool {
-        self.fleet.has_heard(host)
+        self.fleet.coverage.has_heard(host)
     }
 
     pub fn clock_reports(&self) -> Vec<ClockReport> {

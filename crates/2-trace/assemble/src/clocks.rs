@@ -43,7 +43,7 @@ pub struct ClockReport {
     pub stepped_ns: Option<i64>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Clocks {
     clocks: FxHashMap<Name, Clock>,
     /// The tightest sample of each pair of hosts since the last solution.
@@ -53,7 +53,7 @@ pub struct Clocks {
     solved_ns: Option<i64>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Clock {
     offset_ns: i64,
     /// When it had that offset, in cluster time.

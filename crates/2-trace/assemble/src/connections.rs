@@ -1,10 +1,8 @@
-//! Which host is at the far end of a connection through a virtual IP or a NAT, as its calls have shown.
-//!
-//! Such a connection keeps its peer, so a later call on it that meets nobody is a gap, whoever else is behind the address.
+//! What is at the far end of a connection, as its calls have shown. A connection keeps its peer, whoever else is behind the address.
 
 use std::hash::BuildHasher;
 
-use reqpath_records::{Name, Span};
+use reqpath_records::Span;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 /// Of each of two generations. What is forgotten is learned again from the next calls.
@@ -16,7 +14,7 @@ const SEQ_DISTANCE_MAX: u32 = 1 << 22;
 #[derive(Clone, Copy)]
 pub(crate) struct Connection {
     /// Hashed.
-    pub ends: u64,
+    ends: u64,
     seq: u32,
 }
 
@@ -26,28 +24,34 @@ impl Connection {
         Connection { ends: FxBuildHasher.hash_one((span.local, span.peer)), seq: span.seq }
     }
 
-    pub fn goes_on_in(self, other: Connection) -> bool {
+    fn goes_on_in(self, other: Connection) -> bool {
         self.ends == other.ends && other.seq.wrapping_sub(self.seq).cast_signed().unsigned_abs() < SEQ_DISTANCE_MAX
     }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Peer {
-    Host(Name),
-    /// A call on the connection met nobody, though every host had reported past it.
-    Unmonitored,
+/// The newer generation first. Each value is with the sequence number of its latest call.
+#[derive(Clone)]
+pub(crate) struct Connections<T>([FxHashMap<u64, (T, u32)>; 2]);
+
+impl<T> Default for Connections<T> {
+    fn default() -> Self {
+        Connections(Default::default())
+    }
 }
 
-/// The newer generation first. Each peer is with the sequence number of its latest call.
-#[derive(Default)]
-pub(crate) struct Connections([FxHashMap<u64, (Peer, u32)>; 2]);
-
-impl Connections {
-    pub fn learn(&mut self, Connection { ends, seq }: Connection, peer: Peer) {
+impl<T: Copy> Connections<T> {
+    /// Returns whether the connection is new.
+    pub fn learn(&mut self, connection: Connection, value: T) -> bool {
+        let is_new = Self::find(&self.0, connection).is_none();
         if self.0[0].len() >= CONNECTIONS_MAX {
             self.age();
         }
-        self.0[0].insert(ends, (peer, seq));
+        self.0[0].insert(connection.ends, (value, connection.seq));
+        is_new
+    }
+
+    pub fn forget(&mut self, connection: Connection) {
+        self.0.iter_mut().for_each(|generation| _ = generation.remove(&connection.ends));
     }
 
     /// Forgets those that have not been learned since it was last called.
@@ -58,13 +62,15 @@ impl Connections {
 
     /// Whether it would outlast the next [`age`](Self::age).
     pub fn is_fresh(&self, span: &Span) -> bool {
-        let connection = Connection::of(span);
-        self.0[0].get(&connection.ends).is_some_and(|&(_, seq)| Connection { seq, ..connection }.goes_on_in(connection))
+        Self::find(&self.0[..1], Connection::of(span)).is_some()
     }
 
-    pub fn peer(&self, span: &Span) -> Option<Peer> {
-        let connection = Connection::of(span);
-        let &(peer, seq) = self.0.iter().find_map(|generation| generation.get(&connection.ends))?;
-        Connection { seq, ..connection }.goes_on_in(connection).then_some(peer)
+    pub fn get(&self, span: &Span) -> Option<T> {
+        Self::find(&self.0, Connection::of(span))
+    }
+
+    fn find(generations: &[FxHashMap<u64, (T, u32)>], connection: Connection) -> Option<T> {
+        let &(value, seq) = generations.iter().find_map(|generation| generation.get(&connection.ends))?;
+        Connection { seq, ..connection }.goes_on_in(connection).then_some(value)
     }
 }

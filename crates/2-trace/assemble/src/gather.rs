@@ -14,7 +14,7 @@ use self::repair::Repairs;
 use crate::fleet::Fleet;
 use crate::habits::{Conduct, Habits};
 use crate::hush::Hushes;
-use crate::losses::Losses;
+use crate::losses::{Doubt, Losses};
 use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Root, Spot, Standing, Verdict};
 use crate::post::Post;
 use crate::reasons::Gap;
@@ -124,7 +124,7 @@ impl Gatherer {
     pub fn accept(&mut self, linked: &Linked, fleet: &Fleet, post: &mut Post) {
         let HostProgress { host, watermark_ns, anchor, .. } = linked.progress;
         let offset_ns = anchor.map_or_else(|| fleet.clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
-        let has_losses = self.losses.hear(&linked.progress);
+        let uncovered = fleet.coverage.uncovered(host);
         let has_hush = self.hushes.hear(linked, &self.habits, fleet);
         self.sharing.hear(linked);
         // A span ends before it arrives, whatever its clock says.
@@ -138,7 +138,12 @@ impl Gatherer {
             if let Some(Fragment::Request { calls, .. }) = linked.fragments.get(index + FRAGMENTS_AHEAD) {
                 warm(&calls[..calls.len().min(FRAGMENTS_AHEAD)]);
             }
-            let home = self.hold(fragment, offset_ns, post);
+            let doubt = match fragment {
+                Fragment::Request { request, calls, .. } => Doubt::of(request, calls.len(), uncovered, &self.habits),
+                _ => None,
+            };
+            let intact = if let Some(Doubt::Slight(probability)) = doubt { probability } else { 1.0 };
+            let home = self.hold(fragment, intact, offset_ns, post);
             self.note(home, linked.is_undated.then(|| Gap::Late.into()), None);
             kept.iter_mut().for_each(|kept| kept.push((fragment.head().ordinal, home.serial)));
             let Fragment::Request { request, calls, .. } = fragment else { continue };
@@ -146,17 +151,19 @@ impl Gatherer {
                 self.note(home, Some(Gap::CallsMissing(host).into()), None);
                 continue;
             }
-            let may_have_lost = has_losses && self.losses.may_have_lost_call(request, calls.len(), &self.habits);
-            let is_held = match may_have_lost {
-                true => self.losses.hold(home, request, &self.habits, fleet),
-                false => has_hush && self.hushes.hold(home, request, calls, (&self.habits, fleet), to_cluster_ns),
+            let (is_held, gap) = match doubt {
+                Some(Doubt::Final(gap)) => (false, Some(gap)),
+                Some(Doubt::Real) => {
+                    (self.losses.hold(home, request, &self.habits, fleet), Some(Gap::AgentDropped(host)))
+                }
+                _ => (has_hush && self.hushes.hold(home, request, calls, (&self.habits, fleet), to_cluster_ns), None),
             };
             if is_held {
                 // It waits as if for one more verdict.
                 self.shelf.get(home).expect("it was just added").label.unanswered += 1;
-            } else if may_have_lost {
-                self.note(home, request.end_ns.map(|_| Gap::AgentDropped(host).into()), None);
-            } else if index % stride == 0 && !(has_losses && self.losses.overlaps(request)) {
+            } else if let Some(gap) = gap {
+                self.note(home, request.end_ns.map(|_| gap.into()), None);
+            } else if index % stride == 0 && doubt.is_none() {
                 self.habits.learn(Conduct::of(request, calls, fleet));
             }
         }
@@ -201,11 +208,13 @@ impl Gatherer {
         }
     }
 
-    fn hold(&mut self, fragment: &Fragment, offset_ns: i64, post: &mut Post) -> Home {
+    /// `intact` is the probability that its agent lost none of its calls.
+    fn hold(&mut self, fragment: &Fragment, intact: f32, offset_ns: i64, post: &mut Post) -> Home {
         let (marks, gap, cause) = known_place(fragment);
         // A request has no link to be inferred, so its confidence travels in that place, with any call of another trace that it awaited.
         let (head, inference, calls) = match fragment {
             &Fragment::Request { ref request, ref calls, confidence } => {
+                let confidence = confidence * intact;
                 let shared = self.sharing.explain(request, calls).map(|awaited| awaited.as_runner_up(request.id));
                 let inference = || Inference { confidence, runners_up: shared.into_iter().collect() };
                 (request, (confidence < 1.0 || shared.is_some()).then(inference), &calls[..])

@@ -12,7 +12,7 @@ const CALLS_MAX: usize = 31;
 const VISIBLE_TO_BELIEVE: u8 = 32;
 const LENGTH_MEMORY_REQUESTS: f32 = 32.0;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Habits {
     /// By service and method.
     operations: FxHashMap<[Name; 2], Operation>,
@@ -38,7 +38,7 @@ impl Visibility {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Operation {
     /// How many requests made each number of calls.
     counts: [u8; CALLS_MAX + 1],

@@ -187,7 +187,7 @@ impl Hushes {
     /// Lets go the requests that need wait no longer, each with its host if that has calls missing.
     pub fn release(&mut self, habits: &mut Habits, fleet: &Fleet) -> Vec<(Home, Option<Name>)> {
         let mut released = Vec::new();
-        let noticed_ns = fleet.all_reported_ns.saturating_sub(NOTICE_NS).max(fleet.horizon_ns.saturating_sub(WAIT_NS));
+        let noticed_ns = fleet.all_reported_ns().saturating_sub(NOTICE_NS);
         self.held.retain(|&host, queue| {
             let watches = self.watches.entry(host).or_default();
             while let Some(held) = queue.front() {
@@ -195,7 +195,10 @@ impl Hushes {
                     watches.get_mut(&held.lull.instance).into_iter().flatten().find(|watch| watch.is_of(held.lull));
                 let lacks_calls = watch.as_ref().is_some_and(|watch| watch.shows_waiting())
                     || fleet.unreported.touches(host, held.from_ns, held.until_ns);
-                if !lacks_calls && held.until_ns >= noticed_ns {
+                if !lacks_calls
+                    && held.until_ns >= noticed_ns
+                    && !fleet.has_passed(held.until_ns.saturating_add(WAIT_NS))
+                {
                     return true;
                 }
                 if !lacks_calls {
@@ -226,17 +229,8 @@ mod tests {
             let instance = Instance::named("big", "job", &format!("job-{number}"));
             Lull { instance, from_ns: 0, until_ns: 1, is_first: true, has_ended: false }
         };
-        let progress = HostProgress {
-            host: "big".into(),
-            linked_ns: 1,
-            watermark_ns: 1,
-            addresses: Vec::new(),
-            anchor: None,
-            lossy_ns: None,
-            paused_ns: None,
-            lulls: (0..70_000).map(lull).collect(),
-            last: false,
-        };
+        let (lulls, host) = ((0..70_000).map(lull).collect(), "big".into());
+        let progress = HostProgress { linked_ns: 1, watermark_ns: 1, lulls, ..HostProgress::new(host) };
         let (linked, mut hushes, began) = (Linked::with(progress), Hushes::default(), Instant::now());
         assert!((0..10).all(|_| hushes.hear(&linked, &Habits::default(), &Fleet::new())));
         assert!(began.elapsed() < Duration::from_secs(10));

@@ -8,9 +8,9 @@ use reqpath_records::{Cause, Kind, Linked, MILLISECOND_NS, REQUEST_NS_MAX, SECON
 
 use self::search::{Search, search};
 use self::table::{Slot, Table, Waiting};
-use crate::absence::{Absence, LoneSpan, RECHECK_NS};
+use crate::edge::{Edge, GAP_KEPT_NS, LoneSpan, RECHECK_NS, RECHECK_NS_MAX};
 use crate::fleet::{Fleet, Lessons};
-use crate::mail::{Beyond, SeqHash, Stub, Verdict, seat_at};
+use crate::mail::{Beyond, SeqHash, Stub, Verdict, join_number, seat_at};
 use crate::pairing::{Pair, route_lesson};
 use crate::post::Post;
 use crate::reasons::Gap;
@@ -22,10 +22,11 @@ use crate::{ClockSample, WAIT_NS};
 const STUBS_PER_SEQ_MAX: usize = 64;
 /// Answered stubs are not kept in a shard's table beyond this size.
 const STUBS_KEPT_MAX: usize = 1 << 20;
-/// How long an answered stub stays for a partner that is known to be missing.
-const GAP_KEPT_NS: i64 = 120 * SECOND_NS;
 /// How long an open stub stays after it was last announced.
 const OPEN_KEPT_NS: i64 = REQUEST_NS_MAX + WAIT_NS;
+/// A span that has ended is in the cluster's hands, and comes though its agent is silent. After this much silence it has
+/// been written off.
+const WRITTEN_OFF_AFTER_NS: i64 = 60 * SECOND_NS;
 /// No prompt agent's span is this old when it comes.
 const BACKLOGGED_AFTER_NS: i64 = 3 * SECOND_NS;
 /// The least that is left of a span's wait when it comes. The agent that has its other side may be just behind its own.
@@ -39,7 +40,7 @@ pub(crate) struct Joiner {
     table: Table,
     pub lessons: Lessons,
     to_examine: Vec<Slot>,
-    /// They have met while a view was unsettled. Either may yet be sent again, and that copy would meet nobody.
+    /// They came up while a view was unsettled, when they or their partners may yet be sent again.
     unsettled: Vec<Slot>,
     sample_one_in: usize,
 }
@@ -75,20 +76,20 @@ impl Joiner {
         self.table.len()
     }
 
-    pub fn due_count(&self, horizon_ns: i64) -> usize {
-        self.table.alarms.due_count(horizon_ns)
+    pub fn due_count(&self, alarm_ns: i64) -> usize {
+        self.table.alarms.due_count(alarm_ns)
     }
 
     pub fn warm_buckets(&self, stubs: &[Stub]) {
-        stubs.iter().for_each(|stub| self.table.warm_bucket(stub.span.seq));
+        stubs.iter().for_each(|stub| self.table.warm_bucket(join_number(&stub.span)));
     }
 
     pub fn warm_partners(&self, stubs: &[Stub]) {
-        stubs.iter().for_each(|stub| self.table.warm_newest(stub.span.seq));
+        stubs.iter().for_each(|stub| self.table.warm_newest(join_number(&stub.span)));
     }
 
     fn is_sampled(&self, span: &Span) -> bool {
-        SeqHash::of(span.seq).is_one_in(self.sample_one_in)
+        SeqHash::of(join_number(span)).is_one_in(self.sample_one_in)
     }
 }
 
@@ -103,7 +104,7 @@ impl Joining<'_> {
     /// Keeps a span that has had its verdict, so that its partner can still name it. One that still waits is withdrawn.
     pub fn take_sealed(&mut self, stub: &Stub) {
         let table = &mut self.joiner.table;
-        let sharing: Vec<Slot> = table.with_seq(stub.span.seq).map(|(slot, _)| slot).collect();
+        let sharing: Vec<Slot> = table.with_seq(join_number(&stub.span)).map(|(slot, _)| slot).collect();
         if let Some(&known) = sharing.iter().find(|&&other| identity(&table[other].stub.span) == identity(&stub.span)) {
             let waiting = &mut table[known];
             waiting.answered |= !waiting.is_open();
@@ -133,10 +134,10 @@ impl Joining<'_> {
     /// Looks at the stubs that are new, and at those whose alarms have rung.
     pub fn examine_due(&mut self) {
         let mut due = std::mem::take(&mut self.joiner.to_examine);
-        if self.fleet.is_settled {
+        if self.fleet.is_repaired || self.fleet.is_settled && !self.fleet.was_settled {
             due.append(&mut self.joiner.unsettled);
         }
-        self.joiner.table.alarms.take_due(self.fleet.horizon_ns, &mut due);
+        self.joiner.table.alarms.take_due(self.fleet.alarm_ns, &mut due);
         due.iter().take(CHUNK).for_each(|&slot| self.joiner.table.warm(slot));
         for (index, &slot) in due.iter().enumerate() {
             if let Some(&later) = due.get(index + CHUNK) {
@@ -151,7 +152,7 @@ impl Joining<'_> {
     /// Returns the stub's slot, unless it could be dealt with at once.
     fn take(&mut self, stub: &Stub) -> Option<Slot> {
         let (mut sharing, mut last, mut announced) = (0, None, None);
-        for (slot, other) in self.joiner.table.with_seq(stub.span.seq) {
+        for (slot, other) in self.joiner.table.with_seq(join_number(&stub.span)) {
             if other.stub.spot.is_none_or(|spot| stub.spot == Some(spot))
                 && identity(&other.stub.span) == identity(&stub.span)
             {
@@ -160,9 +161,9 @@ impl Joining<'_> {
             (sharing, last) = (sharing + 1, Some(slot));
         }
         if let Some(slot) = announced {
-            let (deadline_ns, came_late) = (self.deadline_ns(stub), self.comes_late(stub));
             let waiting = &mut self.joiner.table[slot];
-            *waiting = Waiting { stub: *stub, deadline_ns, came_late, answered: false, unobserved: false, ..*waiting };
+            (waiting.stub, waiting.answered, waiting.unobserved) = (*stub, false, false);
+            self.set_deadline(slot);
             return Some(slot);
         }
         match last {
@@ -177,31 +178,21 @@ impl Joining<'_> {
             }
             None => {
                 let slot = self.insert(stub, false);
-                let deadline_ns = self.joiner.table[slot].deadline_ns;
-                let alarm_ns = match stub.spot {
-                    None => deadline_ns,
+                match stub.spot {
                     // Most such stubs are met within moments, so judging them now would be wasted.
-                    Some(_) if self.fleet.may_be_monitored(stub.span.peer) => {
-                        deadline_ns.min(self.fleet.horizon_ns.saturating_add(FIRST_CHECK_NS))
-                    }
+                    _ if self.fleet.may_be_monitored(&stub.span) => self.wait(slot, FIRST_CHECK_NS),
+                    None => self.sleep(slot),
                     Some(_) => return Some(slot),
-                };
-                self.joiner.table.alarms.set(slot, alarm_ns);
+                }
             }
         }
         None
     }
 
     fn insert(&mut self, stub: &Stub, has_company: bool) -> Slot {
-        let slot = self.joiner.table.insert(stub, self.deadline_ns(stub), has_company);
-        self.joiner.table[slot].came_late = self.comes_late(stub);
+        let slot = self.joiner.table.insert(stub, i64::MAX, has_company);
+        self.set_deadline(slot);
         slot
-    }
-
-    /// By the clock, since a horizon that has stood still leaps ahead without the hosts that are overdue.
-    fn comes_late(&self, stub: &Stub) -> bool {
-        let Fleet { now_ns, horizon_ns, .. } = self.fleet;
-        now_ns.max(horizon_ns).saturating_sub(stub.fragment_end_ns) > BACKLOGGED_AFTER_NS
     }
 
     /// The usual case, which needs neither clocks nor routes.
@@ -210,33 +201,37 @@ impl Joining<'_> {
         stub.spot.is_some()
             && !other.is_open()
             && other.stub.span.kind != stub.span.kind
-            && Pair::of(&stub.span, &other.stub.span).client_end_agrees()
+            && Pair::of(&stub.span, &other.stub.span).is_certain()
     }
 
-    fn deadline_ns(&self, stub: &Stub) -> i64 {
-        let Fleet { now_ns, horizon_ns, .. } = self.fleet;
-        if stub.spot.is_none() {
-            return now_ns.saturating_add(OPEN_KEPT_NS);
+    fn set_deadline(&mut self, slot: Slot) {
+        let (&Fleet { now_ns, horizon_ns, .. }, waiting) = (self.fleet, &mut self.joiner.table[slot]);
+        if waiting.stub.spot.is_none() {
+            waiting.deadline_ns = now_ns.saturating_add(OPEN_KEPT_NS);
+            return;
         }
-        // A span ends before it arrives, whatever its clock says. One that arrives past its deadline gets a new one,
-        // so that what was held up together is still assembled together.
-        let ended_ns = stub.fragment_end_ns.min(*now_ns);
-        let deadline_ns = ended_ns.saturating_add(WAIT_NS);
+        // A span ends before it arrives, whatever its clock says.
+        let ended_ns = waiting.stub.fragment_end_ns.min(now_ns);
+        waiting.deadline_ns = ended_ns.saturating_add(WAIT_NS).max(horizon_ns.saturating_add(WAIT_NS_MIN));
+        // By the clock, since a horizon that has stood still leaps ahead without the hosts that are overdue.
+        waiting.came_late = now_ns.max(horizon_ns).saturating_sub(ended_ns) > BACKLOGGED_AFTER_NS;
         // A new seat has no horizon yet, and the first that it hears may be anything up to now.
-        let passed_ns = if *horizon_ns == i64::MIN { now_ns } else { horizon_ns };
-        let is_backlogged =
-            passed_ns.saturating_sub(ended_ns) > BACKLOGGED_AFTER_NS && self.fleet.awaits_backlog(ended_ns);
-        match deadline_ns > *passed_ns && !is_backlogged {
-            true => deadline_ns.max(passed_ns.saturating_add(WAIT_NS_MIN)),
-            false => now_ns.saturating_add(WAIT_NS),
-        }
+        let age_ns = if horizon_ns == i64::MIN { now_ns } else { horizon_ns }.saturating_sub(ended_ns);
+        // What was held up together is still assembled together.
+        let is_overdue = age_ns >= WAIT_NS || age_ns > BACKLOGGED_AFTER_NS && self.fleet.awaits_backlog(ended_ns);
+        waiting.grace_ns = match (is_overdue, horizon_ns) {
+            (true, _) => now_ns.saturating_add(WAIT_NS),
+            (false, i64::MIN) => now_ns.saturating_add(WAIT_NS_MIN),
+            (false, _) => i64::MIN,
+        };
     }
 
     fn is_past_deadline(&self, slot: Slot) -> bool {
-        let waiting = &self.joiner.table[slot];
-        let ended_ns = waiting.stub.fragment_end_ns;
-        let came_late = waiting.came_late && !waiting.is_open() && !waiting.answered;
-        self.fleet.horizon_ns >= waiting.deadline_ns && !(came_late && self.fleet.awaits_backlog(ended_ns))
+        let (waiting, fleet) = (&self.joiner.table[slot], self.fleet);
+        let has_grace = || {
+            fleet.now_ns < waiting.grace_ns || waiting.came_late && fleet.awaits_backlog(waiting.stub.fragment_end_ns)
+        };
+        fleet.has_passed(waiting.deadline_ns) && (waiting.is_open() || waiting.answered || !has_grace())
     }
 
     fn examine(&mut self, slot: Slot) {
@@ -252,42 +247,42 @@ impl Joining<'_> {
         match waiting.partner.map_or_else(|| search(table, slot, self.fleet), Search::Found) {
             Search::Found(_) if !self.fleet.is_settled => self.joiner.unsettled.push(slot),
             Search::Found(partner) => self.examine_pair(slot, partner),
-            Search::Nobody if waiting.answered && waiting.awaits_proof => self.examine_for_proof(slot),
+            Search::Nobody if waiting.is_open() => self.examine_unlinked(slot),
             _ if waiting.is_open() || waiting.answered => self.sleep(slot),
-            Search::Unsure if is_past_deadline => self.let_go(slot, Absence::Gap(Gap::AmbiguousJoin), None),
+            Search::Unsure if is_past_deadline => self.let_go(slot, Edge::Broken(Gap::AmbiguousJoin), None),
             Search::Unsure => self.wait(slot, RECHECK_NS),
             Search::Nobody => self.examine_alone(slot, is_past_deadline),
         }
     }
 
     fn examine_alone(&mut self, slot: Slot, is_past_deadline: bool) {
-        let Stub { span, fragment_end_ns, .. } = &self.joiner.table[slot].stub;
-        let lone = LoneSpan::new(span, self.fleet).after(*fragment_end_ns, GAP_KEPT_NS);
-        let absence = lone.judge(is_past_deadline);
+        let Waiting { stub: Stub { span, fragment_end_ns, .. }, has_taught, .. } = &self.joiner.table[slot];
+        let lone = LoneSpan::new(span, *fragment_end_ns, self.fleet);
+        let Some(edge) = lone.judge(is_past_deadline) else { return self.joiner.unsettled.push(slot) };
         self.joiner.lessons.missing_calls.extend(lone.missing_call());
         self.joiner.lessons.unjoined_ends.extend(lone.unjoined_end());
-        if let Absence::Wait(wait_ns) = absence {
+        if let Edge::Pending(wait_ns) = edge {
             return self.wait(slot, wait_ns);
         }
-        let lesson = lone.lesson(absence, self.joiner.is_sampled(span));
+        let lesson = lone.lesson(edge, self.joiner.is_sampled(span)).filter(|_| !has_taught);
         self.joiner.lessons.routes.extend(lesson);
-        self.joiner.lessons.routes.extend((absence == Absence::Unobserved).then(|| lone.connection_lesson()).flatten());
-        self.joiner.table[slot].awaits_proof = lone.awaits_proof();
-        self.let_go(slot, absence, None);
+        if !is_past_deadline && lone.is_first_miss(edge) {
+            self.joiner.table[slot].has_taught = true;
+            return self.wait(slot, RECHECK_NS);
+        }
+        self.let_go(slot, edge, None);
     }
 
-    /// It is still here, so its other side would have met it.
-    fn examine_for_proof(&mut self, slot: Slot) {
-        let lone = LoneSpan::new(&self.joiner.table[slot].stub.span, self.fleet);
-        match lone.proof_due_ns() {
-            Some(due_ns @ 1..) if lone.awaits_proof() => return self.wait(slot, due_ns.min(2 * SECOND_NS)),
-            Some(0) => {
-                let lesson = lone.connection_lesson().or_else(|| lone.lesson(Absence::Unobserved, false));
-                self.joiner.lessons.routes.extend(lesson);
+    /// A request that has lost its call says so before it is linked, since its caller's request may be held for that.
+    fn examine_unlinked(&mut self, slot: Slot) {
+        let span = &self.joiner.table[slot].stub.span;
+        if span.kind == Kind::Server && span.end_ns.is_some() && self.fleet.may_be_monitored(span) {
+            let lone = LoneSpan::new(span, self.fleet.now_ns, self.fleet);
+            if !lone.is_due() {
+                return self.wait(slot, RECHECK_NS);
             }
-            _ => {}
+            self.joiner.lessons.missing_calls.extend(lone.missing_call());
         }
-        self.joiner.table[slot].awaits_proof = false;
         self.sleep(slot);
     }
 
@@ -317,29 +312,34 @@ impl Joining<'_> {
         };
         // A call with no end yet may never be stored, so it cannot be named.
         let cause = (partner.kind == Kind::Client && partner.end_ns.is_some()).then(|| cause_of(partner));
-        let (host, is_past_deadline) = (partner.instance.host(), self.is_past_deadline(held));
+        let (host, coverage) = (partner.instance.host(), &self.fleet.coverage);
+        let is_past_deadline = self.is_past_deadline(held) && !coverage.is_awaited(host, waiting.stub.fragment_end_ns);
+        let has_stalled = || match partner.end_ns {
+            Some(_) => coverage.is_silent_for(host, WRITTEN_OFF_AFTER_NS),
+            None => coverage.has_stalled(host),
+        };
         // A callee that answered has ended, whatever its agent says.
         let is_overdue = cannot_fit && partner.end_ns.is_none() && !pair.client.failed();
         if cannot_fit && !is_overdue {
-            self.let_go(held, Absence::Elsewhere, cause);
+            self.let_go(held, Edge::Elsewhere, cause);
         } else if is_past_deadline && is_overdue {
-            self.let_go(held, Absence::Gap(Gap::CalleeMissing(Some(host))), None);
-        } else if is_past_deadline && self.fleet.has_stalled(host) {
-            self.let_go(held, Absence::Gap(self.fleet.blame(host)), cause);
+            self.let_go(held, Edge::Broken(Gap::CalleeMissing(Some(host))), None);
+        } else if is_past_deadline && has_stalled() {
+            self.let_go(held, Edge::Broken(coverage.blame(host)), cause);
         } else if is_past_deadline && self.has_vanished(open) {
             let missing = if partner.kind == Kind::Client { Gap::CallerMissing } else { Gap::CalleeMissing };
-            self.let_go(held, Absence::Gap(missing(Some(host))), None);
+            self.let_go(held, Edge::Broken(missing(Some(host))), None);
         } else {
-            self.wait(held, RECHECK_NS);
+            self.wait(held, if partner.end_ns.is_some() { RECHECK_NS_MAX } else { RECHECK_NS });
         }
     }
 
-    /// Its host has reported on without announcing it again, as after a crash of its agent.
+    /// Its host has been linked on without announcing it again, as after a crash of its agent.
     fn has_vanished(&self, open: Slot) -> bool {
         let Waiting { stub, deadline_ns, .. } = &self.joiner.table[open];
         let announced_ns = deadline_ns.saturating_sub(OPEN_KEPT_NS);
-        let reported_ns = self.fleet.reported_until_ns(stub.span.instance.host()).min(self.fleet.now_ns);
-        reported_ns.saturating_sub(announced_ns) > 2 * Linked::ANNOUNCE_EVERY_NS
+        let linked_ns = self.fleet.coverage.linked_ns(stub.span.instance.host()).min(self.fleet.now_ns);
+        linked_ns.saturating_sub(announced_ns) > 2 * Linked::ANNOUNCE_EVERY_NS
     }
 
     /// Both sides are in fragments, so the call is decided for good.
@@ -350,7 +350,7 @@ impl Joining<'_> {
         let fits = pair.fits(self.fleet);
         match (client.stub.spot, server.stub.spot) {
             (Some(to), Some(callee)) if fits && !client.answered && !server.answered => {
-                let is_twin = pair.client_end_agrees() && pair.client.method == pair.server.method;
+                let is_twin = pair.is_twin();
                 let (gap, cause) = (None, None);
                 self.post.verdict(Verdict { to, beyond: Beyond::Partner(callee.home), is_twin, gap, cause });
                 if seat_at(to.home.place) != seat_at(callee.home.place) {
@@ -380,7 +380,7 @@ impl Joining<'_> {
             lessons.services.push([pair.client, pair.server].map(|span| span.instance.service()));
             // Stubs that are sent again can come before their hosts' anchors, which alone show that a call is stale.
             let is_sound = |sample: &ClockSample| {
-                sample.hosts.iter().all(|&host| self.fleet.has_heard(host))
+                sample.hosts.iter().all(|&host| self.fleet.coverage.has_heard(host))
                     && !self.fleet.clocks.is_stale(sample, [pair.client, pair.server], self.fleet.now_ns)
             };
             lessons.clocks.extend(ClockSample::of(pair.client, pair.server).filter(is_sound));
@@ -398,22 +398,19 @@ impl Joining<'_> {
         }
     }
 
-    fn let_go(&mut self, slot: Slot, absence: Absence, cause: Option<Cause>) {
-        let (beyond, gap, kept_ns) = match absence {
-            Absence::Gap(gap) => (Beyond::Nothing, Some(gap), GAP_KEPT_NS),
-            Absence::Unobserved => (Beyond::Unobserved, None, WAIT_NS),
-            Absence::Elsewhere | Absence::Wait(_) => (Beyond::Nothing, None, GAP_KEPT_NS),
+    fn let_go(&mut self, slot: Slot, edge: Edge, cause: Option<Cause>) {
+        let (beyond, gap, kept_ns) = match edge {
+            Edge::Broken(gap) => (Beyond::Nothing, Some(gap), GAP_KEPT_NS),
+            Edge::Outside => (Beyond::Unobserved, None, WAIT_NS),
+            Edge::Elsewhere | Edge::Pending(_) => (Beyond::Nothing, None, GAP_KEPT_NS),
         };
         let waiting = &mut self.joiner.table[slot];
-        let (awaits_proof, kept_ns) = (waiting.awaits_proof, if waiting.awaits_proof { GAP_KEPT_NS } else { kept_ns });
         (waiting.answered, waiting.deadline_ns) = (true, self.fleet.horizon_ns.saturating_add(kept_ns));
         waiting.unobserved = beyond == Beyond::Unobserved;
         let (stub, is_alone) = (waiting.stub, waiting.partner.is_none());
         self.send(&stub, beyond, gap, cause);
         if is_alone && self.joiner.table.len() > STUBS_KEPT_MAX {
             self.joiner.table.remove(slot);
-        } else if awaits_proof {
-            self.wait(slot, RECHECK_NS);
         } else {
             self.sleep(slot);
         }
@@ -426,14 +423,23 @@ impl Joining<'_> {
     }
 
     fn wait(&mut self, slot: Slot, wait_ns: i64) {
-        let (horizon_ns, deadline_ns) = (self.fleet.horizon_ns, self.joiner.table[slot].deadline_ns);
-        let again_ns = horizon_ns.saturating_add(wait_ns);
-        self.joiner.table.alarms.set(slot, if deadline_ns > horizon_ns { again_ns.min(deadline_ns) } else { again_ns });
+        let (waiting, fleet) = (&self.joiner.table[slot], self.fleet);
+        let left_ns =
+            waiting.deadline_ns.saturating_sub(fleet.horizon_ns).max(waiting.grace_ns.saturating_sub(fleet.now_ns));
+        self.ring_after(slot, if left_ns > 0 { wait_ns.min(left_ns) } else { wait_ns });
     }
 
     fn sleep(&mut self, slot: Slot) {
-        let deadline_ns = self.joiner.table[slot].deadline_ns;
-        self.joiner.table.alarms.set(slot, deadline_ns.max(self.fleet.horizon_ns));
+        let deadline_ns = &mut self.joiner.table[slot].deadline_ns;
+        if *deadline_ns <= self.fleet.horizon_ns && !self.fleet.has_passed(*deadline_ns) {
+            // Cluster time has leapt over its stay.
+            *deadline_ns = self.fleet.horizon_ns.saturating_add(GAP_KEPT_NS);
+        }
+        self.ring_after(slot, self.joiner.table[slot].deadline_ns.saturating_sub(self.fleet.horizon_ns).max(0));
+    }
+
+    fn ring_after(&mut self, slot: Slot, wait_ns: i64) {
+        self.joiner.table.alarms.set(slot, self.fleet.alarm_ns.saturating_add(wait_ns));
     }
 }
 

@@ -2,24 +2,26 @@
 //!
 //! A fragment stays on the shard that accepted it, its *home*. Each of its spans sends a *stub* to the shard that owns
 //! the span's TCP sequence number, where the two sides of a call meet (`join`). That shard answers with a *verdict*:
-//! where the callee's fragment lives, or why the other side will not come (`absence`). A fragment that has no caller
+//! where the callee's fragment lives, or why the other side will not come (`edge`). A fragment that has no caller
 //! is a root. It *claims* its callees, each of which moves to the root and claims its own (`gather`), so a fragment
 //! crosses the network once. The root's home then corrects the clocks and seals the tree (`seal`).
 //!
 //! In a cluster a fragment stays at its home until its trace is committed, so that the loss of a seat undoes only what
 //! touched that seat (`gather::repair`).
 
-mod absence;
 mod addresses;
 mod assembler;
 mod clock_tree;
 mod clocks;
 mod connections;
+mod coverage;
+mod edge;
 mod fleet;
 mod gather;
 mod habits;
 mod hush;
 mod join;
+mod lore;
 mod losses;
 mod lost_calls;
 mod mail;
@@ -27,7 +29,6 @@ mod pairing;
 mod placement;
 mod post;
 mod progress;
-mod proof;
 mod reasons;
 mod renumbering;
 mod roles;
@@ -46,6 +47,8 @@ use reqpath_records::MILLISECOND_NS;
 pub use assembler::{Assembler, Step};
 pub use clock_tree::ClockSample;
 pub use clocks::{ClockReport, Clocks};
+pub use coverage::{Backlog, Holder};
+pub use ipnet::IpNet;
 pub use reasons::explain_reason;
 pub use tree::Origin;
 pub use wire::envelope::MalformedMessage;

@@ -17,7 +17,7 @@ pub(crate) struct LostCall {
     pub until_ns: i64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct LostCalls {
     periods: FxHashMap<[u8; 16], Vec<(i64, i64)>>,
     /// What the other seats have yet to hear.

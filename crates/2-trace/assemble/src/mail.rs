@@ -52,7 +52,7 @@ pub(crate) struct Spot {
 /// One side of a call, looking for the other.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Stub {
-    /// Only its core and its start, and a call's id.
+    /// Only its core, its start, a call's id, and the facts that bear on its join.
     pub span: Span,
     /// `None` for a span that is in no fragment yet. It will send a second stub, and needs no verdict until then.
     /// Nor has one of [`Mail::sealed_calls`] any.
@@ -178,6 +178,12 @@ impl Mail<'_> {
         self.claims.clear();
         self.deliveries.clear();
     }
+}
+
+/// What the two sides of a call meet by.
+#[inline]
+pub(crate) fn join_number(span: &Span) -> u32 {
+    span.facts.join_key.map_or(span.seq, |key| key.bits() as u32)
 }
 
 /// Spreads sequence numbers evenly, however regular they are. Separate bits choose the sector, the lane and the sample.

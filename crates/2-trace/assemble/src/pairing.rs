@@ -2,6 +2,7 @@
 
 use reqpath_records::{Kind, MILLISECOND_NS, SECOND_NS, Span};
 
+use crate::addresses::peer_of;
 use crate::connections::Connection;
 use crate::fleet::Fleet;
 use crate::routes::{Outcome, RouteKey, RouteLesson};
@@ -20,8 +21,7 @@ pub(crate) struct Pair<'a> {
 /// The evidence that a pair is one call, with the weightiest first, so that the greater is the likelier.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Evidence {
-    /// An ephemeral port and a sequence number do not agree by chance.
-    pub client_end_agrees: bool,
+    pub is_certain: bool,
     server_end_agrees: bool,
     times_agree: bool,
     methods_agree: bool,
@@ -33,23 +33,33 @@ impl<'a> Pair<'a> {
         if one.kind == Kind::Client { Pair { client: one, server: other } } else { Pair { client: other, server: one } }
     }
 
-    pub fn client_end_agrees(self) -> bool {
-        self.client.local == self.server.peer
+    /// A join key does not agree by chance, and nor do an ephemeral port and a sequence number together.
+    pub fn is_certain(self) -> bool {
+        match (self.client.facts.join_key, self.server.facts.join_key) {
+            (None, None) => talks_to(self.server, self.client),
+            (one, other) => one == other,
+        }
+    }
+
+    /// Whether the server span can leave to the client span all that [a twin shares](crate::wire).
+    pub fn is_twin(self) -> bool {
+        let Pair { client, server } = self;
+        (client.local, client.method, client.seq) == (server.peer, server.method, server.seq)
     }
 
     /// `None` if the two cannot be one call.
     pub fn evidence(self, fleet: &Fleet) -> Option<Evidence> {
         let apart_ns = self.apart_ns(fleet).saturating_sub(self.uncertainty_ns(fleet));
         let evidence = Evidence {
-            client_end_agrees: self.client_end_agrees(),
-            server_end_agrees: self.client.peer == self.server.local,
+            is_certain: self.is_certain(),
+            server_end_agrees: talks_to(self.client, self.server),
             times_agree: apart_ns <= TIGHT_NS,
             methods_agree: self.client.method == self.server.method || self.client.opaque || self.server.opaque,
         };
-        let is_possible = evidence.client_end_agrees
-            || evidence.methods_agree && apart_ns <= LOOSE_NS
-            || evidence.server_end_agrees && evidence.times_agree;
-        is_possible.then_some(evidence)
+        let has_key = self.client.facts.join_key.or(self.server.facts.join_key).is_some();
+        let is_likely =
+            evidence.methods_agree && apart_ns <= LOOSE_NS || evidence.server_end_agrees && evidence.times_agree;
+        (evidence.is_certain || is_likely && !has_key).then_some(evidence)
     }
 
     /// Whether there is no need to wait for a better partner: each end that differs is known to be translated.
@@ -64,7 +74,7 @@ impl<'a> Pair<'a> {
     /// Whether every host has reported past all that could be a better partner.
     pub fn has_no_rival_to_come(self, fleet: &Fleet) -> bool {
         let ended_ns = fleet.clocks.correct(self.client.instance.host(), self.client.last_ns());
-        ended_ns.saturating_add(LOOSE_NS) < fleet.all_reported_ns
+        ended_ns.saturating_add(LOOSE_NS) < fleet.all_reported_ns()
     }
 
     /// How far outside the client span the server span begins, by corrected time.
@@ -95,7 +105,7 @@ impl<'a> Pair<'a> {
     /// Whether a server span that is in no fragment yet is already too long to fit.
     pub fn server_has_outlived_client(self, fleet: &Fleet) -> bool {
         // The link stage may hold a request for a while after its end.
-        let open_until_ns = fleet.linked_ns(self.server.instance.host()).saturating_sub(SECOND_NS);
+        let open_until_ns = fleet.coverage.own_reported_ns(self.server.instance.host()).saturating_sub(SECOND_NS);
         let so_far = Span { end_ns: self.server.end_ns.or(Some(open_until_ns)), ..*self.server };
         !Pair { server: &so_far, ..self }.fits(fleet)
     }
@@ -120,6 +130,10 @@ impl<'a> Pair<'a> {
     }
 }
 
+fn talks_to(span: &Span, other: &Span) -> bool {
+    span.peer == other.local || span.facts.real_peer == Some(other.local)
+}
+
 fn duration_ns(span: &Span) -> i64 {
     span.last_ns().saturating_sub(span.start_ns)
 }
@@ -133,11 +147,11 @@ pub(crate) fn route_lesson(
     sampled: bool,
     fleet: &Fleet,
 ) -> Option<RouteLesson> {
-    let translated = span.peer != other.local;
+    let translated = peer_of(span) != other.local;
     if !(sampled || mistaken || translated) {
         return None;
     }
-    let hidden = span.local.octets != other.peer.octets;
+    let hidden = span.local.octets != peer_of(other).octets;
     let (key, other) = (RouteKey::of(span), other.instance);
     let is_news = || fleet.routes.get(&key).is_none_or(|route| route.would_learn_from(other.host()));
     let outcome = Outcome::Joined { other, translated, hidden, mistaken };

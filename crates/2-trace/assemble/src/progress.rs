@@ -1,35 +1,27 @@
 //! What every seat is told of a host.
 
-use reqpath_records::{ClockAnchor, HostProgress, Name};
-use serde::{Deserialize, Serialize};
+use reqpath_records::{ClockAnchor, HostProgress, Name, Uncovered};
 
-/// How far a host has been linked is rounded down, to about a millisecond.
-pub(crate) const LINKED_SHIFT: u32 = 20;
+/// How far a host has reported is rounded down, to about a millisecond.
+pub(crate) const REPORTED_SHIFT: u32 = 20;
 
 pub(crate) struct Progress {
     pub host: Name,
-    /// As in [`HostProgress`], like the next two.
-    pub linked_ns: i64,
+    /// On the host's clock. Every span that began before it has sent a stub.
+    pub reported_ns: i64,
+    /// How far the host's linking trails that.
+    pub unlinked_s: u32,
+    /// As in [`HostProgress`], like the rest.
     pub anchor: Option<ClockAnchor>,
     pub last: bool,
-    pub blind: Vec<Blind>,
-}
-
-/// A time on the host's clock in which its agent may have missed spans.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Blind {
-    pub from_ns: i64,
-    pub until_ns: i64,
-    /// The agent did not run at all.
-    pub is_pause: bool,
+    pub is_declared: bool,
+    pub uncovered: Vec<Uncovered>,
 }
 
 impl Progress {
-    pub fn of(progress: &HostProgress) -> Self {
-        let &HostProgress { host, linked_ns, anchor, lossy_ns, paused_ns, last, .. } = progress;
-        let blind = [(paused_ns, true), (lossy_ns, false)]
-            .into_iter()
-            .filter_map(|(period, is_pause)| period.map(|(from_ns, until_ns)| Blind { from_ns, until_ns, is_pause }));
-        Progress { host, linked_ns: linked_ns >> LINKED_SHIFT << LINKED_SHIFT, anchor, last, blind: blind.collect() }
+    pub fn of(progress: &HostProgress, unlinked_s: u32) -> Self {
+        let &HostProgress { host, linked_ns, anchor, last, is_declared, ref uncovered, .. } = progress;
+        let reported_ns = linked_ns >> REPORTED_SHIFT << REPORTED_SHIFT;
+        Progress { host, reported_ns, unlinked_s, anchor, last, is_declared, uncovered: uncovered.clone() }
     }
 }

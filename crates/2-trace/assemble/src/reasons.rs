@@ -9,8 +9,8 @@ pub(crate) enum Gap {
     AgentDropped(Name),
     /// The cluster has the host's spans, and cannot read them.
     OutOfReach(Name),
-    /// The other side may be behind an address that is not known yet, on this host, which is behind.
-    PeerUnproven(Name),
+    /// It is unknown whether the peer has an agent. With a host that could be it, and has not reported that far.
+    PeerUnproven(Option<Name>),
     /// With the host that should have recorded it, if there is only one.
     CalleeMissing(Option<Name>),
     CallerMissing(Option<Name>),
@@ -46,7 +46,7 @@ impl From<Gap> for Reason {
             Gap::AgentSilent(host) => ("agent_silent", Some(host)),
             Gap::AgentDropped(host) => ("agent_dropped", Some(host)),
             Gap::OutOfReach(host) => ("out_of_reach", Some(host)),
-            Gap::PeerUnproven(host) => ("peer_unproven", Some(host)),
+            Gap::PeerUnproven(host) => ("peer_unproven", host),
             Gap::CalleeMissing(host) => ("callee_missing", host),
             Gap::CallerMissing(host) => ("caller_missing", host),
             Gap::Renumbered(host) => ("renumbered", Some(host)),
@@ -65,9 +65,14 @@ impl From<Gap> for Reason {
     }
 }
 
-/// Whether it says that the matcher left out a link.
-pub(crate) fn lacks_links(reason: &Reason) -> bool {
-    matches!(reason.code.as_str(), "parent_missing" | "parent_not_found" | "matcher_failed")
+/// The probability that a tree with this reason has all its spans and links.
+pub(crate) fn chance_of_wholeness(reason: &Reason) -> f32 {
+    match reason.code.as_str() {
+        "late" => 1.0,
+        // These say that it cannot be told.
+        "peer_unproven" | "agent_dropped" | "calls_missing" | "end_not_seen" => 0.5,
+        _ => 0.0,
+    }
 }
 
 /// A sentence for the reader of an incomplete trace. A code that is not known here is returned as it is.
@@ -78,6 +83,9 @@ pub fn explain_reason(reason: Reason) -> String {
         "agent_silent" => format!("The agent on {host} was silent."),
         "agent_dropped" => format!("The agent on {host} lost data during this request."),
         "out_of_reach" => format!("The cluster could not read the spans of {host}, since nodes were out of reach."),
+        "peer_unproven" if reason.subject.is_none() => {
+            "A call's other side was not found, and may have been on a host with an agent.".into()
+        }
         "peer_unproven" => format!("A call's other side may be on {host}, whose agent had not caught up."),
         "callee_missing" => format!("A call was made, but {host} has no record of serving it."),
         "caller_missing" => format!("This request was served, but {host} has no record of making it."),

@@ -26,7 +26,7 @@ impl End {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Renumbering {
     lone_sides: FxHashMap<(Endpoint, Endpoint), Kind>,
     /// From a client's address to a server.

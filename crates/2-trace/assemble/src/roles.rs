@@ -1,53 +1,65 @@
 //! What each host runs, and what those services serve and call, as every seat's glossary tells.
 
-use reqpath_records::{Instance, Kind, Name, Span};
+use reqpath_records::{Kind, Name, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-#[derive(Default)]
+/// One side of a method. All calls that cannot be read count as one, since their two sides may be named differently.
+pub(crate) type Work = (Kind, Option<Name>);
+
+pub(crate) fn work_of(span: &Span) -> Work {
+    (span.kind, (!span.opaque).then_some(span.method))
+}
+
+#[derive(Clone, Default)]
 pub(crate) struct Roles {
     /// By host.
     services: FxHashMap<Name, Vec<Name>>,
-    /// Services with the methods that they serve or call.
-    uses: FxHashSet<(Name, Kind, Name)>,
-    servers: FxHashSet<Name>,
+    /// The services that have done it.
+    doers: FxHashMap<Work, Vec<Name>>,
+    /// Services with the kinds of span that they have had.
+    sides: FxHashSet<(Name, Kind)>,
+}
+
+fn add(names: &mut Vec<Name>, name: Name) {
+    if !names.contains(&name) {
+        names.push(name);
+    }
 }
 
 impl Roles {
-    pub fn note_instance(&mut self, instance: Instance) {
-        if !self.runs(instance.host(), instance.service()) {
-            self.services.entry(instance.host()).or_default().push(instance.service());
-        }
+    pub fn note_service(&mut self, host: Name, service: Name) {
+        add(self.services.entry(host).or_default(), service);
     }
 
-    pub fn note_use(&mut self, service: Name, kind: Kind, method: Name) {
-        self.uses.insert((service, kind, method));
-        self.servers.extend((kind == Kind::Server).then_some(service));
+    pub fn note_work(&mut self, service: Name, work: Work) {
+        add(self.doers.entry(work).or_default(), service);
+        self.sides.insert((service, work.0));
     }
 
     pub fn forget(&mut self, host: Name) {
         self.services.remove(&host);
     }
 
-    pub fn runs(&self, host: Name, service: Name) -> bool {
-        self.services.get(&host).is_some_and(|services| services.contains(&service))
+    pub fn services(&self, host: Name) -> &[Name] {
+        self.services.get(&host).map_or(&[], Vec::as_slice)
     }
 
-    /// It has had no span, so it may run anything.
-    pub fn is_idle(&self, host: Name) -> bool {
-        !self.services.contains_key(&host)
+    pub fn has_served(&self, service: Name) -> bool {
+        self.sides.contains(&(service, Kind::Server))
     }
 
-    /// Whether a service on the host has served what this span calls, or called what it serves.
-    pub fn has_other_side(&self, host: Name, span: &Span) -> bool {
+    pub fn knows(&self, service: Name) -> bool {
+        self.has_served(service) || self.sides.contains(&(service, Kind::Client))
+    }
+
+    /// The services that have served what this span calls, or called what it serves.
+    pub fn counterparts(&self, span: &Span) -> &[Name] {
         let other = if span.kind == Kind::Client { Kind::Server } else { Kind::Client };
-        self.services.get(&host).is_some_and(|all| all.iter().any(|&it| self.uses.contains(&(it, other, span.method))))
+        self.doers.get(&(other, work_of(span).1)).map_or(&[], Vec::as_slice)
     }
 
-    /// Whether all that the host is known to run has other work than the other side of this span. A service that has
-    /// never served anything may be waiting for its first connection.
-    pub fn rule_out(&self, host: Name, span: &Span) -> bool {
-        let is_known = |service: &Name| span.kind == Kind::Server || self.servers.contains(service);
-        let are_known = self.services.get(&host).is_some_and(|services| services.iter().all(is_known));
-        are_known && !span.opaque && !self.has_other_side(host, span)
+    pub fn work_of(&self, services: &FxHashSet<Name>) -> impl Iterator<Item = (Name, Work)> {
+        let all = self.doers.iter().take_while(|_| !services.is_empty());
+        all.flat_map(|(&work, doers)| doers.iter().filter(|it| services.contains(it)).map(move |&it| (it, work)))
     }
 }

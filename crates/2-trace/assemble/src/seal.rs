@@ -6,7 +6,7 @@ use reqpath_records::{Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, SpanId, T
 use crate::fleet::Fleet;
 use crate::mail::Beyond;
 use crate::placement::Placement;
-use crate::reasons::{Gap, lacks_links};
+use crate::reasons::{Gap, chance_of_wholeness};
 use crate::tree::{PackedTree, Tree};
 use crate::wire::{Glossaries, Piece};
 
@@ -200,7 +200,7 @@ fn take_confidence(spans: &mut [PlacedSpan], reasons: &[Reason], shared: &mut Ve
         shared.extend(call.map(|call| (request.span.id, call)));
     }
     let of_root = spans[0].inference.as_ref().map_or(1.0, |link| link.confidence);
-    if reasons.iter().any(lacks_links) { 0.0 } else { of_requests * of_root }
+    of_requests * of_root * reasons.iter().map(chance_of_wholeness).product::<f32>()
 }
 
 fn is_inside((start_ns, end_ns): (i64, Option<i64>), request: &PlacedSpan) -> bool {

@@ -7,9 +7,10 @@ use rustc_hash::FxHashMap;
 const LEAF_AFTER_NS: i64 = 5 * SECOND_NS;
 const CALLEES_MAX: usize = 256;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Services(FxHashMap<Name, Service>);
 
+#[derive(Clone)]
 struct Service {
     first_seen_ns: i64,
     last_seen_ns: i64,

@@ -45,9 +45,7 @@ impl Shard {
     /// For a new seat. Only what it has learned stays.
     pub fn start_afresh(&mut self, post: Post) {
         let old = std::mem::replace(self, Shard::new(post));
-        (self.gatherer.habits, self.gatherer.losses, self.walker) =
-            (old.gatherer.habits, old.gatherer.losses, old.walker);
-        self.gatherer.losses.forget_held();
+        (self.gatherer.habits, self.walker) = (old.gatherer.habits, old.walker);
         self.gatherer.kept = Some(Default::default());
     }
 
@@ -60,7 +58,7 @@ impl Shard {
 
     /// In letters and alarms.
     pub fn work(&self, parcels: &[Parcel], fleet: &Fleet) -> usize {
-        letters_in(parcels.iter().map(Parcel::unread_bytes).sum()) + self.joiner.due_count(fleet.horizon_ns)
+        letters_in(parcels.iter().map(Parcel::unread_bytes).sum()) + self.joiner.due_count(fleet.alarm_ns)
     }
 
     pub fn pass(&mut self, parcels: Vec<Parcel>, fleet: &Fleet, glossaries: &Glossaries, tag: u16) {

@@ -24,7 +24,7 @@ struct Run {
     calls: u32,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Unreported {
     /// At most one of each for a monitored host.
     suspected: FxHashMap<Name, Run>,

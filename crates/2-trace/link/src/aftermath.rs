@@ -1,39 +1,61 @@
-//! The seconds after a gap in a host's capture, in which requests that were never seen still make calls.
+//! The time after a gap in a host's capture, in which requests that were never seen still make calls.
 
-use std::ops::Range;
+use std::collections::VecDeque;
 
-use reqpath_records::{Fragment, Name, Parentless, SECOND_NS};
-use rustc_hash::FxHashSet;
+use reqpath_records::{Fragment, Lapse, Name, Parentless, SECOND_NS, Span, Uncovered};
+use rustc_hash::FxHashMap;
 
 /// Most requests have made their calls by then.
-const LASTING_NS: i64 = 3 * SECOND_NS;
-/// Calls wait about this long for their verdict, so the aftermaths of gaps that are closer are joined.
-const REMEMBERED_NS: i64 = 10 * SECOND_NS;
+const LASTING_NS_MIN: i64 = 3 * SECOND_NS;
+const GAPS_MAX: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Aftermath {
-    /// On the host's clock.
-    period_ns: Range<i64>,
-    /// The services and methods of the calls that were background work at other times.
-    background: FxHashSet<[Name; 2]>,
+    /// The latest.
+    gaps: VecDeque<Uncovered>,
+    /// By service and method.
+    calls: FxHashMap<[Name; 2], Seen>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    as_background: bool,
+    /// The longest after a request's start that one made such a call.
+    delay_ns: i64,
+}
+
+fn kind(call: &Span) -> [Name; 2] {
+    [call.instance.service(), call.method]
 }
 
 impl Aftermath {
-    pub fn note_gap(&mut self, from_ns: i64, until_ns: i64) {
-        let Range { start, end } = self.period_ns;
-        let goes_on = start < end && (start..end.saturating_add(REMEMBERED_NS)).contains(&from_ns);
-        self.period_ns = if goes_on { start } else { from_ns }..until_ns.saturating_add(LASTING_NS);
+    pub fn note(&mut self, uncovered: &[Uncovered]) {
+        self.gaps.extend(uncovered.iter().filter(|period| period.lapse == Lapse::Paused));
+        self.gaps.drain(..self.gaps.len().saturating_sub(GAPS_MAX));
     }
 
-    /// Takes no call of that period for background work, unless others like it have been.
+    /// Takes no call for background work that a request from a gap could have made, unless others like it have been.
     pub fn review(&mut self, fragments: &mut [Fragment]) {
         for fragment in fragments {
-            let Fragment::Lone { call, why: why @ Parentless::Background } = fragment else { continue };
-            let kind = [call.instance.service(), call.method];
-            if !self.period_ns.contains(&call.start_ns) {
-                self.background.insert(kind);
-            } else if !call.is_blind_mark() && !self.background.contains(&kind) {
-                *why = Parentless::NotFound;
+            match fragment {
+                Fragment::Request { request, calls, .. } => {
+                    let delays = calls.iter().rev().map(|it| (it, it.span.start_ns.saturating_sub(request.start_ns)));
+                    for (call, delay_ns) in delays.take_while(|&(_, delay_ns)| delay_ns > LASTING_NS_MIN / 2) {
+                        let seen = self.calls.entry(kind(&call.span)).or_default();
+                        seen.delay_ns = seen.delay_ns.max(delay_ns);
+                    }
+                }
+                Fragment::Lone { call, why: why @ Parentless::Background } if !call.is_blind_mark() => {
+                    let seen = self.calls.entry(kind(call)).or_default();
+                    let began_after_ns =
+                        call.start_ns.saturating_sub(seen.delay_ns.saturating_mul(2).max(LASTING_NS_MIN));
+                    let follows = |gap: &Uncovered| gap.from_ns <= call.start_ns && began_after_ns < gap.until_ns;
+                    seen.as_background |= !self.gaps.iter().any(follows);
+                    if !seen.as_background {
+                        *why = Parentless::NotFound;
+                    }
+                }
+                _ => {}
             }
         }
     }

@@ -2,7 +2,8 @@
 
 use rayon::prelude::*;
 use reqpath_records::{
-    Batch, ClockAnchor, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span,
+    Batch, BatchEnd, ClockAnchor, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span,
+    Uncovered,
 };
 use rustc_hash::FxHashMap;
 
@@ -23,8 +24,6 @@ const CALM_ROUND_NS_MIN: i64 = 450 * MILLISECOND_NS;
 const HURRIED_ROUND_NS_MIN: i64 = 700 * MILLISECOND_NS;
 /// A calm host's round takes in the rest of the step if that is shorter than this.
 const REMNANT_NS_MAX: i64 = 350 * MILLISECOND_NS;
-/// A running agent cuts a batch several times in this.
-const PAUSE_NS_MIN: i64 = 900 * MILLISECOND_NS;
 /// A new linker learns from this many short rounds before it counts as calm.
 const SHORT_ROUNDS: u64 = 8;
 /// With this many requests open, a slowdown that is met in a long round spoils seconds of links.
@@ -55,8 +54,8 @@ pub struct HostLinker {
     unanchored: Vec<Batch>,
     /// Here or on an earlier owner. Until then nothing says that one will come.
     has_had_anchor: bool,
-    /// The watermark and anchor with which an earlier linker left off.
-    resumed_from: Option<(i64, ClockAnchor)>,
+    /// Its last batch, or an earlier linker's.
+    left_off: Option<BatchEnd>,
     /// The watermark when all unfinished spans were last announced.
     announced_ns: i64,
     /// The spans that were open when its agent fell silent. They stay announced until it is back.
@@ -71,36 +70,6 @@ struct Arrivals<'a> {
     open: Vec<&'a Span>,
 }
 
-/// For each batch: the watermark before it, and by how much the host's clock has been set since.
-fn beginnings_ns<'a>(before: &HostProgress, batches: &'a [Batch]) -> impl Iterator<Item = (i64, i64)> + use<'a> {
-    let next_anchor = |index: usize| batches[index..].iter().find_map(|batch| batch.anchor);
-    let ends = batches.iter().enumerate().map(move |(index, batch)| (batch.watermark_ns, next_anchor(index)));
-    let periods = std::iter::once((before.watermark_ns, before.anchor)).chain(ends.clone()).zip(ends);
-    periods.map(|((from_ns, old), (_, new))| {
-        let jump = old.zip(new).filter(|&(old, new)| new.has_jumped_from(old));
-        (from_ns, jump.map_or(0, |(old, new)| new.offset_ns.saturating_sub(old.offset_ns)))
-    })
-}
-
-/// A step can hold many seconds of batches, and a loss in one says nothing against the others.
-fn lossy_period_ns(before: &HostProgress, batches: &[Batch]) -> Option<(i64, i64)> {
-    let (first, last) = (batches.iter().position(|batch| batch.lossy)?, batches.iter().rfind(|batch| batch.lossy)?);
-    let (from_ns, jump_ns) = beginnings_ns(before, batches).nth(first)?;
-    Some((from_ns.saturating_add(jump_ns.min(0)).min(last.watermark_ns), last.watermark_ns))
-}
-
-/// The watermark is zero before the first batch.
-fn last_pause_ns(before: &HostProgress, batches: &[Batch]) -> Option<(i64, i64)> {
-    let pauses = beginnings_ns(before, batches).zip(batches).filter_map(|((from_ns, jump_ns), batch)| {
-        // An agent may come back under another clock. If its times run on, it is cluster time that has moved.
-        let (set_from_ns, until_ns) = (from_ns.saturating_add(jump_ns), batch.watermark_ns);
-        let runs_on = |from_ns: i64| (0..=PAUSE_NS_MIN).contains(&until_ns.saturating_sub(from_ns));
-        let has_run_on = from_ns == 0 || runs_on(from_ns) || runs_on(set_from_ns);
-        (!has_run_on && set_from_ns < until_ns).then_some((set_from_ns, until_ns))
-    });
-    pauses.last()
-}
-
 /// Judged by the batch itself, since a linker that has just been restored knows nothing of its instances' load.
 fn has_busy_instance(batch: &Batch) -> bool {
     let mut counts = FxHashMap::<Instance, usize>::default();
@@ -113,29 +82,17 @@ fn has_busy_instance(batch: &Batch) -> bool {
 
 impl HostLinker {
     pub fn new(host: Name, options: Options) -> Self {
-        let (addresses, anchor, lulls) = Default::default();
-        let progress = HostProgress {
-            host,
-            linked_ns: 0,
-            watermark_ns: 0,
-            addresses,
-            anchor,
-            lossy_ns: None,
-            paused_ns: None,
-            lulls,
-            last: false,
-        };
         HostLinker {
             options,
             effort: 1.0,
             rounds: 0,
             instances: Vec::new(),
             places: FxHashMap::default(),
-            progress,
+            progress: HostProgress::new(host),
             robbed: Robbed::default(),
             unanchored: Vec::new(),
             has_had_anchor: false,
-            resumed_from: None,
+            left_off: None,
             announced_ns: 0,
             left_open: Vec::new(),
             aftermath: Aftermath::default(),
@@ -157,7 +114,7 @@ impl HostLinker {
 
     /// Says that its first batch follows one with this watermark and anchor, so that a pause between them is told.
     pub fn resume_from(&mut self, watermark_ns: i64, anchor: ClockAnchor) {
-        self.resumed_from = Some((watermark_ns, anchor));
+        self.left_off = Some(BatchEnd { watermark_ns, anchor: Some(anchor), last: false });
     }
 
     /// The learned models, without any span.
@@ -192,25 +149,17 @@ impl HostLinker {
         Linked { is_undated: is_undated && !due.is_empty(), ..self.link(&due, library) }
     }
 
+    fn note_coverage(&mut self, batches: &[Batch]) {
+        self.progress.uncovered = Uncovered::among(self.left_off, batches);
+        self.left_off = batches.last().map(BatchEnd::of).or(self.left_off);
+        self.aftermath.note(&self.progress.uncovered);
+    }
+
     fn link(&mut self, batches: &[Batch], library: &Library) -> Linked {
-        self.progress.lossy_ns = lossy_period_ns(&self.progress, batches);
-        let resumed = self.resumed_from.filter(|_| self.rounds == 0).map(|(watermark_ns, anchor)| HostProgress {
-            watermark_ns,
-            anchor: Some(anchor),
-            ..self.progress.clone()
-        });
-        self.progress.paused_ns = last_pause_ns(resumed.as_ref().unwrap_or(&self.progress), batches);
+        self.note_coverage(batches);
         Lull::follow(&mut self.progress.lulls, batches);
         let mut first = 0;
         for (index, batch) in batches.iter().enumerate() {
-            // A quick restart is too short for a pause.
-            let restart =
-                (index == first && self.progress.last).then_some((self.progress.watermark_ns, batch.watermark_ns));
-            if let Some((from_ns, until_ns)) =
-                self.progress.paused_ns.filter(|it| it.1 == batch.watermark_ns).or(restart)
-            {
-                self.aftermath.note_gap(from_ns, until_ns);
-            }
             let moved_ns = batch.watermark_ns.saturating_sub(self.progress.watermark_ns);
             let is_final = batch.last || moved_ns < -CLOCK_STEP_NS;
             let left_ns = batches[batches.len() - 1].watermark_ns.saturating_sub(batch.watermark_ns);
@@ -243,7 +192,7 @@ impl HostLinker {
     /// Emits all that is held, for an agent that has gone silent. It may come back.
     pub fn flush(&mut self) -> Linked {
         let undated = std::mem::take(&mut self.unanchored);
-        self.progress.lossy_ns = lossy_period_ns(&self.progress, &undated);
+        self.note_coverage(&undated);
         undated.chunks(1).for_each(|batch| self.run_round(batch, batch[0].last, &Library::default()));
         let horizon = self.horizon(self.progress.watermark_ns, true);
         self.left_open.extend(self.instances.iter().flat_map(|linker| linker.window.open_spans()));
@@ -313,6 +262,7 @@ impl HostLinker {
         self.progress.addresses.clone_from(&newest.addresses);
         self.progress.anchor = newest.anchor;
         self.progress.last = newest.last;
+        self.progress.is_declared = newest.coverage.is_some();
     }
 
     fn arrivals_of<'a, 'b>(&mut self, instance: Instance, arrivals: &'b mut Vec<Arrivals<'a>>) -> &'b mut Arrivals<'a> {
@@ -436,7 +386,8 @@ mod tests {
         assert!(linker.step(std::slice::from_ref(&undated), &library).fragments.is_empty());
         let linked = linker.step(&[anchored(90_250, 0)], &library);
         assert_eq!((linked.fragments.len(), linked.progress.anchor.unwrap().offset_ns), (1, 0));
-        assert_eq!(linked.progress.paused_ns, Some((61 * SECOND_NS, 90 * SECOND_NS)));
+        let pause = Uncovered::within(61 * SECOND_NS, 90 * SECOND_NS).as_pause();
+        assert_eq!(linked.progress.uncovered, [Uncovered { anchor: linked.progress.anchor, ..pause }]);
         let mut successor = HostLinker::restore("host".into(), Options::default(), &linker.save()).unwrap();
         assert!(successor.step(&[undated], &library).fragments.is_empty());
         let flushed = successor.flush();

@@ -123,8 +123,9 @@ impl<'a> Feed<'a> {
         let has_lost = self.losses.first().is_some_and(|loss| loss.from_ns < watermark_ns);
         let lossy = std::mem::take(&mut self.has_jumped) || has_lost;
         let losses = self.losses.iter().take_while(|loss| loss.from_ns < watermark_ns);
-        let losses = losses.map(|loss| Loss::of_host(loss.from_ns, loss.until_ns)).collect();
-        let coverage = Some(Coverage::since(self.host.active.from_ns, from_ns, losses));
+        let losses = losses.map(|loss| Loss::of_host(loss.from_ns, loss.until_ns));
+        // A file tells of losses, but vouches for nothing: records may have been taken out of it.
+        let coverage = has_lost.then(|| Coverage::since(self.host.active.from_ns, from_ns, losses.collect()));
         Ok(Batch {
             spans,
             open,

@@ -33,8 +33,8 @@ impl Default for Alarms {
 impl Alarms {
     /// Replaces the stub's earlier alarm.
     #[inline]
-    pub fn set(&mut self, slot: Slot, horizon_ns: i64) {
-        let tick = (horizon_ns.div_euclid(TICK_NS) + 1).clamp(self.next_tick, self.next_tick + TICKS as i64 - 1);
+    pub fn set(&mut self, slot: Slot, alarm_ns: i64) {
+        let tick = (alarm_ns.div_euclid(TICK_NS) + 1).clamp(self.next_tick, self.next_tick + TICKS as i64 - 1);
         if self.positions.len() <= slot as usize {
             self.positions.resize(slot as usize + 1, NO_ALARM);
         }
@@ -49,8 +49,8 @@ impl Alarms {
         }
     }
 
-    pub fn take_due(&mut self, horizon_ns: i64, due: &mut Vec<Slot>) {
-        for position in self.due_positions(horizon_ns) {
+    pub fn take_due(&mut self, alarm_ns: i64, due: &mut Vec<Slot>) {
+        for position in self.due_positions(alarm_ns) {
             let mut slots = std::mem::take(&mut self.wheel[position]);
             slots.retain(|&slot| {
                 let valid = &mut self.positions[slot as usize];
@@ -58,15 +58,15 @@ impl Alarms {
             });
             due.append(&mut slots);
         }
-        self.next_tick = self.next_tick.max(horizon_ns.div_euclid(TICK_NS) + 1);
+        self.next_tick = self.next_tick.max(alarm_ns.div_euclid(TICK_NS) + 1);
     }
 
     /// Those of stubs that have left included.
-    pub fn due_count(&self, horizon_ns: i64) -> usize {
-        self.due_positions(horizon_ns).map(|position| self.wheel[position].len()).sum()
+    pub fn due_count(&self, alarm_ns: i64) -> usize {
+        self.due_positions(alarm_ns).map(|position| self.wheel[position].len()).sum()
     }
 
-    fn due_positions(&self, horizon_ns: i64) -> impl Iterator<Item = usize> + use<> {
-        (self.next_tick..=horizon_ns.div_euclid(TICK_NS)).take(TICKS).map(position)
+    fn due_positions(&self, alarm_ns: i64) -> impl Iterator<Item = usize> + use<> {
+        (self.next_tick..=alarm_ns.div_euclid(TICK_NS)).take(TICKS).map(position)
     }
 }

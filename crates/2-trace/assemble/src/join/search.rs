@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use super::table::{Slot, Table, Waiting};
 use crate::fleet::Fleet;
+use crate::mail::join_number;
 use crate::pairing::{Evidence, Pair};
 
 pub(super) enum Search {
@@ -20,15 +21,14 @@ pub(super) fn search(table: &Table, slot: Slot, fleet: &Fleet) -> Search {
     }
     let span = &waiting.stub.span;
     let Some((best, evidence, is_unique)) = best_for(table, waiting, fleet) else { return Search::Nobody };
-    if evidence.client_end_agrees {
+    if evidence.is_certain {
         return Search::Found(best);
     }
     let other = &table[best].stub.span;
     let is_mutual =
         best_for(table, &table[best], fleet).is_some_and(|(theirs, _, is_unique)| theirs == slot && is_unique);
     let pair = Pair::of(span, other);
-    let must_decide =
-        !waiting.is_open() && (fleet.horizon_ns >= waiting.deadline_ns || pair.has_no_rival_to_come(fleet));
+    let must_decide = !waiting.is_open() && (fleet.has_passed(waiting.deadline_ns) || pair.has_no_rival_to_come(fleet));
     if is_unique && is_mutual && (must_decide || pair.is_convincing(evidence, fleet)) {
         Search::Found(best)
     } else {
@@ -41,7 +41,7 @@ fn best_for(table: &Table, waiting: &Waiting, fleet: &Fleet) -> Option<(Slot, Ev
     let span = &waiting.stub.span;
     let candidates = || {
         let free = table
-            .with_seq(span.seq)
+            .with_seq(join_number(span))
             .filter(|(_, other)| other.partner.is_none() && !(other.answered && waiting.answered));
         free.filter(|(_, other)| other.stub.span.kind != span.kind).filter_map(|(slot, other)| {
             let pair = Pair::of(span, &other.stub.span);

@@ -5,7 +5,7 @@
 use std::ops::{Index, IndexMut};
 
 use super::alarms::Alarms;
-use crate::mail::{SeqHash, Stub};
+use crate::mail::{SeqHash, Stub, join_number};
 use crate::warm::warm;
 
 const BUCKETS_PER_STUB_MIN: usize = 4;
@@ -22,6 +22,8 @@ pub(super) struct Waiting {
     pub stub: Stub,
     /// In horizon time. For an answered stub it is when the stub is forgotten.
     pub deadline_ns: i64,
+    /// By the clock. One that came past its deadline waits until then too.
+    pub grace_ns: i64,
     /// It came too long after its end for a prompt span, so its deadline also waits for the backlogs of its time.
     pub came_late: bool,
     /// Set while one of the two is in no fragment yet.
@@ -30,8 +32,8 @@ pub(super) struct Waiting {
     pub answered: bool,
     /// That verdict was that its peer has no agent.
     pub unobserved: bool,
-    /// It has had its verdict, and some host has yet to report past it.
-    pub awaits_proof: bool,
+    /// Its route has been told that it met nobody.
+    pub has_taught: bool,
     /// Some other stub has had its sequence number, so a search may find something.
     pub has_company: bool,
 }
@@ -74,7 +76,7 @@ impl Table {
 
     #[inline]
     pub fn insert(&mut self, stub: &Stub, deadline_ns: i64, has_company: bool) -> Slot {
-        let (seq, bucket) = (stub.span.seq, self.bucket(stub.span.seq));
+        let (seq, bucket) = (join_number(&stub.span), self.bucket(join_number(&stub.span)));
         let slot = self.free.pop().unwrap_or(self.stubs.len() as Slot);
         if let Some(&soon) = self.free.iter().nth_back(FREE_SLOTS_AHEAD) {
             self.warm(soon);
@@ -83,11 +85,12 @@ impl Table {
         let waiting = Waiting {
             stub: *stub,
             deadline_ns,
+            grace_ns: i64::MIN,
             came_late: false,
             partner: None,
             answered: false,
             unobserved: false,
-            awaits_proof: false,
+            has_taught: false,
             has_company,
         };
         if slot as usize == self.stubs.len() {

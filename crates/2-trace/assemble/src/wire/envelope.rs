@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Result;
 use crate::mail::LANES;
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const HEADER_BYTES_MAX: usize = 32;
 
 /// Hosts' [progress](super::progress).
@@ -31,6 +31,8 @@ pub(crate) const LETTERS: u64 = 3;
 pub(crate) const LOST_CALLS: u64 = 4;
 /// Of the sender's hosts.
 pub(crate) const FORMER_CLOCKS: u64 = 5;
+/// [Records](crate::coverage::HostRecord) of those of its hosts that have no progress to tell.
+pub(crate) const HOST_RECORDS: u64 = 6;
 
 #[derive(Debug, thiserror::Error)]
 #[error("an assembler's message is malformed: {0}")]
@@ -47,6 +49,8 @@ pub(crate) struct Envelope<'a> {
     pub view: u64,
     /// Holds once the rest of the message has been taken in.
     pub horizon_ns: i64,
+    /// The sender has read all letters of earlier views, and sent again what those made it.
+    pub is_settled: bool,
     /// How many the sender has.
     pub shards: usize,
     /// Empty ones are left out.
@@ -76,6 +80,7 @@ impl<'a> Envelope<'a> {
         out.0.push(FORMAT);
         out.number(self.view);
         out.signed(self.horizon_ns);
+        out.flags([self.is_settled]);
         out.number(self.shards as u64);
         for &Part { kind, shard, lane, bytes } in parts {
             [kind, (shard * LANES + lane) as u64, bytes.len() as u64].into_iter().for_each(|it| out.number(it));
@@ -89,19 +94,18 @@ impl<'a> Envelope<'a> {
     pub fn open(message: &'a [u8]) -> Result<Self, MalformedMessage> {
         let sound = message.split_last_chunk().filter(|&(body, &sum)| xxh3_64(body) == u64::from_le_bytes(sum));
         let input = &mut Reader(sound.ok_or(MalformedMessage("it is damaged"))?.0);
-        input
-            .version(FORMAT)
-            .map_err(|_| MalformedMessage("it is in a later format than the cluster's level allows"))?;
+        input.version(FORMAT).map_err(|_| MalformedMessage("it is in the format of another release"))?;
         Self::read(input).map_err(MalformedMessage::undecodable)
     }
 
     fn read(input: &mut Reader<'a>) -> Result<Self> {
-        let (view, horizon_ns, shards) = (input.number()?, input.signed()?, input.narrow()?);
+        let (view, horizon_ns, [is_settled], shards) =
+            (input.number()?, input.signed()?, input.flags()?, input.narrow()?);
         let mut parts = Vec::new();
         while !input.0.is_empty() {
             let (kind, index, length): (_, usize, _) = (input.number()?, input.narrow()?, input.narrow()?);
             parts.push(Part { kind, shard: index / LANES, lane: index % LANES, bytes: input.take(length)? });
         }
-        Ok(Envelope { view, horizon_ns, shards, parts })
+        Ok(Envelope { view, horizon_ns, is_settled, shards, parts })
     }
 }

@@ -27,8 +27,8 @@ pub(crate) struct Site {
 pub(crate) struct Glossary {
     sites: Vec<Site>,
     methods: Vec<Name>,
-    /// For each service that serves or calls a method: one such site's number, and the method's.
-    uses: Vec<(u32, u32)>,
+    /// For each service that serves or calls a method: one such site's number, and the method's if it was read.
+    uses: Vec<(u32, Option<u32>)>,
 }
 
 impl Glossary {
@@ -37,12 +37,12 @@ impl Glossary {
     }
 
     pub fn extend(&mut self, news: Glossary, roles: &mut Roles) {
-        news.sites.iter().for_each(|site| roles.note_instance(site.instance));
+        news.sites.iter().for_each(|site| roles.note_service(site.instance.host(), site.instance.service()));
         self.sites.extend(news.sites);
         self.methods.extend(news.methods);
         for (site, method) in news.uses {
             let Site { instance, kind, .. } = self.sites[site as usize];
-            roles.note_use(instance.service(), kind, self.methods[method as usize]);
+            roles.note_work(instance.service(), (kind, method.map(|method| self.methods[method as usize])));
         }
     }
 
@@ -111,7 +111,7 @@ impl Encoder {
         let (site, method) = (self.site_of(span).0, span.method);
         let number = *self.method_numbers.entry(method).or_insert_with(|| append(&mut self.glossary.methods, method));
         self.used_methods.insert((span.instance.service(), span.kind, method), number);
-        self.glossary.uses.push((site, number));
+        self.glossary.uses.push((site, (!span.opaque).then_some(number)));
         number
     }
 

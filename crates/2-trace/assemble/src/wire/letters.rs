@@ -1,7 +1,7 @@
 //! One lane of mail, as a run of letters. Each opens with a number that holds its kind and one small field.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{DecodeError, Kind, SEATS, SpanId};
+use reqpath_records::{DecodeError, Exchange, Facts, Form, Kind, SEATS, Span, SpanId};
 
 use super::piece::read_delivery;
 use super::span::{begin_at, read_core};
@@ -17,6 +17,8 @@ const STUB: u64 = 0;
 const OTHER: u64 = 1;
 const OPEN_STUB: u32 = 0;
 const SEALED_STUB: u32 = 1;
+/// Those facts of the next stub that bear on its join.
+const FACTS: u32 = 2;
 const VERDICT: u64 = 2;
 const VERDICT_WITH_NOTES: u64 = 3;
 const CLAIM: u64 = 4;
@@ -71,6 +73,13 @@ impl Lane {
             Standing::Open => (OTHER, OPEN_STUB),
             Standing::Sealed => (OTHER, SEALED_STUB),
         };
+        let Facts { real_peer, join_key, exchange, .. } = span.facts;
+        let exchange = exchange.filter(|&exchange| exchange != Exchange::Call);
+        if real_peer.is_some() || join_key.is_some() || exchange.is_some() {
+            self.open_letter(OTHER, FACTS);
+            Span { facts: Facts { real_peer, join_key, exchange, ..Facts::default() }, ..*span }
+                .write_facts(&mut self.out);
+        }
         self.open_letter(kind, field);
         let Lane { out, latest } = self;
         out.0.extend_from_slice(bytes);
@@ -118,6 +127,8 @@ impl Lane {
 pub(crate) struct Parcel<'a> {
     input: Reader<'a>,
     latest: Latest,
+    /// For the next stub.
+    facts: Option<Facts>,
     /// The sender's place and glossary.
     from: u32,
     glossary: &'a Glossary,
@@ -127,7 +138,7 @@ pub(crate) struct Parcel<'a> {
 
 impl<'a> Parcel<'a> {
     pub fn new(letters: &'a [u8], from: u32, glossary: &'a Glossary, view: u64) -> Self {
-        Parcel { input: Reader(letters), latest: Latest::default(), from, glossary, view }
+        Parcel { input: Reader(letters), latest: Latest::default(), facts: None, from, glossary, view }
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -141,7 +152,8 @@ impl<'a> Parcel<'a> {
             let opening = input.number()?;
             let (kind, field) = (opening & ((1 << KIND_BITS) - 1), (opening >> KIND_BITS) as u32);
             match kind {
-                OTHER if field > SEALED_STUB => skip_unknown(input)?,
+                OTHER if field > FACTS => skip_unknown(input)?,
+                OTHER if field == FACTS => self.facts = Some(Form::read(input)?.fill(SpanId(0), |_| input.signed())?),
                 OTHER if field == SEALED_STUB => mail.sealed_calls.push(self.read_stub(input, None)?),
                 STUB | OTHER => mail.stubs.push(self.read_stub(input, (kind == STUB).then_some(field))?),
                 VERDICT | VERDICT_OF_TWIN | VERDICT_WITH_NOTES => {
@@ -169,8 +181,11 @@ impl<'a> Parcel<'a> {
 
     #[inline(always)]
     fn read_stub(&mut self, input: &mut Reader, held_as: Option<u32>) -> Result<Stub> {
-        let Parcel { latest, from, glossary, .. } = self;
+        let Parcel { latest, facts, from, glossary, .. } = self;
         let (mut span, _) = read_core(input, glossary, None)?;
+        if let Some(facts) = facts.take() {
+            span.facts = facts;
+        }
         begin_at(&mut span, read_change(&mut latest.start, input)?.wrapping_mul(START_UNIT_NS));
         if span.kind == Kind::Client {
             span.id = SpanId(read_change(&mut latest.call_id, input)? as u64);

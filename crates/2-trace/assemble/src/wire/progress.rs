@@ -6,11 +6,12 @@ use reqpath_records::{ClockAnchor, DecodeError, Name};
 use rustc_hash::FxHashMap;
 
 use super::{Result, read_change, read_rare, write_change, write_rare};
-use crate::progress::{LINKED_SHIFT, Progress};
+use crate::progress::{Progress, REPORTED_SHIFT};
 
 const HAS_ANCHOR: u64 = 1;
 const HAS_NOTES: u64 = 2;
-const FLAG_BITS: u32 = 2;
+const IS_DECLARED: u64 = 4;
+const FLAG_BITS: u32 = 3;
 /// A smaller change of an anchor is not told, and nor is one within a quarter of its uncertainty.
 const ANCHOR_CHANGE_NS_MIN: i64 = 200_000;
 
@@ -24,7 +25,7 @@ pub(crate) struct Told {
 
 struct Host {
     name: Name,
-    linked: i64,
+    reported: i64,
     anchor: Option<ClockAnchor>,
 }
 
@@ -36,24 +37,26 @@ fn is_news(told: Option<ClockAnchor>, anchor: Option<ClockAnchor>) -> bool {
 
 impl Told {
     pub fn write(&mut self, progress: &Progress, out: &mut Writer) {
-        let &Progress { host: name, linked_ns, anchor, last, ref blind } = progress;
+        let &Progress { host: name, reported_ns, unlinked_s, anchor, last, is_declared, ref uncovered } = progress;
         let number = *self.numbers.entry(name).or_insert(self.hosts.len());
         let is_new = number == self.hosts.len();
-        self.hosts.extend(is_new.then_some(Host { name, linked: 0, anchor: None }));
+        self.hosts.extend(is_new.then_some(Host { name, reported: 0, anchor: None }));
         let host = &mut self.hosts[number];
-        let (has_anchor, has_notes) = (is_news(host.anchor, anchor), last || !blind.is_empty());
-        let flags = u64::from(has_anchor) * HAS_ANCHOR + u64::from(has_notes) * HAS_NOTES;
+        let (has_anchor, has_notes) = (is_news(host.anchor, anchor), last || unlinked_s > 0 || !uncovered.is_empty());
+        let flags = u64::from(has_anchor) * HAS_ANCHOR
+            + u64::from(has_notes) * HAS_NOTES
+            + u64::from(is_declared) * IS_DECLARED;
         out.number((number as u64) << FLAG_BITS | flags);
         if is_new {
             write_rare(&name, out);
         }
-        write_change(linked_ns >> LINKED_SHIFT, &mut host.linked, out);
+        write_change(reported_ns >> REPORTED_SHIFT, &mut host.reported, out);
         if has_anchor {
             host.anchor = anchor;
             write_rare(&anchor, out);
         }
         if has_notes {
-            write_rare(&(last, blind), out);
+            write_rare(&(last, unlinked_s, uncovered), out);
         }
     }
 
@@ -63,15 +66,17 @@ impl Told {
             let opening = input.number()?;
             let number = (opening >> FLAG_BITS) as usize;
             if number == self.hosts.len() {
-                self.hosts.push(Host { name: read_rare(input)?, linked: 0, anchor: None });
+                self.hosts.push(Host { name: read_rare(input)?, reported: 0, anchor: None });
             }
             let host = self.hosts.get_mut(number).ok_or(DecodeError::Malformed("a host was not named"))?;
-            let linked_ns = read_change(&mut host.linked, input)? << LINKED_SHIFT;
+            let reported_ns = read_change(&mut host.reported, input)? << REPORTED_SHIFT;
             if opening & HAS_ANCHOR != 0 {
                 host.anchor = read_rare(input)?;
             }
-            let (last, blind) = if opening & HAS_NOTES != 0 { read_rare(input)? } else { (false, Vec::new()) };
-            into.push(Progress { host: host.name, linked_ns, anchor: host.anchor, last, blind });
+            let (last, unlinked_s, uncovered) =
+                if opening & HAS_NOTES != 0 { read_rare(input)? } else { Default::default() };
+            let (host, anchor, is_declared) = (host.name, host.anchor, opening & IS_DECLARED != 0);
+            into.push(Progress { host, reported_ns, unlinked_s, anchor, last, is_declared, uncovered });
         }
         Ok(())
     }

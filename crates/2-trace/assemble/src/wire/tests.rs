@@ -9,7 +9,7 @@ use super::span::{Base, read_details};
 use super::write_details;
 use crate::Assembler;
 
-const RECORDED: &[u8] = include_bytes!("format-1.bin");
+const RECORDED: &[u8] = include_bytes!("format-2.bin");
 const NOW_NS: i64 = 1_800_000_000 * SECOND_NS;
 
 /// The client's and the server's side of a call between hosts `a` and `b`.
@@ -64,7 +64,7 @@ fn assert_whole(traces: &[Trace]) {
 
 /// If this fails, nodes can no longer be upgraded one at a time. [`super::envelope`] says what may change.
 #[test]
-fn the_messages_of_the_first_format_are_still_read() {
+fn recorded_messages_of_this_format_are_still_read() {
     let mut recorded = Reader(RECORDED);
     let mut next = || recorded.narrow().and_then(|length| recorded.take(length)).map(Bytes::from_static);
     assert_whole(&assemble(|_| next().unwrap()));
@@ -73,7 +73,7 @@ fn the_messages_of_the_first_format_are_still_read() {
 #[test]
 fn parts_and_letters_that_a_later_build_adds_are_passed_over() {
     let mut letter = Writer::default();
-    [2 << 3 | 1, 3, 9, 9, 9].into_iter().for_each(|number| letter.number(number));
+    [3 << 3 | 1, 3, 9, 9, 9].into_iter().for_each(|number| letter.number(number));
     assert_whole(&assemble(|message| {
         let envelope = Envelope::open(&message).unwrap();
         let longer = Vec::from_iter(envelope.parts.iter().map(|part| match part.kind {

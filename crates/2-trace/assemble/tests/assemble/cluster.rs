@@ -34,6 +34,7 @@ pub struct Cluster {
     known: Vec<KnownHost>,
     /// By sender and recipient, each with its time of arrival.
     links: BTreeMap<(Seat, Seat), VecDeque<(i64, Bytes)>>,
+    stalls_ns: BTreeMap<(Seat, Seat), i64>,
     random: SmallRng,
 }
 
@@ -72,6 +73,7 @@ impl Cluster {
             view,
             known,
             links,
+            stalls_ns: BTreeMap::new(),
             random,
         };
         shards.iter().for_each(|&shards| cluster.seat(shards));
@@ -175,6 +177,11 @@ impl Cluster {
         spans
     }
 
+    /// What one member has sent to another, and sends meanwhile, arrives only after this long.
+    pub fn stall(&mut self, from: usize, to: usize, lasting_ns: i64) {
+        self.stalls_ns.insert((self.members[from].seat, self.members[to].seat), self.now_ns + lasting_ns);
+    }
+
     /// A new member takes some of the sectors, and others move too.
     pub fn grow(&mut self) {
         self.seat(2);
@@ -219,7 +226,8 @@ impl Cluster {
                 member.horizon_ns = member.horizon_ns.max(now_ns - member.lag_ns);
                 inputs.extend(member.inputs.drain(..member.inputs.partition_point(|it| it.0 <= member.horizon_ns)));
             }
-            for (&(from, _), link) in self.links.iter_mut().filter(|((_, to), _)| *to == member.seat) {
+            let flows = |ends: &(Seat, Seat)| ends.1 == member.seat && self.stalls_ns.get(ends) < Some(&now_ns);
+            for (&(from, _), link) in self.links.iter_mut().filter(|(ends, _)| flows(ends)) {
                 while let Some((_, message)) = link.pop_front_if(|(arrives_ns, _)| *arrives_ns <= now_ns) {
                     member.assembler.receive(from, message).unwrap();
                 }

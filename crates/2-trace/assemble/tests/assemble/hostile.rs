@@ -6,8 +6,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use reqpath_assemble::Assembler;
 use reqpath_records::{
-    ClockAnchor, Endpoint, Fragment, MILLISECOND_NS, Parentless, RunnerUp, SECOND_NS, SECTORS, Seat, Span, SpanId,
-    Trace, View,
+    ClockAnchor, Endpoint, Fragment, Lapse, MILLISECOND_NS, Parentless, RunnerUp, SECOND_NS, SECTORS, Seat, Span,
+    SpanId, Trace, Uncovered, View,
 };
 
 use crate::cluster::{Cluster, Input};
@@ -101,7 +101,11 @@ impl Generator {
             let progress = &mut linked.progress;
             (progress.linked_ns, progress.watermark_ns) = (linked_ns, watermark_ns);
             progress.anchor = Some(ClockAnchor { offset_ns, uncertainty_ns }).filter(|_| self.random.random());
-            progress.lossy_ns = Some((linked_ns, watermark_ns)).filter(|_| self.random.random());
+            let lapse = [Lapse::Paused, Lapse::Missing, Lapse::Dropped][self.random.random_range(0..3)];
+            let is_declared = self.random.random();
+            let period =
+                Uncovered { lapse, is_declared, anchor: progress.anchor, ..Uncovered::within(linked_ns, watermark_ns) };
+            progress.uncovered.extend(self.random.random::<bool>().then_some(period));
             progress.last = self.random.random();
             progress.addresses.push([10, 0, 0, self.random.random_range(1..=4)].into());
         }

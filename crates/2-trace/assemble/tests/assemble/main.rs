@@ -1,9 +1,10 @@
 //! The assembler over several members. The cases that users report are in the offline crate, which adds the linker.
 
+mod announced;
 mod cluster;
+mod coverage;
 mod fleets;
 mod hostile;
-mod known_issues;
 mod moves;
 mod oracle;
 mod scenes;

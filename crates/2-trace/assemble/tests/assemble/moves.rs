@@ -66,6 +66,30 @@ fn a_call_that_was_lost_just_before_its_sector_moved_is_still_missing() {
 }
 
 #[test]
+fn a_connection_that_stalls_while_a_seat_is_lost_parts_no_call() {
+    let sides = |number: u32| {
+        let (caller, from_ms) = (number as u8 % 4, 5 * i64::from(number));
+        let [client, server] =
+            call(number, 1 + caller, 1 + (caller + 1 + (number % 3) as u8) % 4, from_ms, from_ms + 1);
+        [lone(client), request(server, &[])]
+    };
+    let inputs = shipped((0..2400).flat_map(sides).collect(), |_| true);
+    for (lost, from, to) in (0..4).flat_map(|lost| [1, 2, 3].map(|by| (lost, (lost + by) % 4, (lost + by % 3 + 1) % 4)))
+    {
+        let mut cluster = Cluster::new(&[1; 4], 0);
+        cluster.start(inputs.clone());
+        cluster.run_until(START_NS + 9 * SECOND_NS);
+        cluster.stall(from, to, 4 * SECOND_NS);
+        cluster.run_until(START_NS + 9500 * MILLISECOND_NS);
+        cluster.lose(lost, 0, |_| {});
+        // Sectors move between the others too, as when their shares are evened out.
+        cluster.grow();
+        cluster.finish();
+        assert_eq!(reasons(&cluster.sealed), [""; 0], "{lost} was lost, and {from} stalled to {to}");
+    }
+}
+
+#[test]
 fn calls_that_are_committed_while_a_seat_skips_a_view_are_not_missing() {
     // Every other request makes a call.
     let visit = |number: u32| {

@@ -1,8 +1,8 @@
 //! A simulated fleet whose links inside hosts are all true, so that every error that remains is the assembler's.
 
 use reqpath_records::{
-    Batch, Call, ClockAnchor, Fragment, HostProgress, Inference, Kind, Linked, Lull, MILLISECOND_NS, Name, Parentless,
-    SECOND_NS, Span, SpanId, Trace,
+    Batch, BatchEnd, Call, ClockAnchor, Fragment, HostProgress, Inference, Kind, Linked, Lull, MILLISECOND_NS, Name,
+    Parentless, SECOND_NS, Span, SpanId, Trace, Uncovered,
 };
 use reqpath_score::{AnswerTrace, Key, Report, Scorer};
 use reqpath_sim::{Concurrency, Host, Mesh, Options, TrueTrace, Workload};
@@ -30,6 +30,7 @@ struct Oracle {
     /// Calls by host and by the open request that they wait for.
     waiting: FxHashMap<Name, FxHashMap<SpanId, Vec<Call>>>,
     lulls: FxHashMap<Name, Vec<Lull>>,
+    ends: FxHashMap<Name, BatchEnd>,
     announced: FxHashSet<SpanId>,
 }
 
@@ -86,7 +87,10 @@ impl Oracle {
         let lulls = self.lulls.entry(batch.host).or_default();
         Lull::follow(lulls, std::slice::from_ref(&batch));
         let lulls = lulls.clone();
-        let Batch { host, watermark_ns, spans, open, addresses, anchor, lossy, last, .. } = batch;
+        let uncovered =
+            Uncovered::among(self.ends.insert(batch.host, BatchEnd::of(&batch)), std::slice::from_ref(&batch));
+        let is_declared = batch.coverage.is_some();
+        let Batch { host, watermark_ns, spans, open, addresses, anchor, last, .. } = batch;
         let waiting = self.waiting.entry(host).or_default();
         let mut fragments = Vec::new();
         for &span in spans.iter().filter(|span| span.kind == Kind::Client) {
@@ -112,9 +116,8 @@ impl Oracle {
         let held = waiting.values().flatten().map(|call| call.span).chain(open);
         let (unfinished, still_unfinished) =
             held.filter(|span| span.start_ns < linked_ns).partition(|span| self.announced.insert(span.id));
-        let lossy_ns = lossy.then_some((watermark_ns - reqpath_sim::BATCH_NS, watermark_ns));
         let progress =
-            HostProgress { host, linked_ns, watermark_ns, addresses, anchor, lossy_ns, paused_ns: None, lulls, last };
+            HostProgress { host, linked_ns, watermark_ns, addresses, anchor, uncovered, is_declared, lulls, last };
         Linked { fragments, unfinished, still_unfinished, ..Linked::with(progress) }
     }
 }

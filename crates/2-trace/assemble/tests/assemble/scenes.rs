@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use reqpath_records::{
     Call, Endpoint, Fragment, HostProgress, Inference, Instance, Kind, Linked, MILLISECOND_NS, Name, Parentless,
-    SECOND_NS, Span, SpanId, Trace,
+    SECOND_NS, Span, SpanId, Trace, Uncovered,
 };
 
 use crate::cluster::{Cluster, Input};
@@ -61,17 +61,7 @@ pub fn lone(call: Span) -> Fragment {
 /// A batch of a host whose agent is prompt, and that holds each span for a second before it announces it.
 pub fn batch(host: u8, now_ns: i64, fragments: Vec<Fragment>) -> Input {
     let (linked_ns, addresses) = (now_ns - SECOND_NS, vec![address(host)]);
-    let progress = HostProgress {
-        host: host_name(host),
-        linked_ns,
-        watermark_ns: now_ns,
-        addresses,
-        anchor: None,
-        lossy_ns: None,
-        paused_ns: None,
-        lulls: Vec::new(),
-        last: false,
-    };
+    let progress = HostProgress { linked_ns, watermark_ns: now_ns, addresses, ..HostProgress::new(host_name(host)) };
     (now_ns, Linked { fragments, ..Linked::with(progress) })
 }
 
@@ -83,7 +73,9 @@ pub fn assemble(fragments: Vec<Fragment>) -> Vec<Trace> {
 /// The batches that are cut at `lossy_ns` say that their agents lost something.
 pub fn assemble_with_loss(fragments: Vec<Fragment>, lossy_ns: i64) -> Vec<Trace> {
     assemble_edited(fragments, |progress| {
-        progress.lossy_ns = (progress.watermark_ns == lossy_ns).then(|| (lossy_ns - BATCH_NS, lossy_ns));
+        progress
+            .uncovered
+            .extend((progress.watermark_ns == lossy_ns).then(|| Uncovered::within(lossy_ns - BATCH_NS, lossy_ns)));
         true
     })
 }
@@ -206,8 +198,10 @@ fn calls_to_a_virtual_ip_while_its_agent_restarts_are_not_complete() {
     };
     let traces = assemble_edited((1..800).flat_map(sides).flatten().collect(), |progress| {
         let is_restarted = progress.host == host_name(2);
-        progress.paused_ns =
-            (is_restarted && progress.watermark_ns == pause_ns.end).then_some((pause_ns.start, pause_ns.end));
+        progress.uncovered.extend(
+            (is_restarted && progress.watermark_ns == pause_ns.end)
+                .then(|| Uncovered::within(pause_ns.start, pause_ns.end).as_pause()),
+        );
         !is_restarted || !(pause_ns.start + 1..pause_ns.end).contains(&progress.watermark_ns)
     });
     let alone = Vec::from_iter(outline(&traces).into_iter().filter(|line| line.ends_with("agent_silent:h2")));
@@ -303,8 +297,10 @@ fn a_first_connection_to_a_replica_whose_agent_restarts_is_not_complete() {
     let way = |number| if number == 1100 { (1, None) } else { [(2, None), (3, Some(3))][number as usize % 2] };
     let traces = assemble_edited(through_virtual_ip(30, way), |progress| {
         let is_restarted = progress.host == host_name(2);
-        progress.paused_ns =
-            (is_restarted && progress.watermark_ns == pause_ns.end).then_some((pause_ns.start, pause_ns.end));
+        progress.uncovered.extend(
+            (is_restarted && progress.watermark_ns == pause_ns.end)
+                .then(|| Uncovered::within(pause_ns.start, pause_ns.end).as_pause()),
+        );
         !is_restarted || !(pause_ns.start + 1..pause_ns.end).contains(&progress.watermark_ns)
     });
     assert_eq!(Vec::from_iter(outline(&traces).into_iter().filter(|it| it.contains(':'))), ["2200 agent_silent:h2"]);
@@ -333,7 +329,9 @@ fn calls_that_met_nobody_while_an_agent_was_down_prove_nothing() {
     fragments.retain(|it| it.head().kind == Kind::Client || it.head().start_ns > up_ns);
     let mut inputs = shipped(fragments, |progress| {
         let is_restarted = progress.host == host_name(2);
-        progress.paused_ns = (is_restarted && progress.watermark_ns == up_ns).then_some((START_NS, up_ns));
+        progress.uncovered.extend(
+            (is_restarted && progress.watermark_ns == up_ns).then(|| Uncovered::within(START_NS, up_ns).as_pause()),
+        );
         !is_restarted || !(START_NS + 1..up_ns).contains(&progress.watermark_ns)
     });
     let is_late = |input: &&mut Input| input.1.progress.host == host_name(2) && input.0 > up_ns;
@@ -403,7 +401,9 @@ fn calls_that_an_agent_behind_a_virtual_ip_missed_are_not_complete() {
     let traces = assemble_edited(fragments, |progress| {
         let is_lossy =
             progress.host == host_name(2) && (20..24).contains(&((progress.watermark_ns - 1 - START_NS) / SECOND_NS));
-        progress.lossy_ns = is_lossy.then_some((progress.watermark_ns - BATCH_NS, progress.watermark_ns));
+        progress
+            .uncovered
+            .extend(is_lossy.then(|| Uncovered::within(progress.watermark_ns - BATCH_NS, progress.watermark_ns)));
         true
     });
     assert!(missed.clone().all(|number| !is_complete(&traces, number)));
@@ -468,7 +468,7 @@ fn where_a_lost_call_would_show_only_the_request_that_was_open_then_is_marked() 
     let lossy_ns = START_NS + 10_250 * MILLISECOND_NS;
     let traces = assemble_edited((0..600).flat_map(visit).flatten().collect(), |progress| {
         let is_lossy = progress.host == host_name(1) && progress.watermark_ns == lossy_ns;
-        progress.lossy_ns = is_lossy.then_some((lossy_ns - BATCH_NS, lossy_ns));
+        progress.uncovered.extend(is_lossy.then(|| Uncovered::within(lossy_ns - BATCH_NS, lossy_ns)));
         true
     });
     let marked = outline(&traces).into_iter().filter(|line| line.contains(':'));

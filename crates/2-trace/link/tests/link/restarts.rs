@@ -2,7 +2,7 @@
 
 use reqpath_link::{HostLinker, Library, Options};
 use reqpath_records::{
-    Batch, ClockAnchor, Fragment, Kind, Linked, MILLISECOND_NS, Parentless, SECOND_NS, Span, SpanId,
+    Batch, ClockAnchor, Coverage, Fragment, Kind, Lapse, Linked, MILLISECOND_NS, Parentless, SECOND_NS, Span, SpanId,
 };
 
 use crate::process::Process;
@@ -43,8 +43,8 @@ fn a_clocks_step_is_no_pause_and_hides_no_loss() {
         let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
         linker.step(&[anchored(60_000, 0)], &library);
         let progress = linker.step(&[Batch { lossy: true, ..anchored(60_500, by_ms) }], &library).progress;
-        assert_eq!(progress.paused_ns, None);
-        assert!(progress.lossy_ns.unwrap().0 <= (60_000 + by_ms) * MILLISECOND_NS);
+        let [loss] = progress.uncovered[..] else { panic!("{progress:?}") };
+        assert!(loss.lapse == Lapse::Dropped && loss.from_ns <= (60_000 + by_ms) * MILLISECOND_NS);
     }
 }
 
@@ -94,8 +94,29 @@ fn a_call_just_after_a_gap_is_background_work_only_if_its_like_has_been() {
     assert_eq!([doubted_after_gap(2000, false), doubted_after_gap(300, true)], [["GET /stock"]; 2]);
 }
 
+/// Each second a request begins, which makes its call this much later. The agent is killed in second 60 and is back
+/// after 300 ms, so it never sees that second's request. Returns what became of that one's call.
+fn call_of_an_unseen_request(delay_ms: i64) -> Fragment {
+    let at = |kind, from_ms: i64, until_ms: i64| span(kind, from_ms * MILLISECOND_NS, until_ms * MILLISECOND_NS);
+    let visit = |ms: i64| [at(Kind::Server, ms, ms + delay_ms + 6), at(Kind::Client, ms + delay_ms, ms + delay_ms + 5)];
+    let spans = Vec::from_iter((1..50).chain([60]).flat_map(|second| visit(1000 * second + 100)));
+    let (mut linker, library) = (HostLinker::new("host".into(), Options::default()), Library::default());
+    let mut fragments = Vec::new();
+    for step in 0..400 {
+        let (began_ms, from_ms) = if step < 240 { (0, 250 * step) } else { (60_300, 250 * step + 300) };
+        let [began_ns, from_ns, until_ns] = [began_ms, from_ms, from_ms + 250].map(|ms| ms * MILLISECOND_NS);
+        let seen = spans.iter().filter(|it| (began_ns..until_ns).contains(&it.start_ns) && it.last_ns() >= from_ns);
+        let (ended, open): (Vec<Span>, Vec<Span>) = seen.partition(|span| span.last_ns() < until_ns);
+        let coverage = Some(Coverage { began_ns, from_ns, ..Coverage::default() });
+        fragments.extend(linker.step(&[Batch { coverage, ..batch(from_ms + 250, &ended, &open) }], &library).fragments);
+    }
+    fragments.into_iter().find(|fragment| fragment.head().id == visit(60_100)[1].id).unwrap()
+}
+
 #[test]
-#[should_panic(expected = "the gap is not noticed")]
-fn known_issue_a_call_just_after_a_brief_kill_is_no_background_work() {
-    assert_eq!(doubted_after_gap(300, false), ["GET /stock"], "the gap is not noticed");
+fn a_call_after_a_brief_kill_is_no_background_work_for_as_long_as_requests_take_to_make_it() {
+    for delay_ms in [400, 4500] {
+        let fragment = call_of_an_unseen_request(delay_ms);
+        assert!(matches!(fragment, Fragment::Lone { why: Parentless::NotFound, .. }), "{delay_ms}: {fragment:?}");
+    }
 }

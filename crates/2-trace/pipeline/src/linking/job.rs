@@ -306,8 +306,8 @@ fn link(matcher: &mut HostLinker, batches: &[Batch], flushes: bool, library: &Li
         let mut flushed = matcher.flush();
         linked.unfinished.append(&mut flushed.unfinished);
         linked.is_flush = flushed.is_flush;
-        let lossy_ns = flushed.progress.lossy_ns.or(linked.progress.lossy_ns);
-        linked.progress = HostProgress { lossy_ns, ..flushed.progress.clone() };
+        let uncovered = [&linked.progress.uncovered[..], &flushed.progress.uncovered].concat();
+        linked.progress = HostProgress { uncovered, ..flushed.progress.clone() };
         add(&mut linked, flushed);
     }
     // The catalog tells every seat of addresses, and only when they change.

@@ -286,15 +286,15 @@ fn an_agents_pause_is_told_though_its_host_moved_meanwhile() {
         let anchor = Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
         let batch = Batch { anchor, ..Batch::empty("host".into(), START_NS + after_ms * 1_000_000) };
         (book.linked, book.unlinked) = (Default::default(), [with_backlog().unlinked[number].clone()].into());
-        link(book, &[batch], |_| unreachable!()).progress.paused_ns
+        link(book, &[batch], |_| unreachable!()).progress.uncovered.first().map(|it| (it.from_ns, it.until_ns))
     };
     let (mut books, host) = (Books::of_all(), Name::new("host"));
     let book = books.hosts.entry(host).or_default();
     assert_eq!([(0, 0), (1, 4000)].map(|(number, ms)| pause_ns(book, number, ms).is_some()), [false, true]);
     let told = |number, ms| pause_ns(books.through_checkpoint().hosts.get_mut(&host).unwrap(), number, ms);
     assert_eq!(told(2, 8000), Some((START_NS + 4 * SECOND_NS, START_NS + 8 * SECOND_NS)));
-    // The agent ran on, or the next owner links a batch again. It tells only of the earlier pause.
-    assert_eq!([told(2, 4250), told(0, 0), told(1, 4000)], [Some((START_NS, START_NS + 4 * SECOND_NS)); 3]);
+    // The agent ran on, or the next owner links a batch again. The assemblers' lore has the earlier pause.
+    assert_eq!([told(2, 4250), told(0, 0), told(1, 4000)], [None; 3]);
 }
 
 #[test]

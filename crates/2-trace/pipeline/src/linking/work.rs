@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use reqpath_catalog::Cost;
 use reqpath_link::{InstanceReport, Robbed};
-use reqpath_records::{
-    FINAL_WITHIN_NS, HostProgress, Linked, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Seat, Seats, Span,
-};
+use reqpath_records::{FINAL_WITHIN_NS, HostProgress, Linked, MILLISECOND_NS, Name, SECOND_NS, Seat, Seats, Span};
 use tokio::time::Instant;
 
 use super::job::{Done, Job, Linker, Output, Redo};
@@ -287,15 +285,6 @@ impl Book {
         if work.linker.as_ref().is_some_and(|linker| linker.matcher.is_in_doubt()) {
             work.pin.note_doubt(now.linked_ns);
         }
-        if let Some(progress) = linked.as_mut().map(|linked| &mut linked.progress) {
-            let recent = self.lossy_ns.filter(|it| it.1 > progress.watermark_ns.saturating_sub(REQUEST_NS_MAX));
-            self.lossy_ns = recent.into_iter().chain(progress.lossy_ns).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
-            // A long request may have been open during a loss that only an earlier owner saw.
-            progress.lossy_ns = if work.progress.is_none() { self.lossy_ns } else { progress.lossy_ns };
-            let is_recent = |it: &(i64, i64)| it.1 > progress.watermark_ns.saturating_sub(REQUEST_NS_MAX);
-            self.paused_ns = progress.paused_ns.or(self.paused_ns.filter(is_recent));
-            progress.paused_ns = if work.progress.is_none() { self.paused_ns } else { progress.paused_ns };
-        }
         work.progress = linked.as_ref().map(|linked| linked.progress.clone()).or(work.progress.take());
         if let Some(mut reports) = reports {
             // Only a batch tells what is open. A flush has merely given up waiting for one.
@@ -377,8 +366,7 @@ pub(super) fn announce_again(stay: &Stay, books: &mut Books) {
         if book.announce_again(stay, books.view)
             && let Some(progress) = book.work.progress.clone()
         {
-            let (linked, former_clocks) =
-                (Linked::with(HostProgress { lossy_ns: None, ..progress }), book.former_clocks.clocks.clone());
+            let (linked, former_clocks) = (Linked::with(progress), book.former_clocks.clocks.clone());
             stay.tell_assembler(Input::Linked(Linked { former_clocks, ..linked }.into()));
         }
     }

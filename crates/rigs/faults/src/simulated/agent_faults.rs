@@ -37,12 +37,12 @@ impl Rig {
         .await;
     }
 
-    pub(super) async fn cut_agent(&self, agent: usize) {
+    pub async fn cut_agent(&self, agent: usize) {
         let lasting = self.world.dice.duration(5 * SECOND..=10 * SECOND);
         switch(lasting, |on| self.fleet.uplink.set_host_cut(self.agent_name(agent), on)).await;
     }
 
-    pub(super) async fn restart_agent_often(&self, agent: usize, lasting: Duration) {
+    pub async fn restart_agent_often(&self, agent: usize, lasting: Duration) {
         for _ in 0..=lasting.as_secs() / 2 {
             self.restart_agent(agent, 0).await;
             sleep(self.world.dice.duration(SECOND / 2..=2 * SECOND)).await;
@@ -55,7 +55,7 @@ impl Rig {
     }
 
     /// The other host has no spans, and says no farewell.
-    pub(super) async fn reuse_addresses(&self, agent: usize, lasting: Duration) {
+    pub async fn reuse_addresses(&self, agent: usize, lasting: Duration) {
         let (name, world) = (self.agent_name(agent), self.world.clone());
         let (host, addresses) =
             (Name::new(&format!("former-{name}")), self.history.record().agents[&name].addresses.clone());

@@ -1,5 +1,6 @@
 mod absent_agents;
 mod clocks;
+mod coverage;
 mod fleet_cut;
 mod full_disks;
 mod lag;

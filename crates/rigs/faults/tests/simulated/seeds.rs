@@ -1,4 +1,3 @@
-use reqpath_faults::Verdict;
 use reqpath_faults::simulated::{Scenario, run_seeds};
 
 fn survive_all(seeds: impl Iterator<Item = u64> + Send) {
@@ -34,45 +33,18 @@ fn a_seed_replays_exactly() {
 /// Each once had a damaged trace that was complete, or an untrue reason. journal/seed-sweeps.md has their causes.
 #[test]
 fn seeds_that_once_failed_pass_with_true_reasons() {
-    for seed in [
+    let seeds = [
         620_023, 1_100_029, 1_100_258, 3_300_018, 3_300_050, 3_300_106, 3_300_138, 3_300_169, 10_000_129, 10_001_015,
-        10_100_011, 1_100_083, 1_100_216, 1_200_039, 10_100_093, 10_300_089, 300_066, 1_500_024, 1_300_575,
-    ] {
-        let verdict = Scenario::drawn(seed).run().unwrap().0;
-        assert!(verdict.is_clean(), "seed {seed}: {verdict}");
-    }
+        10_100_011, 1_100_083, 1_100_216, 1_200_039, 10_100_093, 10_300_089, 300_066, 1_500_024, 1_300_575, 401_837,
+        1_700_076, 1_700_367, 1_700_462, 1_701_265, 1_701_732, 1_701_762, 1_701_816,
+    ];
+    survive_all(seeds.into_iter());
 }
 
 /// In the first the override's answer is lost. In the second the only node is lost just after a second has joined.
 #[test]
 fn ordeals_that_once_failed_pass() {
     survive_all([10_300_040, 10_300_136].into_iter());
-}
-
-fn verdict_of(seed: u64) -> Verdict {
-    Scenario::drawn(seed).run().unwrap().0
-}
-
-/// Its agent restarts, and a request is rated over 0.9 or 0.99 though the matcher has let its call go.
-#[test]
-#[should_panic(expected = "a complete trace lacks a stored call")]
-fn known_issue_no_request_is_sure_without_its_call_beside_an_agents_restart() {
-    let verdicts = [1_700_462, 1_701_762].map(verdict_of);
-    assert!(verdicts.iter().any(Verdict::is_clean), "{}", verdicts[0]);
-}
-
-#[test]
-#[should_panic(expected = "a reason blames a prompt agent")]
-fn known_issue_no_prompt_agent_is_called_silent_beside_a_reused_address() {
-    let verdict = verdict_of(1_700_367);
-    assert!(verdict.is_clean(), "{verdict}");
-}
-
-#[test]
-#[should_panic(expected = "an agent that is behind is shown as prompt")]
-fn known_issue_an_agent_that_restarts_in_a_cut_is_not_shown_as_prompt() {
-    let verdict = verdict_of(1_701_265);
-    assert!(verdict.is_clean(), "{verdict}");
 }
 
 #[test]

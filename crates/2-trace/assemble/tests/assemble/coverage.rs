@@ -1,14 +1,14 @@
-//! The wrong answers among the limits in docs/internals/assembly.md, each beside the nearest case that is right.
-//! journal/assembly-limits.md says why each remains.
+//! Hosts that do not vouch for the time of a call, and what each sort of address makes of them.
 
 use std::ops::Range;
 
 use reqpath_assemble::Assembler;
 use reqpath_records::{
-    ClockAnchor, Endpoint, FormerClock, Fragment, HostProgress, KnownHost, MILLISECOND_NS, SECOND_NS, Span, SpanId,
-    Trace,
+    ClockAnchor, Endpoint, FormerClock, Fragment, HostProgress, Instance, KnownHost, Linked, MILLISECOND_NS, SECOND_NS,
+    Span, SpanId, Trace, Uncovered,
 };
 
+use crate::cluster::Cluster;
 use crate::scenes::{
     START_NS, Way, assemble, assemble_inputs, assemble_with_loss, batch, behind_nat, call, hold_up, host_name, lone,
     outline, request, shipped, through_virtual_ip,
@@ -58,8 +58,7 @@ fn an_old_host_that_is_put_behind_a_proven_address_is_waited_for() {
 }
 
 #[test]
-#[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_a_silent_host_that_is_put_behind_a_proven_address_is_not_missed() {
+fn a_silent_host_that_is_put_behind_a_proven_address_is_not_missed() {
     assert_marked_unless_it_has(2, &put_behind_a_proven_address(21..35));
 }
 
@@ -74,8 +73,7 @@ fn only_the_first_calls_on_a_connection_to_a_proven_address_wait_for_a_late_host
 }
 
 #[test]
-#[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_a_host_that_is_silent_for_minutes_is_not_missed_behind_a_virtual_ip() {
+fn a_host_that_is_silent_for_minutes_is_not_missed_behind_a_virtual_ip() {
     let way = |number| if number == 7000 { (9000, Some(2)) } else { partly_monitored(number) };
     let mut inputs = shipped(through_virtual_ip(141, way), |_| true);
     hold_up(&mut inputs, 2, 5..150);
@@ -99,9 +97,53 @@ fn the_first_call_from_a_new_nat_address_is_not_taken_for_a_users() {
 }
 
 #[test]
-#[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_a_silent_hosts_first_call_from_a_new_nat_address_is_not_taken_for_a_users() {
-    assert_marked_unless_it_has(2, &first_call_through_a_nat(19..29));
+fn nor_is_that_of_a_silent_host_which_has_come_through_another_nat() {
+    let through = |address: u8, [client, server]: [Span; 2]| {
+        [lone(client), request(Span { peer: Endpoint::new([10, 9, 9, address].into(), 1), ..server }, &[])]
+    };
+    let earlier =
+        (10..40).flat_map(|number| through(1, call(number, 2, 1, 100 * number as i64, 100 * number as i64 + 5)));
+    let users = (0..400).map(|user| request(call(100_000 + user, 100 + user as u8 % 100, 1, 0, 1)[1], &[]));
+    let mut inputs = shipped(earlier.chain(users).chain(through(2, call(1, 2, 1, 20_000, 20_010))).collect(), |_| true);
+    hold_up(&mut inputs, 2, 19..29);
+    assert_eq!(outline(&[trace_of(&assemble_inputs(inputs), 3).clone()]), ["3 peer_unproven:h2"]);
+}
+
+/// Host 2 serves this method, or is a proxy for it in front of host 1. It is silent from second 21.
+/// Returns whether host 1's next new connection to a proven address is in doubt.
+fn casts_doubt(method: &str, is_proxy: bool, unmonitored: &[&str]) -> bool {
+    let mut fragments = through_virtual_ip(30, |number| (number as u16, None));
+    fragments.push(request(Span { method: method.into(), ..call(5000, 250, 2, 0, 5)[1] }, &[]));
+    let passed_on = (6000..6100).filter(|_| is_proxy).map(|number| call(number, 2, 1, 1000, 1005));
+    fragments.extend(passed_on.flat_map(|[client, server]| [lone(client), request(server, &[])]));
+    let (mut inputs, mut cluster) = (shipped(fragments, |_| true), Cluster::new(&[1, 2], 0));
+    hold_up(&mut inputs, 2, 21..35);
+    for member in &mut cluster.members {
+        member.assembler.declare_unmonitored(unmonitored.iter().map(|range| range.parse().unwrap()).collect());
+    }
+    cluster.start(inputs);
+    cluster.finish();
+    !trace_of(&cluster.sealed, 2200).is_complete()
+}
+
+#[test]
+fn a_silent_host_casts_doubt_on_a_proven_address_only_if_it_serves_such_calls_and_the_range_is_not_declared() {
+    assert!(casts_doubt("GET /", false, &["10.1.0.0/16"]));
+    assert!(!casts_doubt("GET /", false, &["10.0.0.192/26"]));
+    assert!(!casts_doubt("GET /other", false, &[]));
+    assert!(!casts_doubt("GET /", true, &[]));
+}
+
+#[test]
+fn a_declared_range_waits_for_no_late_agent_and_hides_no_monitored_host() {
+    let calls = [(1, 200), (2, 3)].map(|(number, callee)| lone(call(number, 1, callee, 5000, 5010)[0]));
+    let (mut inputs, mut cluster) = (shipped(calls.into(), |_| true), Cluster::new(&[1], 0));
+    hold_up(&mut inputs, 2, 1..20);
+    cluster.members[0].assembler.declare_unmonitored(vec!["10.0.0.0/8".parse().unwrap()]);
+    cluster.start(inputs);
+    cluster.finish();
+    assert_eq!(outline(&cluster.sealed), ["2", "4 callee_missing:h3"]);
+    assert!(cluster.sealed[0].sealed_ns.unwrap() - cluster.sealed[0].root().last_ns() < 2 * SECOND_NS);
 }
 
 /// Host 2 calls host 1 through a NAT, on one connection, and its agent's first contact is in second 20.
@@ -120,8 +162,7 @@ fn an_agent_that_is_installed_behind_a_nat_is_waited_for_on_its_old_connections(
 }
 
 #[test]
-#[should_panic(expected = "a stored call is denied")]
-fn known_issue_a_call_through_a_nat_before_its_hosts_first_contact_is_not_denied() {
+fn a_call_through_a_nat_before_its_hosts_first_contact_is_not_denied() {
     // Host 3 has used the NAT all along. Host 2 calls in second 10, and is first heard in second 20.
     let sides = |number: u32| {
         let from_ms = 20 * i64::from(number);
@@ -136,36 +177,52 @@ fn known_issue_a_call_through_a_nat_before_its_hosts_first_contact_is_not_denied
         assembler.accept(&[&linked]);
         sealed.extend(assembler.step(now_ns, now_ns - MILLISECOND_NS).sealed);
     }
-    let is_denied = trace_of(&sealed, 1001).reasons.iter().any(|reason| reason.code.as_str() == "caller_missing");
-    assert!(!is_denied, "a stored call is denied");
+    assert_eq!(trace_of(&sealed, 1001).reasons, ["peer_unproven".into()]);
+}
+
+/// The host declares a loss of these milliseconds.
+fn assemble_declaring(
+    fragments: Vec<Fragment>,
+    host: u8,
+    lost_ms: Range<i64>,
+    instance: Option<Instance>,
+) -> Vec<Trace> {
+    let [from_ns, until_ns] = [lost_ms.start, lost_ms.end].map(|ms| START_NS + ms * MILLISECOND_NS);
+    assemble_inputs(shipped(fragments, |progress| {
+        let is_told =
+            progress.host == host_name(host) && (from_ns..until_ns + SECOND_NS).contains(&progress.watermark_ns);
+        progress.uncovered.extend(is_told.then(|| Uncovered { instance, ..Uncovered::declared(from_ns, until_ns) }));
+        (progress.is_declared, progress.anchor) = (true, Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 }));
+        true
+    }))
+}
+
+fn marked(traces: &[Trace]) -> Vec<String> {
+    outline(traces).into_iter().filter(|line| line.contains('_')).collect()
 }
 
 #[test]
-#[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_a_call_to_a_host_before_its_first_contact_is_not_unobserved() {
-    let (mut assembler, mut sealed, [client, _]) = (Assembler::new(1, 0), Vec::new(), call(1, 1, 2, 0, 10));
-    assembler.know(KnownHost { name: host_name(1), since_ns: START_NS, gone_ns: None, addresses: Vec::new() });
-    for second in 1..10 {
-        let fragments = Vec::from_iter((second == 1).then(|| lone(client)));
-        let (now_ns, linked) = batch(1, START_NS + second * SECOND_NS, fragments);
-        assembler.accept(&[&linked]);
-        sealed.extend(assembler.step(now_ns, now_ns).sealed);
-    }
-    assert_marked_unless_it_has(2, &sealed[0]);
-}
-
-#[test]
-#[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_an_unreported_loss_behind_a_partly_monitored_address_is_noticed() {
+fn a_declared_loss_behind_a_partly_monitored_address_marks_only_the_calls_of_then() {
     let mut fragments = through_virtual_ip(30, partly_monitored);
     fragments.retain(|fragment| fragment.head().id != SpanId(2201));
-    assert_marked_unless_it_has(2, trace_of(&assemble(fragments), 2200));
+    let expected = [2198, 2200, 2202].map(|id| format!("{id} agent_dropped:h3"));
+    assert_eq!(marked(&assemble_declaring(fragments, 3, 22_000..22_001, None)), expected);
 }
 
 #[test]
-#[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_one_unreported_call_to_a_database_is_missed() {
-    assert_marked_unless_it_has(3, trace_of(&assemble(visits(|number| 2 - u32::from(number == 501))), 10_021));
+fn a_loss_of_one_process_marks_its_requests_of_then_and_no_others() {
+    let own = call(0, 1, 2, 0, 0)[0].instance;
+    for (instance, expected) in [(own, &["10021 10022 agent_dropped:h1"][..]), (Instance::named("h1", "a", "b"), &[])] {
+        assert_eq!(marked(&assemble_declaring(visits(|_| 1), 1, 10_021..10_022, Some(instance))), expected);
+    }
+}
+
+#[test]
+fn a_request_from_the_address_of_a_host_that_vouches_for_having_made_no_call_was_forwarded() {
+    let requests =
+        Vec::from_iter((1..=100).map(|it| request(call(it, 2, 1, 100 * it as i64, 100 * it as i64 + 5)[1], &[])));
+    let expected = [97, 99, 101, 103, 105].map(|id| format!("{id} caller_missing:h2"));
+    assert_eq!(marked(&assemble_declaring(requests, 2, 5000..5001, None)), expected);
 }
 
 #[test]
@@ -176,38 +233,79 @@ fn a_rare_call_in_a_lossy_batch_is_missed() {
 }
 
 #[test]
-#[should_panic(expected = "a damaged trace is complete")]
-fn known_issue_the_first_call_of_its_kind_in_a_lossy_batch_is_missed() {
-    // Request 501 made a second call, as none had before.
-    let traces = assemble_with_loss(visits(|_| 1), START_NS + 10_250 * MILLISECOND_NS);
-    assert_marked_unless_it_has(3, trace_of(&traces, 10_021));
+fn a_request_in_a_lossy_batch_is_as_sure_as_the_number_like_it_that_made_no_further_call() {
+    let confidence = |number: u64| {
+        let traces = assemble_with_loss(visits(|_| 1), START_NS + (20 * number as i64 + 230) * MILLISECOND_NS);
+        trace_of(&traces, 20 * number + 1).confidence.unwrap()
+    };
+    assert!((0.95..0.98).contains(&confidence(26)) && (0.99..0.998).contains(&confidence(501)));
 }
 
 #[test]
-#[should_panic(expected = "a whole trace is marked")]
-fn known_issue_a_request_that_lost_nothing_in_a_lossy_batch_is_complete() {
-    let traces = assemble_with_loss(visits(|number| number % 2), START_NS + 10_250 * MILLISECOND_NS);
-    assert_unmarked(trace_of(&traces, 10_041));
-}
-
-#[test]
-#[should_panic(expected = "a whole trace is marked")]
-fn known_issue_the_first_calls_to_a_partly_monitored_address_are_complete() {
+fn the_first_calls_to_a_partly_monitored_address_are_complete() {
     assemble(through_virtual_ip(10, partly_monitored)).iter().for_each(assert_unmarked);
 }
 
 #[test]
-#[should_panic(expected = "a whole trace is marked")]
-fn known_issue_a_call_to_a_new_database_is_complete_while_another_agent_is_late() {
-    let query: Span = call(1, 1, 200, 5000, 5010)[0];
-    let mut inputs = shipped(vec![lone(query)], |_| true);
+fn a_trace_is_in_doubt_where_a_side_is_unknown_and_surely_not_exact_where_one_is_missing() {
+    let calls = [(1, 200), (2, 2), (3, 3)].map(|(number, callee)| lone(call(number, 1, callee, 5000, 5010)[0]));
+    let mut inputs = shipped(calls.into(), |_| true);
     hold_up(&mut inputs, 2, 1..20);
-    assert_unmarked(&assemble_inputs(inputs)[0]);
+    let traces = assemble_inputs(inputs);
+    assert_eq!(outline(&traces), ["2 peer_unproven:h2", "4 agent_silent:h2", "6 callee_missing:h3"]);
+    assert_eq!(Vec::from_iter(traces.iter().filter_map(|trace| trace.confidence)), [0.5, 0.0, 0.0]);
 }
 
 #[test]
-#[should_panic(expected = "a whole trace is marked")]
-fn known_issue_a_new_process_does_not_doubt_a_host_that_died_later_than_the_call() {
+fn a_callee_waits_for_a_call_that_a_dead_agents_linker_still_holds() {
+    // Host 1 dies in second 5 with the call's request open, and is flushed in second 14.
+    let [client, server] = call(1, 1, 2, 1000, 1010);
+    let mut inputs = shipped(vec![request(server, &[])], |it| {
+        it.host != host_name(1) || it.watermark_ns <= START_NS + 5 * SECOND_NS
+    });
+    let of_caller = inputs.iter_mut().filter(|it| it.1.progress.host == host_name(1) && it.0 > client.start_ns);
+    of_caller.for_each(|(_, linked)| linked.still_unfinished.push(client));
+    let (_, flush) = batch(1, START_NS + 5 * SECOND_NS, vec![lone(client)]);
+    inputs.push((START_NS + 14 * SECOND_NS, Linked { is_flush: true, ..flush }));
+    assert_eq!(outline(&assemble_inputs(inputs)), ["2 3 late"]);
+}
+
+#[test]
+fn a_replica_whose_agent_stopped_just_after_a_call_is_not_blamed_for_it() {
+    let mut fragments = through_virtual_ip(20, |number| (number as u16, Some(2 + number as u8 % 2)));
+    fragments.retain(|fragment| fragment.head().id != SpanId(1991));
+    let stop_ns = START_NS + 20 * SECOND_NS;
+    let traces = assemble_inputs(shipped(fragments, |it| {
+        it.last = it.host == host_name(2) && it.watermark_ns == stop_ns;
+        it.linked_ns = if it.last { stop_ns } else { it.linked_ns };
+        it.host != host_name(2) || it.watermark_ns <= stop_ns
+    }));
+    assert_eq!(marked(&traces), ["1990 peer_unproven"]);
+}
+
+#[test]
+fn a_next_process_knows_every_loss_and_pause_of_a_long_requests_time() {
+    let (mut earlier, mut later) = (Assembler::new(1, 0), Assembler::new(1, 0));
+    let at_ns = |second: i64| START_NS + second * SECOND_NS;
+    let (_, mut linked) = batch(1, at_ns(10), Vec::new());
+    let [loss, pause, last] = [2, 5, 8].map(|second| Uncovered::declared(at_ns(second), at_ns(second) + 1));
+    linked.progress.uncovered = vec![loss, pause.as_pause(), last.as_pause()];
+    earlier.accept(&[&linked]);
+    earlier.step(at_ns(10), at_ns(10));
+    later.take_lore(&earlier.lore());
+    let requests = [(1, 1000, 3000), (2, 4000, 6000), (3, 9000, 11_000)];
+    let requests = requests.map(|(number, from_ms, until_ms)| request(call(number, 250, 1, from_ms, until_ms)[1], &[]));
+    let step = |second| {
+        later.accept(&[&batch(1, at_ns(second), if second == 12 { requests.to_vec() } else { Vec::new() }).1]);
+        later.step(at_ns(second), at_ns(second)).sealed
+    };
+    let mut sealed = Vec::from_iter((12..30).flat_map(step));
+    sealed.sort_by_key(|trace| trace.root().span.id);
+    assert_eq!(outline(&sealed), ["3 agent_dropped:h1", "5 calls_missing:h1", "7"]);
+}
+
+#[test]
+fn a_new_process_does_not_doubt_a_host_that_died_later_than_the_call() {
     // Host 2 reports until second 10, when the node restarts. Host 1 is 5 s late, and has a call of second 6.
     let known = |host| KnownHost { name: host_name(host), since_ns: START_NS, gone_ns: None, addresses: Vec::new() };
     let (mut assembler, mut sealed) = (Assembler::new(1, 0), Vec::new());
@@ -288,8 +386,6 @@ fn a_silent_hosts_call_is_not_put_down_to_another_that_claims_its_address() {
 }
 
 #[test]
-#[should_panic(expected = "the wrong host is blamed")]
-fn known_issue_nor_is_that_of_one_that_is_silent_for_minutes() {
-    let reasons = call_from_a_shared_address(140, 1..160).reasons;
-    assert!(reasons.iter().all(|reason| reason.subject != Some(host_name(3))), "the wrong host is blamed");
+fn nor_is_that_of_one_that_is_silent_for_minutes() {
+    assert_eq!(outline(&[call_from_a_shared_address(140, 1..160)]), ["3 agent_silent:h2 caller_missing:h2"]);
 }

@@ -1,0 +1,440 @@
+//! Judges a span that has met nobody: is its other side outside the fleet, missing at a named host, or unknown?
+//!
+//! First it is asked who could hold that side, and then whether all of those vouch for its time. If they do, it does not
+//! exist. If one does not, the span waits for that host until its deadline, and then names it.
+
+use reqpath_records::{ClockAnchor, Exchange, FINAL_WITHIN_NS, Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
+
+use crate::WAIT_NS;
+use crate::addresses::peer_of;
+use crate::connections::Connection;
+use crate::coverage::{Hole, Hosts, Why};
+use crate::fleet::{Fleet, MARGIN_NS};
+use crate::lost_calls::LostCall;
+use crate::reasons::Gap;
+use crate::renumbering::End;
+use crate::routes::{Outcome, RouteKey, RouteLesson, Sightings};
+
+/// What is known of routes and hosts changes, so no wait is much longer than this.
+pub(crate) const RECHECK_NS: i64 = 500 * MILLISECOND_NS;
+pub(crate) const RECHECK_NS_MAX: i64 = 6 * RECHECK_NS;
+/// How long an answered stub stays for a partner that is known to be missing.
+pub(crate) const GAP_KEPT_NS: i64 = 120 * SECOND_NS;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Edge {
+    /// Worth asking again after about this long.
+    Pending(i64),
+    /// The peer has no agent.
+    Outside,
+    /// Nothing is missing: the other side cannot fit in this trace, or the call never reached one.
+    Elsewhere,
+    /// The other side is missing, or it is unknown whether there is one.
+    Broken(Gap),
+}
+
+/// Who could hold the other side.
+#[derive(Clone, Copy, PartialEq)]
+enum Peer {
+    /// Nobody: an operator has declared that its address has no agent.
+    Unmonitored,
+    /// Only hosts that are new since this time, when its connection was found to lead to no agent.
+    Proven(i64),
+    /// Only this host, which answers at the address, or is at the far end of the connection.
+    Host(Name),
+    /// Any host: the address has led to agents, as a virtual IP or a NAT does.
+    Front,
+    /// Any host that its own records do not rule out: little is known of the address.
+    New,
+    /// Only hosts that their own records point to: many connections of the address have led to no agent, and none to one.
+    Foreign,
+}
+
+pub(crate) struct LoneSpan<'a> {
+    span: &'a Span,
+    fleet: &'a Fleet,
+    key: RouteKey,
+    route: Option<&'a Sightings>,
+    peer: Peer,
+    /// The host that has its peer's address, or that is at the far end of its connection.
+    owner: Option<Name>,
+    is_connected: bool,
+    /// In cluster time, by the anchor that came with it.
+    fragment_end_ns: i64,
+}
+
+impl<'a> LoneSpan<'a> {
+    pub fn new(span: &'a Span, fragment_end_ns: i64, fleet: &'a Fleet) -> Self {
+        let (key, routes) = (RouteKey::of(span), &fleet.routes);
+        let route = routes.get(&key);
+        let connected = route.filter(|route| route.translated).and_then(|_| routes.connected.get(span));
+        let (owner, is_connected) = (connected.or_else(|| fleet.peer_owner(span)), connected.is_some());
+        let lone = LoneSpan { span, fleet, key, route, peer: Peer::New, owner, is_connected, fragment_end_ns };
+        let joined = route.filter(|route| route.has_joined());
+        let is_direct = joined.is_some_and(|it| !(it.translated || it.often_misses() && lone.may_be_forwarded()));
+        let peer = match owner {
+            Some(host) if is_connected || is_direct => Peer::Host(host),
+            None if joined.is_none() && fleet.is_unmonitored(span) => Peer::Unmonitored,
+            _ if let Some(proven_ns) = routes.proven.get(span) => Peer::Proven(proven_ns),
+            _ if joined.is_some() => Peer::Front,
+            _ if routes.is_proven(&key) && !routes.is_proxy(&key) => Peer::Foreign,
+            _ => Peer::New,
+        };
+        LoneSpan { peer, ..lone }
+    }
+
+    /// `None` while the seats have yet to settle in a new view.
+    pub fn judge(&self, past_deadline: bool) -> Option<Edge> {
+        // Each end marks what it cannot read at moments of its own.
+        if self.span.is_blind_mark() || self.span.is_one_sided() {
+            return Some(Edge::Elsewhere);
+        }
+        let can_wait = !past_deadline || self.awaits_backlog();
+        let survey = &self.fleet.coverage.survey;
+        let unnamed_reported_ns = match self.peer {
+            Peer::Unmonitored => return Some(Edge::Outside),
+            Peer::Proven(proven_ns) => survey.newcomers_reported_ns(proven_ns),
+            Peer::Host(_) => None,
+            Peer::Front | Peer::New | Peer::Foreign => Some(survey.all_reported_ns),
+        };
+        let is_outside = matches!(self.peer, Peer::Proven(_)) && self.owner.is_none();
+        if !is_outside && !self.fleet.is_repaired {
+            return None;
+        }
+        if let Some(reported_ns) = unnamed_reported_ns.filter(|_| can_wait)
+            && let behind_ns @ 1.. = self.needed_ns().saturating_sub(reported_ns)
+        {
+            // An earlier span may prove its connection meanwhile.
+            let is_learning = self.peer != Peer::Front || reported_ns == i64::MIN;
+            return Some(Edge::Pending(behind_ns.min(if is_learning { RECHECK_NS } else { RECHECK_NS_MAX })));
+        }
+        Some(if is_outside {
+            Edge::Outside
+        } else {
+            self.uncovered(can_wait).unwrap_or_else(|| self.covered(can_wait))
+        })
+    }
+
+    /// If some host that could hold the other side does not vouch for its time.
+    fn uncovered(&self, can_wait: bool) -> Option<Edge> {
+        let coverage = &self.fleet.coverage;
+        if can_wait && let Some((behind_ns, _)) = self.named_behind().max() {
+            return Some(Edge::Pending(behind_ns.min(RECHECK_NS_MAX)));
+        }
+        // One that has left or died since is not at fault. Nor is one that is behind only if a former clock timed this span.
+        let has_passed = |host| coverage.reported_ns(host) > self.fragment_end_ns.saturating_add(SECOND_NS);
+        let is_at_fault = |host| !has_passed(host) && !coverage.has_gone_after(host, self.began_by_ns());
+        if let Some((_, host)) = self.named_behind().filter(|&(_, host)| is_at_fault(host)).max() {
+            return Some(Edge::Broken(coverage.blame(host)));
+        }
+        let recheck = Edge::Pending(RECHECK_NS / 2);
+        let unless_it_comes = |gap| Some(if can_wait { recheck } else { Edge::Broken(gap) });
+        let (from_ns, until_ns) = self.period_ns();
+        let has_stopped = |&host: &Name| coverage.stopped_ns(host).is_some_and(|ns| ns < self.began_by_ns());
+        if let Some(host) = self.owner.filter(has_stopped).filter(|_| !self.needs_no_callee()) {
+            return unless_it_comes(Gap::AgentSilent(host));
+        }
+        if !self.is_indirect() {
+            return None;
+        }
+        let behind = |peer, why| self.find_hole(peer, why, from_ns, self.began_by_ns().saturating_add(MARGIN_NS));
+        if let Some(hole) = behind(self.peer, Why::Behind).or_else(|| behind(self.peer, Why::GivenUp)) {
+            let is_at_fault = !matches!(coverage.blame(hole.host), Gap::OutOfReach(_));
+            return unless_it_comes(Gap::PeerUnproven(is_at_fault.then_some(hole.host)));
+        }
+        // Waiting is cheaper than a mark, so it takes less of a reason.
+        if can_wait && behind(Peer::New, Why::Quiet).or_else(|| behind(Peer::Front, Why::Awaited)).is_some() {
+            return Some(recheck);
+        }
+        if self.needs_no_callee() {
+            return None;
+        }
+        let of_named = self.named().flat_map(|host| coverage.holes_of(host, &self.fleet.clocks));
+        let of_named = of_named.filter(|hole| hole.overlaps(from_ns, until_ns));
+        let of_others = |why| self.find_hole(self.peer, why, from_ns, until_ns);
+        let hole = of_named
+            .max_by_key(|hole| (hole.until_ns.min(until_ns).saturating_sub(hole.from_ns.max(from_ns)), hole.host))
+            .or_else(|| [Why::Paused, Why::Lost, Why::Missing, Why::Stopped].into_iter().find_map(of_others))?;
+        match hole.why {
+            Why::Lost => Some(Edge::Broken(Gap::AgentDropped(hole.host))),
+            Why::Missing => Some(Edge::Broken(Gap::PeerUnproven(None))),
+            Why::Paused => Some(Edge::Broken(Gap::AgentSilent(hole.host))),
+            _ => unless_it_comes(Gap::AgentSilent(hole.host)),
+        }
+    }
+
+    /// Among the hosts that could be behind an address of that sort.
+    fn find_hole(&self, peer: Peer, why: Why, from_ns: i64, until_ns: i64) -> Option<Hole> {
+        let find = |hosts| self.fleet.coverage.survey.holes.find(hosts, why, from_ns, until_ns);
+        let of_any_host = find(Hosts::All)?;
+        let running = |&service: &Name| find(Hosts::Running(service));
+        let as_callee = |hosts| find(hosts).filter(|_| self.span.kind == Kind::Client);
+        let mut counterparts = self.fleet.roles.counterparts(self.span).iter();
+        match (peer, why) {
+            (Peer::Front, Why::Behind | Why::Awaited) => Some(of_any_host),
+            (Peer::Front, _) => {
+                let replicas = self.route.into_iter().flat_map(|route| &route.services);
+                replicas.filter_map(running).next().or_else(|| find(Hosts::Unfamiliar))
+            }
+            (Peer::New, Why::Behind | Why::Quiet) => counterparts
+                .find_map(running)
+                .or_else(|| find(Hosts::Unfamiliar))
+                .or_else(|| as_callee(Hosts::NotServing)),
+            (Peer::New, Why::Paused | Why::Lost | Why::Missing) => {
+                counterparts.filter(|it| self.is_likely(**it)).find_map(running)
+            }
+            (Peer::Foreign, Why::Behind) => {
+                counterparts.filter(|it| self.is_likely(**it)).find_map(running).or_else(|| as_callee(Hosts::Idle))
+            }
+            _ => None,
+        }
+    }
+
+    /// Of a service that has had the other side of this method. A proxy in front has, without ever being the peer.
+    fn is_likely(&self, service: Name) -> bool {
+        let (own, fleet) = (self.span.instance.service(), self.fleet);
+        match self.span.kind {
+            Kind::Client => !self.span.opaque && service != own && !fleet.services.callees(service).contains(&own),
+            Kind::Server => fleet.routes.strangers(&self.key).is_some_and(|it| it.behind_nat.contains(&service)),
+        }
+    }
+
+    /// Every host that could hold the other side has reported past it.
+    fn covered(&self, can_wait: bool) -> Edge {
+        let is_call = self.span.kind == Kind::Client;
+        let apart = if is_call { Gap::SealedApart } else { Gap::CallerApart };
+        let gap = match self.owner {
+            _ if self.could_not_be_joined() => Gap::AmbiguousJoin,
+            _ if let Some(host) = self.renumbered_peer() => Gap::Renumbered(host),
+            _ if self.may_have_led_to_agent() && self.is_too_late() && !self.is_of_outage() => apart,
+            _ if !self.expects_agent() => return Edge::Outside,
+            _ if self.needs_no_callee() => return Edge::Elsewhere,
+            _ if self.absent_claimant().is_some() && can_wait => return Edge::Pending(RECHECK_NS / 2),
+            _ if let Some(host) = self.absent_claimant() => self.fleet.coverage.blame(host),
+            _ if self.may_be_forgotten() || self.may_have_outlived_its_call() || !self.is_due() => apart,
+            None if !self.is_contested() => Gap::PeerUnproven(None),
+            owner if is_call => Gap::CalleeMissing(owner),
+            owner => Gap::CallerMissing(owner),
+        };
+        Edge::Broken(gap)
+    }
+
+    /// Whether it is odd that no agent has the other side.
+    fn expects_agent(&self) -> bool {
+        let is_patient = self.route.is_none_or(|route| route.is_patient(self.fleet.horizon_ns));
+        match (self.peer, self.route.filter(|route| route.has_joined()), self.owner) {
+            (Peer::Host(_), ..) => true,
+            (_, Some(route), _) => {
+                !route.translated && self.is_contested() || !route.often_misses() || route.always_joined && is_patient
+            }
+            (_, None, Some(owner)) if owner == self.span.instance.host() || self.may_be_forwarded() => false,
+            (_, None, Some(owner)) => is_patient || self.fleet.coverage.has_stalled(owner),
+            (_, None, None) => is_patient && self.is_contested(),
+        }
+    }
+
+    /// A host that vouches for all its calls of then, and made no such one, has only lent the caller its address.
+    fn may_be_forwarded(&self) -> bool {
+        let vouches = |host| self.fleet.coverage.declares(host, self.period_ns().0) && !self.has_hole(host);
+        // A write-off begins a view, and the spans that it gives up leave no hole.
+        let is_sure =
+            || self.period_ns().0 > self.fleet.view_began_ns()[0] || self.route.is_some_and(Sightings::often_misses);
+        let is_possible = self.span.kind == Kind::Server && !self.is_connected && self.owner.is_some_and(vouches);
+        is_possible && is_sure() && !self.may_be_forgotten()
+    }
+
+    fn has_hole(&self, host: Name) -> bool {
+        let (from_ns, until_ns) = self.period_ns();
+        let (from_ns, until_ns) = (from_ns.saturating_sub(MARGIN_NS), until_ns.saturating_add(MARGIN_NS));
+        self.fleet.coverage.holes_of(host, &self.fleet.clocks).any(|hole| hole.overlaps(from_ns, until_ns))
+    }
+
+    /// Another host that claims the address, and may yet report the other side, unless the owner admits to a loss.
+    fn absent_claimant(&self) -> Option<Name> {
+        let needed_ns = self.needed_ns();
+        let mut claimants = self.fleet.addresses.holders(peer_of(self.span), needed_ns);
+        let absent =
+            claimants.find(|&host| Some(host) != self.owner && self.fleet.coverage.may_yet_report(host, needed_ns));
+        absent.filter(|_| !self.owner.is_some_and(|owner| self.has_hole(owner)))
+    }
+
+    /// The hosts that are known by name to be able to hold the other side.
+    fn named(&self) -> impl Iterator<Item = Name> {
+        let behind_address = self.route.filter(|_| self.is_indirect());
+        self.owner.into_iter().chain(behind_address.into_iter().flat_map(Sightings::hosts))
+    }
+
+    /// Those that have not reported far enough, after how far behind they are.
+    fn named_behind(&self) -> impl Iterator<Item = (i64, Name)> {
+        let needed_ns = self.needed_ns();
+        let all = self.named().map(move |host| (needed_ns.saturating_sub(self.fleet.coverage.reported_ns(host)), host));
+        all.filter(|&(behind_ns, _)| behind_ns > 0)
+    }
+
+    fn awaits_backlog(&self) -> bool {
+        let (coverage, ended_ns, needed_ns) = (&self.fleet.coverage, self.ended_ns(), self.needed_ns());
+        match self.peer {
+            Peer::Host(host) => coverage.is_awaited(host, ended_ns) && coverage.reported_ns(host) < needed_ns,
+            _ => coverage.survey.holes.find(Hosts::All, Why::Awaited, ended_ns, needed_ns).is_some(),
+        }
+    }
+
+    /// Its caller gave up, or it is only a connection's opening, which the server's program never sees.
+    fn needs_no_callee(&self) -> bool {
+        self.span.went_unanswered() || self.span.kind == Kind::Client && self.span.exchange() == Exchange::Connect
+    }
+
+    fn has_other_side(&self) -> bool {
+        !self.needs_no_callee() && !self.span.is_blind_mark() && !self.span.is_one_sided()
+    }
+
+    /// Its peer's address is, or may be, a front for other hosts.
+    fn is_indirect(&self) -> bool {
+        matches!(self.peer, Peer::Front | Peer::New | Peer::Foreign)
+            && (self.owner.is_none() || self.route.is_some_and(|route| route.translated))
+    }
+
+    /// Its address has agents behind it or is called by them.
+    fn may_have_led_to_agent(&self) -> bool {
+        let has_agents = self.peer == Peer::Front && self.route.is_some_and(|route| route.translated);
+        (has_agents || self.owner.is_none() && self.fleet.routes.is_proxy(&self.key)) && !self.needs_no_callee()
+    }
+
+    /// Several monitored hosts claim its peer's address.
+    fn is_contested(&self) -> bool {
+        self.owner.is_none() && self.fleet.is_peer_contested(self.span)
+    }
+
+    /// Through a NAT only their times tell that two spans are one call, and this one's clock has just jumped.
+    fn could_not_be_joined(&self) -> bool {
+        self.route.is_some_and(|route| route.translated && route.often_misses())
+            && self.fleet.clocks.is_unsettled(self.span.instance.host(), self.fleet.now_ns)
+    }
+
+    fn at_latest_ns(&self, host_ns: i64) -> i64 {
+        self.fleet.clocks.correct_at_latest(self.span.instance.host(), host_ns, self.fleet.now_ns)
+    }
+
+    fn uncertainty_ns(&self) -> i64 {
+        self.fleet.clocks.uncertainty_ns(self.span.instance.host())
+    }
+
+    /// The cluster times between which its other side was open, if there is one.
+    fn period_ns(&self) -> (i64, i64) {
+        let error_ns = self.uncertainty_ns().saturating_add(ClockAnchor::STEP_NS_MIN);
+        let [from_ns, until_ns] = [self.span.start_ns, self.span.last_ns()].map(|ns| self.at_latest_ns(ns));
+        (from_ns.saturating_sub(error_ns), until_ns.saturating_add(error_ns))
+    }
+
+    /// The cluster time by which the other side has begun, if there is one. A caller begins before its callee does,
+    /// and a callee before its caller ends.
+    fn began_by_ns(&self) -> i64 {
+        self.at_latest_ns(if self.span.kind == Kind::Client { self.span.last_ns() } else { self.span.start_ns })
+    }
+
+    /// How far a host must have reported to be ruled out.
+    fn needed_ns(&self) -> i64 {
+        self.began_by_ns().saturating_add(self.uncertainty_ns().saturating_add(MARGIN_NS))
+    }
+
+    fn ended_ns(&self) -> i64 {
+        self.at_latest_ns(self.span.last_ns()).min(self.fragment_end_ns)
+    }
+
+    /// The other side of a long request's call has a deadline of its own, which holds if the call is not announced in time.
+    fn others_deadline_ns(&self) -> i64 {
+        self.ended_ns().saturating_add(WAIT_NS)
+    }
+
+    /// Its other side may have been given up at its deadline, and forgotten since.
+    fn may_be_forgotten(&self) -> bool {
+        let (fleet, ended_ns, deadline_ns) = (self.fleet, self.ended_ns(), self.others_deadline_ns());
+        // Nothing waits for a host before its first contact, and what is let go as outside is soon forgotten.
+        let contact_ns = fleet.coverage.first_contact_ns(self.span.instance.host());
+        let was_unknown = Some(ended_ns.saturating_add(MARGIN_NS)) < contact_ns;
+        // Its sector may have moved, or it may have been linked again after it had met that side.
+        let [view_ns, _] = fleet.view_began_ns();
+        deadline_ns < view_ns
+            || self.fragment_end_ns.saturating_add(WAIT_NS) < fleet.horizon_ns.saturating_sub(GAP_KEPT_NS)
+            || was_unknown && (ended_ns < view_ns || deadline_ns < fleet.horizon_ns)
+    }
+
+    /// A long request's caller may have given up before the present view, whose seats are told only some such calls.
+    fn may_have_outlived_its_call(&self) -> bool {
+        let began_ns = self.period_ns().0;
+        self.span.kind == Kind::Server
+            && began_ns < self.fleet.view_began_ns()[0].min(self.ended_ns().saturating_sub(WAIT_NS))
+    }
+
+    /// Its other side is probably forgotten. A peer that is as far behind has not had its side given up.
+    fn is_too_late(&self) -> bool {
+        let is_ahead = |peer| self.fleet.coverage.reported_ns(peer) > self.others_deadline_ns();
+        self.may_be_forgotten() && self.owner.is_none_or(is_ahead)
+    }
+
+    /// It is of the backlog that an outage of the cluster left, whose traces are late and not broken.
+    fn is_of_outage(&self) -> bool {
+        let [view_ns, view_horizon_ns] = self.fleet.view_began_ns();
+        self.fragment_end_ns.saturating_add(FINAL_WITHIN_NS) < self.fleet.now_ns
+            && (view_horizon_ns..view_ns).contains(&self.others_deadline_ns())
+    }
+
+    /// Whether the hosts that could hold its other side by name have reported past it, and sent again what a view lost.
+    pub fn is_due(&self) -> bool {
+        self.fleet.is_repaired && self.named_behind().next().is_none()
+    }
+
+    fn would_have_met(&self) -> bool {
+        self.has_other_side() && self.is_due() && !self.is_too_late()
+    }
+
+    /// The host that sent this request and has reported past it. It may be asked many times.
+    pub fn missing_call(&self) -> Option<(Name, LostCall)> {
+        let caller = self.owner.filter(|_| self.span.kind == Kind::Server)?;
+        let is_explained = || self.renumbered_peer().or_else(|| self.absent_claimant()).is_some();
+        (self.would_have_met() && self.expects_agent() && !is_explained()).then(|| {
+            let (time_ns, error_ns) = (self.began_by_ns(), self.uncertainty_ns());
+            let (from_ns, until_ns) = (time_ns.saturating_sub(error_ns), time_ns.saturating_add(error_ns));
+            (caller, LostCall { address: peer_of(self.span).octets, from_ns, until_ns })
+        })
+    }
+
+    /// Its end of the connection, if the peer's agent has reported past it and no such call has ever joined.
+    pub fn unjoined_end(&self) -> Option<End> {
+        let has_never_joined = self.owner.is_some() && !self.route.is_some_and(Sightings::has_joined);
+        (has_never_joined && self.would_have_met()).then(|| End::of(self.span))
+    }
+
+    fn renumbered_peer(&self) -> Option<Name> {
+        self.owner.filter(|_| self.unjoined_end().is_some_and(|end| self.fleet.renumbering.explains(end)))
+    }
+
+    /// Whether its address may yet turn out to be partly monitored, if other calls meet nobody there too.
+    pub fn is_first_miss(&self, edge: Edge) -> bool {
+        edge == Edge::Broken(Gap::PeerUnproven(None)) && self.route.is_some_and(|route| !route.always_joined)
+    }
+
+    /// What its route should learn. A miss says nothing of an address while some host does not vouch for its time.
+    pub fn lesson(&self, edge: Edge, sampled: bool) -> Option<RouteLesson> {
+        let proven_ns = match edge {
+            _ if !self.has_other_side() || self.peer == Peer::Unmonitored => return None,
+            _ if matches!(self.peer, Peer::Host(_)) && !self.may_be_forwarded() => return None,
+            Edge::Outside => self.is_proof_news().then(|| self.period_ns().0),
+            // Or a route with both kinds of peer would learn from its joins alone for as long as any host is late.
+            Edge::Broken(Gap::PeerUnproven(Some(_))) if self.peer == Peer::Front && !self.expects_agent() => None,
+            Edge::Broken(Gap::PeerUnproven(None) | Gap::CalleeMissing(_) | Gap::CallerMissing(_)) => None,
+            _ => return None,
+        };
+        let is_claimed = self.owner.is_some() || self.is_contested();
+        let is_counted = sampled || self.route.map_or(is_claimed || proven_ns.is_some(), |route| !route.is_mature());
+        let outcome = Outcome::Missed { is_counted, is_claimed, proven_ns };
+        let lesson = RouteLesson { key: self.key, connection: Connection::of(self.span), outcome };
+        (is_counted || proven_ns.is_some()).then_some(lesson)
+    }
+
+    fn is_proof_news(&self) -> bool {
+        let Peer::Proven(proven_ns) = self.peer else { return true };
+        let has_newcomers = self.fleet.coverage.survey.newcomers_reported_ns(proven_ns).is_some();
+        has_newcomers || !self.fleet.routes.proven.is_fresh(self.span)
+    }
+}

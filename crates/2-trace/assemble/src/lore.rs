@@ -1,0 +1,48 @@
+//! What a seat has learned and no batch would tell again. Each checkpoint holds it for the next owners of its hosts.
+
+mod released;
+
+use reqpath_records::Name;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+use crate::coverage::HostRecord;
+use crate::fleet::Fleet;
+use crate::roles::Work;
+use crate::routes::Routes;
+
+const VERSION: [u8; 2] = [0xff, 4];
+/// With more, none is kept, since a part would rule hosts out that do the rest.
+const WORK_MAX: usize = 10_000;
+
+#[derive(Serialize, Deserialize)]
+struct Lore {
+    horizon_ns: i64,
+    routes: Routes,
+    hosts: Vec<HostRecord>,
+    /// Of the services on silent hosts.
+    work: Vec<(Name, Work)>,
+}
+
+impl Fleet {
+    pub fn lore(&self) -> Vec<u8> {
+        let (mut hosts, mut silent_services) = (Vec::new(), FxHashSet::default());
+        for (record, is_silent) in self.coverage.records(&self.roles) {
+            silent_services.extend(record.services.iter().filter(|_| is_silent));
+            hosts.push(record);
+        }
+        let work = Vec::from_iter(self.roles.work_of(&silent_services).take(WORK_MAX + 1));
+        let work = if work.len() > WORK_MAX { Vec::new() } else { work };
+        let lore = Lore { horizon_ns: self.horizon_ns, routes: self.routes.lore(), hosts, work };
+        postcard::to_stdvec(&(VERSION, lore)).expect("lore serializes")
+    }
+
+    pub fn take_lore(&mut self, bytes: &[u8]) {
+        let present = bytes.strip_prefix(&VERSION).and_then(|bytes| postcard::from_bytes(bytes).ok());
+        let Some(Lore { horizon_ns, routes, hosts, work }) = present.or_else(|| released::read(bytes)) else { return };
+        self.routes.take_lore(routes);
+        self.coverage.recalled_ns = self.coverage.recalled_ns.max(horizon_ns);
+        hosts.into_iter().for_each(|record| self.coverage.recall(record, true, &mut self.roles));
+        work.into_iter().for_each(|(service, work)| self.roles.note_work(service, work));
+    }
+}

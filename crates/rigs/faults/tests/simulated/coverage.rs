@@ -1,0 +1,57 @@
+//! Faults of agents that a drawn seed aims at one host by chance. Here every host has its turn.
+
+use futures::future::join_all;
+use reqpath_faults::History;
+use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike};
+use tokio::time::sleep;
+
+use crate::{WARM, prompt, survive, survive_with};
+
+/// In two runs, so that each troubled agent has sound neighbours.
+fn trouble_each(scenario: &Scenario, trouble: impl AsyncFn(&Rig, usize) + Sync) -> [History; 2] {
+    [0, 1].map(|first| {
+        let script = async |rig: &Rig| {
+            sleep(WARM).await;
+            join_all((first..rig.fleet.agents.len()).step_by(2).map(|agent| trouble(rig, agent))).await;
+            Ok(())
+        };
+        survive_with(scenario, script).1
+    })
+}
+
+fn has_reason(history: &History, code: &str) -> bool {
+    history.traces().iter().flat_map(|trace| &trace.reasons).any(|reason| reason.code.as_str() == code)
+}
+
+#[test]
+fn no_request_is_sure_without_its_call_beside_an_agents_restarts() {
+    let mut scenario = prompt(61, &[]);
+    scenario.set_many_long_requests();
+    let histories = trouble_each(&scenario, async |rig, agent| rig.restart_agent_often(agent, 16 * SECOND).await);
+    assert!(histories.iter().all(|history| has_reason(history, "parent_missing")));
+}
+
+#[test]
+fn no_prompt_agent_is_called_silent_beside_a_reused_address() {
+    let histories = trouble_each(&Scenario::calm(62), async |rig, agent| rig.reuse_addresses(agent, 3 * SECOND).await);
+    assert!(!histories.iter().any(|history| has_reason(history, "agent_silent")));
+}
+
+#[test]
+fn an_agent_that_restarts_in_a_cut_is_not_shown_as_prompt() {
+    let histories = trouble_each(&Scenario::calm(63), async |rig, agent| {
+        tokio::join!(rig.cut_agent(agent), rig.restart_agent_often(agent, 8 * SECOND));
+    });
+    assert!(histories.iter().all(|history| has_reason(history, "agent_silent")));
+}
+
+#[test]
+fn no_reason_names_an_agent_that_dies_just_as_all_nodes_restart_for_its_earlier_calls() {
+    // The agents die in second 12.
+    for at in [23 * SECOND / 2, 25 * SECOND / 2] {
+        let mut scenario =
+            Scenario { strikes: vec![Strike::at_worst(Fault::RestartAll, at, SECOND)], ..Scenario::calm(64) };
+        scenario.options.dead_agents = 3;
+        assert!(has_reason(&survive(&scenario).1, "agent_silent"));
+    }
+}
