@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
 use futures::future::join_all;
+use ipnet::IpNet;
 use reqpath_catalog::{Budget, RetentionOrder};
 use reqpath_node::operator::{self, Order, Outcome};
 use reqpath_platform::NodeId;
@@ -72,6 +73,17 @@ enum Action {
         #[command(flatten)]
         remote: Remote,
     },
+    /// List or change the addresses that have no agents. Calls to and from them wait for no late agent
+    Unmonitored {
+        /// Such as 203.0.113.0/24. Leave out virtual IPs and NAT addresses that hosts with agents are behind
+        #[arg(long, value_name = "RANGES", value_delimiter = ',', value_parser = parse_range)]
+        add: Vec<IpNet>,
+        /// Ranges as they are listed
+        #[arg(long, value_name = "RANGES", value_delimiter = ',', value_parser = parse_range)]
+        remove: Vec<IpNet>,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Count what a dead host's agent had not shipped as lost
     RetireHost {
         host: String,
@@ -104,6 +116,11 @@ struct OnNode {
     remote: Remote,
 }
 
+pub fn parse_range(text: &str) -> Result<IpNet, &'static str> {
+    let range = text.trim().parse().or_else(|_| text.trim().parse::<std::net::IpAddr>().map(IpNet::from));
+    range.map_err(|_| "expected an address, or a range such as 203.0.113.0/24")
+}
+
 fn parse_budget(text: &str) -> Result<Budget, String> {
     if text == "default" { Ok(Budget::Default) } else { text.parse().map(|size: ByteSize| Budget::Bytes(size.0)) }
 }
@@ -119,6 +136,7 @@ pub async fn run(args: Args) -> Result<()> {
             (remote, Order::Retain { retention: RetentionOrder { all, failed, disk_budget }, may_shorten })
         }
         Action::FinishUpgrade { remote } => (remote, Order::FinishUpgrade),
+        Action::Unmonitored { add, remove, remote } => (remote, Order::Unmonitored { add, remove }),
         Action::RetireHost { host, remote } => (remote, Order::RetireHost { host }),
         Action::AbandonMissing { remote, .. } => (remote, Order::AbandonMissing),
         Action::WriteOff { remote, .. } => (remote, Order::WriteOff),
@@ -144,6 +162,11 @@ pub async fn run(args: Args) -> Result<()> {
         Outcome::WrittenOff { spans } => {
             println!("Spans of lost traces, now counted as dropped: {spans}");
             println!("Lost spans that were not yet in a trace follow as linking goes on; see `reqpath status`.");
+        }
+        Outcome::Unmonitored { ranges } => {
+            eprintln!("{}", if ranges.is_empty() { "No range is unmonitored." } else { "Unmonitored ranges:" });
+            ranges.iter().for_each(|range| println!("{range}"));
+            return Ok(());
         }
         Outcome::Done | Outcome::Draining { .. } => {}
     }

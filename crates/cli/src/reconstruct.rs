@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use ipnet::IpNet;
 use reqpath_link::Matcher;
 use reqpath_offline::{Options, Summary, reconstruct};
 use reqpath_records::files;
@@ -21,6 +22,9 @@ pub struct Args {
     /// See only what a cluster would have seen by each moment, instead of learning from the file first
     #[arg(long)]
     live: bool,
+    /// Addresses that no agent is at or behind, such as 203.0.113.0/24
+    #[arg(long, value_name = "RANGES", value_delimiter = ',', value_parser = crate::cluster::parse_range)]
+    unmonitored: Vec<IpNet>,
     /// How calls are linked to the requests that made them
     #[arg(long, value_enum, default_value_t = MatcherName::Belief)]
     matcher: MatcherName,
@@ -43,7 +47,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         MatcherName::Greedy => Matcher::Greedy,
     };
     let options = Options { link: reqpath_link::Options { matcher }, live: args.live };
-    let recording = crate::agent::read_recording(&args.spans, args.rules.as_deref())?;
+    let mut recording = crate::agent::read_recording(&args.spans, args.rules.as_deref())?;
+    recording.unmonitored = args.unmonitored;
     let summary = reconstruct(&recording, options, &args.out)?;
     let Summary { spans, traces, incomplete, failed, .. } = summary;
     eprintln!(

@@ -4,6 +4,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
+use ipnet::IpNet;
 use reqpath_catalog::{
     Catalog, Command, ProposeError, RaiseError, Rejection, Reply, RetentionOrder, SettingsCommand, State as Cluster,
 };
@@ -17,6 +18,8 @@ use crate::membership::{forget_departed_nodes, is_drained, obstacle_to_draining}
 
 /// Takes an [`Order`] as JSON and answers with an [`Outcome`].
 pub const PATH: &str = "/api/operator";
+/// Each span that meets nobody is compared with all of them.
+const UNMONITORED_RANGES_MAX: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "order", rename_all = "snake_case", deny_unknown_fields)]
@@ -53,6 +56,11 @@ pub enum Order {
         retention: RetentionOrder,
         may_shorten: bool,
     },
+    /// Changes the ranges of addresses that have no agents.
+    Unmonitored {
+        add: Vec<IpNet>,
+        remove: Vec<IpNet>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,6 +77,9 @@ pub enum Outcome {
     },
     WrittenOff {
         spans: u64,
+    },
+    Unmonitored {
+        ranges: Vec<IpNet>,
     },
 }
 
@@ -134,11 +145,30 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             }
             commit(catalog, Command::Settings(SettingsCommand::Retain(retention))).await
         }
+        Order::Unmonitored { add, remove } => declare_unmonitored(catalog, add, remove).await,
         Order::AbandonMissing => {
             catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(not_overridden)
         }
         Order::CheckOverride => catalog.check_override().await.map(|()| Outcome::Done).map_err(not_overridden),
     }
+}
+
+async fn declare_unmonitored(catalog: &Catalog, add: Vec<IpNet>, remove: Vec<IpNet>) -> Result<Outcome, Refusal> {
+    catalog.barrier().await.map_err(unavailable)?;
+    let ranges = || catalog.read(|state| state.settings.unmonitored());
+    if !catalog.read(|state| state.settings.has_third_level()) {
+        return Err((StatusCode::CONFLICT, "run `reqpath cluster finish-upgrade` first".into()));
+    }
+    if !add.is_empty() && ranges().len() + add.len() > UNMONITORED_RANGES_MAX {
+        return Err((
+            StatusCode::CONFLICT,
+            format!("a cluster has at most {UNMONITORED_RANGES_MAX} unmonitored ranges"),
+        ));
+    }
+    if !add.is_empty() || !remove.is_empty() {
+        commit(catalog, Command::Settings(SettingsCommand::Unmonitored { add, remove })).await?;
+    }
+    Ok(Outcome::Unmonitored { ranges: ranges() })
 }
 
 fn not_overridden(cause: NotOverridden) -> Refusal {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ipnet::IpNet;
 use rayon::prelude::*;
 use reqpath_records::wire::Writer;
 use reqpath_records::{Announced, FormerClock, KnownHost, Linked, Name, SECOND_NS, Seat, Span, Trace, View};
@@ -19,7 +20,7 @@ use crate::wire::envelope::{
 };
 use crate::wire::letters::Parcel;
 use crate::wire::{Glossaries, Glossary, Told};
-use crate::{Backlog, ClockReport, Holder, IpNet, Origin};
+use crate::{Backlog, ClockReport, Holder, Origin};
 
 /// Less work than this, in letters, takes one thread under 10 ms. Waking others costs more than it saves.
 const PARALLEL_WORK_MIN: usize = 40_000;

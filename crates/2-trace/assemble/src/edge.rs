@@ -85,8 +85,7 @@ impl<'a> LoneSpan<'a> {
 
     /// `None` while the seats have yet to settle in a new view.
     pub fn judge(&self, past_deadline: bool) -> Option<Edge> {
-        // Each end marks what it cannot read at moments of its own.
-        if self.span.is_blind_mark() || self.span.is_one_sided() {
+        if self.span.is_one_sided() {
             return Some(Edge::Elsewhere);
         }
         let can_wait = !past_deadline || self.awaits_backlog();
@@ -285,7 +284,7 @@ impl<'a> LoneSpan<'a> {
     }
 
     fn has_other_side(&self) -> bool {
-        !self.needs_no_callee() && !self.span.is_blind_mark() && !self.span.is_one_sided()
+        !self.needs_no_callee() && !self.span.is_one_sided()
     }
 
     /// Its peer's address is, or may be, a front for other hosts.

@@ -48,7 +48,6 @@ pub use assembler::{Assembler, Step};
 pub use clock_tree::ClockSample;
 pub use clocks::{ClockReport, Clocks};
 pub use coverage::{Backlog, Holder};
-pub use ipnet::IpNet;
 pub use reasons::explain_reason;
 pub use tree::Origin;
 pub use wire::envelope::MalformedMessage;

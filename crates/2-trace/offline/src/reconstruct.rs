@@ -81,6 +81,7 @@ pub fn reconstruct(recording: &Recording, options: Options, out: &Path) -> Resul
     let mut linking = Linking::new(recording, options)?;
     let mut assembler = Assembler::new(SHARDS, 0);
     recording.feeds().for_each(|feed| assembler.know(feed.known()));
+    assembler.declare_unmonitored(recording.unmonitored.clone());
     let linkers = rayon::current_num_threads().min(recording.parallelism());
     let finishers = ThreadPoolBuilder::new().num_threads(linkers.div_ceil(LINKERS_PER_FINISHER)).build()?;
     let bar = progress::bar("reconstructing", recording.spans());

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::Result;
+use ipnet::IpNet;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use reqpath_records::files::{self, FileError};
@@ -28,6 +29,8 @@ pub struct Recording {
     /// By name, and each host's eras in order.
     hosts: Vec<Host>,
     spill: Spill,
+    /// The addresses that are known to have had no agent.
+    pub unmonitored: Vec<IpNet>,
 }
 
 /// Takes records from many threads, in any order.
@@ -155,7 +158,7 @@ impl Builder {
         eras.retain(|era| era.spans > 0);
         eras.sort_by_key(|era| (era.name, era.to_timeline(era.active.from_ns)));
         keep_unshared_addresses_always(&mut eras);
-        Ok(Recording { hosts: eras, spill })
+        Ok(Recording { hosts: eras, spill, unmonitored: Vec::new() })
     }
 }
 

@@ -137,7 +137,9 @@ impl Stage {
         let (received, now_ns, linked_ns) =
             (context.exchange.take_letters(), context.catalog.now_ns(), self.horizon_ns);
         let (fronts_ns, out_of_reach) = context.catalog.read(|it| (it.roster.fronts_ns(None), it.hosts_out_of_reach()));
+        let unmonitored = context.catalog.read(|state| state.settings.unmonitored());
         let work = move |assembler: &mut Assembler| {
+            assembler.declare_unmonitored(unmonitored);
             assembler.await_backlogs(fronts_ns);
             assembler.note_out_of_reach(out_of_reach);
             hosts.into_iter().for_each(|host| assembler.know(host));

@@ -1,8 +1,9 @@
 //! What each node says of itself, and the settings of the whole cluster that follow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ipnet::IpNet;
 use reqpath_blobs::Blobs;
 use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
@@ -26,6 +27,9 @@ pub struct Settings {
     /// The default budget of one copy: half of the most that could ever be placed. Only an order lowers it.
     #[serde(default)]
     granted_bytes: u64,
+    /// An operator has said that no agent runs at or behind these addresses.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    unmonitored: BTreeSet<IpNet>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -49,6 +53,11 @@ pub enum SettingsCommand {
     Introduce(NodeId, Profile),
     Retain(RetentionOrder),
     RaiseLevel(u32),
+    /// From level 3.
+    Unmonitored {
+        add: Vec<IpNet>,
+        remove: Vec<IpNet>,
+    },
 }
 
 impl Settings {
@@ -81,6 +90,10 @@ impl Settings {
         self.profile(node)?.zone
     }
 
+    pub fn unmonitored(&self) -> Vec<IpNet> {
+        self.unmonitored.iter().copied().collect()
+    }
+
     /// `trace_bytes` is of one copy.
     pub(crate) fn apply(&mut self, command: SettingsCommand, trace_bytes: u64) {
         let was_granting = self.has_second_level();
@@ -99,6 +112,10 @@ impl Settings {
                 self.retention.obey(order);
             }
             SettingsCommand::RaiseLevel(level) => self.level = self.level.max(level),
+            SettingsCommand::Unmonitored { add, remove } => {
+                remove.iter().for_each(|range| _ = self.unmonitored.remove(&range.trunc()));
+                self.unmonitored.extend(add.iter().map(IpNet::trunc));
+            }
         }
         let disks = Disks::new(self.profiles.values().map(|profile| profile.capacity_bytes));
         if let Some(disks) = disks.filter(|_| self.has_second_level()) {

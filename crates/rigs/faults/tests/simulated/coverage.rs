@@ -3,6 +3,7 @@
 use futures::future::join_all;
 use reqpath_faults::History;
 use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike};
+use reqpath_node::operator::Order;
 use tokio::time::sleep;
 
 use crate::{WARM, prompt, survive, survive_with};
@@ -54,4 +55,19 @@ fn no_reason_names_an_agent_that_dies_just_as_all_nodes_restart_for_its_earlier_
         scenario.options.dead_agents = 3;
         assert!(has_reason(&survive(&scenario).1, "agent_silent"));
     }
+}
+
+#[test]
+fn a_declared_range_outlasts_a_restart_and_waits_for_no_late_agent() {
+    let mut scenario =
+        Scenario { strikes: vec![Strike::at_worst(Fault::RestartAll, 3 * SECOND, SECOND)], ..Scenario::calm(43) };
+    scenario.set_agents_far_behind();
+    let complete = |history: &History| history.traces().iter().filter(|trace| trace.is_complete()).count();
+    let undeclared = survive(&scenario).1;
+    let spans = undeclared.traces().into_iter().flat_map(|trace| trace.spans).map(|placed| placed.span);
+    let databases = spans.filter(|span| span.method.as_str() == "SELECT").map(|span| span.peer.ip().into());
+    let add = Vec::from_iter(std::collections::BTreeSet::from_iter(databases));
+    let order = Order::Unmonitored { add, remove: Vec::new() };
+    let declared = survive_with(&scenario, async |rig| rig.cluster.order(order).await.map(drop)).1;
+    assert!(complete(&declared) > complete(&undeclared));
 }
