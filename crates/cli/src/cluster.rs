@@ -38,6 +38,11 @@ enum Action {
         #[arg(long, default_value_t = DEFAULT_PORT)]
         port: u16,
     },
+    /// Found a new cluster, once all of its first nodes run
+    Found {
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Move a node's work and copies to the others, and wait until that is done
     Drain(OnNode),
     /// Give a drained node work again
@@ -129,6 +134,7 @@ fn parse_budget(text: &str) -> Result<Budget, String> {
 pub async fn run(args: Args) -> Result<()> {
     let (remote, order) = match args.action {
         Action::Up { nodes, dir, port } => return up(nodes, dir, port).await,
+        Action::Found { remote } => (remote, Order::Found),
         Action::Drain(on) => (on.remote, Order::Drain { node: NodeId(on.node) }),
         Action::Resume(on) => (on.remote, Order::Resume { node: NodeId(on.node) }),
         Action::Remove { on, force } => (on.remote, Order::Remove { node: NodeId(on.node), force }),

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use reqpath_access::{Authority, Role};
-use reqpath_node::Config;
+use reqpath_node::{Config, Founding};
 use reqpath_records::Name;
 use reqwest::Url;
 
@@ -130,6 +130,9 @@ pub fn run(args: Args) -> Result<()> {
             copy_blobs_table(&node_file(dir, number - 1, "toml"), &file)?;
         }
     }
+    if is_new {
+        Founding::beside(&node_file(dir, 1, "toml")).leave_order().context("cannot write the order to found")?;
+    }
     let mut rezoned = Vec::new();
     for (number, node) in (1..).zip(&nodes) {
         let zone = args.hosts.iter().find(|(host, _)| host == node).and_then(|(_, zone)| *zone);
@@ -148,14 +151,14 @@ pub fn run(args: Args) -> Result<()> {
     if has_new_witness {
         print_line(
             "\nnode-1.toml has changed too. Once the new nodes have started, copy it to its machine again: with the old\n\
-             file, node 1 could found a second cluster if the first nodes lost their disks. It needs no restart.",
+             file, node 1 would trust a copy of its disk from before they joined. It needs no restart.",
         )?;
     }
     Ok(())
 }
 
-/// Only node 1 ever founds a cluster, and only if all in its list say that they are new. With the later nodes in it,
-/// founders that have lost their disks cannot found a second one. Says if its file changed.
+/// Node 1's disk may go back to a time when it was alone, and only the later nodes can then tell it so. Says if its
+/// file changed.
 fn add_witnesses(dir: &Path, later: &[Address]) -> Result<bool> {
     edit(&node_file(dir, 1, "toml"), |config| {
         let founders =
@@ -195,8 +198,17 @@ fn edit(path: &Path, change: impl FnOnce(&mut toml_edit::DocumentMut) -> Result<
         let text = std::fs::read_to_string(path)?;
         let mut config: toml_edit::DocumentMut = text.parse()?;
         change(&mut config)?;
-        std::fs::write(path, config.to_string())?;
-        Ok(config.to_string() != text)
+        if config.to_string() == text {
+            return Ok(false);
+        }
+        // A node may be reading it.
+        let (path, old) = (path.canonicalize()?, path.metadata()?);
+        let new = tempfile::NamedTempFile::new_in(path.with_file_name("."))?;
+        std::fs::write(&new, config.to_string())?;
+        std::os::unix::fs::fchown(&new, Some(old.uid()), Some(old.gid()))?;
+        new.as_file().set_permissions(old.permissions()).and(new.as_file().sync_all())?;
+        new.persist(path)?;
+        Ok(true)
     };
     edit().with_context(|| format!("cannot change {}", path.display()))
 }
@@ -258,8 +270,15 @@ fn explain(dir: &Path, nodes: &[Address], known: usize) -> Result<()> {
         ))?;
     }
     let urls: Vec<_> = nodes.iter().map(|node| format!("https://{}", node.with_port_offset(0))).collect();
+    if known == 0 {
+        print_line(format!(
+            "\nOnce all of them run, found the cluster. A node 1 that runs from {dir} itself does so unasked.\n\n  \
+             reqpath cluster found --credentials operator.credentials --from {}",
+            urls[0]
+        ))?;
+    }
     print_line(format!(
-        "\nA new cluster is ready once all of its nodes have started. Then:\n\n  \
+        "\nThen:\n\n  \
          reqpath agent --credentials agent.credentials --to {}\n  \
          reqpath status --credentials reader.credentials --from {first}\n\n\
          For the UI, have the browser trust authority.pem, open {first}, and log in with any name and the\n\

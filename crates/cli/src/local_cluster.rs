@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::select_all;
 use reqpath_agent::{Urls, http_client};
-use reqpath_node::Config;
+use reqpath_node::{Config, Founding};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -45,6 +45,10 @@ impl LocalCluster {
         std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let threads = std::thread::available_parallelism()?.get().div_ceil(nodes.into()).max(2);
         let configs = configure(dir, nodes, port)?;
+        if !has_data(dir) {
+            (1..=NODES_MAX)
+                .try_for_each(|number| Founding::beside(&node_file(dir, number, "toml")).forget_cluster())?;
+        }
         let running: Vec<_> =
             (1..).zip(configs).map(|(number, config)| launch(dir, number, config, threads)).collect::<Result<_>>()?;
         let urls = running.iter().map(|node| node.url.as_str()).collect::<Vec<_>>().join(",");
@@ -83,6 +87,12 @@ impl LocalCluster {
 
 pub fn node_file(dir: &Path, number: u16, extension: &str) -> PathBuf {
     dir.join(format!("node-{number}.{extension}"))
+}
+
+/// The folder has every node of its cluster, also those that are not being started.
+fn has_data(dir: &Path) -> bool {
+    let mut configs = (1..=NODES_MAX).filter_map(|number| Config::load(&node_file(dir, number, "toml")).ok());
+    configs.any(|config| config.data.join("consensus").exists())
 }
 
 fn configure(dir: &Path, nodes: u16, port: u16) -> Result<Vec<Config>> {

@@ -1,8 +1,13 @@
 //! `reqpath node`: one node of a cluster.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
-use reqpath_node::Config;
+use anyhow::Context;
+use reqpath_node::{Abandoned, Config, Founding};
+
+use crate::local_cluster::interrupted;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,7 +22,11 @@ pub struct Args {
 /// A node keeps nothing that it would have to save first, so any signal may end it.
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let config = Config::load(&args.config)?;
+    // The kernel drops the signals that a process 1, as in a container, does not handle.
+    if std::process::id() == 1 {
+        tokio::spawn(async { interrupted().await.map(|()| std::process::exit(0)) });
+    }
+    let (program, config) = (std::env::current_exe(), Config::load(&args.config)?);
     // After a broken invariant the other nodes should take over, and they do so only when this one is gone.
     // A reader's question would go to each of them in turn, so it fails alone.
     let report = std::panic::take_hook();
@@ -33,5 +42,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             std::process::exit(0);
         });
     }
-    reqpath_node::serve(config, crate::allocator::tune()).await
+    let Abandoned = reqpath_node::serve(config, Founding::beside(&args.config), crate::allocator::tune()).await?;
+    tracing::warn!("an override has left this node out, so it starts again as a new one");
+    let restart = program.and_then(|program| Err(Command::new(program).args(std::env::args_os().skip(1)).exec()));
+    restart.context("cannot start again")
 }

@@ -20,7 +20,7 @@ use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
 use reqpath_records::{FINAL_WITHIN_NS, SHIPMENT_BYTES_MAX, Shipment};
 use tower::ServiceExt;
 
-use crate::{Config, Node, operator};
+use crate::{Config, Founding, Node, operator};
 
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -29,9 +29,13 @@ struct Front {
     started: OnceLock<(Node, Router)>,
 }
 
+/// An override took the node for dead. It can join again only as a new process.
+pub struct Abandoned;
+
 /// Returns only with the reason why the node cannot go on.
 /// `on_backlog` is told whenever the cluster begins or ends catching up.
-pub async fn serve(config: Config, on_backlog: impl FnMut(bool)) -> Result<()> {
+pub async fn serve(mut config: Config, founding: Founding, on_backlog: impl FnMut(bool)) -> Result<Abandoned> {
+    config.origin = config.origin.or(founding.recorded_origin());
     let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
     let keys = config.credentials.as_deref().map(|file| Keys::follow(file, &config.peer_address)).transpose()?;
     let network = TcpNetwork::bind_with(&config.peer_listen, keys.as_ref().map(|keys| keys.peers())).await?;
@@ -41,11 +45,16 @@ pub async fn serve(config: Config, on_backlog: impl FnMut(bool)) -> Result<()> {
     let front = Arc::new(Front { catalog: catalog.clone(), started: OnceLock::new() });
     let routes = Router::new().route(READY_PATH, get(ready)).fallback(once_started).with_state(front.clone());
     let routes = routes.merge(operator::routes(catalog.clone()));
+    let work = async {
+        founding.carry_out(&catalog, &config).await;
+        work(platform, catalog.clone(), &config, &front).await
+    };
     tokio::select! {
         biased;
         never = server.serve(routes) => match never {},
         never = follow_backlog(catalog.clone(), on_backlog) => match never {},
-        worked = work(platform, catalog, &config, &front) => worked,
+        () = catalog.abandoned() => Ok(Abandoned),
+        worked = work => worked.map(|never| match never {}),
     }
 }
 
@@ -62,7 +71,7 @@ async fn follow_backlog(catalog: Catalog, mut tell: impl FnMut(bool)) -> Infalli
     }
 }
 
-async fn work(platform: Platform, catalog: Catalog, config: &Config, front: &Front) -> Result<()> {
+async fn work(platform: Platform, catalog: Catalog, config: &Config, front: &Front) -> Result<Infallible> {
     let (node, mut tasks) = Node::start(platform, catalog, config).await?;
     let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
     let routes = reqpath_api::router(node.traces.clone(), node.health.clone()).route(Shipment::PATH, ingest);

@@ -4,6 +4,7 @@
 //! [`serve`] runs one on this machine, behind HTTP.
 
 mod config;
+mod founding;
 mod health;
 mod http;
 mod membership;
@@ -11,5 +12,6 @@ mod node;
 pub mod operator;
 
 pub use config::Config;
-pub use http::serve;
+pub use founding::Founding;
+pub use http::{Abandoned, serve};
 pub use node::Node;

@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use reqpath_catalog::{
     Catalog, Command, ProposeError, RaiseError, Rejection, Reply, RetentionOrder, SettingsCommand, State as Cluster,
 };
-use reqpath_consensus::NotOverridden;
+use reqpath_consensus::{NotFounded, NotOverridden};
 use reqpath_platform::NodeId;
 use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ const UNMONITORED_RANGES_MAX: usize = 256;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "order", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Order {
+    /// Founds a new cluster on empty nodes.
+    Found,
     Drain {
         node: NodeId,
     },
@@ -83,7 +85,7 @@ pub enum Outcome {
     },
 }
 
-type Refusal = (StatusCode, String);
+pub type Refusal = (StatusCode, String);
 
 /// Served before the node has started too, since that is when an override is needed.
 pub(crate) fn routes(catalog: Catalog) -> Router {
@@ -93,6 +95,7 @@ pub(crate) fn routes(catalog: Catalog) -> Router {
 
 pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
     match order {
+        Order::Found => catalog.found().await.map(|()| Outcome::Done).map_err(not_founded),
         Order::Drain { node } => drain(catalog, node).await,
         Order::Resume { node } => commit(catalog, Command::Drain(node, false)).await,
         // An order is given again when its answer is lost.
@@ -169,6 +172,13 @@ async fn declare_unmonitored(catalog: &Catalog, add: Vec<IpNet>, remove: Vec<IpN
         commit(catalog, Command::Settings(SettingsCommand::Unmonitored { add, remove })).await?;
     }
     Ok(Outcome::Unmonitored { ranges: ranges() })
+}
+
+pub(crate) fn not_founded(cause: NotFounded) -> Refusal {
+    match cause {
+        NotFounded::Exists(_) => (StatusCode::CONFLICT, cause.to_string()),
+        NotFounded::NotYet(cause) => unavailable(cause),
+    }
 }
 
 fn not_overridden(cause: NotOverridden) -> Refusal {

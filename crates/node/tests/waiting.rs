@@ -20,7 +20,10 @@ fn a_node_that_waits_for_its_store_leads_the_others() {
             let (process, platform) = world.host(address).boot();
             let catalog = process.enter(|| Node::open_catalog(&platform, &config));
             catalogs.push((process.clone(), catalog.clone()));
-            process.spawn(async move { Node::start(platform, catalog, &config).await.map(drop) });
+            process.spawn(async move {
+                catalog.found_when_possible(|| true).await;
+                Node::start(platform, catalog, &config).await.map(drop)
+            });
         }
         sleep(Duration::from_secs(10)).await;
         let (process, catalog) = catalogs[0].clone();

@@ -1,11 +1,7 @@
 //! How a node with an empty disk gets an identity.
 //!
-//! It joins any cluster that it can find, under an id that was never used. Only when every founder says that it has
-//! never belonged to one does the first of them found a cluster, with itself as the only member. The others then join
-//! it like any new node.
-//!
-//! Founders that have all lost their disks look like new ones. So the first one's list also names every node that was
-//! added later, and a leader keeps calling the founders that are no longer members.
+//! It joins any cluster that it can find, under an id that was never used. If it finds none it waits, for that or for
+//! the order to found one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,13 +10,13 @@ use openraft::{ChangeMembers, EntryPayload};
 use reqpath_platform::NodeId;
 use tokio::time::{sleep, sleep_until};
 
-use crate::Unavailable;
 use crate::messages::{Request, Standing};
 use crate::node::{Node, RETRY_PAUSE};
 use crate::session::Session;
 use crate::storage::Record;
 use crate::survey::Survey;
 use crate::types::{Entry, Identity, LogId, Membership, Seat, Vote};
+use crate::{NotFounded, Unavailable};
 
 const ADMIT_LIMIT: Duration = Duration::from_secs(2);
 /// A founder may know nothing of nodes that joined later. Their leader calls it several times within this time.
@@ -35,19 +31,15 @@ impl Node {
             self.listen_for_members().await;
         }
         let seat = Seat { address: self.config.address.clone(), ticket: self.platform.machine.random() };
-        let (identity, first_entry) = loop {
+        loop {
             match self.find_identity(&seat).await {
-                Ok(found) => break found,
+                Ok(identity) => return identity,
                 Err(reason) => {
                     self.wait_because(loss.iter().fold(reason, |reason, loss| format!("{loss}, and {reason}")))
                 }
             }
             sleep(RETRY_PAUSE).await;
-        };
-        self.wait_because("it is writing its new identity to its disk");
-        self.machine.reset(identity.ticket).await;
-        self.log.write([Record::Identity(identity)].into_iter().chain(first_entry)).await;
-        identity
+        }
     }
 
     pub async fn listen_for_members(&self) {
@@ -63,21 +55,20 @@ impl Node {
         }
     }
 
-    async fn find_identity(self: &Arc<Self>, seat: &Seat) -> Result<(Identity, Option<Record>), String> {
-        let survey = self.survey_widely([]).await;
-        if let Some(leader) = self.find_leader(&survey).await {
-            let founders = &self.config.founders;
-            let wanted = founders.iter().position(|founder| *founder == seat.address).map(|at| NodeId(at as u64 + 1));
-            let request = Request::Admit { seat: seat.clone(), wanted, founders: founders.len() as u64 };
-            let admitted = self.ask(&leader, None, request, ADMIT_LIMIT).await;
-            return Ok((admitted.map_err(|cause| format!("the leader has not admitted it: {cause}"))?, None));
-        }
-        self.may_found(&survey)?;
-        let cluster = self.config.cluster_number(self.platform.machine.random());
-        let identity = Identity { cluster, id: NodeId(1), ticket: seat.ticket };
-        tracing::info!("founding a new cluster");
-        let entry = membership_entry(Vote::new(0, identity.id), 0, &[(identity.id, seat.clone())], 1);
-        Ok((identity, Some(Record::Entry(entry))))
+    async fn find_identity(self: &Arc<Self>, seat: &Seat) -> Result<Identity, String> {
+        let mut survey = self.survey_widely([]).await;
+        self.review_detour(&mut survey, true).await;
+        let Some(leader) = self.find_leader(&survey).await else { return self.found_if_ordered(seat, &survey).await };
+        *self.founding_check.lock() = Err(NotFounded::Exists(leader.clone()));
+        let founders = &self.config.founders;
+        let wanted = founders.iter().position(|founder| *founder == seat.address).map(|at| NodeId(at as u64 + 1));
+        let request = Request::Admit { seat: seat.clone(), wanted, founders: founders.len() as u64 };
+        let admitted = self.ask::<Identity>(&leader, None, request, ADMIT_LIMIT).await;
+        let identity = admitted.map_err(|cause| format!("the leader has not admitted it: {cause}"))?;
+        self.wait_because("it is writing its new identity to its disk");
+        self.machine.reset(identity.ticket).await;
+        self.log.write([Record::Identity(identity)]).await;
+        Ok(identity)
     }
 
     /// The leader may be a node that joined later, known only from the membership that a founder reports.
@@ -92,22 +83,6 @@ impl Node {
         match (leader_in(survey), members.collect()) {
             (None, members) => leader_in(&self.survey(members, true).await),
             (leader, _) => leader,
-        }
-    }
-
-    fn may_found(&self, survey: &Survey) -> Result<(), String> {
-        let founders = &self.config.founders;
-        if survey.answers.values().any(|standing| !standing.is_new) {
-            return Err("it waits to join, but the cluster has no leader that it can reach".into());
-        }
-        let silent: Vec<_> = founders.iter().filter_map(|founder| survey.silence(founder)).collect();
-        if !silent.is_empty() {
-            return Err(format!("it has no data, and waits to hear from {}", silent.join(", ")));
-        }
-        match founders.first() {
-            Some(first) if *first == self.config.address => Ok(()),
-            Some(first) => Err(format!("it waits for {first} to found the cluster")),
-            None => Err("its configuration names no founder".into()),
         }
     }
 }

@@ -54,6 +54,11 @@ pub(crate) enum Request {
     Commands(Vec<LogId>),
     /// Gives a [`Standing`] without history, but only over a path that carries full packets.
     Probe(Bytes),
+    /// Gives the leader's answer to an encoded [`Envelope`]. Only for a node that has named a `reached_leader`.
+    ToLeader {
+        envelope: Bytes,
+        limit: Duration,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -131,6 +136,12 @@ pub(crate) struct Standing {
     /// The leader that it hears from, if its own calls do not get through to that.
     #[serde(default)]
     pub unreached_leader: Option<NodeId>,
+    /// The leader's address, if it can pass requests on to that.
+    #[serde(default)]
+    pub reached_leader: Option<String>,
+    /// How many overrides its log has been through.
+    #[serde(default)]
+    pub overrides: u64,
 }
 
 /// How well a node could serve as the leader, going by its last survey.

@@ -14,6 +14,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::clock::Stamp;
+use crate::detour::Detour;
+use crate::founding::{Founding, NotFounded};
 use crate::messages::{Envelope, RaftRequest, Request, encode};
 use crate::proposals::Queues;
 use crate::runtime::Seeded;
@@ -52,6 +54,12 @@ pub(crate) struct Node {
     pub zones: Mutex<BTreeMap<NodeId, String>>,
     /// When the last few leaders took over.
     pub successions: Mutex<VecDeque<Instant>>,
+    pub detour: Mutex<Option<Detour>>,
+    /// An order that waits to be carried out, and what the last survey said of one.
+    pub founding: Mutex<Option<Founding>>,
+    pub founding_check: Mutex<Result<(), NotFounded>>,
+    /// An override took this node for dead.
+    pub is_abandoned: watch::Sender<bool>,
     /// An override that waits to be carried out.
     pub takeover: watch::Sender<Option<crate::takeover::Takeover>>,
     pub requests_failed: AtomicU64,
@@ -76,11 +84,15 @@ impl Node {
             round_trips: Mutex::default(),
             zones: Mutex::default(),
             successions: Mutex::default(),
+            detour: Mutex::default(),
+            founding: Mutex::default(),
+            founding_check: Mutex::new(Err(NotFounded::NotYet("it is still looking for a cluster".into()))),
+            is_abandoned: Default::default(),
             takeover: Default::default(),
             requests_failed: AtomicU64::new(0),
             last_warning: Mutex::default(),
         });
-        node.spawn(node.log.clone().keep_writing(node.platform.disk.clone()));
+        node.spawn(node.log.clone().keep_writing(node.platform.clone()));
         node.spawn(node.clone().live());
         node.spawn(node.clone().watch_for_lapses());
         node.start_queues();
@@ -110,13 +122,17 @@ impl Node {
             self.end_session().await;
             match end {
                 Ok(takeover) => self.take_over(identity, takeover).await,
-                Err(end @ (End::Removed | End::Diverged)) if !self.has_served.load(Relaxed) => {
+                Err(end @ (End::Removed | End::Abandoned | End::Diverged)) if !self.has_served.load(Relaxed) => {
                     self.has_past.store(true, Relaxed);
                     self.log.replace(Default::default());
                     loss = Some(match end {
                         End::Diverged => format!("node {} holds a history that the cluster has given up", identity.id),
                         _ => format!("node {} was removed from the cluster", identity.id),
                     });
+                }
+                Err(End::Abandoned) => {
+                    self.is_abandoned.send_replace(true);
+                    return self.wait_because("an override has left it out, so it starts again as a new node");
                 }
                 Err(End::Removed | End::Diverged) => {
                     return self.wait_because("it was removed; a restart makes it join as a new node");
@@ -171,6 +187,10 @@ impl Node {
         self.now().time_ns
     }
 
+    pub fn envelope(&self, to: Option<NodeId>, request: Request) -> Envelope {
+        Envelope { from: self.identity(), from_address: self.config.address.clone(), to, request }
+    }
+
     pub async fn ask<Answer: DeserializeOwned>(
         self: &Arc<Self>,
         address: &str,
@@ -181,7 +201,13 @@ impl Node {
         // Heartbeats must not wait behind a snapshot.
         let class =
             if matches!(request, Request::Raft(RaftRequest::Snapshot(_))) { Class::Live } else { Class::Control };
-        let envelope = Envelope { from: self.identity(), from_address: self.config.address.clone(), to, request };
+        // Surveys keep trying the direct path.
+        let is_survey = matches!(request, Request::Standing { .. } | Request::Probe(_));
+        let detour = self.detour.lock().clone().filter(|detour| detour.leader == address && !is_survey);
+        let (address, envelope) = match (&detour, self.envelope(to, request)) {
+            (Some(Detour { via, .. }), envelope) => (via.as_str(), self.envelope(None, envelope.forwarded(limit))),
+            (None, envelope) => (address, envelope),
+        };
         let answer = if address == self.config.address {
             let answer = timeout(limit, self.spawn(self.clone().answer(envelope))).await;
             answer
@@ -216,6 +242,8 @@ impl Node {
 /// Why a node stops taking part under its id.
 pub(crate) enum End {
     Removed,
+    /// It was removed by an override, and not by name.
+    Abandoned,
     /// Its disk holds a history that a restore gave up.
     Diverged,
     Failed(String),

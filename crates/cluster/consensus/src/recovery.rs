@@ -1,21 +1,22 @@
 //! How a node that may have forgotten its promises becomes safe to count on again.
 //!
 //! Until it has a [`Floor`], it takes no part in Raft. It then starts with the floor's vote, and neither campaigns
-//! with nor votes for a log below the floor's. So it acts as if it remembered. There are two sources for a floor:
+//! with nor votes for a log below the floor's. So it acts as if it remembered. There are three sources for a floor:
 //!
 //! - An entry that the others commit without it, after its start. All that was committed lies before that entry, and
 //!   no candidate that it voted for earlier can still win.
 //! - Without a leader, the highest vote and best log among *all* voters. A committed entry was on a majority of their
 //!   disks, so it is found as long as only a minority has forgotten.
+//! - Its own disk, if the high-water mark in its machine's memory proves that it has forgotten nothing.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use openraft::ChangeMembers;
+use reqpath_platform::NodeId;
 use tokio::time::{sleep, timeout};
 
-use crate::Unavailable;
 use crate::lineage::Lineage;
 use crate::messages::{Floor, History, Request};
 use crate::node::{End, Node, RETRY_PAUSE};
@@ -24,6 +25,7 @@ use crate::survey::Survey;
 use crate::takeover::follows_override;
 use crate::types::{Identity, Seat};
 use crate::voters::{settled_voters, voters_for};
+use crate::{Config, Unavailable};
 
 const REFRESH_LIMIT: Duration = Duration::from_secs(1);
 /// After this long the node looks again, in case the leader that gave it a floor is gone.
@@ -33,16 +35,20 @@ impl Node {
     /// Returns once the node has applied an entry that is newer than its start.
     pub async fn recover(self: &Arc<Self>, identity: Identity) -> Result<Arc<Session>, End> {
         self.wait_because("it is asking the other nodes what it has missed");
-        if self.history().membership.nodes().count() == 1 && self.config.founders == [self.config.address.as_str()] {
+        let is_current = self.log.prove_current(&*self.platform.machine);
+        let is_alone = self.history().membership.nodes().count() == 1;
+        if !is_current && is_alone && self.config.founders == [self.config.address.as_str()] {
             self.listen_for_members().await;
         }
         let lineage = self.lineage();
         let mut newly_known = Vec::new();
         loop {
-            let survey = self.survey_widely(newly_known).await;
+            let mut survey = self.survey_widely(newly_known).await;
+            self.review_detour(&mut survey, true).await;
             let members = survey.best_history().into_iter().flat_map(|(_, best)| best.membership.nodes());
             newly_known = members.map(|(_, seat)| seat.address.clone()).collect();
-            if let Some(session) = self.try_to_recover(identity, &lineage, &survey).await? {
+            if let Some(session) = self.try_to_recover(identity, is_current, &lineage, &survey).await? {
+                self.log.trust_from(self.machine.read(|image| image.books.last));
                 session.has_recovered.store(true, Relaxed);
                 return Ok(session);
             }
@@ -53,6 +59,7 @@ impl Node {
     async fn try_to_recover(
         self: &Arc<Self>,
         identity: Identity,
+        is_current: bool,
         lineage: &Lineage,
         survey: &Survey,
     ) -> Result<Option<Arc<Session>>, End> {
@@ -69,13 +76,15 @@ impl Node {
             let fresh = self.machine.wait_until_applied(floor.log.map_or(0, |fresh| fresh.index));
             return Ok(timeout(CATCH_UP_LIMIT, fresh).await.ok().map(|()| session));
         }
-        match self.hear_all_voters(identity, survey) {
-            Ok(floor) => {
-                self.stand_on(identity, floor).await?;
-                self.wait_because("it waits for a leader, which takes a majority of the voters");
-            }
-            Err(reason) => self.wait_because(reason),
+        if let Err(reason) = self.check_disk_belongs(identity, survey) {
+            self.wait_because(reason);
+            return Ok(None);
         }
+        let of_all = self.hear_all_voters(identity, survey);
+        if let Some(floor) = of_all.clone().ok().or(is_current.then_some(Floor { vote: None, log: None })) {
+            self.stand_on(identity, floor).await?;
+        }
+        self.wait_because(of_all.err().unwrap_or("it waits for a leader, which takes a majority of the voters".into()));
         Ok(None)
     }
 
@@ -111,7 +120,8 @@ impl Node {
         }
     }
 
-    fn hear_all_voters(&self, identity: Identity, survey: &Survey) -> Result<Floor, String> {
+    /// A disk of another cluster must not serve under this one's address.
+    fn check_disk_belongs(&self, identity: Identity, survey: &Survey) -> Result<(), String> {
         let founders = &self.config.founders;
         if let Some(foreign) = founders.iter().find(|founder| survey.is_foreign(founder))
             && !survey.members().any(|(id, address, _)| id != identity.id && founders.iter().any(|it| it == address))
@@ -121,21 +131,27 @@ impl Node {
                  cluster's, here or there, and restart that node. Delete neither until your traces are back"
             ));
         }
+        // Other members vouch for a disk that has any. For a lone node's, only its file can.
+        let (membership, address) = (self.history().membership, &self.config.address);
+        let origin = Config::origin_of(identity.cluster);
+        let fits_file = self.config.origin.map(|told| told == origin).unwrap_or_else(|| {
+            let has_joined_here = membership.nodes().all(|(id, seat)| *id != NodeId(1) && seat.address == *address);
+            founders.first() == Some(address) || has_joined_here
+        });
+        if membership.nodes().count() == 1 && !fits_file && survey.members().all(|(id, ..)| id == identity.id) {
+            return Err(format!(
+                "its data folder is of another cluster than its file. Move the folder away, or, if it is your \
+                 cluster's, set `origin = {origin}` in this node's file"
+            ));
+        }
+        Ok(())
+    }
+
+    fn hear_all_voters(&self, identity: Identity, survey: &Survey) -> Result<Floor, String> {
         let History { floor, membership, voters_most, .. } =
             survey.best_history_of_voters().ok_or("it reaches no voter")?;
         if membership.get_node(&identity.id).is_none() {
             return Err("it waits for the voters to elect a leader".into());
-        }
-        // Only its number tells a trial's folder from that of a lone node which has moved to a new name.
-        if self.config.cluster_number(identity.cluster) != identity.cluster
-            && membership.nodes().count() == 1
-            && !founders.contains(&self.config.address)
-        {
-            return Err(
-                "its data folder is of a cluster that was not founded from these files. Move the folder away, \
-                        or, if it is your cluster's, delete `origin` from this node's file"
-                    .into(),
-            );
         }
         // A copy of the disk from a time when voters were still being added does not know them all.
         let is_growing = settled_voters(membership) < voters_for(membership.nodes().count()).min(3);
@@ -146,7 +162,7 @@ impl Node {
         let needed =
             membership.nodes().filter(|(id, _)| is_growing || membership.voter_ids().any(|voter| voter == **id));
         let unheard = needed.filter(|(id, _)| survey.of(**id).is_none()).map(|(_, seat)| &seat.address);
-        let founders = founders.iter().filter(|_| is_founding);
+        let founders = self.config.founders.iter().filter(|_| is_founding);
         let silent = std::collections::BTreeSet::from_iter(unheard.chain(founders).filter_map(|at| survey.silence(at)));
         if silent.is_empty() {
             return Ok(Floor { vote: survey.highest_vote(), log: floor.log });

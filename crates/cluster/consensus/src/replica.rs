@@ -11,6 +11,7 @@ use reqpath_platform::{NodeId, Platform, tagged};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::founding::NotFounded;
 use crate::messages::Request;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::proposals::ANSWER_LIMIT;
@@ -27,7 +28,7 @@ pub struct Config {
     pub address: String,
     /// The addresses of the nodes that the cluster starts with, in the same order on every node. They get the ids
     /// 1, 2, 3 and so on. A node that is not in the list joins through them. The first founder's list goes on with
-    /// the nodes that were added later: it founds nothing until all of them say that they are new.
+    /// the nodes that were added later, since only they can tell it that its disk is from before they joined.
     pub founders: Vec<String>,
     /// Voters are spread over zones. A node that names none is taken to fail alone.
     pub zone: Option<String>,
@@ -36,6 +37,10 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) fn origin_of(cluster: u64) -> u32 {
+        (cluster >> 32) as u32
+    }
+
     pub(crate) fn cluster_number(&self, random: u64) -> u64 {
         self.origin.map_or(random, |origin| u64::from(origin) << 32 | u64::from(random as u32))
     }
@@ -82,11 +87,48 @@ impl<S: State> Replica<S> {
         Self { node: Node::open(platform, config, Kind::of::<S>()), state: PhantomData }
     }
 
-    /// [`open`](Self::open), then [`ready`](Self::ready).
+    /// Opens a replica of a cluster that is yet to be founded, and waits until it is ready.
     pub async fn start(platform: Platform, config: Config) -> Self {
         let replica = Self::open(platform, config);
+        replica.found_when_possible(|| true).await;
         replica.ready().await;
         replica
+    }
+
+    /// The order to found a cluster. Only the first founder obeys it, and only while every founder answers and is empty.
+    pub async fn found(&self) -> Result<(), NotFounded> {
+        self.node.order_founding(None).await
+    }
+
+    /// The same, from a [`snapshot`](Self::snapshot) of a cluster that is gone.
+    pub async fn restore(&self, snapshot: Bytes, adapt: impl FnOnce(&mut S)) -> Result<(), NotFounded> {
+        self.node.check_founding()?;
+        let image = self.node.machine.decode(snapshot).await;
+        let mut image = image.map_err(|cause| NotFounded::NotYet(cause.to_string()))?;
+        adapt((&mut *image.state as &mut dyn Any).downcast_mut().expect("it was made as an S"));
+        self.node.order_founding(Some(image)).await
+    }
+
+    /// Obeys an order that was left for this node. It is spent before the founding, or when a cluster turns out to exist,
+    /// and holds only if `spend` says so.
+    pub async fn found_when_possible(&self, spend: impl FnOnce() -> bool) {
+        while let Err(NotFounded::NotYet(_)) = self.node.check_founding() {
+            sleep(RETRY_PAUSE).await;
+        }
+        let holds = spend();
+        while holds && matches!(self.found().await, Err(NotFounded::NotYet(_))) {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// The local state, which may lag, in a form that later releases can read.
+    pub async fn snapshot(&self) -> Result<Bytes, Unavailable> {
+        self.node.machine.encode_live().await.map_err(Unavailable::because)
+    }
+
+    /// Returns if an override takes this running node for dead. Its process must then start again, to join under a new id.
+    pub async fn abandoned(&self) {
+        drop(self.node.is_abandoned.subscribe().wait_for(|is_abandoned| *is_abandoned).await);
     }
 
     /// Waits until the id is final and the state includes all that was committed before this start.
@@ -105,9 +147,14 @@ impl<S: State> Replica<S> {
         self.node.identity().map(|identity| identity.id).unwrap_or_default()
     }
 
-    /// A number that was drawn at the founding. A restore or an override keeps it.
+    /// A number that was drawn at the founding. An override keeps it.
     pub fn cluster(&self) -> u64 {
         self.node.identity().map_or(0, |identity| identity.cluster)
+    }
+
+    /// See [`Config::origin`].
+    pub fn origin(&self) -> u32 {
+        Config::origin_of(self.cluster())
     }
 
     /// Commits a command, and returns once this replica has applied it. Gives up after a second.

@@ -52,6 +52,7 @@ impl Node {
         Ok(match (request, member) {
             (Request::Standing { with_history }, _) => encode(&self.standing(with_history, is_removed)),
             (Request::Probe(_), _) => encode(&self.standing(false, is_removed)),
+            (Request::ToLeader { envelope, limit }, _) => self.forward_to_leader(envelope, limit).await?,
             (Request::Admit { seat, wanted, founders }, _) => {
                 encode(&self.session()?.admit(&self, seat, wanted, founders).await?)
             }

@@ -75,19 +75,22 @@ impl Node {
         }
     }
 
-    /// Voters ask every member, so that each knows whom it could serve as a leader. Learners ask only the voters.
+    /// Voters ask every member, so that each knows whom it could serve as a leader. Learners ask only the voters,
+    /// while any answers.
     async fn look_around(self: &Arc<Self>, session: &Arc<Session>, steward: &mut Steward) -> Result<(), End> {
         let running = session.raft.metrics().borrow_watched().running_state.clone();
         running.map_err(|cause| End::Failed(cause.to_string()))?;
         session.allow_campaigns_if_safe(self);
         let membership = session.membership();
         let voters: Vec<_> = membership.voter_ids().collect();
-        let asked = membership.nodes().filter(|(id, _)| voters.contains(id) || voters.contains(&session.identity.id));
-        let survey = self.survey(asked.map(|(id, seat)| self.address_of(*id, seat)).collect(), false).await;
+        let asks_all = voters.contains(&session.identity.id) || self.reaches_no_voter(&voters);
+        let asked = membership.nodes().filter(|(id, _)| asks_all || voters.contains(id));
+        let mut survey = self.survey(asked.map(|(id, seat)| self.address_of(*id, seat)).collect(), false).await;
         if survey.says_removed() {
-            return Err(End::Removed);
+            return Err(if self.was_taken_for_dead(&survey, &voters) { End::Abandoned } else { End::Removed });
         }
         self.round_trips.lock().clone_from(&survey.round_trips);
+        self.review_detour(&mut survey, false).await;
         if membership.get_node(&session.identity.id).is_none() && !session.raft.is_leader() {
             self.wait_because("it is being removed");
         } else if !self.has_served.load(Relaxed)
@@ -109,6 +112,10 @@ impl Node {
         }
         steward.tend(self, session, membership, &survey).await;
         Ok(())
+    }
+
+    fn reaches_no_voter(&self, voters: &[NodeId]) -> bool {
+        self.has_served.load(Relaxed) && !voters.iter().any(|voter| self.round_trips.lock().contains_key(voter))
     }
 
     /// Proof that the founding is over: `founders` grows with the cluster, and may name more nodes than that needed.
@@ -138,14 +145,14 @@ impl Node {
     /// Whether the last survey found enough voters to commit anything.
     pub fn check_quorum(&self) -> Result<(), String> {
         let membership = self.session().map_err(|cause| cause.0)?.membership();
-        let reached = self.round_trips.lock();
-        let missing = membership.voter_ids().filter(|id| !reached.contains_key(id));
+        let (leader, has_detour) = (*self.leader.borrow(), self.detour.lock().is_some());
+        let is_reached = |id: &NodeId| self.round_trips.lock().contains_key(id) || has_detour && leader == Some(*id);
+        let missing = membership.voter_ids().filter(|id| !is_reached(id));
         let missing: Vec<_> = missing.filter_map(|id| Some(membership.get_node(&id)?.address.as_str())).collect();
         if 2 * missing.len() >= membership.voter_ids().count() {
             return Err(format!("it reaches no majority of the voters; it misses {}", missing.join(", ")));
         }
-        let leader = self.leader.borrow().filter(|leader| reached.contains_key(leader));
-        leader.map(drop).ok_or_else(|| "it reaches no leader".into())
+        leader.filter(is_reached).map(drop).ok_or_else(|| "it reaches no leader".into())
     }
 
     fn open_for_service(&self) {

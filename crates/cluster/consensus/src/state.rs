@@ -107,6 +107,11 @@ fn decode<S: State>(bytes: &[u8]) -> Result<Image, Unreadable> {
     Ok(Image { books, state: Box::new(state) })
 }
 
+/// The state in what [`Replica::snapshot`](crate::Replica::snapshot) gave.
+pub fn read_snapshot<S: State>(snapshot: &[u8]) -> Result<S, Unreadable> {
+    Ok(*(decode::<S>(snapshot)?.state as Box<dyn Any>).downcast().expect("it was made as an S"))
+}
+
 /// The constructors of one type of [`State`].
 #[derive(Clone, Copy)]
 pub(crate) struct Kind {

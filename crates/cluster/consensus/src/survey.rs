@@ -15,7 +15,7 @@ use crate::node::Node;
 use crate::types::{Seat, Vote};
 use crate::voters::settled_voters;
 
-const ANSWER_LIMIT: Duration = Duration::from_millis(500);
+pub(crate) const ANSWER_LIMIT: Duration = Duration::from_millis(500);
 /// More than an Ethernet frame holds. A leader that gets only small packets would pass for sound, and take no command.
 const PROBE_BYTES: usize = 1600;
 /// A command takes about three round trips, so a leader slower than this is felt by every node.
@@ -174,6 +174,8 @@ impl Node {
             history: with_history.then(|| History { lineage: is_leader.then(|| self.lineage()), ..self.history() }),
             has_quorum: self.check_quorum().is_ok(),
             unreached_leader,
+            reached_leader: self.reached_leader(),
+            overrides: self.overrides(),
         }
     }
 

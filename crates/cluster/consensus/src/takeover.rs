@@ -21,6 +21,8 @@ use crate::voters::voters_for;
 
 /// More elections than the missing nodes can have held among themselves.
 const TERM_LEAP: u64 = 1 << 24;
+/// One lost packet must not cost a running node its membership.
+const ASKS_OF_THE_SILENT: usize = 4;
 const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -65,11 +67,28 @@ fn objection(survey: &Survey, membership: &Membership) -> Option<String> {
 }
 
 impl Node {
+    pub fn overrides(&self) -> u64 {
+        self.log.read(|log| log.last()).map_or(0, |last| last.leader_id.term / TERM_LEAP)
+    }
+
+    /// Whether a removed node may give up its log and join again. A majority may not: it was only cut off, and its logs
+    /// hold what it has acknowledged since.
+    pub fn was_taken_for_dead(&self, survey: &Survey, voters: &[NodeId]) -> bool {
+        let own = self.overrides();
+        let left_out = voters.iter().filter(|&&id| survey.of(id).is_some_and(|voter| voter.overrides == own)).count();
+        survey.members().any(|(.., member)| member.overrides > own) && 2 * left_out <= voters.len()
+    }
+
     /// Returns the survey that an override would go by.
     pub async fn check_takeover(self: Arc<Self>) -> Result<Survey, NotOverridden> {
         let first = self.survey_widely([]).await;
         let members = first.best_history().ok_or_else(no_data)?.1.membership.nodes();
-        let survey = self.survey_widely(members.map(|(_, seat)| seat.address.clone()).collect::<Vec<_>>()).await;
+        let mut survey = self.survey_widely(members.map(|(_, seat)| seat.address.clone()).collect::<Vec<_>>()).await;
+        for _ in 0..ASKS_OF_THE_SILENT {
+            let again = self.survey(survey.failures.keys().cloned().collect(), true).await;
+            survey.answers.extend(again.answers);
+            survey.failures = again.failures;
+        }
         for (id, address, _) in survey.members() {
             if let Ok(Some::<u64>(_)) = self.ask(address, Some(id), Request::ReadIndex, ANSWER_LIMIT).await {
                 return Err(NotOverridden::Refused(format!("node {id} leads a working majority")));

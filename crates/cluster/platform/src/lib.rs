@@ -60,6 +60,14 @@ pub trait Machine: Send + Sync + 'static {
 
     fn random(&self) -> u64;
 
+    /// Keeps a small note in the machine's memory, apart from any disk, for a later process. It may be lost at any time.
+    fn remember(&self, _key: u64, _note: &[u8]) {}
+
+    /// The last note under this key, a prefix of it or nothing. Never an earlier one.
+    fn recall(&self, _key: u64) -> Option<Vec<u8>> {
+        None
+    }
+
     /// How many cores the work may use. A simulation has one, and with one no work may leave the calling thread.
     fn cores(&self) -> usize;
 

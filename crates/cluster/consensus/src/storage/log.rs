@@ -12,10 +12,11 @@ use std::time::Duration;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
-use reqpath_platform::Disk;
+use reqpath_platform::{Machine, Platform};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep};
 
+use super::high_water::HighWater;
 use super::{Contents, LOG_PATH, RETRY_PAUSE, Record, frames};
 use crate::types::{Entry, LogId, Types, Vote, encode, entry_bytes};
 
@@ -40,6 +41,9 @@ struct Inner {
     unwritten: Vec<Record>,
     waiting: Vec<OnDurable>,
     can_append: bool,
+    /// A log that reaches this entry holds every promise that still counts.
+    whole_from: Option<LogId>,
+    is_whole: bool,
     writing_since: Option<Instant>,
     failure: Option<String>,
 }
@@ -53,6 +57,7 @@ impl Log {
     pub fn replace(&self, contents: Contents) {
         let mut inner = self.0.inner.lock();
         inner.contents = contents;
+        (inner.whole_from, inner.is_whole) = (None, false);
         inner.can_append = false;
     }
 
@@ -60,6 +65,19 @@ impl Log {
         let (done, durable) = oneshot::channel();
         self.submit(records, Box::new(move || done.send(()).unwrap_or(())));
         durable.await.expect("the writer keeps every waiter");
+    }
+
+    /// Whether the disk is known to be as the last run left it. To be asked before the first write.
+    pub fn prove_current(&self, machine: &dyn Machine) -> bool {
+        let is_current = self.read(HighWater::of).is_some_and(|disk| disk.reaches_mark(machine));
+        self.trust_from(self.read(Contents::last).filter(|_| is_current));
+        is_current
+    }
+
+    /// Keeps the high-water mark once the log has this entry. It is then kept even if the log is cut back.
+    pub fn trust_from(&self, entry: Option<LogId>) {
+        let mut inner = self.0.inner.lock();
+        inner.whole_from = inner.whole_from.or(entry);
     }
 
     /// Why changes are not reaching the disk, if they are not.
@@ -80,11 +98,11 @@ impl Log {
         self.0.changed.notify_one();
     }
 
-    pub async fn keep_writing(self, disk: Arc<dyn Disk>) {
+    pub async fn keep_writing(self, platform: Platform) {
         loop {
             self.0.changed.notified().await;
             let mut waiting = Vec::new();
-            while let Err(cause) = self.flush(&*disk, &mut waiting).await {
+            while let Err(cause) = self.flush(&platform, &mut waiting).await {
                 self.note_failure(cause);
                 sleep(RETRY_PAUSE).await;
             }
@@ -103,8 +121,8 @@ impl Log {
         }
     }
 
-    async fn flush(&self, disk: &dyn Disk, waiting: &mut Vec<OnDurable>) -> io::Result<()> {
-        let (is_append, records) = {
+    async fn flush(&self, Platform { disk, machine, .. }: &Platform, waiting: &mut Vec<OnDurable>) -> io::Result<()> {
+        let (is_append, records, mark) = {
             let mut inner = self.0.inner.lock();
             waiting.append(&mut inner.waiting);
             if waiting.is_empty() {
@@ -113,13 +131,17 @@ impl Log {
             inner.writing_since.get_or_insert_with(Instant::now);
             let (is_append, unwritten) = (inner.can_append, std::mem::take(&mut inner.unwritten));
             inner.can_append = true;
-            (is_append, if is_append { unwritten } else { inner.contents.records() })
+            inner.is_whole |= inner.whole_from.is_some() && inner.contents.last() >= inner.whole_from;
+            let mark = HighWater::of(&inner.contents).filter(|_| inner.is_whole);
+            (is_append, if is_append { unwritten } else { inner.contents.records() }, mark)
         };
         if is_append {
-            disk.append_and_sync(LOG_PATH, frames::frame(encode(&records)).concat().into()).await
+            disk.append_and_sync(LOG_PATH, frames::frame(encode(&records)).concat().into()).await?;
         } else {
-            disk.write(LOG_PATH, frames::file([encode(&records)])).await
+            disk.write(LOG_PATH, frames::file([encode(&records)])).await?;
         }
+        mark.inspect(|mark| mark.note(&**machine));
+        Ok(())
     }
 }
 

@@ -117,7 +117,20 @@ impl Machine {
         Ok(self.read(|image| image.books.last))
     }
 
-    async fn decode(&self, snapshot: Bytes) -> io::Result<Image> {
+    /// Makes a backup's state this node's first, durably.
+    pub async fn begin_with(&self, image: Image) {
+        let (snapshot, image) = self.0.platform.compute_bulk(move || (image.encode(), image)).await;
+        self.save(*self.0.ticket.lock().await, snapshot.clone()).await;
+        self.switch_to(image, Some(snapshot));
+    }
+
+    /// Encodes the live state without holding up commands.
+    pub async fn encode_live(&self) -> io::Result<Bytes> {
+        let (recipe, kind) = (self.0.recipe.lock().clone(), self.0.kind);
+        Ok(self.0.platform.compute_bulk(move || recipe.cook(kind)).await?.snapshot)
+    }
+
+    pub async fn decode(&self, snapshot: Bytes) -> io::Result<Image> {
         let kind = self.0.kind;
         self.0.platform.compute(move || kind.decode(&snapshot)).await
     }

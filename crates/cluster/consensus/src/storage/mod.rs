@@ -1,6 +1,7 @@
 //! Raft's state on disk: one log file and one snapshot file.
 
 mod frames;
+mod high_water;
 mod log;
 mod log_contents;
 mod machine;

@@ -24,7 +24,7 @@ impl State for Nothing {
 
 fn open(platform: Platform) -> (Log, Machine) {
     let log = Log::default();
-    reqpath_platform::spawn(log.clone().keep_writing(platform.disk.clone()));
+    reqpath_platform::spawn(log.clone().keep_writing(platform.clone()));
     (log, Machine::new(platform, Kind::of::<Nothing>()))
 }
 

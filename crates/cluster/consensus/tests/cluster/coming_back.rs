@@ -38,6 +38,52 @@ fn a_node_that_forgot_cannot_help_to_lose_acknowledged_commands() {
 }
 
 #[test]
+fn nor_can_one_whose_disk_is_rolled_back_while_its_machine_stays_up() {
+    on_cluster(3, async |mut rig| {
+        let leader = rig.leader().unwrap();
+        let [forgetful, behind] = rig.others(leader)[..] else { unreachable!() };
+        let image = rig.hosts[forgetful].disk.image();
+        rig.isolate(behind);
+        sleep(SECOND).await;
+        assert!(rig.commits(leader).await);
+        rig.stop(leader);
+        rig.hosts[forgetful].process().kill();
+        rig.hosts[forgetful].disk.restore(image);
+        rig.world.network.heal();
+        // Its first run on the old disk must not vouch for the second.
+        for _ in 0..2 {
+            rig.start(forgetful);
+            sleep(10 * SECOND).await;
+            assert!(!rig.commits(behind).await);
+        }
+        rig.start(leader);
+        rig.settle().await;
+    });
+}
+
+#[test]
+fn two_voters_of_three_go_on_after_their_processes_restart() {
+    on_cluster(3, async |mut rig| {
+        rig.stop(2);
+        for restarted in [&[1][..], &[0], &[0, 1]] {
+            sleep(5 * SECOND).await;
+            restarted.iter().for_each(|&node| rig.start(node));
+            rig.wait_until("commit", 5 * SECOND, async |rig| rig.commits(0).await).await;
+            rig.settle().await;
+        }
+    });
+}
+
+#[test]
+fn a_lone_node_restarts_while_the_node_that_it_was_told_of_has_yet_to_start() {
+    on_cluster(1, async |mut rig| {
+        rig.founders.push("not-yet-started".into());
+        rig.start(0);
+        rig.settle().await;
+    });
+}
+
+#[test]
 fn a_leader_that_was_rolled_back_does_not_lead_on_its_old_log() {
     on_cluster(3, async |mut rig| {
         let leader = rig.leader().unwrap();
@@ -220,7 +266,10 @@ fn the_override_goes_on_without_the_missing_nodes_and_they_can_join_again() {
             // The override may lose what only the missing nodes had, but nothing that a survivor has applied.
             rig.checker.forget_after(rig.replicas[&survivors[0]].applied().borrow().index);
             lost.iter().for_each(|node| rig.stop(*node));
-            survivors.iter().filter(|_| restarts).for_each(|node| rig.start(*node));
+            for &node in survivors.iter().filter(|_| restarts) {
+                rig.stop(node);
+                rig.start(node);
+            }
             sleep(10 * SECOND).await;
             assert!(rig.replicas[&survivors[0]].readiness().unwrap_err().contains(&rig.hosts[lost[0]].address));
 

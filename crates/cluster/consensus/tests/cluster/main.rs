@@ -1,7 +1,6 @@
 //! Whole clusters in the simulation.
 
 mod coming_back;
-mod known_issues;
 mod load;
 mod membership;
 mod one_history;

@@ -1,12 +1,12 @@
 //! One founding makes one cluster with one history, whatever is emptied, restored or overridden.
 
-use reqpath_consensus::NotOverridden;
+use reqpath_consensus::{NotFounded, NotOverridden, read_snapshot};
 use reqpath_platform::NodeId;
 use reqpath_platform::simulation::DiskImage;
 use tokio::time::sleep;
 
 use crate::on_cluster;
-use crate::rig::{Rig, SECOND};
+use crate::rig::{List, Rig, SECOND};
 
 async fn grow(rig: &mut Rig, by: usize) {
     for _ in 0..by {
@@ -33,17 +33,100 @@ fn founders_that_return_empty_while_the_rest_are_out_of_reach_found_nothing() {
     });
 }
 
-/// Nothing tells founders that know only each other, and that nobody can call, from those of a new cluster.
 #[test]
-#[should_panic(expected = "a second cluster was founded")]
-fn known_issue_emptied_founders_with_their_first_files_found_again_while_cut_off() {
+fn emptied_founders_with_their_first_files_found_nothing_while_cut_off() {
     on_cluster(1, async |mut rig| {
         grow(&mut rig, 2).await;
         (0..3).for_each(|node| rig.stop(node));
         rig.checker = Default::default();
         rig.restart_with(0, DiskImage::default());
         sleep(10 * SECOND).await;
-        assert!(rig.replicas[&0].readiness().is_err(), "a second cluster was founded");
+        assert!(waits_because(&rig, 0, "reqpath cluster found"), "a second cluster was founded");
+    });
+}
+
+#[test]
+fn an_order_to_found_is_refused_once_a_member_has_been_heard() {
+    on_cluster(3, async |mut rig| {
+        assert!(matches!(rig.replicas[&0].found().await, Err(NotFounded::Exists(_))));
+        (0..3).for_each(|node| rig.stop(node));
+        (0..2).for_each(|node| rig.restart_with(node, DiskImage::default()));
+        sleep(5 * SECOND).await;
+        assert!(matches!(rig.replicas[&0].found().await, Err(NotFounded::NotYet(why)) if why.contains("host-2")));
+        rig.start(2);
+        sleep(5 * SECOND).await;
+        assert!(matches!(rig.replicas[&0].found().await, Err(NotFounded::Exists(_))));
+    });
+}
+
+#[test]
+fn a_snapshot_founds_a_cluster_in_which_no_old_disk_takes_part() {
+    on_cluster(3, async |mut rig| {
+        grow(&mut rig, 1).await;
+        let snapshot = rig.replicas[&1].snapshot().await.unwrap();
+        let kept = read_snapshot::<List>(&snapshot).unwrap().values;
+        sleep(3 * SECOND).await;
+        (0..4).for_each(|node| rig.stop(node));
+        rig.checker.forget_after(kept.len() as u64);
+        (0..3).for_each(|node| rig.restart_with(node, DiskImage::default()));
+        sleep(3 * SECOND).await;
+        rig.replicas[&0].restore(snapshot, |_| ()).await.unwrap();
+        rig.stop(0);
+        rig.start(0);
+        rig.settle().await;
+        assert!(rig.replicas[&2].read(|list| list.values.starts_with(&kept)));
+        rig.start(3);
+        sleep(10 * SECOND).await;
+        assert!(waits_because(&rig, 3, "another cluster"));
+        assert_eq!(rig.ids(0, false), [5, 6, 7]);
+    });
+}
+
+#[test]
+fn a_node_with_no_origin_on_another_clusters_disk_waits_while_no_founder_answers() {
+    on_cluster(1, async |mut rig| {
+        let (trial_disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
+        let origin = rig.replicas[&0].origin();
+        rig.stop(0);
+        rig.restart_with(node, trial_disk);
+        sleep(10 * SECOND).await;
+        assert!(waits_because(&rig, node, &format!("`origin = {origin}`")), "it serves the other cluster");
+        rig.origin = Some(origin);
+        rig.start(node);
+        rig.settle().await;
+    });
+}
+
+#[test]
+fn an_override_keeps_a_node_that_misses_some_calls() {
+    on_cluster(5, async |mut rig| {
+        sleep(2 * SECOND).await;
+        rig.checker.forget_after(rig.replicas[&3].applied().borrow().index);
+        (0..3).for_each(|node| rig.stop(node));
+        sleep(5 * SECOND).await;
+        rig.cut(3, 4);
+        let heal = async {
+            sleep(2 * SECOND).await;
+            rig.world.network.heal();
+        };
+        let (given_up, ()) = tokio::join!(biased; rig.replicas[&3].abandon_missing(), heal);
+        assert_eq!(given_up.unwrap(), [1, 2, 3].map(NodeId));
+        rig.settle().await;
+    });
+}
+
+#[test]
+fn a_majority_that_an_override_left_out_keeps_its_logs() {
+    on_cluster(3, async |mut rig| {
+        rig.isolate(0);
+        // The two halves now have different histories.
+        rig.checker = Default::default();
+        rig.start(0);
+        sleep(5 * SECOND).await;
+        rig.replicas[&0].abandon_missing().await.unwrap();
+        rig.world.network.heal();
+        sleep(10 * SECOND).await;
+        assert!((1..3).all(|node| waits_because(&rig, node, "it was removed")));
     });
 }
 
@@ -102,7 +185,7 @@ fn a_node_on_the_disk_of_another_cluster_waits() {
     on_cluster(1, async |mut rig| {
         let (trial_disk, node) = (rig.hosts[0].disk.image(), rig.add_host());
         rig.stop(0);
-        rig.checker = Default::default();
+        rig.order_new_cluster();
         rig.restart_with(0, DiskImage::default());
         rig.settle().await;
         rig.restart_with(node, trial_disk);
@@ -136,7 +219,7 @@ fn so_does_a_founder_on_a_disk_that_has_had_the_override() {
         rig.settle().await;
         rig.stop(0);
         let trial_disk = rig.hosts[0].disk.image();
-        rig.checker = Default::default();
+        rig.order_new_cluster();
         [0, node].into_iter().for_each(|node| rig.restart_with(node, DiskImage::default()));
         rig.settle().await;
         rig.restart_with(node, trial_disk);

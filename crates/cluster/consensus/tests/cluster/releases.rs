@@ -71,7 +71,8 @@ fn start<S: State>(hosts: &[Arc<Host>], node: usize) -> Replica<S> {
 fn two_releases_work_together_and_an_unknown_command_only_makes_a_node_wait_for_its_upgrade() {
     run(1, async |world| {
         let hosts = ["a", "b", "c"].map(|address| world.host(address));
-        let [.., older] = [0, 1, 2].map(|node| start::<Older>(&hosts, node));
+        let [first, _, older] = [0, 1, 2].map(|node| start::<Older>(&hosts, node));
+        first.found_when_possible(|| true).await;
         sleep(5 * SECOND).await;
         assert_eq!(older.propose(OlderCommand::Add { amount: 1 }).await, Ok(1));
         for node in [0, 1] {

@@ -95,6 +95,8 @@ pub struct Rig {
     /// By node. Those beyond it have none.
     pub zones: Vec<String>,
     pub origin: Option<u32>,
+    /// The operator keeps giving the order to found until it is done.
+    pub is_founded: Arc<Mutex<bool>>,
 }
 
 impl Rig {
@@ -109,6 +111,7 @@ impl Rig {
             founders,
             zones: Vec::new(),
             origin: None,
+            is_founded: Arc::default(),
         }
     }
 
@@ -129,6 +132,13 @@ impl Rig {
             origin: self.origin,
         };
         let replica = process.enter(|| Replica::open(platform, config));
+        if node == 0 && !*self.is_founded.lock() {
+            let (replica, is_founded) = (replica.clone(), self.is_founded.clone());
+            process.spawn(async move {
+                replica.found_when_possible(|| true).await;
+                *is_founded.lock() = true;
+            });
+        }
         for is_writer in [true, false] {
             let (replica, checker, dice) = (replica.clone(), self.checker.clone(), self.world.dice.clone());
             process.spawn(async move {
@@ -143,6 +153,11 @@ impl Rig {
             });
         }
         self.replicas.insert(node, replica);
+    }
+
+    /// The first node's next start founds another cluster, if it can.
+    pub fn order_new_cluster(&mut self) {
+        (self.is_founded, self.checker) = Default::default();
     }
 
     pub fn add_host(&mut self) -> usize {

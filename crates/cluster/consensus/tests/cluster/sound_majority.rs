@@ -23,6 +23,22 @@ fn a_leader_that_nobody_can_call_hands_over() {
 }
 
 #[test]
+fn a_node_that_cannot_call_the_leader_serves_through_another_and_can_restart() {
+    on_cluster(3, async |mut rig| {
+        let leader = rig.leader().unwrap();
+        let node = rig.others(leader)[0];
+        rig.world.network.close_port_to(&rig.hosts[node].address, &rig.hosts[leader].address);
+        for _ in 0..2 {
+            sleep(20 * SECOND).await;
+            assert!(rig.commits(node).await, "it stays out of service");
+            assert_eq!(rig.replicas[&node].readiness(), Ok(()));
+            rig.stop(node);
+            rig.start(node);
+        }
+    });
+}
+
+#[test]
 fn a_leader_that_gets_only_small_packets_hands_over() {
     on_cluster(3, async |rig| {
         sleep(2 * SECOND).await;

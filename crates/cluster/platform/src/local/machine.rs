@@ -59,6 +59,14 @@ impl Machine for LocalMachine {
         rand::random()
     }
 
+    fn remember(&self, key: u64, note: &[u8]) {
+        super::memory::remember(key, note);
+    }
+
+    fn recall(&self, key: u64) -> Option<Vec<u8>> {
+        super::memory::recall(key)
+    }
+
     fn cores(&self) -> usize {
         *CORES
     }

@@ -4,6 +4,7 @@ mod client;
 mod disk;
 mod gate;
 mod machine;
+mod memory;
 mod notices;
 mod reading;
 mod server;

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
@@ -21,18 +22,19 @@ struct SimMachine {
     capacity: Arc<Capacity>,
     clock_error_ns: AtomicI64,
     boots: AtomicU64,
+    memory: Mutex<BTreeMap<u64, Vec<u8>>>,
 }
 
 impl Host {
     pub(super) fn new(world: World, address: &str) -> Self {
         let process = Process::default();
         process.kill();
-        let (capacity, (clock_error_ns, boots)) = (world.network.links.of(address), Default::default());
+        let (capacity, (clock_error_ns, boots, memory)) = (world.network.links.of(address), Default::default());
         Self {
             address: address.to_owned(),
             disk: Arc::new(SimDisk::new(world.dice.clone(), capacity.clone())),
             capacity: capacity.clone(),
-            machine: Arc::new(SimMachine { world, capacity, clock_error_ns, boots }),
+            machine: Arc::new(SimMachine { world, capacity, clock_error_ns, boots, memory }),
             process: Mutex::new(process),
         }
     }
@@ -55,6 +57,7 @@ impl Host {
         self.process().kill();
         self.machine.world.network.detach(&self.address);
         self.disk.lose_power();
+        self.machine.memory.lock().clear();
         self.machine.boots.fetch_add(1, Relaxed);
     }
 
@@ -74,6 +77,14 @@ impl Machine for SimMachine {
 
     fn random(&self) -> u64 {
         self.world.dice.random()
+    }
+
+    fn remember(&self, key: u64, note: &[u8]) {
+        self.memory.lock().insert(key, note.to_vec());
+    }
+
+    fn recall(&self, key: u64) -> Option<Vec<u8>> {
+        self.memory.lock().get(&key).cloned()
     }
 
     fn cores(&self) -> usize {

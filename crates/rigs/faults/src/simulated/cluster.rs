@@ -76,6 +76,8 @@ impl Cluster {
             server.host.capacity.limit_processor(scenario.limits.processor);
         }
         servers[..scenario.nodes].iter().for_each(Server::release);
+        let first = servers[0].catalog().context("the node is down")?;
+        servers[0].host.process().spawn(async move { first.found_when_possible(|| true).await }).await?;
         for server in &servers[..scenario.nodes] {
             server.wait_until_ready().await?;
         }
@@ -236,13 +238,20 @@ impl Server {
 
     fn start(&self) {
         self.door.lock().has_power = true;
-        let (process, platform) = self.host.boot();
-        let platform = hardware::wrap(platform, self.dials.clone());
         let config = Config { founders: self.founders.lock().clone(), ..self.config.clone() };
-        let catalog = process.enter(|| Node::open_catalog(&platform, &config));
-        self.running.lock().catalog = Some(catalog.clone());
-        let running = self.running.clone();
-        process.spawn(async move {
+        run_program(self.host.clone(), self.dials.clone(), self.running.clone(), config);
+    }
+}
+
+/// What `reqpath node` does.
+fn run_program(host: Arc<Host>, dials: Arc<Mutex<Dials>>, running: Arc<Mutex<Running>>, config: Config) {
+    let (process, platform) = host.boot();
+    let platform = hardware::wrap(platform, dials.clone());
+    let catalog = process.enter(|| Node::open_catalog(&platform, &config));
+    let earlier = std::mem::replace(&mut *running.lock(), Running { catalog: Some(catalog.clone()), node: None });
+    drop(earlier);
+    process.spawn(async move {
+        let work = async {
             // A real node exits if it cannot open its blobs, and its service manager starts it again.
             let (node, mut tasks) = loop {
                 match Node::start(platform.clone(), catalog.clone(), &config).await {
@@ -251,7 +260,14 @@ impl Server {
                 }
             };
             running.lock().node = Some(Arc::new(node));
-            panic!("a stage stopped: {:?}", tasks.join_next().await);
-        });
-    }
+            tasks.join_next().await
+        };
+        tokio::select! {
+            biased;
+            () = catalog.abandoned() => {}
+            stopped = work => panic!("a stage stopped: {stopped:?}"),
+        }
+        // Outside the process, which this ends.
+        tokio::spawn(async move { run_program(host, dials, running, config) });
+    });
 }

@@ -53,6 +53,14 @@ impl Machine for Hardware {
         self.inner.machine.random()
     }
 
+    fn remember(&self, key: u64, note: &[u8]) {
+        self.inner.machine.remember(key, note);
+    }
+
+    fn recall(&self, key: u64) -> Option<Vec<u8>> {
+        self.inner.machine.recall(key)
+    }
+
     fn cores(&self) -> usize {
         self.inner.machine.cores()
     }

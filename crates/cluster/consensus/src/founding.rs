@@ -1,0 +1,112 @@
+//! A cluster begins only by an order. Empty nodes cannot tell whether they are new or have lost their disks.
+//!
+//! The first founder obeys it, with itself as the only member. The others then join it like any new node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqpath_platform::NodeId;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::joining::membership_entry;
+use crate::node::Node;
+use crate::state::{Books, Image};
+use crate::storage::Record;
+use crate::survey::Survey;
+use crate::types::{Identity, Seat, Vote};
+
+const ORDER_LIMIT: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotFounded {
+    #[error("{0} already has a cluster's data")]
+    Exists(String),
+    /// Asking again later, or asking another node, may work.
+    #[error("{0}")]
+    NotYet(String),
+}
+
+pub(crate) struct Founding {
+    /// What the cluster starts with, if not with nothing.
+    backup: Option<Image>,
+    done: oneshot::Sender<Result<(), NotFounded>>,
+}
+
+impl Node {
+    pub fn check_founding(&self) -> Result<(), NotFounded> {
+        match self.identity() {
+            Some(_) => Err(NotFounded::Exists(self.config.address.clone())),
+            None => self.founding_check.lock().clone(),
+        }
+    }
+
+    pub async fn order_founding(&self, backup: Option<Image>) -> Result<(), NotFounded> {
+        self.check_founding()?;
+        let (done, outcome) = oneshot::channel();
+        *self.founding.lock() = Some(Founding { backup, done });
+        let outcome = timeout(ORDER_LIMIT, outcome).await.ok().and_then(Result::ok);
+        outcome.unwrap_or_else(|| Err(NotFounded::NotYet("the founding was not finished in time".into())))
+    }
+
+    /// Founds the cluster if that has been ordered, and otherwise says what the node waits for.
+    pub async fn found_if_ordered(self: &Arc<Self>, seat: &Seat, survey: &Survey) -> Result<Identity, String> {
+        let check = self.check_all_are_new(survey);
+        self.founding_check.lock().clone_from(&check);
+        let order = self.founding.lock().take().filter(|order| !order.done.is_closed());
+        match (order, check) {
+            (Some(Founding { backup, done }), Ok(())) => {
+                let identity = self.found(seat, backup).await;
+                let _ = done.send(Ok(()));
+                Ok(identity)
+            }
+            (None, Ok(())) => Err(AWAITS_ORDER.into()),
+            (order, Err(obstacle)) => {
+                order.into_iter().for_each(|order| drop(order.done.send(Err(obstacle.clone()))));
+                Err(match obstacle {
+                    NotFounded::Exists(_) => "it waits to join, but the cluster has no leader that it can reach".into(),
+                    NotFounded::NotYet(reason) => reason,
+                })
+            }
+        }
+    }
+
+    /// Guards against an order that is given by mistake.
+    fn check_all_are_new(&self, survey: &Survey) -> Result<(), NotFounded> {
+        if let Some((address, _)) = survey.answers.iter().find(|(_, standing)| !standing.is_new) {
+            return Err(NotFounded::Exists(address.clone()));
+        }
+        let founders = &self.config.founders;
+        let silent = Vec::from_iter(founders.iter().filter_map(|founder| survey.silence(founder))).join(", ");
+        Err(NotFounded::NotYet(match founders.first() {
+            _ if !silent.is_empty() => format!("it has no data, and waits to hear from {silent}"),
+            Some(first) if *first == self.config.address => return Ok(()),
+            Some(first) => format!("{AWAITS_ORDER}, which {first} carries out"),
+            None => "its configuration names no founder".into(),
+        }))
+    }
+
+    /// A restored cluster gets a number and node ids of its own, so no disk of the old one can pass for a member's.
+    async fn found(&self, seat: &Seat, backup: Option<Image>) -> Identity {
+        let last_id = backup.as_ref().and_then(|image| image.books.ids_used.last()).map_or(0, |id| id.0);
+        let cluster = self.config.cluster_number(self.platform.machine.random());
+        let identity = Identity { cluster, id: NodeId(last_id + 1), ticket: seat.ticket };
+        let entry = membership_entry(Vote::new(0, identity.id), 0, &[(identity.id, seat.clone())], 1);
+        tracing::info!(from_backup = backup.is_some(), "founding a new cluster");
+        self.machine.reset(identity.ticket).await;
+        let first = match backup {
+            None => Record::Entry(entry),
+            Some(Image { books: Books { applied, ids_used, .. }, state }) => {
+                let mut image = Image { books: Books { applied, ids_used, ..Books::default() }, state };
+                image.apply(&entry).expect("a membership holds no command");
+                self.machine.begin_with(image).await;
+                Record::Purge(entry.log_id)
+            }
+        };
+        self.log.write([Record::Identity(identity), first]).await;
+        identity
+    }
+}
+
+const AWAITS_ORDER: &str = "it has no data, and finds no cluster to join. If there is none, run \
+                            `reqpath cluster found` or `reqpath cluster restore`";
