@@ -174,6 +174,7 @@ pub async fn run(args: Args) -> Result<()> {
             ranges.iter().for_each(|range| println!("{range}"));
             return Ok(());
         }
+        Outcome::Exists => println!("The cluster had been founded already."),
         Outcome::Done | Outcome::Draining { .. } => {}
     }
     println!("Done.");

@@ -1,7 +1,7 @@
 //! `reqpath init`: the configuration files and credentials of a cluster on several machines.
 
 use std::net::IpAddr;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};

@@ -1,5 +1,7 @@
 //! What an operator can tell a running cluster to do.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
@@ -12,6 +14,7 @@ use reqpath_consensus::{NotFounded, NotOverridden};
 use reqpath_platform::NodeId;
 use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::http::unavailable;
 use crate::membership::{forget_departed_nodes, is_drained, obstacle_to_draining};
@@ -20,6 +23,7 @@ use crate::membership::{forget_departed_nodes, is_drained, obstacle_to_draining}
 pub const PATH: &str = "/api/operator";
 /// Each span that meets nobody is compared with all of them.
 const UNMONITORED_RANGES_MAX: usize = 256;
+const JOIN_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "order", rename_all = "snake_case", deny_unknown_fields)]
@@ -69,6 +73,8 @@ pub enum Order {
 #[serde(tag = "outcome", rename_all = "snake_case")]
 pub enum Outcome {
     Done,
+    /// The node is in a cluster already.
+    Exists,
     /// `FinishDrain` sees it finished.
     Draining {
         /// What it waits for, if it cannot end by itself.
@@ -95,7 +101,11 @@ pub(crate) fn routes(catalog: Catalog) -> Router {
 
 pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
     match order {
-        Order::Found => catalog.found().await.map(|()| Outcome::Done).map_err(not_founded),
+        Order::Found => match catalog.found().await {
+            // An order is given again when its answer is lost.
+            Err(NotFounded::Exists(_)) if timeout(JOIN_LIMIT, catalog.ready()).await.is_ok() => Ok(Outcome::Exists),
+            founded => founded.map(|()| Outcome::Done).map_err(not_founded),
+        },
         Order::Drain { node } => drain(catalog, node).await,
         Order::Resume { node } => commit(catalog, Command::Drain(node, false)).await,
         // An order is given again when its answer is lost.

@@ -57,6 +57,39 @@ fn a_secured_cluster_grows_and_changes_its_credentials_without_losing_a_span() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn copied_files_found_a_cluster_only_by_an_order_and_never_a_second() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, [.., high, low]) = (folder.path(), std::process::id().to_be_bytes());
+    let host = format!("127.{}.{low}.5", high | 1);
+    let ask = |what| run(dir, &format!("{what} --credentials issued/operator.credentials --from https://{host}:7700"));
+    let waits = || eventually(|| ask("status").err().filter(|why| why.contains("cluster found")).ok_or("no".into()));
+    run(dir, &format!("init {host} --dir issued")).unwrap();
+    for file in dir.join("issued").read_dir().unwrap().flatten() {
+        std::fs::copy(file.path(), dir.join(file.file_name())).unwrap();
+    }
+    let node = start_node(dir, 1);
+    waits();
+    assert_eq!(eventually(|| ask("cluster found")), "Done.\n");
+    assert!(eventually(|| ask("cluster found")).contains("already"));
+    drop(node);
+    std::fs::remove_dir_all(dir.join("node-1")).unwrap();
+    let _node = start_node(dir, 1);
+    waits();
+}
+
+#[test]
+fn init_never_changes_a_file_under_its_reader() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("node-1.toml");
+    run(folder.path(), "init a --dir .").unwrap();
+    let (text, reader) = (std::fs::read_to_string(&file).unwrap(), std::fs::File::open(&file).unwrap());
+    run(folder.path(), "init b --dir .").unwrap();
+    assert_eq!(std::io::read_to_string(reader).unwrap(), text);
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0);
+}
+
+#[test]
 fn init_writes_zones_for_new_nodes_and_known_ones() {
     let folder = tempfile::tempdir().unwrap();
     let zones =

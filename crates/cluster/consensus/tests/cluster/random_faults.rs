@@ -18,6 +18,8 @@ struct Storm {
     rig: Rig,
     old_disks: Vec<Vec<DiskImage>>,
     may_forget: bool,
+    /// Processes end in place of machines, so high-water marks outlast them.
+    keeps_power: bool,
 }
 
 impl Storm {
@@ -25,18 +27,27 @@ impl Storm {
         self.rig.hosts.iter().zip(&mut self.old_disks).for_each(|(host, copies)| copies.push(host.disk.image()));
     }
 
+    fn stop(&mut self, node: usize) {
+        if self.keeps_power {
+            self.rig.hosts[node].process().kill();
+            self.rig.replicas.remove(&node);
+        } else {
+            self.rig.stop(node);
+        }
+    }
+
     fn strike(&mut self) {
         let (dice, nodes) = (self.rig.world.dice.clone(), self.rig.hosts.len());
         let node = self.rig.leader().filter(|_| dice.chance(0.5)).unwrap_or_else(|| dice.below(nodes));
         let host = self.rig.hosts[node].clone();
         match dice.below(16) {
-            0 => self.rig.stop(node),
+            0 => self.stop(node),
             1 => self.rig.start(node),
             2 => {
-                self.rig.stop(node);
+                self.stop(node);
                 self.rig.start(node);
             }
-            3 => (0..nodes).for_each(|node| self.rig.stop(node)),
+            3 => (0..nodes).for_each(|node| self.stop(node)),
             4 => host.process().pause(),
             5 => host.disk.stall(dice.duration(SECOND..=5 * SECOND)),
             6 => host.disk.set_full(true),
@@ -63,7 +74,7 @@ impl Storm {
 
     fn forget(&mut self, node: usize) {
         self.may_forget = false;
-        self.rig.stop(node);
+        self.stop(node);
         let (dice, disk, copies) = (&self.rig.world.dice, &self.rig.hosts[node].disk, &self.old_disks[node]);
         let paths = disk.paths();
         match dice.below(6) {
@@ -103,11 +114,15 @@ impl Storm {
 }
 
 /// Returns the final list.
-fn weather(seed: u64) -> Vec<u64> {
+fn weather(seed: u64, keeps_power: bool) -> Vec<u64> {
     run(seed, async |world| {
         let nodes = [1, 2, 3, 3, 3, 3, 4, 5, 6][world.dice.below(9)];
-        let mut storm =
-            Storm { rig: Rig::stopped(world, nodes), old_disks: vec![Vec::new(); nodes], may_forget: false };
+        let mut storm = Storm {
+            rig: Rig::stopped(world, nodes),
+            old_disks: vec![Vec::new(); nodes],
+            may_forget: false,
+            keeps_power,
+        };
         storm.mend();
         for _ in 0..10 {
             sleep(SECOND / 20).await;
@@ -121,23 +136,29 @@ fn weather(seed: u64) -> Vec<u64> {
     })
 }
 
-fn survive(seeds: std::ops::Range<u64>) {
-    let failed = seeds.into_par_iter().filter(|seed| std::panic::catch_unwind(|| weather(*seed)).is_err());
+fn survive(seeds: std::ops::Range<u64>, keeps_power: bool) {
+    let failed = seeds.into_par_iter().filter(|seed| std::panic::catch_unwind(|| weather(*seed, keeps_power)).is_err());
     assert_eq!(failed.collect::<Vec<_>>(), [0; 0], "these seeds failed");
 }
 
 #[test]
 fn no_acknowledged_command_is_lost_and_no_read_goes_back() {
-    survive(0..200);
+    survive(0..200, false);
+}
+
+#[test]
+fn the_same_holds_on_machines_that_stay_up() {
+    survive(20_000..20_060, true);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn the_same_holds_for_ten_thousand_seeds() {
-    survive(200..10_200);
+    survive(200..10_200, false);
+    survive(20_060..22_000, true);
 }
 
 #[test]
 fn a_seed_replays_exactly() {
-    (0..5).for_each(|seed| assert!(weather(seed) == weather(seed)));
+    (0..5).for_each(|seed| assert!(weather(seed, false) == weather(seed, false)));
 }

@@ -65,3 +65,29 @@ fn founders_that_return_empty_after_growth_and_an_override_join_the_one_cluster(
     let (verdict, _) = run.unwrap();
     assert!(verdict.breaches.0.keys().all(|(promise, _)| *promise == Promise::Durable), "{verdict}");
 }
+
+/// Whatever only the missing nodes had is lost, so only the first promise may break.
+#[test]
+fn a_running_node_that_an_override_takes_for_dead_joins_again_by_itself() {
+    let run = Scenario { nodes: 5, ..prompt(54, &[]) }.run_with(async |rig| {
+        sleep(WARM).await;
+        let [lost @ .., asked, unheard] = &rig.cluster.servers[..] else { unreachable!() };
+        lost.iter().for_each(|server| server.lose_power());
+        let (one, other) = (asked.host.address.clone(), unheard.host.address.clone());
+        let cut = rig.cluster.harm_network(20 * SECOND, move |network| network.cut(&one, &other));
+        let order = async {
+            sleep(5 * SECOND).await;
+            anyhow::Ok(asked.catalog().context("the node is down")?.abandon_missing().await?)
+        };
+        ensure!(futures::join!(cut, order).1?.len() == 4, "the node was heard");
+        sleep(10 * SECOND).await;
+        let states = Vec::from_iter(unheard.partial_status().await?.nodes.iter().map(|node| node.state));
+        ensure!(states == [NodeState::Working; 2], "the nodes are {states:?}");
+        if asked.partial_status().await?.storage.blobs_lost > 0 {
+            rig.cluster.order(Order::WriteOff).await?;
+        }
+        Ok(())
+    });
+    let (verdict, _) = run.unwrap();
+    assert!(verdict.breaches.0.keys().all(|(promise, _)| *promise == Promise::Durable), "{verdict}");
+}
