@@ -16,7 +16,9 @@ const PATIENCE_BYTES: f64 = 4e6;
 /// After one node has failed, the next may be the dead one, or a machine that is off. It gets this part of the time.
 const RETRY_PATIENCE_DIVISOR: u32 = 3;
 /// Enough for a dead node, one that is off, and a sound one. It bounds what an agent adds to an overload.
-const REQUESTS_AT_ONCE_MAX: usize = 3;
+const REQUESTS_AT_ONCE: usize = 3;
+/// A cluster survives the loss of a zone, which holds up to one in this many of its nodes.
+const ZONES_MIN: usize = 3;
 /// Longer than the cluster takes to move a dead node's hosts, so an agent does not stall on it twice.
 const SHUN_MIN: Duration = Duration::from_secs(5);
 const SHUN_MAX: Duration = Duration::from_secs(120);
@@ -53,12 +55,15 @@ impl Nodes {
         &self.nodes[place].url
     }
 
+    /// All who are silent may be in one lost zone, unless answers have been slow before.
     pub fn can_ask_another(&self) -> bool {
         self.asked.len() < self.requests_at_once()
+            || self.patience == PATIENCE_MIN
+                && self.asked.len() <= self.nodes.len().div_ceil(ZONES_MIN).min(self.nodes.len() - 1)
     }
 
     fn requests_at_once(&self) -> usize {
-        self.nodes.len().min(REQUESTS_AT_ONCE_MAX)
+        self.nodes.len().min(REQUESTS_AT_ONCE)
     }
 
     /// Each further request goes to a random node, so that a dead node's agents spread evenly.
@@ -128,5 +133,16 @@ impl Node {
         if is_to_blame {
             self.next_shun = (2 * self.next_shun).min(SHUN_MAX);
         }
+    }
+}
+
+#[test]
+fn more_nodes_are_asked_at_once_than_a_lost_zone_holds() {
+    for count in [1, 2, 3, 6, 9, 60] {
+        let urls = Vec::from_iter((0..count).map(|port| format!("http://127.0.0.1:{}", 1 + port))).join(",");
+        let mut random = <rand::rngs::SmallRng as rand::SeedableRng>::seed_from_u64(1);
+        let mut nodes = Nodes::new(&urls.parse().unwrap(), &mut random);
+        let asked = std::iter::from_fn(|| nodes.can_ask_another().then(|| nodes.ask_another(&mut random)));
+        assert_eq!(std::collections::BTreeSet::from_iter(asked).len(), (count / 3 + 1).max(3).min(count));
     }
 }
