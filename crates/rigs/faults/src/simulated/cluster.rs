@@ -250,6 +250,9 @@ fn run_program(host: Arc<Host>, dials: Arc<Mutex<Dials>>, running: Arc<Mutex<Run
     let catalog = process.enter(|| Node::open_catalog(&platform, &config));
     let earlier = std::mem::replace(&mut *running.lock(), Running { catalog: Some(catalog.clone()), node: None });
     drop(earlier);
+    let (ask_for_restart, restart_asked) = tokio::sync::oneshot::channel();
+    // Outside the process, which a restart ends.
+    tokio::spawn(async move { restart_asked.await.map(|(running, config)| run_program(host, dials, running, config)) });
     process.spawn(async move {
         let work = async {
             // A real node exits if it cannot open its blobs, and its service manager starts it again.
@@ -267,7 +270,6 @@ fn run_program(host: Arc<Host>, dials: Arc<Mutex<Dials>>, running: Arc<Mutex<Run
             () = catalog.abandoned() => {}
             stopped = work => panic!("a stage stopped: {stopped:?}"),
         }
-        // Outside the process, which this ends.
-        tokio::spawn(async move { run_program(host, dials, running, config) });
+        drop(ask_for_restart.send((running, config)));
     });
 }

@@ -48,7 +48,6 @@ fn ordeals_that_once_failed_pass() {
 }
 
 #[test]
-#[should_panic(expected = "it was removed")]
-fn known_issue_an_override_on_a_lossy_network_leaves_every_running_node_serving() {
+fn an_override_on_a_lossy_network_leaves_every_running_node_serving() {
     survive_all([10_400_372].into_iter());
 }
