@@ -1,6 +1,6 @@
 # Starts MinIO over TLS, and a 3-node cluster whose blobs are in it.
 # Needs `minio` on the PATH, or micromamba to install it.
-# shellcheck shell=bash disable=SC2034
+# shellcheck shell=bash disable=SC2034,SC2119,SC2120
 # shellcheck source=.ci/support.sh
 source .ci/support.sh
 
@@ -14,7 +14,7 @@ status_holds() {
 }
 
 make_store() {
-  mkdir -p "$scratch/certs" "$scratch/store/traces"
+  mkdir -p "$scratch/certs" "$scratch"/store/{traces,backups}
   openssl req -x509 -newkey rsa:2048 -nodes -days 1 -subj /CN=store -addext subjectAltName=IP:127.0.0.1 \
     -addext basicConstraints=critical,CA:FALSE -keyout "$scratch/certs/private.key" -out "$scratch/certs/public.crt" 2>/dev/null
 }
@@ -29,7 +29,7 @@ start_store() {
 }
 
 start_cluster() {
-  "$reqpath" cluster up --nodes 3 --dir "$scratch/cluster" --port $port &
+  "$reqpath" cluster up --nodes 3 --dir "$scratch/cluster" --port $port "$@" &
   cluster=$!
   eventually 60 status_holds '[.nodes[] | select(.state == "working")] | length == 3'
 }

@@ -7,15 +7,18 @@ use anyhow::{Context, Result, anyhow, bail};
 use bytesize::ByteSize;
 use futures::future::join_all;
 use ipnet::IpNet;
+use reqpath_blobs::Archive;
 use reqpath_catalog::{Budget, RetentionOrder};
 use reqpath_node::operator::{self, Order, Outcome};
 use reqpath_platform::NodeId;
 use reqwest::StatusCode;
 
+use crate::backup::{self, Nodes, StoreArgs};
 use crate::local_cluster::{DEFAULT_PORT, LocalCluster, interrupted};
 use crate::remote::Remote;
 
 const ORDER_LIMIT: Duration = Duration::from_secs(30);
+const SERVICE_WAIT: Duration = Duration::from_secs(10);
 const ORDER_ROUNDS: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -37,11 +40,40 @@ enum Action {
         /// The first node's HTTP port; the next 99 ports are used too
         #[arg(long, default_value_t = DEFAULT_PORT)]
         port: u16,
+        /// Begin with the newest backup in this folder or s3://BUCKET/PREFIX, and not empty
+        #[arg(long, value_name = "PLACE")]
+        restore: Option<String>,
+        #[command(flatten)]
+        store: StoreArgs,
     },
     /// Found a new cluster, once all of its first nodes run
     Found {
         #[command(flatten)]
         remote: Remote,
+    },
+    /// Copy all that a running cluster holds. A later backup to the same place copies only what is new
+    Backup {
+        /// A folder, or s3://BUCKET/PREFIX
+        place: String,
+        #[command(flatten)]
+        remote: Remote,
+        #[command(flatten)]
+        store: StoreArgs,
+    },
+    /// Found a cluster from a backup, on any number of empty nodes. If it is broken off, run it again
+    Restore {
+        /// A folder, or s3://BUCKET/PREFIX
+        place: String,
+        /// Which of the backups there [default: the newest]
+        #[arg(long, value_name = "NAME")]
+        backup: Option<String>,
+        /// Go on if the backup is damaged, or is over the nodes' disk budget
+        #[arg(long)]
+        accept_data_loss: bool,
+        #[command(flatten)]
+        remote: Remote,
+        #[command(flatten)]
+        store: StoreArgs,
     },
     /// Move a node's work and copies to the others, and wait until that is done
     Drain(OnNode),
@@ -133,7 +165,17 @@ fn parse_budget(text: &str) -> Result<Budget, String> {
 #[tokio::main]
 pub async fn run(args: Args) -> Result<()> {
     let (remote, order) = match args.action {
-        Action::Up { nodes, dir, port } => return up(nodes, dir, port).await,
+        Action::Up { nodes, dir, port, restore, store } => {
+            return up(nodes, dir, port, restore.map(|place| store.open(&place)).transpose()?).await;
+        }
+        Action::Backup { place, remote, store } => {
+            return backup::back_up(&Nodes::new(remote.http()?, remote.from), &store.create(&place)?).await;
+        }
+        Action::Restore { place, backup, accept_data_loss, remote, store } => {
+            let nodes = Nodes::new(remote.http()?, remote.from.clone());
+            backup::restore(&nodes, &store.open(&place)?, backup, accept_data_loss).await?;
+            return await_service(&remote).await;
+        }
         Action::Found { remote } => (remote, Order::Found),
         Action::Drain(on) => (on.remote, Order::Drain { node: NodeId(on.node) }),
         Action::Resume(on) => (on.remote, Order::Resume { node: NodeId(on.node) }),
@@ -175,19 +217,31 @@ pub async fn run(args: Args) -> Result<()> {
             return Ok(());
         }
         Outcome::Exists => println!("The cluster had been founded already."),
+        Outcome::Done if matches!(order, Order::Found) => await_service(&remote).await?,
         Outcome::Done | Outcome::Draining { .. } => {}
     }
     println!("Done.");
     Ok(())
 }
 
-async fn up(nodes: u16, dir: PathBuf, port: u16) -> Result<()> {
+/// So that the next command finds the cluster serving.
+async fn await_service(remote: &Remote) -> Result<()> {
+    let (client, began) = (remote.client()?, tokio::time::Instant::now());
+    for node in 0..remote.from.as_slice().len() {
+        while client.first_ready(node..node + 1).await.is_none() && began.elapsed() < SERVICE_WAIT {
+            tokio::time::sleep(POLL_INTERVAL / 10).await;
+        }
+    }
+    Ok(())
+}
+
+async fn up(nodes: u16, dir: PathBuf, port: u16, backups: Option<Archive>) -> Result<()> {
     // Signals are caught only from the first poll, which must come before anyone is told that the cluster is ready.
     let mut interrupted = std::pin::pin!(interrupted());
     let mut cluster = tokio::select! {
         biased;
         interrupted = &mut interrupted => return interrupted,
-        cluster = LocalCluster::start(&dir, nodes, port) => cluster?,
+        cluster = LocalCluster::start_from(backups.as_ref(), &dir, nodes, port) => cluster?,
     };
     println!("The cluster is ready at {}", cluster.urls().as_slice().join(","));
     loop {

@@ -8,9 +8,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::select_all;
 use reqpath_agent::{Urls, http_client};
+use reqpath_blobs::Archive;
 use reqpath_node::{Config, Founding};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::backup::{self, Nodes};
 
 pub const DEFAULT_PORT: u16 = 7700;
 /// Nodes reach each other on the ports this far above their HTTP ports.
@@ -37,6 +40,11 @@ struct NodeProcess {
 impl LocalCluster {
     /// Returns once every node is ready. Files already in `dir` are kept, so a cluster restarts with its data.
     pub async fn start(dir: &Path, nodes: u16, port: u16) -> Result<Self> {
+        Self::start_from(None, dir, nodes, port).await
+    }
+
+    /// The same, or a cluster that is restored from the newest of these backups.
+    pub async fn start_from(backups: Option<&Archive>, dir: &Path, nodes: u16, port: u16) -> Result<Self> {
         ensure!((1..=NODES_MAX).contains(&nodes), "a local cluster has 1 to {NODES_MAX} nodes");
         ensure!(
             port > 0 && port.checked_add(2 * NODES_MAX).is_some(),
@@ -48,14 +56,26 @@ impl LocalCluster {
         if !has_data(dir) {
             (1..=NODES_MAX)
                 .try_for_each(|number| Founding::beside(&node_file(dir, number, "toml")).forget_cluster())?;
+            if backups.is_some() {
+                Founding::beside(&node_file(dir, 1, "toml")).withhold_order()?;
+            }
         }
         let running: Vec<_> =
             (1..).zip(configs).map(|(number, config)| launch(dir, number, config, threads)).collect::<Result<_>>()?;
         let urls = running.iter().map(|node| node.url.as_str()).collect::<Vec<_>>().join(",");
         let mut cluster = LocalCluster { urls: urls.parse().map_err(anyhow::Error::msg)?, running };
-        let ready = wait_until_ready(cluster.urls.clone());
+        let urls = cluster.urls.clone();
+        let ready = async {
+            if let Some(backups) = backups {
+                backup::restore(&Nodes::new(http_client()?, urls.clone()), backups, None, false).await?;
+            }
+            wait_until_ready(urls).await
+        };
         tokio::select! {
-            ready = ready => ready?,
+            ready = ready => if let Err(cause) = ready {
+                cluster.stop().await;
+                return Err(cause);
+            },
             Some((number, _, log)) = cluster.next_exit() => {
                 let log = std::fs::read_to_string(log)?;
                 bail!("node {number} did not start: {}", log.lines().last().unwrap_or_default());

@@ -16,6 +16,7 @@ macro_rules! println {
 
 mod agent;
 mod allocator;
+mod backup;
 mod bench;
 mod cluster;
 mod completions;

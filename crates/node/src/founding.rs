@@ -33,7 +33,7 @@ impl Founding {
 
     /// For a cluster on loopback that is known to be gone.
     pub fn forget_cluster(&self) -> io::Result<()> {
-        fs::exists(&self.record)?.then(|| fs::remove_file(&self.record)).unwrap_or(Ok(()))
+        if fs::exists(&self.record)? { fs::remove_file(&self.record) } else { Ok(()) }
     }
 
     /// Makes a node on loopback wait for a command.

@@ -20,12 +20,14 @@ use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
 use reqpath_records::{FINAL_WITHIN_NS, SHIPMENT_BYTES_MAX, Shipment};
 use tower::ServiceExt;
 
+use crate::backup::Transfers;
 use crate::{Config, Founding, Node, operator};
 
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Front {
     catalog: Catalog,
+    transfers: Arc<Transfers>,
     started: OnceLock<(Node, Router)>,
 }
 
@@ -42,9 +44,11 @@ pub async fn serve(mut config: Config, founding: Founding, on_backlog: impl FnMu
     let server = Server::bind(&config.listen, keys).await?;
     let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: Arc::new(disk) };
     let catalog = Node::open_catalog(&platform, &config);
-    let front = Arc::new(Front { catalog: catalog.clone(), started: OnceLock::new() });
+    let transfers =
+        Arc::new(Transfers { catalog: catalog.clone(), blobs: OnceLock::new(), founders: config.founders.clone() });
+    let front = Arc::new(Front { catalog: catalog.clone(), transfers: transfers.clone(), started: OnceLock::new() });
     let routes = Router::new().route(READY_PATH, get(ready)).fallback(once_started).with_state(front.clone());
-    let routes = routes.merge(operator::routes(catalog.clone()));
+    let routes = routes.merge(operator::routes(catalog.clone())).merge(transfers.routes());
     let work = async {
         founding.carry_out(&catalog, &config).await;
         work(platform, catalog.clone(), &config, &front).await
@@ -72,7 +76,7 @@ async fn follow_backlog(catalog: Catalog, mut tell: impl FnMut(bool)) -> Infalli
 }
 
 async fn work(platform: Platform, catalog: Catalog, config: &Config, front: &Front) -> Result<Infallible> {
-    let (node, mut tasks) = Node::start(platform, catalog, config).await?;
+    let (node, mut tasks) = Node::start_sharing_blobs(platform, catalog, config, &front.transfers.blobs).await?;
     let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
     let routes = reqpath_api::router(node.traces.clone(), node.health.clone()).route(Shipment::PATH, ingest);
     tracing::info!(node = %node.catalog.id(), url = config.url, "started");
@@ -83,7 +87,8 @@ async fn work(platform: Platform, catalog: Catalog, config: &Config, front: &Fro
 
 impl Front {
     fn started(&self) -> Result<&(Node, Router), (StatusCode, String)> {
-        let trouble = || self.catalog.readiness().and_then(|()| self.catalog.check_own_store()).err();
+        let catalog = &self.catalog;
+        let trouble = || catalog.readiness().and(catalog.check_own_store()).and(catalog.check_restored()).err();
         self.started.get().ok_or_else(|| unavailable(trouble().unwrap_or_else(|| "the node is starting".into())))
     }
 }

@@ -3,6 +3,7 @@
 //! [`Node`] is all of the cluster code on any [`Platform`](reqpath_platform::Platform), real or simulated.
 //! [`serve`] runs one on this machine, behind HTTP.
 
+pub mod backup;
 mod config;
 mod founding;
 mod health;

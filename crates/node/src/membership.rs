@@ -1,10 +1,9 @@
 //! Keeps the catalog in step with Raft's members, and lets nodes leave without losing a copy.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use reqpath_blobs::{Peer, Registry, lacks_takers};
-use reqpath_catalog::{Catalog, Command, ProposeError};
+use reqpath_catalog::{Catalog, Command, ProposeError, State};
 use reqpath_platform::NodeId;
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,7 +21,7 @@ pub(crate) async fn keep_forgetting_departed_nodes(catalog: Catalog) {
 /// A node that was removed, or replaced by an empty disk at its address, no longer holds its copies.
 pub(crate) async fn forget_departed_nodes(catalog: &Catalog) -> Result<(), ProposeError> {
     // Read first: whoever is known by now was a member before the barrier, so is one after it unless removed.
-    let mut departed: BTreeSet<NodeId> = catalog.read(|state| state.roster.nodes().keys().copied().collect());
+    let mut departed = catalog.read(State::known_nodes);
     (**catalog).barrier().await?;
     catalog.members().iter().for_each(|member| _ = departed.remove(&member.id));
     for node in departed {

@@ -1,6 +1,6 @@
 //! Starts a node's stages, in the order in which they depend on each other.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use reqpath_api::Health;
@@ -39,6 +39,16 @@ impl Node {
 
     /// Waits for the catalog. The node works while the returned tasks run, and none of them ends unless by a panic.
     pub async fn start(platform: Platform, catalog: Catalog, config: &Config) -> Result<(Node, JoinSet<()>)> {
+        Self::start_sharing_blobs(platform, catalog, config, &OnceLock::new()).await
+    }
+
+    /// A restore needs the blobs before the rest may start.
+    pub(crate) async fn start_sharing_blobs(
+        platform: Platform,
+        catalog: Catalog,
+        config: &Config,
+        shared: &OnceLock<Blobs>,
+    ) -> Result<(Node, JoinSet<()>)> {
         catalog.ready().await;
         catalog.await_first_level().await;
         let mut profile = profile(&catalog, config);
@@ -58,13 +68,18 @@ impl Node {
         if config.blobs.s3.is_some() {
             tasks.spawn(owned(catalog.clone().keep_warning_of_unused_store()));
         }
+        tasks.spawn(owned(membership::keep_forgetting_departed_nodes(catalog.clone())));
+        shared.get_or_init(|| blobs.clone());
+        let mut applied = catalog.applied();
+        while catalog.check_restored().is_err() {
+            applied.changed().await?;
+        }
         let addresses = (config.peer_address.clone(), config.url.clone());
         let pipeline =
             Arc::new(Pipeline::start(platform.clone(), catalog.clone(), blobs.clone(), addresses, &mut tasks));
         let (ingest, ingesting) =
             Ingest::new(platform.clone(), catalog.clone(), blobs.with_class(Class::Acknowledgement));
         tasks.spawn(owned(ingesting));
-        tasks.spawn(owned(membership::keep_forgetting_departed_nodes(catalog.clone())));
         let traces = reqpath_query::start(platform.clone(), blobs.clone(), catalog.clone(), &mut tasks);
 
         platform.network.serve(Service::Reports, Arc::new(Reporter(pipeline.clone())));

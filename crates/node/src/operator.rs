@@ -184,7 +184,7 @@ async fn declare_unmonitored(catalog: &Catalog, add: Vec<IpNet>, remove: Vec<IpN
     Ok(Outcome::Unmonitored { ranges: ranges() })
 }
 
-pub(crate) fn not_founded(cause: NotFounded) -> Refusal {
+fn not_founded(cause: NotFounded) -> Refusal {
     match cause {
         NotFounded::Exists(_) => (StatusCode::CONFLICT, cause.to_string()),
         NotFounded::NotYet(cause) => unavailable(cause),

@@ -1,5 +1,6 @@
 //! The built program as an operator runs it. Nothing here is timed.
 
+mod backups;
 mod losses;
 mod mistakes;
 mod old_data;

@@ -67,3 +67,19 @@ fn a_node_without_its_peers_says_why_in_the_apis_own_form() {
     let answer = std::io::read_to_string(stream).unwrap();
     assert!(answer.starts_with("HTTP/1.1 503") && answer.contains("\r\n\r\n{\"error\":\""), "{answer}");
 }
+
+#[test]
+fn a_node_that_is_process_1_ends_at_sigterm() {
+    let mut cluster = crate::support::Cluster::new(1);
+    cluster.start();
+    cluster.stop();
+    let mut unshare = std::process::Command::new("unshare");
+    unshare.args(["--map-root-user", "--pid", "--kill-child", env!("CARGO_BIN_EXE_reqpath"), "node", "--config"]);
+    let mut parent = crate::support::Running(unshare.arg(cluster.dir().join("node-1.toml")).spawn().unwrap());
+    cluster.until(|_| true);
+    let node = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", parent.0.id())).unwrap();
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(node.trim().parse().unwrap()), nix::sys::signal::SIGTERM)
+        .unwrap();
+    crate::support::eventually(|| cluster.ask("status").err().ok_or("it still serves".into()));
+    assert!(parent.0.wait().unwrap().success());
+}

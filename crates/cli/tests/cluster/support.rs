@@ -75,9 +75,14 @@ impl Cluster {
     }
 
     pub fn start(&mut self) {
+        self.start_with(&[]);
+    }
+
+    pub fn start_with(&mut self, options: &[&str]) {
         let mut up = reqpath(self.dir(), &format!("cluster up --nodes {} --dir . --port {}", self.nodes, self.port));
-        let mut up = Running(up.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
-        let greeting = BufReader::new(up.0.stdout.take().unwrap()).lines().next();
+        let mut up = Running(up.args(options).stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap());
+        let greeting =
+            BufReader::new(up.0.stdout.take().unwrap()).lines().find(|line| line.as_ref().unwrap().contains("ready"));
         assert!(greeting.expect("the cluster did not start").unwrap().contains(&self.urls()));
         self.up = Some(up);
     }

@@ -17,7 +17,7 @@ use headers::{Authorization, HeaderMapExt};
 use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
 use tower::ServiceExt;
 
-use crate::limits::Limits;
+use crate::limits::{BODIES_BYTES_MAX, Limits};
 use crate::refusal::Refusal;
 use crate::{Keys, Role, browser};
 
@@ -30,6 +30,9 @@ const DISCARD_FOR: Duration = Duration::from_millis(500);
 /// Anyone may see its status, for load balancers. Only a reader gets the body.
 pub const READY_PATH: &str = "/ready";
 
+/// Where a backup's blobs and catalog come and go.
+pub const TRANSFER_PATH: &str = "/api/operator/transfer";
+
 /// By all gates of this process.
 pub static REFUSED_REQUESTS: AtomicU64 = AtomicU64::new(0);
 
@@ -41,6 +44,7 @@ pub struct Gate {
     reads: Limits,
     /// Orders and readiness probes, which must get through when readers have filled their share.
     control: Limits,
+    transfers: Limits,
     strangers: Limits,
 }
 
@@ -52,6 +56,7 @@ impl Gate {
             ingest: Limits::new(50_000, 16_384, SHIPMENT_BYTES_MAX),
             reads: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
             control: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
+            transfers: Limits::new(50_000, 512, BODIES_BYTES_MAX),
             strangers: Limits::new(100, 512, 0),
             router,
             keys,
@@ -121,6 +126,7 @@ impl Gate {
     fn rules_for(&self, request: &Request) -> (Role, &Limits) {
         match (request.method(), request.uri().path()) {
             (&Method::POST, Shipment::PATH) => (Role::Agent, &self.ingest),
+            (&Method::POST, TRANSFER_PATH) => (Role::Operator, &self.transfers),
             (&Method::GET | &Method::HEAD, READY_PATH) => (Role::Reader, &self.control),
             (&Method::GET | &Method::HEAD, _) => (Role::Reader, &self.reads),
             _ => (Role::Operator, &self.control),

@@ -14,6 +14,6 @@ mod server;
 
 pub use authority::{Authority, Rotation, is_host};
 pub use files::{ClientCredentials, NodeCredentials, Role, line_of};
-pub use gate::{Gate, READY_PATH, REFUSED_REQUESTS};
+pub use gate::{Gate, READY_PATH, REFUSED_REQUESTS, TRANSFER_PATH};
 pub use keys::{Keys, install_crypto};
 pub use server::Server;

@@ -14,7 +14,7 @@ use crate::refusal::Refusal;
 
 const BODY_WITHIN: Duration = Duration::from_secs(30);
 /// All of one kind's bodies together.
-const BODIES_BYTES_MAX: usize = 512 << 20;
+pub(crate) const BODIES_BYTES_MAX: usize = 512 << 20;
 
 pub(crate) struct Limits {
     per_second_max: u32,

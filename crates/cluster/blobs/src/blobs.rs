@@ -18,7 +18,7 @@ use crate::protocol::Server;
 use crate::put::Until;
 use crate::shelf::Claim;
 use crate::table::Fate;
-use crate::{BlobId, NewBlob, Registry, S3Config, upkeep};
+use crate::{BlobCommand, BlobId, NewBlob, Registry, S3Config, upkeep};
 
 pub const BLOB_BYTES_MAX: u64 = 1 << 30;
 /// Outlasts the pause before a stage tries a put again.
@@ -127,6 +127,20 @@ impl Blobs {
     /// Like `put_replacement`, for a blob that replaces larger ones. It may take half of each disk's reserve.
     pub async fn put_to_free_room(&self, parts: Vec<Bytes>) -> Result<NewBlob, BlobError> {
         self.node.put(self.class, Claim::Freeing, Until::AllTried, parts).await
+    }
+
+    /// Makes the copies of a blob that the table lists with none, and records them.
+    pub async fn restore(&self, id: BlobId, data: Bytes) -> Result<(), BlobError> {
+        let (bytes, range) =
+            (self.node.table(|table| table.size(id)).ok_or(BlobError::Gone(id))?, 0..data.len() as u64);
+        if range.end != bytes {
+            return Err(BlobError::OutOfRange { id, range, bytes });
+        }
+        if !self.node.table(|table| table.is_lost(id)) {
+            return Ok(());
+        }
+        let blob = self.node.put_as(id, self.class, Claim::Usual, Until::AllTried, vec![data]).await?;
+        self.node.registry.propose(BlobCommand::Restored(blob)).await.map_err(BlobError::Unavailable)
     }
 
     /// Whether a put has just failed with [`BlobError::Full`].

@@ -122,8 +122,8 @@ impl S3Config {
 }
 
 pub(crate) struct Bucket {
-    store: AmazonS3,
-    prefix: Path,
+    pub store: AmazonS3,
+    pub prefix: Path,
 }
 
 /// One cluster's part of the bucket. Clusters that share a prefix thus never clean away each other's blobs.

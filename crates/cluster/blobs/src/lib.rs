@@ -3,6 +3,7 @@
 //! A blob is first written to its holders, and exists once the catalog has admitted it to the [`BlobTable`]. From
 //! then on each node compares the table with its own disk, and corrects whichever is wrong.
 
+mod archive;
 mod ask;
 mod blobs;
 mod bucket;
@@ -10,6 +11,7 @@ mod cache;
 mod entries;
 mod format;
 mod id;
+mod leases;
 mod newest;
 mod node;
 mod outage;
@@ -23,8 +25,10 @@ mod store_client;
 mod table;
 mod upkeep;
 
+pub use archive::Archive;
 pub use blobs::{BLOB_BYTES_MAX, BlobError, Blobs, BlobsConfig, DiskSpace};
 pub use bucket::{BUCKET, S3Config};
 pub use id::{BlobId, NewBlob};
+pub use leases::{LEASE_TERM, LeaseStep};
 pub use registry::{Peer, Registry};
 pub use table::{AdmitError, BlobCommand, BlobTable, COPIES, lacks_takers};

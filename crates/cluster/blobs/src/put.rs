@@ -50,7 +50,19 @@ impl Node {
             return Err(BlobError::TooLarge(bytes));
         }
         let id = self.take_id().await?;
+        self.put_as(id, class, claim, until, parts).await
+    }
+
+    pub async fn put_as(
+        self: &Arc<Self>,
+        id: BlobId,
+        class: Class,
+        claim: Claim,
+        until: Until,
+        parts: Vec<Bytes>,
+    ) -> Result<NewBlob, BlobError> {
         let file = self.seal(id, parts).await;
+        let bytes = file.bytes();
         let (quorum, reached) = oneshot::channel();
         let last_copies = reqpath_platform::spawn(self.clone().replicate(class, claim, file, quorum));
         let stopping = |_| Err(BlobError::Unavailable("cannot store a blob: the node is stopping".into()));
@@ -113,7 +125,7 @@ impl Node {
         file: BlobFile,
         mut quorum: oneshot::Sender<Outcome>,
     ) -> Vec<NodeId> {
-        let is_pulled = file.bytes() > PUSH_BYTES_MAX;
+        let is_pulled = self.is_pulled(&file);
         match is_pulled {
             true => self.cache.lock().pin(file.id, file.data.clone()),
             false => self.cache.lock().add(file.id, file.data.clone()),
@@ -161,6 +173,11 @@ impl Node {
         last_copies
     }
 
+    /// A restored blob never is, since nobody would look for it here.
+    fn is_pulled(&self, file: &BlobFile) -> bool {
+        file.bytes() > PUSH_BYTES_MAX && file.id.writer == self.id
+    }
+
     /// Nodes that are down or draining come last, but they come: the cluster's view of them may be stale.
     fn placement(&self, id: BlobId) -> Vec<Peer> {
         if self.bucket.is_some() && self.registry.is_store_shared() {
@@ -168,7 +185,8 @@ impl Node {
         }
         let peers = self.registry.peers();
         let grade = |peer: &Peer| Some((!peer.up, peer.draining, self.health.is_suspect(peer.id)));
-        Placement::new(&peers).ranked(id, grade).into_iter().cloned().collect()
+        // A restored blob goes where one of this node's own would.
+        Placement::new(&peers).ranked(BlobId { writer: self.id, ..id }, grade).into_iter().cloned().collect()
     }
 
     async fn store_in_bucket(&self, file: &BlobFile) -> std::io::Result<()> {
@@ -199,7 +217,7 @@ impl Node {
             let stored = reqpath_platform::spawn(async move { node.store_here(&file, claim).await });
             return stored.await.map_err(|cause| cause.to_string())?;
         }
-        let (request, payload) = match bytes > PUSH_BYTES_MAX {
+        let (request, payload) = match self.is_pulled(file) {
             true => (Request::Pull { id, bytes, class, claim }, Vec::new()),
             false => (Request::Store { id, claim }, file.parts()),
         };

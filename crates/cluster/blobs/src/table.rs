@@ -1,6 +1,6 @@
 //! The catalog's list of blobs and their holders: a pure state machine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use reqpath_platform::NodeId;
@@ -8,6 +8,7 @@ use reqpath_records::status::StorageStatus;
 use serde::{Deserialize, Serialize};
 
 use crate::entries::{Copies, Entries, Entry, Sum};
+use crate::leases::{LeaseStep, Leases};
 use crate::newest::Newest;
 use crate::{BUCKET, BlobId, NewBlob, Peer};
 
@@ -24,6 +25,8 @@ pub struct BlobTable {
     writers: BTreeMap<NodeId, Writer>,
     /// Names the cluster's folder in an S3-compatible store.
     pub(crate) cluster_name: Option<u64>,
+    #[serde(default)]
+    leases: Leases,
     #[serde(skip)]
     newest: Newest,
 }
@@ -54,6 +57,10 @@ pub enum BlobCommand {
     Shed { node: NodeId, blobs: Vec<BlobId> },
     /// Only the first has any effect.
     NameCluster { name: u64 },
+    /// This and the next are from level 3 on.
+    Lease(u64, LeaseStep),
+    /// A blob of a backup has been given these copies.
+    Restored(NewBlob),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -92,14 +99,58 @@ impl BlobTable {
         self.newest.remove(id);
     }
 
-    /// Holders remove their copies a few seconds later.
+    /// Holders remove their copies a few seconds later, or after the last lease that covers it.
     pub fn release(&mut self, id: BlobId) {
-        self.blobs.remove(id);
+        if !self.leases.pin(id) {
+            self.blobs.remove(id);
+        }
+    }
+
+    pub fn has_lease(&self, lease: u64) -> bool {
+        self.leases.is_open(lease)
+    }
+
+    /// Whether any blob takes room only for a lease.
+    pub fn has_pinned_any(&self) -> bool {
+        self.leases.has_pinned_any()
+    }
+
+    /// Whether the node has begun to keep blobs.
+    pub fn has_writer(&self, node: NodeId) -> bool {
+        self.latest_generation(node) > 0
+    }
+
+    fn remove_all(&mut self, ids: Vec<BlobId>) {
+        ids.into_iter().for_each(|id| drop(self.blobs.remove(id)));
+    }
+
+    /// Makes a backup's table that of a new cluster, in which no blob has a copy yet.
+    pub fn forget_copies(&mut self) {
+        let unpinned = self.leases.end_all();
+        self.remove_all(unpinned);
+        Vec::from_iter(self.writers.keys().copied()).into_iter().for_each(|node| self.forget_node(node));
+        let places = self.blobs.groups().flat_map(|(copies, _)| [&copies.holders[..], &copies.damaged].concat());
+        BTreeSet::from_iter(places).into_iter().for_each(|place| self.blobs.remove_copies_on(place));
+        self.cluster_name = None;
+    }
+
+    /// Those with no sound copy, from this id on, with their sizes.
+    pub fn lost(&self, from: BlobId) -> impl Iterator<Item = (BlobId, u64)> {
+        self.entries(from..BlobId::END, |copies| copies.holders.is_empty()).map(|(id, entry)| (id, entry.bytes))
     }
 
     pub fn apply(&mut self, command: BlobCommand) {
         match command {
             BlobCommand::NameCluster { name } => self.cluster_name = self.cluster_name.or(Some(name)),
+            BlobCommand::Lease(lease, step) => {
+                let last = |writer: &Writer| writer.open.keys().next_back().copied().unwrap_or(u64::MAX);
+                let last_generations = self.writers.iter().map(|(&id, writer)| (id, last(writer))).collect();
+                let unpinned = self.leases.step(lease, step, last_generations);
+                self.remove_all(unpinned);
+            }
+            BlobCommand::Restored(NewBlob { id, copies, .. }) => copies.into_iter().for_each(|node| {
+                self.apply(BlobCommand::Copies { node, added: vec![id], damaged: Vec::new(), lost: Vec::new() });
+            }),
             BlobCommand::OpenGeneration { writer, generation } => self.open_generation(writer, generation),
             BlobCommand::Copies { node, .. } if self.is_forgotten(node) => {}
             BlobCommand::Copies { node, added, damaged, lost } => {
@@ -169,9 +220,11 @@ impl BlobTable {
         self.newest.ids().filter_map(|id| self.blobs.get(id)).filter(is_settling).count() as u64
     }
 
-    /// Tells the time, by any clock that does not go back. Only [`Self::totals`] depends on it.
+    /// Tells the time, by any clock that does not go back.
     pub fn advance_to(&mut self, now_ns: i64) {
         self.newest.advance_to(now_ns);
+        let unpinned = self.leases.advance_to(now_ns);
+        self.remove_all(unpinned);
     }
 
     pub fn has_blobs_in_bucket(&self) -> bool {

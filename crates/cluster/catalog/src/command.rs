@@ -49,6 +49,8 @@ pub enum Command {
     /// Gives up whatever depends on a blob of which no member has a sound copy.
     WriteOff,
     Settings(SettingsCommand),
+    /// Lets the nodes of a restored cluster begin to work.
+    FinishRestore,
     /// Only ever read from a log that the first release wrote.
     Released(released::Command),
 }

@@ -86,6 +86,10 @@ impl Settings {
         self.profiles.get(&node)
     }
 
+    pub(crate) fn introduced(&self) -> impl Iterator<Item = NodeId> {
+        self.profiles.keys().copied()
+    }
+
     pub fn zone(&self, node: NodeId) -> Option<Name> {
         self.profile(node)?.zone
     }

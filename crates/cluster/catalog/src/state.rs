@@ -15,7 +15,7 @@ use crate::released::{self, Released};
 use crate::settings::Settings;
 use crate::withheld::Withheld;
 use crate::write_off::WrittenOff;
-use crate::{Feed, FeedItem, Group, Groups, Hosts, Moment, PULSE_INTERVAL, Roster, Worker};
+use crate::{Feed, FeedItem, Group, Groups, Hosts, Moment, PULSE_INTERVAL, Restoring, Roster, Worker};
 
 const TRIM_INTERVAL_NS: i64 = SECOND_NS;
 
@@ -29,6 +29,9 @@ pub struct State {
     pub blobs: BlobTable,
     pub segments: SegmentTable,
     pub settings: Settings,
+    pub restoring: Option<Restoring>,
+    /// Of the cluster whose backup this one was restored from.
+    pub(crate) inherited_id: Option<u64>,
     /// What the first release left, until all of it is in checkpoints.
     pub released: Option<Released>,
     /// A command of a later release has been applied, so `released` changes no more.
@@ -165,11 +168,8 @@ impl State {
             }
             Command::Settings(command) => self.settings.apply(command, self.segments.totals().bytes),
             Command::Drain(node, draining) => self.roster.drain(node, draining)?,
-            Command::ForgetNode(node) => {
-                self.roster.forget(node);
-                self.blobs.forget_node(node);
-                self.settings.forget(node);
-            }
+            Command::ForgetNode(node) => self.forget_node(node),
+            Command::FinishRestore => self.restoring = None,
             Command::RetireHost(host) if self.hosts.retire(host, self.now.time_ns) => {
                 self.feed.push(FeedItem::Retired(host), self.now);
             }
@@ -185,11 +185,22 @@ impl State {
         self.segments.publish(applied_index, at.wall_ns());
     }
 
+    /// Those that have asked for work, or have introduced themselves.
+    pub fn known_nodes(&self) -> BTreeSet<NodeId> {
+        self.roster.nodes().keys().copied().chain(self.settings.introduced()).collect()
+    }
+
+    pub(crate) fn forget_node(&mut self, node: NodeId) {
+        self.roster.forget(node);
+        self.blobs.forget_node(node);
+        self.settings.forget(node);
+    }
+
     fn check_epoch(&self, epoch: u64) -> Result<(), Rejection> {
         if epoch == self.groups.epoch() { Ok(()) } else { Err(Rejection::OldEpoch) }
     }
 
-    fn decide(&mut self, decision: Decision) {
+    pub(crate) fn decide(&mut self, decision: Decision) {
         self.roster.decide(&decision, self.feed.end());
         if !decision.unseated.is_empty() {
             self.groups.open_epoch();

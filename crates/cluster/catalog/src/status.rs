@@ -174,13 +174,13 @@ impl State {
         }
     }
 
-    /// Members that have not yet sent a pulse count as down.
+    /// Members that have not yet sent a pulse count as down, but for a restore, in which none sends any.
     pub(crate) fn peers(&self, members: &[Member]) -> Vec<Peer> {
         let peer = |member: &Member| Peer {
             id: member.id,
             address: member.address.clone(),
             zone: self.settings.zone(member.id),
-            up: self.roster.is_alive(member.id, self.now),
+            up: self.roster.is_alive(member.id, self.now) || self.restoring.is_some(),
             draining: self.roster.nodes().get(&member.id).is_some_and(|node| node.draining),
         };
         members.iter().map(peer).collect()

@@ -1,6 +1,7 @@
 //! The blob store on simulated machines.
 
 mod absence;
+mod backups;
 mod catalog;
 mod chaos;
 mod failures;

@@ -1,0 +1,91 @@
+//! Backups of a running cluster, and clusters that are founded from them.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use crate::support::{Cluster, eventually, run, start_node};
+
+fn traces(cluster: &Cluster) -> BTreeSet<String> {
+    eventually(|| cluster.ask("export --out traces.jsonl"));
+    cluster.text("traces.jsonl").lines().map(str::to_owned).collect()
+}
+
+fn assert_refused(answer: Result<String, String>, words: &str) {
+    assert!(answer.as_ref().is_err_and(|why| why.contains(words)), "{answer:?}");
+}
+
+#[test]
+fn a_backup_under_load_and_without_a_node_holds_every_final_trace_and_agents_and_cursors_go_on() {
+    let mut cluster = Cluster::new(5);
+    cluster.start();
+    let (mut replay, spans) = cluster.replay(5);
+    let follow = || eventually(|| cluster.ask("export --out followed.jsonl --cursor cursor"));
+    let before = eventually(|| Some(traces(&cluster)).filter(|it| it.len() > 100).ok_or("too few traces".into()));
+    cluster.kill_node(2);
+    cluster.ask("cluster backup backups").unwrap();
+    let backed_up = cluster.until(|_| true).ledger.in_traces;
+    cluster.until(|status| status.ledger.in_traces > backed_up || status.ledger.in_traces == spans);
+    follow();
+    assert_refused(cluster.ask("cluster restore backups"), "needs empty nodes");
+
+    cluster.stop();
+    (1..=5).for_each(|node| std::fs::remove_dir_all(cluster.dir().join(format!("node-{node}"))).unwrap());
+    let _nodes = Vec::from_iter((1..=5).map(|node| start_node(cluster.dir(), node)));
+    cluster.ask("cluster restore backups").unwrap();
+    assert!(traces(&cluster).is_superset(&before));
+
+    assert!(replay.0.wait().unwrap().success());
+    let ledger = cluster.until(|it| it.ledger.pending == 0 && it.storage.blobs_short_of_copies == 0).ledger;
+    assert!(ledger.dropped_by_reason.keys().all(|reason| reason.as_str() == "missing_after_acknowledgement"));
+    assert_eq!((ledger.captured, ledger.in_traces + ledger.dropped), (spans, spans), "{ledger:?}");
+    cluster.export(ledger.in_traces);
+    eventually(|| cluster.ask("export --out followed.jsonl --cursor cursor"));
+    let followed = cluster.text("followed.jsonl").lines().map(str::to_owned).collect();
+    assert!(traces(&cluster).is_subset(&followed));
+}
+
+/// A cluster of one, and the folder of its backups.
+fn backed_up() -> (Cluster, String) {
+    let mut cluster = Cluster::new(1);
+    cluster.start();
+    let place = cluster.dir().join("backups").to_str().unwrap().to_owned();
+    cluster.ask(&format!("cluster backup {place}")).unwrap();
+    run(cluster.dir(), &format!("sim tiny --seconds 2 --prompt-agents --to {}", cluster.urls())).unwrap();
+    cluster.export(cluster.until(|status| status.ledger.pending == 0).ledger.in_traces);
+    cluster.ask(&format!("cluster backup {place}")).unwrap();
+    (cluster, place)
+}
+
+#[test]
+fn the_newest_backup_goes_to_any_number_of_nodes_and_no_other_cluster_adds_to_it() {
+    let ((original, place), mut restored, mut other) = (backed_up(), Cluster::new(3), Cluster::new(1));
+    other.start();
+    assert_refused(other.ask(&format!("cluster backup {place}")), "another cluster");
+    assert_refused(other.ask("cluster restore ."), "no finished backup");
+    assert_refused(other.ask(&format!("cluster restore {place} --backup 1999")), "There are: 2");
+    restored.start_with(&["--restore", &place]);
+    assert_eq!(traces(&restored), traces(&original));
+    restored.kill_node(1);
+    assert_eq!(traces(&restored), traces(&original));
+    restored.ask(&format!("cluster backup {place}")).unwrap();
+}
+
+#[test]
+fn a_restore_stops_at_a_damaged_file_and_goes_on_after_a_restart() {
+    let ((original, place), restored) = (backed_up(), Cluster::new(2));
+    let files = std::fs::read_dir(format!("{place}/blobs")).unwrap().map(|file| file.unwrap().path());
+    let largest: PathBuf = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+    let sound = std::fs::read(&largest).unwrap();
+    std::fs::write(&largest, [&[!sound[0]], &sound[1..]].concat()).unwrap();
+    let up = format!("cluster up --nodes 2 --dir . --port {} --restore {place}", restored.port);
+    assert_refused(run(restored.dir(), &up), "no sound copy");
+
+    std::fs::write(&largest, sound).unwrap();
+    let _nodes = [1, 2].map(|node| start_node(restored.dir(), node));
+    eventually(|| restored.ask("status").err().filter(|why| why.contains("run it again")).ok_or("it serves".into()));
+    restored.ask("cluster retention --disk-budget 1kB --accept-data-loss").unwrap();
+    assert_refused(restored.ask(&format!("cluster restore {place}")), "disk budget would delete");
+    restored.ask("cluster retention --disk-budget 1GB").unwrap();
+    restored.ask(&format!("cluster restore {place}")).unwrap();
+    assert_eq!(traces(&restored), traces(&original));
+}

@@ -1,0 +1,82 @@
+//! Where backups are kept: a folder, or a prefix in an S3-compatible store.
+//!
+//! A backup is one file in `catalogs/`, written last, and the files in `blobs/` that it lists. Backups in one archive
+//! share their blobs. Every file has a blob's checksums, and none is ever changed or deleted.
+
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::io;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+
+use crate::bucket::Bucket;
+use crate::format::{self, BlobFile};
+use crate::{BlobId, S3Config};
+
+pub struct Archive {
+    store: Box<dyn ObjectStore>,
+    blobs: Path,
+    catalogs: Path,
+}
+
+impl Archive {
+    /// The folder must exist.
+    pub fn in_folder(folder: &std::path::Path) -> io::Result<Self> {
+        Ok(Self::new(LocalFileSystem::new_with_prefix(folder.canonicalize()?)?.with_fsync(true), Path::default()))
+    }
+
+    pub fn in_store(config: &S3Config) -> io::Result<Self> {
+        let Bucket { store, prefix } = Bucket::open(config).map_err(io::Error::other)?;
+        Ok(Self::new(store, prefix))
+    }
+
+    fn new(store: impl ObjectStore, root: Path) -> Self {
+        Archive { store: Box::new(store), blobs: root.clone().join("blobs"), catalogs: root.join("catalogs") }
+    }
+
+    /// The names of the finished backups.
+    pub async fn catalogs(&self) -> io::Result<BTreeSet<String>> {
+        self.list(&self.catalogs, |name, _| Some(name.to_owned())).await
+    }
+
+    /// Each with its size.
+    pub async fn blobs(&self) -> io::Result<BTreeSet<(BlobId, u64)>> {
+        self.list(&self.blobs, |name, size| Some((format::parse_file_name(name)?, format::blob_bytes(size)))).await
+    }
+
+    pub async fn write_catalog(&self, name: &str, catalog: Bytes) -> io::Result<()> {
+        self.write(self.catalogs.clone().join(name), BlobId::default(), catalog).await
+    }
+
+    pub async fn read_catalog(&self, name: &str) -> io::Result<Bytes> {
+        self.read(self.catalogs.clone().join(name), BlobId::default()).await
+    }
+
+    pub async fn write_blob(&self, id: BlobId, data: Bytes) -> io::Result<()> {
+        self.write(self.blobs.clone().join(format::file_name(id)), id, data).await
+    }
+
+    /// Fails with `NotFound` or `InvalidData` if the archive has no sound copy.
+    pub async fn read_blob(&self, id: BlobId) -> io::Result<Bytes> {
+        self.read(self.blobs.clone().join(format::file_name(id)), id).await
+    }
+
+    async fn list<T: Ord>(&self, folder: &Path, pick: impl Fn(&str, u64) -> Option<T>) -> io::Result<BTreeSet<T>> {
+        let pick = |file: ObjectMeta| ready(Ok(file.location.filename().and_then(|name| pick(name, file.size))));
+        Ok(self.store.list(Some(folder)).try_filter_map(pick).try_collect().await?)
+    }
+
+    async fn write(&self, path: Path, id: BlobId, data: Bytes) -> io::Result<()> {
+        self.store.put(&path, BlobFile::new(id, data).parts().into_iter().collect()).await?;
+        Ok(())
+    }
+
+    async fn read(&self, path: Path, id: BlobId) -> io::Result<Bytes> {
+        let file = BlobFile::parse(id, &self.store.get(&path).await?.bytes().await?);
+        Ok(file.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, format!("{path} fails its checksum")))?.data)
+    }
+}

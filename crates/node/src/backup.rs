@@ -1,0 +1,200 @@
+//! A node's part in a backup or a restore. The operator's command drives both, so no node ever sees the archive.
+//!
+//! A backup is one snapshot of the catalog, and the blobs that it lists. Every request may be made again, of any node.
+
+use std::sync::{Arc, OnceLock};
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::routing::post;
+use bytes::Bytes;
+use reqpath_access::TRANSFER_PATH;
+use reqpath_blobs::{BlobCommand, BlobError, BlobId, Blobs, LeaseStep};
+use reqpath_catalog::{Catalog, Command, State as Cluster};
+use reqpath_consensus::{NotFounded, read_snapshot};
+use reqpath_platform::Class;
+use reqpath_platform::tagged::{self, Unreadable};
+use serde::{Deserialize, Serialize};
+
+use crate::http::unavailable;
+use crate::operator::Refusal;
+
+const LACKING_BLOBS_MAX: usize = 10_000;
+
+/// It is posted to [`TRANSFER_PATH`]. Requests and answers are [`tagged`].
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Gives a [`Snapshot`], whose blobs stay for as long as the lease is renewed.
+    BeginBackup {
+        lease: u64,
+    },
+    RenewLease(u64),
+    EndLease(u64),
+    /// Gives its bytes.
+    ReadBlob(BlobId),
+    /// Founds a cluster on empty nodes, unless one is being restored from this snapshot already.
+    BeginRestore(Snapshot),
+    /// Gives some of the blobs that are yet to be restored, from this id on, with their sizes.
+    ListLacking(BlobId),
+    RestoreBlob(BlobId, Bytes),
+    FinishRestore {
+        accepts_loss: bool,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub cluster_id: u64,
+    /// By the cluster's clocks.
+    pub taken_ns: i64,
+    catalog: Bytes,
+}
+
+impl Snapshot {
+    /// The first state of a cluster that is restored from it.
+    pub fn restored(&self) -> Result<Cluster, Unreadable> {
+        let mut state: Cluster = read_snapshot(&self.catalog)?;
+        state.begin_restore(self.cluster_id);
+        Ok(state)
+    }
+}
+
+pub(crate) struct Transfers {
+    pub catalog: Catalog,
+    pub blobs: OnceLock<Blobs>,
+    pub founders: Vec<String>,
+}
+
+fn conflict(cause: impl ToString) -> Refusal {
+    (StatusCode::CONFLICT, cause.to_string())
+}
+
+impl Transfers {
+    pub fn routes(self: Arc<Self>) -> Router {
+        let handle = async |State(transfers): State<Arc<Self>>, body: Bytes| {
+            transfers.answer(tagged::take(&body).map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))?.0).await
+        };
+        // The gate limits the body.
+        Router::new().route(TRANSFER_PATH, post(handle).layer(DefaultBodyLimit::disable())).with_state(self)
+    }
+
+    async fn answer(&self, request: Request) -> Result<Vec<u8>, Refusal> {
+        Ok(match request {
+            Request::BeginBackup { lease } => tagged::encode(&self.begin_backup(lease).await?),
+            Request::RenewLease(lease) => tagged::encode(&self.renew(lease).await?),
+            Request::EndLease(lease) => tagged::encode(&self.step(lease, LeaseStep::End).await?),
+            Request::ReadBlob(id) => tagged::encode(&self.read(id).await?),
+            Request::BeginRestore(snapshot) => tagged::encode(&self.begin_restore(snapshot).await?),
+            Request::ListLacking(from) => tagged::encode(&self.lacking(from).await?),
+            Request::RestoreBlob(id, data) => tagged::encode(&self.restore(id, data).await?),
+            Request::FinishRestore { accepts_loss } => tagged::encode(&self.finish_restore(accepts_loss).await?),
+        })
+    }
+
+    fn blobs(&self) -> Result<Blobs, Refusal> {
+        self.catalog.readiness().and_then(|()| self.catalog.check_own_store()).map_err(unavailable)?;
+        Ok(self.blobs.get().ok_or_else(|| unavailable("the node is starting"))?.with_class(Class::Bulk))
+    }
+
+    async fn begin_backup(&self, lease: u64) -> Result<Snapshot, Refusal> {
+        self.catalog.check_restored().map_err(unavailable)?;
+        self.step(lease, LeaseStep::Begin).await?;
+        let taken_ns = self.catalog.applied().borrow().wall_ns();
+        let catalog = self.catalog.snapshot().await.map_err(unavailable)?;
+        self.renew(lease).await?;
+        Ok(Snapshot { cluster_id: self.catalog.cluster_id(), taken_ns, catalog })
+    }
+
+    /// New spans matter more than a backup, which can be taken again.
+    async fn renew(&self, lease: u64) -> Result<(), Refusal> {
+        if self.blobs()?.is_full() && self.catalog.read(|state| state.blobs.has_pinned_any()) {
+            return Err(conflict("the nodes' disks are too full to keep what a backup has yet to copy"));
+        }
+        self.step(lease, LeaseStep::Renew).await?;
+        let is_held = self.catalog.read(|state| state.blobs.has_lease(lease));
+        is_held.then_some(()).ok_or_else(|| conflict("the backup was held up for too long. Run it again"))
+    }
+
+    async fn step(&self, lease: u64, step: LeaseStep) -> Result<(), Refusal> {
+        self.catalog.barrier().await.map_err(unavailable)?;
+        if !self.catalog.has_third_level() {
+            return Err(conflict("a running cluster can be backed up only after `reqpath cluster finish-upgrade`"));
+        }
+        self.catalog.propose(Command::Blobs(BlobCommand::Lease(lease, step))).await.map(drop).map_err(unavailable)
+    }
+
+    async fn read(&self, id: BlobId) -> Result<Bytes, Refusal> {
+        let bytes = self.catalog.read(|state| state.blobs.size(id)).ok_or_else(|| unavailable(BlobError::Gone(id)))?;
+        self.blobs()?.read(id, 0..bytes).await.map_err(|cause| {
+            match self.catalog.read(|state| state.blobs.is_lost(id)) {
+                true => conflict(format!("no node has blob {id}. See `reqpath status`")),
+                false => unavailable(cause),
+            }
+        })
+    }
+
+    async fn begin_restore(&self, snapshot: Snapshot) -> Result<(), Refusal> {
+        let begin = |state: &mut Cluster| state.begin_restore(snapshot.cluster_id);
+        match self.catalog.restore(snapshot.catalog.clone(), begin).await {
+            Ok(()) => Ok(()),
+            Err(NotFounded::NotYet(cause)) => Err(unavailable(cause)),
+            Err(exists @ NotFounded::Exists(_)) => {
+                self.catalog.barrier().await.map_err(|cause| unavailable(format!("{exists}, and {cause}")))?;
+                let backup_of = |state: &Cluster| state.restoring.as_ref().map(|restoring| restoring.backup);
+                let is_resumed = self.catalog.read(backup_of).is_some_and(|under_way| {
+                    snapshot.restored().is_ok_and(|state| backup_of(&state) == Some(under_way))
+                });
+                is_resumed.then_some(()).ok_or_else(|| {
+                    conflict(format!(
+                        "{exists}, and a restore needs empty nodes. Stop all, move their data folders away and start \
+                         them again. On one machine, use `reqpath cluster up --restore` with a new --dir"
+                    ))
+                })
+            }
+        }
+    }
+
+    /// Waits for all nodes, or the first would get every copy.
+    async fn lacking(&self, from: BlobId) -> Result<Vec<(BlobId, u64)>, Refusal> {
+        self.catalog.barrier().await.map_err(unavailable)?;
+        let members = self.catalog.members();
+        self.catalog.read(|state| {
+            let has_started = |address: &&String| {
+                members.iter().any(|member| member.address == **address && state.blobs.has_writer(member.id))
+            };
+            match self.founders.iter().find(|founder| !has_started(founder)) {
+                Some(founder) => Err(unavailable(format!("the restore waits for the node at {founder}"))),
+                None => Ok(state.blobs.lost(from).take(LACKING_BLOBS_MAX).collect()),
+            }
+        })
+    }
+
+    async fn restore(&self, id: BlobId, data: Bytes) -> Result<(), Refusal> {
+        let blobs = self.blobs()?;
+        if self.catalog.check_restored().is_ok() {
+            return Err(conflict("no restore is under way"));
+        }
+        match blobs.restore(id, data).await {
+            Ok(()) | Err(BlobError::Gone(_)) => Ok(()),
+            Err(cause @ BlobError::Unavailable(_)) => Err(unavailable(cause)),
+            Err(cause) => Err(conflict(cause)),
+        }
+    }
+
+    async fn finish_restore(&self, accepts_loss: bool) -> Result<(), Refusal> {
+        let is_whole = self.lacking(BlobId::default()).await?.is_empty();
+        if self.catalog.check_restored().is_ok() {
+            return Ok(());
+        }
+        let members = self.catalog.members();
+        match self.catalog.read(|state| state.restored_bytes_over_budget(&members)) {
+            _ if !is_whole && !accepts_loss => Err(conflict("some blobs have no copy yet. Run the restore again")),
+            excess @ 1.. if !accepts_loss => Err(conflict(format!(
+                "these nodes' disk budget would delete {excess} bytes of the traces at once. Raise it with `reqpath \
+                 cluster retention --disk-budget` and run the restore again, or add --accept-data-loss"
+            ))),
+            _ => self.catalog.propose(Command::FinishRestore).await.map(drop).map_err(unavailable),
+        }
+    }
+}
