@@ -8,16 +8,16 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 77 | Disks rolled back together | open | |
-| 78 | Emptied founders found a second cluster | open | |
-| 79 | A foreign disk is served | open | |
-| 80 | A backup lacks its last 3 s | open | |
-| 84 | A restart beside a lost voter stops the cluster | open | |
-| 85 | An upgrade from `5935a2f` needs a stop | open | |
-| 90 | An override removes a running node | open | |
-| 91 | A minority that cannot call the leader stays out | open | |
-| N1 | Process 1 ignores SIGTERM | open | |
-| N32 | A node reads its file while `init` rewrites it | open | |
+| 77 | Disks rolled back together | limit | [A rollback of every copy and a pause leave the same disks](founding.md#what-stays). It is in the limits of `docs/reference/guarantees.md` |
+| 78 | Emptied founders found a second cluster | right | [Founding takes an order](founding.md). `emptied_founders_with_their_first_files_found_nothing_while_cut_off`, `copied_files_found_a_cluster_only_by_an_order_and_never_a_second` |
+| 79 | A foreign disk is served | right | `a_node_with_no_origin_on_another_clusters_disk_waits_while_no_founder_answers` |
+| 80 | A backup lacks its last 3 s | right | [Backup is a command](backup.md). `a_backup_under_load_and_without_a_node_holds_every_final_trace_and_agents_and_cursors_go_on`, `.ci/checks/s3` |
+| 84 | A restart beside a lost voter stops the cluster | right; limit after a reboot | [A high-water mark in memory](founding.md#a-restart-beside-a-lost-voter). `two_voters_of_three_go_on_after_their_processes_restart`, `a_lone_node_restarts_while_the_node_that_it_was_told_of_has_yet_to_start` |
+| 85 | An upgrade from `5935a2f` needs a stop | changelog | That release cannot be changed. `.ci/checks/upgrade` holds that [the next upgrade needs no stop](rolling-upgrade.md) |
+| 90 | An override removes a running node | right | `an_override_keeps_a_node_that_misses_some_calls`, `a_running_node_that_an_override_takes_for_dead_joins_again_by_itself` |
+| 91 | A minority that cannot call the leader stays out | right | `a_node_that_cannot_call_the_leader_serves_through_another_and_can_restart` |
+| N1 | Process 1 ignores SIGTERM | right | `a_node_that_is_process_1_ends_at_sigterm` |
+| N32 | A node reads its file while `init` rewrites it | right | `init` replaces the file by a rename. `init_never_changes_a_file_under_its_reader`. The one failure was never repeated, so that this was its cause is a guess |
 
 ## An agent's runs
 

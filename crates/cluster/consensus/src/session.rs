@@ -148,7 +148,8 @@ impl Node {
         let (leader, has_detour) = (*self.leader.borrow(), self.detour.lock().is_some());
         let is_reached = |id: &NodeId| self.round_trips.lock().contains_key(id) || has_detour && leader == Some(*id);
         let missing = membership.voter_ids().filter(|id| !is_reached(id));
-        let missing: Vec<_> = missing.filter_map(|id| Some(membership.get_node(&id)?.address.as_str())).collect();
+        let missing: Vec<_> =
+            missing.filter_map(|id| Some(format!("node {id} ({})", membership.get_node(&id)?.address))).collect();
         if 2 * missing.len() >= membership.voter_ids().count() {
             return Err(format!("it reaches no majority of the voters; it misses {}", missing.join(", ")));
         }
