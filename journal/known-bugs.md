@@ -103,30 +103,30 @@ or **limit**, where two truths leave the same evidence.
 | --- | --- | --- | --- |
 | 114 | A request is sure without its unread call | open | |
 | 115 | Whole traces are unsure beside unread calls | open | |
-| 121 | A failed handshake gives no span | open | |
+| 121 | A failed handshake gives no span | right | The client has a failed call with its reason. `a_failed_handshake_is_a_failed_call_with_its_reason` |
 | 122 | Errors in TLS keep the all-clear | open | |
 | 123 | A change of size passes for failure | open | |
 | 131 | False spans on old TLS connections; guessed owners | open | |
-| 132 | Tickets and certificates are misread | open | |
-| 138 | Goodbyes are misread | open | |
-| N13 | An unanswered message starts the next call | open | |
-| N14 | A heartbeat passes for a slow query | open | |
+| 132 | Tickets and certificates are misread | limit | Each has a twin with the same records: [unread-traffic.md](unread-traffic.md) |
+| 138 | Goodbyes are misread | right; says so | `a_databases_last_word_is_no_call_if_the_close_is_slow`. A connection's first request of two bytes leaves a mark, and later ones are calls: `requests_of_two_bytes_are_calls_once_one_has_proved_to_be_no_goodbye` |
+| N13 | An unanswered message starts the next call | right | `mysqls_close_of_a_statement_starts_no_call_inside_tls`, `any_other_message_that_gets_no_answer_is_learned_from_its_first_time` |
+| N14 | A heartbeat passes for a slow query | right | MongoDB is read. `mongodbs_heartbeat_is_no_call_and_a_tailing_cursor_waits` |
 | N15 | A frozen consumer or broker gets the all-clear | open | |
 | N16 | An expired certificate "refuses connections" | open | |
-| N17 | MongoDB turns into MySQL | open | |
+| N17 | MongoDB turns into MySQL | right | A parser must prove itself. `a_chance_match_changes_no_protocol_for_good` |
 
 ## Parsers and names
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 130 | A user's name appears in a route | open | |
-| 134 | A path spelled like gRPC's is kept whole | open | |
+| 130 | A user's name appears in a route | limit | A lone user `walrus` and a route `/walrus` make the same traffic: [unread-traffic.md](unread-traffic.md) |
+| 134 | A path spelled like gRPC's is kept whole | right; limit | The body or the response settles a claim: `a_path_that_is_spelled_and_typed_as_a_method_is_no_name_if_another_server_answers`. A request that is gRPC's in every byte is a method's. `a_stream_that_is_left_has_no_outcome_if_its_deadline_went_unseen` |
 | N18 | A Java argument becomes the service's name | right | Each runtime's command line is read by its own grammar, up to what it runs and no further. `no_secret_becomes_a_name_whatever_its_spelling_and_place`; [service-names.md](service-names.md) |
-| N19 | gRPC-Web's failures are successes | open | |
-| N20 | Redis calls vanish after `SUBSCRIBE` | open | |
-| N21 | MySQL's query attributes hide the verb | open | |
+| N19 | gRPC-Web's failures are successes | right | `a_grpc_code_is_found_outside_http2s_trailers`, `graphql_is_named_by_its_operation_and_fails_by_its_errors` |
+| N20 | Redis calls vanish after `SUBSCRIBE` | right | `a_subscribers_commands_are_calls_and_its_messages_are_not`, `a_connection_that_stops_being_read_is_marked_when_its_client_speaks` |
+| N21 | MySQL's query attributes hide the verb | right | `a_querys_attributes_do_not_hide_it` |
 | N22 | A file's order outranks its times | right | Files are read by time. `capture/tests/files/order.rs` |
-| N23 | PROXY headers, launchers and `DEALLOCATE` | open | |
+| N23 | PROXY headers, launchers and `DEALLOCATE` | right | `a_proxy_header_may_come_after_the_greeting`, `launchers_builds_and_releases_give_way_to_the_app`, `a_prepared_statement_keeps_its_name_while_others_come_and_go` |
 | N24 | Names on Kubernetes | right | A pod is known by the UID in its cgroup, and its namespace is part of its names. `a_pod_is_known_under_either_cgroup_driver_and_keeps_its_namespace`, `every_length_of_a_deployments_name_gives_one_service_through_a_rollout` |
 
 ## Blame and pages

@@ -85,6 +85,7 @@ pub fn run(args: Args) -> Result<()> {
         ports: args.ports.clone(),
         rules,
         marks_unknown_callers: args.out.is_none(),
+        message_secret: args.credentials.message_secret()?,
     };
     let host = options.host;
     let (source, clock) = match args.pcap.clone() {

@@ -14,6 +14,12 @@ pub struct Credentials {
 }
 
 impl Credentials {
+    /// All agents of a cluster have one token, which is in nothing that it stores.
+    pub fn message_secret(&self) -> Result<Option<reqpath_capture::MessageSecret>> {
+        let credentials = self.credentials.as_deref().map(ClientCredentials::load).transpose()?;
+        Ok(credentials.map(|credentials| reqpath_capture::MessageSecret::derive(credentials.token.as_bytes())))
+    }
+
     /// A token is never sent in the clear, so plain addresses get a client without one.
     pub fn client_for(&self, urls: &Urls) -> Result<reqwest::Client> {
         let Some(secured) = urls.as_slice().iter().find(|url| url.starts_with("https:")) else {

@@ -88,8 +88,11 @@ class Comparison:
         expect(sum(span["error"] for span in spans), sum(kind == "Error" for _, _, kind in messages), "errors")
         tags = {(client, at): verb(tag) for client, at, tag in self.tshark(port, "pgsql.tag")}
         for span in spans:
-            tag = tags.get((span["peer"].split(":")[1], span["end_ns"]), span["method"])
-            expect(span["method"], "END" if (tag, span["method"]) == ("COMMIT", "END") else tag, "verb")
+            own = span["method"].split()[0]
+            tag = tags.get((span["peer"].split(":")[1], span["end_ns"]), own)
+            expect(own, "END" if (tag, own) == ("COMMIT", "END") else tag, "verb")
+        statements = Counter(span["statement"] for span in spans if span["method"] == "UPDATE pgbench_branches")
+        expect(statements, {"UPDATE pgbench_branches SET bbalance = bbalance + ? WHERE bid = ?": 120}, "statements")
         return f"{len(spans)} calls agree on verb, outcome and end time"
 
     def mysql(self) -> str:

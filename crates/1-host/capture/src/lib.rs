@@ -26,6 +26,7 @@ use std::fmt;
 
 use reqpath_records::{Batch, CaptureGap, MILLISECOND_NS, Name};
 
+pub use reqpath_wire::MessageSecret;
 pub use rules::Rules;
 
 const BATCH_NS: i64 = 250 * MILLISECOND_NS;
@@ -39,11 +40,12 @@ pub struct Options {
     /// Whether the caller in an unknown protocol that overlaps its calls gets marks. It is off for a file of call
     /// records, whose other readers would take them for that protocol's calls (`journal/agent-parsers.md`).
     pub marks_unknown_callers: bool,
+    pub message_secret: Option<MessageSecret>,
 }
 
 impl Options {
     pub fn new(host: Name) -> Self {
-        Options { host, ports: Vec::new(), rules: Rules::default(), marks_unknown_callers: true }
+        Options { host, ports: Vec::new(), rules: Rules::default(), marks_unknown_callers: true, message_secret: None }
     }
 }
 

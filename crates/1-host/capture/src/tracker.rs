@@ -69,7 +69,11 @@ impl<I: Identity> Tracker<I> {
             first_packets: HashMap::default(),
             sightings: Sightings::default(),
             translated_replies: HashMap::default(),
-            harvest: Harvest { findings: Findings::new(names), missed_bytes: 0, missed_since_ns: None },
+            harvest: Harvest {
+                findings: Findings::new(names, options.message_secret),
+                missed_bytes: 0,
+                missed_since_ns: None,
+            },
             marks: Marks::default(),
             open_spans: 0,
             warned_servers: HashSet::default(),
@@ -436,10 +440,10 @@ fn spans_of(call: &Call, connection: &Connection, owners: Owners, first_id: u64)
     let sender = |kind, own, thread| if kind == own && thread != 0 { thread } else { worker(kind) };
     let id = |number: u64, kind| SpanId(first_id.wrapping_add(2 * number + u64::from(kind == Kind::Server)));
     let span = |instance, kind, side: Side| Span {
-        id: id(call.number, kind),
+        id: id(call.number, call.kind_at(kind)),
         ordinal: 0,
         instance,
-        kind,
+        kind: call.kind_at(kind),
         method: call.method,
         start_ns: call.start_ns,
         end_ns: call.end_ns.map(|end_ns| end_ns.max(call.start_ns)),
@@ -454,7 +458,7 @@ fn spans_of(call: &Call, connection: &Connection, owners: Owners, first_id: u64)
         thread: sender(kind, Kind::Client, call.asking_thread),
         end_thread: sender(kind, Kind::Server, call.answering_thread),
         shares: call.shares.filter(|_| kind == Kind::Client).map(|shared| id(shared.number, shared.kind)),
-        facts: Default::default(),
+        facts: call.facts(),
     };
     let of_client = owners.client.filter(|_| call.for_client).map(|instance| span(instance, Kind::Client, client));
     let of_server =

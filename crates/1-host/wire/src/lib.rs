@@ -3,33 +3,31 @@
 //! Payload goes in, and only a [`Call`] comes out: a bounded name, times, a status, sizes, and which
 //! other call it shares a value with.
 
-mod alpn;
+mod call;
 mod calls;
 mod conversation;
-mod family;
+mod cursor;
+mod findings;
 mod framer;
-mod http1;
-mod http2;
-mod mysql;
 mod names;
 mod opening;
-mod overlap;
-mod postgres;
+mod parser;
 mod probation;
-mod redis;
+mod protocols;
+mod queues;
 mod routes;
-mod sniff;
 mod sql;
-mod tickets;
-mod tls;
 mod turns;
 mod values;
+mod web;
 
-pub use calls::{Call, Findings, Losses};
+pub use call::Call;
 pub use conversation::{Conversation, Ending};
-pub use family::Family;
+pub use findings::{Findings, Losses};
 pub use names::Names;
 pub use opening::SLOW_CONNECT_NS;
+pub use protocols::dns::DnsMessage;
+pub use queues::MessageSecret;
 pub use routes::RoutePattern;
 pub use values::Shared;
 
@@ -79,6 +77,10 @@ pub struct Chunk<'a> {
 }
 
 impl Chunk<'_> {
+    fn after(&self, bytes: usize) -> Self {
+        Chunk { bytes: &self.bytes[bytes..], seq: self.seq.wrapping_add(bytes as u32), ..*self }
+    }
+
     fn wire_bytes(&self) -> u64 {
         self.bytes.len() as u64 + u64::from(self.missing)
     }
@@ -98,6 +100,16 @@ struct Position {
 /// The big-endian number in up to four bytes.
 fn big_endian(bytes: &[u8]) -> u32 {
     bytes.iter().fold(0, |number, &byte| number << 8 | u32::from(byte))
+}
+
+/// The little-endian number in a range of up to four bytes, or zero if they are not all there.
+fn little_endian(bytes: &[u8], range: std::ops::Range<usize>) -> u32 {
+    bytes.get(range).unwrap_or_default().iter().rfold(0, |number, &byte| number << 8 | u32::from(byte))
+}
+
+/// The entry of a list of words that is spelled so, whatever its case.
+fn listed(word: &[u8], list: &'static str) -> Option<&'static str> {
+    list.split(' ').find(|entry| entry.as_bytes().eq_ignore_ascii_case(word))
 }
 
 fn decimal(digits: &[u8]) -> Option<u64> {

@@ -6,17 +6,12 @@
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, InstrumentationScope, KeyValue};
 use opentelemetry_proto::tonic::resource::v1::Resource;
-use opentelemetry_proto::tonic::trace::v1::span::SpanKind;
 use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
 use opentelemetry_proto::tonic::trace::v1::{self as otlp, ResourceSpans, ScopeSpans};
-use reqpath_records::{Breakdown, Instance, Kind, PlacedSpan, Span, SpanId, Trace};
-use reqpath_wire::Family;
+use reqpath_records::{Instance, Kind, PlacedSpan, Span, SpanId, Trace};
 use rustc_hash::FxHashMap;
 
-/// By number.
-const GRPC_CODES: &str = "OK CANCELLED UNKNOWN INVALID_ARGUMENT DEADLINE_EXCEEDED NOT_FOUND ALREADY_EXISTS \
-    PERMISSION_DENIED RESOURCE_EXHAUSTED FAILED_PRECONDITION ABORTED OUT_OF_RANGE UNIMPLEMENTED INTERNAL UNAVAILABLE \
-    DATA_LOSS UNAUTHENTICATED";
+use crate::conventions;
 
 /// Each span, as its trace and its index there.
 pub fn spans_of(traces: &[Trace]) -> impl Iterator<Item = (&Trace, usize)> {
@@ -67,7 +62,7 @@ pub fn span(trace: &Trace, index: usize) -> otlp::Span {
         span_id: id_bytes(placed),
         parent_span_id: placed.parent.map_or(Vec::new(), |parent| id_bytes(&trace.spans[parent as usize])),
         name: placed.span.method.to_string(),
-        kind: if placed.span.kind == Kind::Server { SpanKind::Server } else { SpanKind::Client }.into(),
+        kind: conventions::kind(&placed.span).into(),
         start_time_unix_nano: placed.start_ns.max(0) as u64,
         end_time_unix_nano: placed.last_ns().max(0) as u64,
         attributes,
@@ -85,40 +80,7 @@ fn add_call(attributes: &mut Vec<KeyValue>, span: &Span) {
     ]);
     let server = if span.kind == Kind::Server { span.local } else { span.peer };
     attributes.extend([text("server.address", server.ip()), integer("server.port", server.port)]);
-    let (family, name) = (Family::of(span), span.method);
-    let code = Some(span.status).filter(|status| *status != 0 && Breakdown::of(*status).is_none());
-    let mut code_text = code.map(|code| code.to_string());
-    let database = |system| [text("db.system.name", system), text("db.operation.name", name)];
-    match family {
-        Family::Http { method, route } => {
-            let route_key = if span.kind == Kind::Server { "http.route" } else { "url.template" };
-            attributes.push(text("http.request.method", method));
-            attributes.extend(route.map(|route| text(route_key, route)));
-            attributes.extend(code.map(|code| integer("http.response.status_code", code)));
-        }
-        Family::Grpc { method } => {
-            let code = code.or((span.error == Some(false)).then_some(0));
-            code_text = code.and_then(|code| GRPC_CODES.split(' ').nth(code.into())).map(String::from);
-            attributes.extend([text("rpc.system.name", "grpc"), text("rpc.method", method)]);
-            attributes.extend(code_text.as_ref().map(|code| text("rpc.response.status_code", code)));
-        }
-        Family::Redis => attributes.extend(database("redis")),
-        Family::Postgres => attributes.extend(database("postgresql")),
-        Family::Mysql | Family::Sql => {
-            attributes.extend(database(if family == Family::Mysql { "mysql" } else { "other_sql" }));
-            attributes.extend(code.map(|code| text("db.response.status_code", code)));
-        }
-        Family::Unknown => {}
-    }
-    if !matches!(family, Family::Http { .. }) {
-        attributes.extend(code.map(|code| integer("reqpath.status", code)));
-    }
-    if span.failed() {
-        attributes.push(text(
-            "error.type",
-            Breakdown::of(span.status).map(Breakdown::word).or(code_text.as_deref()).unwrap_or("_OTHER"),
-        ));
-    }
+    conventions::add_protocol(attributes, span);
 }
 
 fn add_placement(attributes: &mut Vec<KeyValue>, placed: &PlacedSpan) {
@@ -157,11 +119,11 @@ fn attribute(key: &str, value: Value) -> KeyValue {
     KeyValue { key: key.into(), value: Some(AnyValue { value: Some(value) }), ..Default::default() }
 }
 
-fn text(key: &str, value: impl ToString) -> KeyValue {
+pub(crate) fn text(key: &str, value: impl ToString) -> KeyValue {
     attribute(key, Value::StringValue(value.to_string()))
 }
 
-fn integer(key: &str, value: impl Into<i64>) -> KeyValue {
+pub(crate) fn integer(key: &str, value: impl Into<i64>) -> KeyValue {
     attribute(key, Value::IntValue(value.into()))
 }
 
@@ -175,8 +137,12 @@ mod tests {
 
     /// What follows the addresses, as `key=value`.
     fn described(method: &str, port: u16, status: u16, failed: bool) -> String {
+        described_with("", method, port, status, failed)
+    }
+
+    fn described_with(facts: &str, method: &str, port: u16, status: u16, failed: bool) -> String {
         let record = format!(
-            r#"{{"id":"0000000000000001","host":"h","service":"s","instance":"i","kind":"client","method":"{method}",
+            r#"{{{facts}"id":"0000000000000001","host":"h","service":"s","instance":"i","kind":"client","method":"{method}",
             "start_ns":1,"end_ns":2,"local":"10.0.0.1:9","peer":"10.0.0.2:{port}","seq":1,"status":{status},"error":{failed}}}"#
         );
         let mut attributes = Vec::new();
@@ -202,6 +168,32 @@ mod tests {
         let mut attributes = Vec::new();
         add_verdicts(&mut attributes, &trace, 0);
         assert_eq!(attributes, [text("reqpath.failed_with", "0000000000000008")]);
+    }
+
+    #[test]
+    fn a_stated_protocol_outranks_name_and_port() {
+        for (facts, method, expected) in [
+            (
+                r#""protocol":"mysql","statement":"SELECT ?","#,
+                "SELECT orders",
+                "db.system.name=mysql db.operation.name=SELECT db.collection.name=orders db.query.text=SELECT ?",
+            ),
+            (
+                r#""protocol":"kafka","exchange":"send","#,
+                "send orders",
+                "messaging.system=kafka messaging.operation.name=send messaging.operation.type=send \
+                messaging.destination.name=orders",
+            ),
+            (
+                r#""protocol":"fastcgi","#,
+                "POST /graphql GetOrder",
+                "http.request.method=POST url.template=/graphql graphql.operation.name=GetOrder",
+            ),
+            (r#""protocol":"dns","#, "example.com", "dns.question.name=example.com"),
+            (r#""protocol":"redis","exchange":"unread","#, "unreadable", ""),
+        ] {
+            assert_eq!(described_with(facts, method, 5432, 0, false), expected);
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Final traces in OpenTelemetry's format (OTLP), and their delivery to a collector over HTTP or gRPC.
 
 mod collector;
+mod conventions;
 mod convert;
 mod failure;
 mod grpc;

@@ -1,9 +1,9 @@
 //! Every protocol parser. The first byte picks an opening that selects one; the rest is cut into chunks.
 #![no_main]
 
-use reqpath_wire::{Chunk, Conversation, Ending, Findings, Side};
+use reqpath_wire::{Chunk, Conversation, Ending, Findings, MessageSecret, Names, Side};
 
-const OPENINGS: [(Side, &[u8]); 8] = [
+const OPENINGS: [(Side, &[u8]); 19] = [
     (Side::First, b""),
     (Side::First, b"GET / HTTP/1.1\r\n\r\n"),
     (Side::First, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x02\x01\x04\0\0\0\x01\x83\x84"),
@@ -12,11 +12,22 @@ const OPENINGS: [(Side, &[u8]); 8] = [
     (Side::Second, b"\x05\0\0\0\x0a8.0\0"),
     (Side::First, b"\x07\0\0\0\x03SELECT"),
     (Side::First, b"\x16\x03\x01\0\x02\x01\0"),
+    (Side::First, b"\x1a\0\0\0\x01\0\0\0\0\0\0\0\xdd\x07\0\0\0\0\0\0\0\x05\0\0\0\0"),
+    (Side::First, b"AMQP\0\0\x09\x01\x01\0\0\0\0\0\x05\0\x55\0\x0a\x01\xce\x01\0\0\0\0\0\x09\0\x3c\0\x28\0\0\0\x01a\xce"),
+    (Side::First, b"\0\0\0\x0c\0\x01\0\x10\0\0\0\0\0\x01a\0"),
+    (Side::First, b"\0\0\0\x1e\0\0\0\x09\0\0\0\0\0\x01a\0\0\0\x01\0\0\0\0\x02\x02a\x02\0\0\0\0\0\0\0"),
+    (Side::First, b"\x01\x01\0\x01\0\x08\0\0\0\x01\0\0\0\0\0\0"),
+    (Side::First, b"get a\r\n"),
+    (Side::First, b"\x80\x0a\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0"),
+    (Side::First, b"PUB a _INBOX 0\r\n\r\n"),
+    (Side::First, b"\0\x13\0\0\x01\0\0\x01\0\0\0\0\0\0\x01a\0\0\x01\0\x01"),
+    (Side::First, b"POST /graphql HTTP/1.1\r\nContent-Length: 99\r\n\r\n{\"query\":\"query "),
+    (Side::First, b"POST /a.B/C HTTP/1.1\r\nContent-Type: application/grpc-web\r\n\r\n"),
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [choice, rest @ ..] = input else { return };
-    let (mut rest, mut findings) = (rest, Findings::default());
+    let (mut rest, mut findings) = (rest, Findings::new(Names::default(), Some(MessageSecret::derive(b""))));
     let mut conversation = Conversation::new(Side::First, ["10.0.0.1:40000", "10.0.0.2:80"].map(|end| end.parse().unwrap()), choice & 0x80 == 0);
     let owner = Some(reqpath_records::Instance::named("host", "service", "instance"));
     conversation.set_owners(owner, owner);
@@ -33,12 +44,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
     conversation.end(Ending::Reset(Side::Second), chunk.time_ns, &mut findings);
 
-    findings.finished.retain(|call| call.for_server);
     findings.finished.sort_by_key(|call| call.number);
-    assert!(findings.finished.is_sorted_by(|a, b| a.number < b.number), "a call ended twice");
+    for of_client in [true, false] {
+        let own = findings.finished.iter().filter(|call| if of_client { call.for_client } else { call.for_server });
+        assert!(own.is_sorted_by(|a, b| a.number < b.number), "a call ended twice");
+    }
     for name in findings.finished.iter().map(|call| call.method.as_str()) {
         assert!(
-            name.len() <= 300 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b" /{}._-:".contains(&byte))
+            name.len() <= 300 && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b" /{}._-:$".contains(&byte))
         );
     }
 });

@@ -1,4 +1,4 @@
-use reqpath_records::Kind;
+use reqpath_records::{Exchange, Kind, Protocol, Span};
 
 use crate::recording::{CLIENT, Flag, Recording, SERVER, assert_calls_however_split};
 
@@ -65,10 +65,71 @@ fn a_reply_that_crosses_the_first_command_seen_is_not_its_answer() {
 }
 
 #[test]
-fn a_subscriber_invents_no_calls() {
+fn a_subscribers_commands_are_calls_and_its_messages_are_not() {
+    for kind in ["*", ">"] {
+        let push = |words: &[&str]| redis(words).replacen('*', kind, 1);
+        let [joined, news, left] = ["subscribe", "message", "unsubscribe"].map(|word| push(&[word, "a", "1"]));
+        let messages = [
+            (CLIENT, redis(&["SUBSCRIBE", "a", "b"])),
+            (SERVER, [&*joined, &news, &joined, &news].concat()),
+            (CLIENT, redis(&["PING"]) + &redis(&["UNSUBSCRIBE"])),
+            (SERVER, [&*news, "+PONG\r\n", &news, &left, &left].concat()),
+            (CLIENT, redis(&["LRANGE", "a", "0", "2"]) + &redis(&["GET", "a"])),
+            (SERVER, redis(&["message", "a", "1"]) + "-WRONGTYPE no\r\n"),
+        ];
+        let expected = ["SUBSCRIBE 0 ok", "PING 0 ok", "UNSUBSCRIBE 0 ok", "LRANGE 0 ok", "GET 0 failed"];
+        assert_calls_however_split(&messages.each_ref().map(|(from, text)| (*from, text.as_bytes())), &expected);
+    }
+}
+
+#[test]
+fn a_blocking_redis_command_is_a_wait() {
     let mut recording = Recording::connected();
-    recording.ask(redis(&["SUBSCRIBE", "news"])).answer(redis(&["message", "news", "hello"]));
-    assert_eq!(recording.read().calls(), [""; 0]);
+    for words in [&["BLPOP", "a", "5"][..], &["XREAD", "block", "9", "STREAMS", "a", "$"], &["XREAD", "COUNT", "1"]] {
+        recording.ask(redis(words)).answer("*-1\r\n");
+    }
+    let exchanges = Vec::from_iter(recording.read().spans(Kind::Server).iter().map(Span::exchange));
+    assert_eq!(exchanges, [Exchange::Wait, Exchange::Wait, Exchange::Call]);
+}
+
+const MYSQL_OK: &[u8] = b"\0\0\0\x02\0\0\0";
+
+#[test]
+fn a_querys_attributes_do_not_hide_it() {
+    let attributes = b"\x03\x03\x01\x04\x01\xfe\0\x05trace\x08\0\x01n\x06\0\x01z\x06DELETE\x07\0\0\0\0\0\0\0";
+    let query = mysql(0, &[&attributes[..], b"SELECT total FROM orders WHERE id = 7"].concat());
+    let span = Recording::midway().ask(query).answer(mysql(1, MYSQL_OK)).read().spans(Kind::Client)[0];
+    let names = (span.method.as_str(), span.facts.statement.unwrap().as_str());
+    assert_eq!(names, ("SELECT orders", "SELECT total FROM orders WHERE id = ?"));
+}
+
+#[test]
+fn a_proxy_header_may_come_after_the_greeting() {
+    for header in [&b"PROXY TCP4 10.0.0.1 10.0.0.2 1 2\r\n"[..], b"\r\n\r\n\0\r\nQUIT\n\x20\0\0\0"] {
+        let mut recording = Recording::connected();
+        recording.answer(mysql(0, b"\x0a8.4.0\0salt")).ask(header).ask(mysql(1, &[0; 40])).answer(mysql(2, MYSQL_OK));
+        let found = recording.ask(mysql(0, b"\x03DO 1")).answer(mysql(1, MYSQL_OK)).read();
+        assert_eq!(found.calls(), ["login 0 ok", "DO 0 ok"]);
+    }
+}
+
+#[test]
+fn a_prepared_statement_keeps_its_name_while_others_come_and_go() {
+    let (sync, ready) = (postgres(b'S', b""), postgres(b'Z', b"I"));
+    let prepare = |name: &str| {
+        [postgres(b'P', format!("{name}\0INSERT INTO orders VALUES (1)\0\0\0").as_bytes()), sync.clone()].concat()
+    };
+    let run = [postgres(b'B', b"\0kept\0\0\0\0\0\0\0"), sync.clone()].concat();
+    for are_freed in [true, false] {
+        let mut recording = Recording::connected();
+        recording.ask(prepare("kept")).answer(&ready);
+        for number in 0..3000 {
+            let free = postgres(b'Q', format!("DEALLOCATE pdo_{number}\0").as_bytes());
+            recording.ask(prepare(&format!("pdo_{number}"))).answer(&ready);
+            recording.ask(if are_freed { &free } else { &run }).answer(&ready);
+        }
+        assert_eq!(recording.ask(&run).answer(&ready).read().calls().last().unwrap(), "INSERT orders 0 ok");
+    }
 }
 
 #[test]
@@ -91,7 +152,7 @@ fn postgres_calls_run_to_ready_for_query() {
     ];
     assert_calls_however_split(
         &messages,
-        &["login 0 ok", "SELECT 0 ok", "PREPARE 0 ok", "INSERT 0 failed", "INSERT 0 ok"],
+        &["login 0 ok", "SELECT 0 ok", "PREPARE 0 ok", "INSERT t 0 failed", "INSERT t 0 ok"],
     );
     assert_eq!(Recording::midway().answer(&done).ask(execute).answer(&done).read().calls(), ["EXECUTE 0 ok"]);
 }
@@ -130,7 +191,7 @@ fn mysql_results_end_rightly_in_both_styles() {
         (CLIENT, &[mysql(0, b"\x19\x06\0\0\0"), mysql(0, b"\x17\x07\0\0\0\0\x01\0\0\0")].concat()),
         (SERVER, &packets(&[ok])),
     ];
-    let expected = ["login 0 ok", "SELECT 0 ok", "SHOW 0 ok", "DELETE 1064 failed", "PREPARE 0 ok", "UPDATE 0 ok"];
+    let expected = ["login 0 ok", "SELECT 0 ok", "SHOW 0 ok", "DELETE a 1064 failed", "PREPARE 0 ok", "UPDATE a 0 ok"];
     assert_calls_however_split(&messages, &expected);
     assert_eq!(Recording::midway().ask(messages[3].1).answer(messages[4].1).read().calls(), ["SELECT 0 ok"]);
 }
@@ -190,7 +251,7 @@ fn a_call_that_opens_a_transaction_is_named_for_its_work() {
     recording.ask([run("BEGIN"), run("UPDATE t SET n = 1"), run("COMMIT"), sync.clone()].concat()).answer(&ready);
     recording.ask([run("BEGIN"), sync].concat()).answer(&ready);
     recording.ask(postgres(b'Q', b"BEGIN; SET a = 1; DELETE FROM t\0")).answer(&ready);
-    assert_eq!(recording.read().calls(), ["UPDATE 0 ok", "BEGIN 0 ok", "DELETE 0 ok"]);
+    assert_eq!(recording.read().calls(), ["UPDATE t 0 ok", "BEGIN 0 ok", "DELETE t 0 ok"]);
 }
 
 #[test]
@@ -202,7 +263,7 @@ fn postgres_messages_that_end_in_a_flush_take_no_later_answer() {
     recording.ask(&prepare).answer(&described).wait_ms(100).ask(&query).answer(&done);
     recording.ask([&prepare[..], &query].concat()).answer([&described[..], &done].concat());
     let found = recording.wait_ms(100).ask(&query).answer(&done).read();
-    assert_eq!(found.calls(), ["PREPARE 0 ok", "UPDATE 0 ok", "UPDATE 0 ok", "UPDATE 0 ok"]);
+    assert_eq!(found.calls(), ["PREPARE 0 ok", "UPDATE t 0 ok", "UPDATE t 0 ok", "UPDATE t 0 ok"]);
     assert_eq!(found.durations_ms(Kind::Client), [1; 4]);
 }
 
@@ -247,8 +308,11 @@ fn other_protocols_of_text_are_not_taken_for_redis_wherever_they_are_joined() {
             for (index, text) in turns.iter().enumerate().skip(first) {
                 _ = if index % 2 == CLIENT { recording.ask(text) } else { recording.answer(text) };
             }
-            for span in recording.read().select(|_| true) {
-                assert_eq!((span.method.as_str(), span.error), ("TCP", None), "{turns:?} from {first}");
+            for span in recording.read().select(|span| !span.is_blind_mark()) {
+                let is_read = matches!(span.facts.protocol, Some(Protocol::Memcached | Protocol::Nats));
+                let names: &[_] = if is_read { &["cas", "get", "send a"] } else { &["TCP"] };
+                assert!(names.contains(&span.method.as_str()), "{turns:?} from {first}");
+                assert_eq!(span.error, is_read.then_some(false), "{turns:?} from {first}");
                 assert_eq!(span.local.port == 8080, span.kind == reqpath_records::Kind::Server);
             }
         }

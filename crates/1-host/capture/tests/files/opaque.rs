@@ -5,11 +5,11 @@ use reqpath_records::Kind;
 
 use crate::recording::{CLIENT, Connection, Flag, Found, OK, Recording, SERVER, get};
 
-fn record(kind: u8, body: &[u8]) -> Vec<u8> {
+pub fn record(kind: u8, body: &[u8]) -> Vec<u8> {
     [&[kind, 3, 3], &(body.len() as u16).to_be_bytes()[..], body].concat()
 }
 
-fn data(bytes: usize) -> Vec<u8> {
+pub fn data(bytes: usize) -> Vec<u8> {
     record(23, &vec![0xaa; bytes])
 }
 
@@ -25,12 +25,12 @@ fn alpn(names: &[&str]) -> Vec<u8> {
 
 const BOTH: &[&str] = &["h2", "http/1.1"];
 
-fn hello(kind: u8, suites: &[u8], extensions: &[u8]) -> Vec<u8> {
+pub fn hello(kind: u8, suites: &[u8], extensions: &[u8]) -> Vec<u8> {
     let body = [&[3; 34], &counted(1, &[7; 32])[..], suites, &counted(2, extensions)].concat();
     record(22, &[&[kind], &counted(3, &body)[..]].concat())
 }
 
-fn hellos(offer: &[&str], answer: &[u8]) -> Recording {
+pub fn hellos(offer: &[&str], answer: &[u8]) -> Recording {
     let mut recording = Recording::connected();
     recording.ask(hello(1, b"\0\x02\x13\x02\x01\0", &alpn(offer))).answer(hello(2, b"\x13\x02\0", answer));
     recording
@@ -44,7 +44,7 @@ fn tls13_sized(offer: &[&str], first_bytes: usize, finished_bytes: usize) -> Rec
     recording
 }
 
-fn tls13(offer: &[&str]) -> Recording {
+pub fn tls13(offer: &[&str]) -> Recording {
     tls13_sized(offer, 900, 69)
 }
 
@@ -78,7 +78,7 @@ fn an_unreadable_connection_is_marked_at_both_ends_once_a_second_while_it_is_use
 fn a_tls_handshake_that_either_end_breaks_off_marks_the_server() {
     let marks = |recording: &Recording| {
         let found = recording.read();
-        assert_eq!(found.calls(), [""; 0]);
+        assert_eq!(found.spans(Kind::Server), []);
         Vec::from_iter(found.select(|it| it.is_blind_mark()).iter().map(|it| (it.kind, it.method.as_str(), it.status)))
     };
     let (marked, fatal) = ([(Kind::Server, "handshake", 65_004)], record(21, &[2, 70]));
@@ -162,7 +162,8 @@ fn ends_that_talk_over_each_other_are_reported() {
 #[test]
 fn an_unknown_protocol_that_takes_turns_gives_opaque_calls() {
     let mut recording = Recording::connected();
-    (0..3).for_each(|_| _ = recording.ask("get some-key\r\n").wait_ms(5).answer("VALUE some-key 0 2\r\nhi\r\nEND\r\n"));
+    (0..3)
+        .for_each(|_| _ = recording.ask("fetch some-key\r\n").wait_ms(5).answer("VALUE some-key 0 2\r\nhi\r\nEND\r\n"));
     let found = recording.read();
     assert_eq!((found.calls(), found.durations_ms(Kind::Client)), (vec!["TCP 0 ended".to_owned(); 3], vec![6; 3]));
 }
@@ -226,13 +227,13 @@ fn an_unknown_protocol_that_overlaps_its_calls_gives_only_true_ones() {
 
 #[test]
 fn a_request_in_several_parts_is_one_call() {
-    let begin = b"\x01\x01\0\x01\0\x08\0\0\0\x01\0\0\0\0\0\0\x01\x04\0\x01\0\x1a\0\0SCRIPT_NAME/shop/index.php";
+    let begin = b"\x09\x01\0\x01\0\x08\0\0\0\x01\0\0\0\0\0\0\x01\x04\0\x01\0\x1a\0\0SCRIPT_NAME/shop/index.php";
     let mut recording = Recording::connected();
     recording
         .ask(begin)
         .wait_ms(5)
-        .ask(b"\x01\x05\0\x01\0\x08\0\0quantity")
-        .answer("\x01\x06\0\x01\0\x0b\0\0Status: 200");
+        .ask(b"\x09\x05\0\x01\0\x08\0\0quantity")
+        .answer("\x09\x06\0\x01\0\x0b\0\0Status: 200");
     assert_eq!(recording.read().durations_ms(Kind::Client), [7]);
 }
 
@@ -461,10 +462,8 @@ fn a_databases_last_word_and_both_alerts_of_java_are_no_call() {
     }
 }
 
-/// Until the close it may be a request, and the watermark does not wait for that.
 #[test]
-#[should_panic(expected = "a goodbye is taken for a call")]
-fn known_issue_a_databases_last_word_is_a_call_if_the_close_is_slow() {
+fn a_databases_last_word_is_no_call_if_the_close_is_slow() {
     let found = calls_of_java(&[&[85], &[96]]).ask(data(38)).wait_ms(20).send(SERVER, Flag::Fin, b"").read();
     assert_eq!(found.calls().len(), 2, "a goodbye is taken for a call");
 }

@@ -2,7 +2,10 @@ use reqpath_records::Name;
 
 use crate::databases::{mysql, postgres, redis};
 use crate::http2::{Encoder, PREFACE};
+use crate::queues::{kafka, produce, publish};
 use crate::recording::{Connection, OK, Recording, get};
+use crate::stores::{memcached, mongodb, string};
+use crate::web::fastcgi;
 
 /// Batches are all that leaves the agent, so what is not in them is in no spool, store or export.
 #[test]
@@ -24,13 +27,27 @@ fn no_secret_reaches_a_batch_wherever_its_packet_is_cut() {
         postgres(b'Q', b"SELECT * FROM t WHERE a = 'CANARY"),
         [postgres(b'Q', b"SELECT 1\0"), postgres(b'Q', b"CANARY\0"), postgres(b'P', b"CANARY\0'CANARY")].concat(),
         mysql(0, b"\x03SELECT * FROM t WHERE a = 'CANARY"),
+        mysql(0, b"\x03UPDATE t SET a = \"CANARY\", b = 'a\\' CANARY' # CANARY"),
+        postgres(b'Q', b"SELECT $$CANARY$$ /* CANARY */ FROM orders_CANARY7\0"),
+        mongodb(1, 0, &[string("find", "user_canaris"), string("CANARY", "CANARY")]),
+        mongodb(1, 0, &[string("createUser", "CANARY"), string("pwd", "CANARY")]),
+        mongodb(1, 0, &[string("CANARY", "CANARY")]),
+        "set CANARY 0 0 6\r\nCANARY\r\n".into(),
+        memcached(0x80, 0, 0, "CANARY"),
+        publish("orders.CANARY7", "CANARY"),
+        produce(1),
+        kafka(&[b"\0\x24\0\x01\0\0\0\x01\0\x06CANARY\0\0\0\x06CANARY"]),
+        "HPUB user.canary _INBOX.CANARY 22 28\r\nNATS/1.0\r\na:CANARY\r\n\r\nCANARY\r\n".into(),
+        fastcgi("/reset/CANARY1?token=CANARY"),
+        b"\0\x25\0\x07\x01\0\0\x01\0\0\0\0\0\0\x07CANARY7\x07example\x03com\0\0\x01\0\x01".into(),
+        "POST /graphql HTTP/1.1\r\nContent-Length: 99\r\n\r\n{\"query\":\"query A { b(c: \\\"CANARY\\\") }\"}".into(),
     ];
     let mut recording = Recording::midway();
     for (port, request) in (1024..).zip(&requests) {
         recording.connect(Connection::new(&format!("198.18.0.1:{port}"), "198.18.0.2:80")).ask(request).answer(OK);
     }
     assert!(recording.read().calls().len() >= requests.len());
-    for snap_length in 40..140 {
+    for snap_length in 40..220 {
         recording.snap_length = snap_length;
         let found = recording.read();
         assert!(!format!("{:?}", found.batches).to_uppercase().contains("CANA"), "{:?}", found.calls());

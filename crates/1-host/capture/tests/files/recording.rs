@@ -10,8 +10,8 @@ use pcap_file::DataLink;
 use pcap_file::pcap::{PcapHeader, PcapPacket, PcapTsResolution, PcapWriter};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use reqpath_capture::{Options, Report, Totals, file};
-use reqpath_records::{Batch, Kind, MILLISECOND_NS, SECOND_NS, Span};
+use reqpath_capture::{MessageSecret, Options, Report, Totals, file};
+use reqpath_records::{Batch, Exchange, Kind, MILLISECOND_NS, SECOND_NS, Span};
 
 pub const START_NS: i64 = 1_800_000_000 * SECOND_NS;
 pub const CLIENT: usize = 0;
@@ -137,7 +137,8 @@ impl Recording {
     }
 
     pub fn read(&self) -> Found {
-        Found::in_file(&self.raw_pcap(), &Options::new("host".into())).unwrap()
+        let message_secret = Some(MessageSecret::derive(b"a token"));
+        Found::in_file(&self.raw_pcap(), &Options { message_secret, ..Options::new("host".into()) }).unwrap()
     }
 }
 
@@ -193,7 +194,7 @@ impl Found {
         spans
     }
 
-    /// The client spans, each as `method status outcome`.
+    /// The spans of the end that connected, each as `method status outcome`.
     pub fn calls(&self) -> Vec<String> {
         let describe = |span: Span| {
             let outcome = match (span.error, span.end_ns) {
@@ -204,7 +205,8 @@ impl Found {
             };
             format!("{} {} {outcome}", span.method, span.status)
         };
-        self.spans(Kind::Client).into_iter().map(describe).collect()
+        let is_own = |span: &Span| span.kind == Kind::Client || span.exchange() == Exchange::Process;
+        self.select(|span| is_own(span) && !span.is_blind_mark()).into_iter().map(describe).collect()
     }
 
     pub fn durations_ms(&self, kind: Kind) -> Vec<i64> {

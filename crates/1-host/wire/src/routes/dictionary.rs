@@ -23,7 +23,7 @@ static WORDS: LazyLock<FxHashSet<&[u8]>> =
     LazyLock::new(|| [ENGLISH, OTHER].into_iter().flat_map(str::split_whitespace).map(str::as_bytes).collect());
 
 /// The segment must be of [`Class::Unknown`].
-pub(super) fn holds(segment: &[u8]) -> bool {
+pub(crate) fn holds(segment: &[u8]) -> bool {
     vocabulary::words(segment).all(|word| {
         vocabulary::lowered(word, |word| {
             let singular = word.strip_suffix(b"s").unwrap_or(word);

@@ -6,10 +6,10 @@
 //! (`trials`).
 
 mod caller;
-mod dictionary;
+pub(crate) mod dictionary;
 mod pattern;
 mod trials;
-mod vocabulary;
+pub(crate) mod vocabulary;
 
 use std::hash::BuildHasher;
 

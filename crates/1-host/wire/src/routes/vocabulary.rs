@@ -25,7 +25,7 @@ const NUMBERED_WORDS: [&str; 7] = ["oauth2", "s3", "ec2", "k8s", "2fa", "b2b", "
 
 /// In order of doubt.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Class {
+pub(crate) enum Class {
     Action,
     Common,
     Unknown,
@@ -34,7 +34,7 @@ pub(super) enum Class {
 
 /// What a segment comes after.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Follows {
+pub(crate) enum Follows {
     Nothing,
     /// Such as `api` or `v2`.
     Prefix,
@@ -56,7 +56,7 @@ static NAMES: LazyLock<FxHashSet<&[u8]>> =
 static LEADS: LazyLock<FxHashMap<&[u8], Follows>> =
     LazyLock::new(|| table(&[(OWNERS, Follows::Owner), (COLLECTIONS, Follows::Collection)]));
 
-pub(super) fn classify(segment: &[u8]) -> Class {
+pub(crate) fn classify(segment: &[u8]) -> Class {
     match segment {
         [] => Class::Action,
         _ if is_version(segment) || NUMBERED_WORDS.iter().any(|word| word.as_bytes() == segment) => Class::Action,
@@ -66,7 +66,7 @@ pub(super) fn classify(segment: &[u8]) -> Class {
     }
 }
 
-pub(super) fn follows(literal: &str) -> Follows {
+pub(crate) fn follows(literal: &str) -> Follows {
     if PREFIXES.contains(&literal) || is_version(literal.as_bytes()) {
         return Follows::Prefix;
     }

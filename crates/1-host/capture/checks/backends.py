@@ -1,0 +1,167 @@
+"""Checks stores, queues, DNS and FastCGI, with a real server and two real clients each, against tshark."""
+
+import os
+import re
+import sys
+import time
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+from common import REQPATH, Span, expect, read_spans, run_all, start_nginx
+from harness import sandbox
+from harness.sandbox import Host, Process, run
+
+MONGODB, MEMCACHED, AMQP, NATS, DNS, FASTCGI = 27017, 11211, 5672, 4222, 53, 9000
+CLIENTS = Path(__file__).with_name("clients")
+PAGE = "<?php if (str_contains($_SERVER['REQUEST_URI'], 'broken')) oops(); echo str_repeat('CANARY', 30000);"
+
+
+def start_servers(host: Host) -> int:
+    """Gives the port of Kafka's broker, which is the one inside librdkafka."""
+    folder = host.folder
+    (folder / "plugins").write_text("[].")
+    places = {"MNESIA_BASE": "mq", "LOG_BASE": "", "ENABLED_PLUGINS_FILE": "plugins"}
+    settings = {f"RABBITMQ_{name}": str(folder / place) for name, place in places.items()}
+    settings |= {"HOME": str(folder), "RABBITMQ_NODENAME": "rabbit@localhost", "PATH": os.environ["PATH"]}
+    host.serve("rabbitmq", AMQP, "/usr/lib/rabbitmq/bin/rabbitmq-server", env=settings)
+    (folder / "mongodb").mkdir()
+    host.serve("mongodb", MONGODB, "mongod", "--dbpath", folder / "mongodb", "--nounixsocket")
+    host.serve("memcached", MEMCACHED, "memcached", "-u", "nobody")
+    host.serve("nats", NATS, "nats-server", "--jetstream", "--store_dir", folder)
+    records = ("--local=/shop.internal/", "--host-record=rates.shop.internal,10.0.0.7")
+    host.serve("dns", DNS, "dnsmasq", "--no-daemon", "--no-resolv", "--conf-file=/dev/null", *records)
+    (folder / "index.php").write_text(PAGE)
+    pool = f"listen = 127.0.0.1:{FASTCGI}\npm = static\npm.max_children = 2\nphp_flag[display_errors] = off"
+    (folder / "fpm.conf").write_text(f"[global]\nerror_log = {folder}/fpm.log\n[www]\n{pool}\n")
+    host.serve("php", FASTCGI, next(Path("/usr/sbin").glob("php-fpm*")), "-nFR", "-y", folder / "fpm.conf")
+    script = f"include /etc/nginx/fastcgi_params; fastcgi_param SCRIPT_FILENAME {folder}/index.php;"
+    start_nginx(host, 80, f"server {{ location / {{ {script} fastcgi_pass 127.0.0.1:{FASTCGI}; }} }}")
+    broker = host.start("kafka", sys.executable, CLIENTS / "drivers.py", "broker").wait_to_say("port=")
+    return int(re.findall(r"port=(\d+)", broker.log.read_text())[0])
+
+
+def talk(host: Host, kafka: int) -> None:
+    host.run(sys.executable, CLIENTS / "drivers.py", kafka, timeout=120)
+    host.run("node", CLIENTS / "drivers.js", kafka, timeout=120)
+    for transport in ["+notcp", "+tcp"]:
+        host.run("dig", "@127.0.0.1", transport, "rates.shop.internal", "canary77.shop.internal", "example.com")
+    for path in ["/orders/8812?key=CANARY", "/api/errors?broken"]:
+        host.run("curl", "--silent", "--user", "me:CANARY", "--data", "CANARY", f"http://127.0.0.1{path}")
+        request = (f"SCRIPT_FILENAME={host.folder}/index.php", "REQUEST_METHOD=POST", f"REQUEST_URI={path}")
+        host.run("env", "-i", *request, "/usr/bin/cgi-fcgi", "-bind", "-connect", f"127.0.0.1:{FASTCGI}", input="")
+
+
+@dataclass
+class Comparison:
+    pcap: Path
+    spans: list[Span]
+
+    def at(self, port: int) -> list[Span]:
+        """The spans of the end that connected."""
+        return [span for span in self.spans if span["peer"].endswith(f":{port}")]
+
+    def calls(self, port: int, protocol: str, wanted: dict[str, int]) -> None:
+        """Of the names that are wanted, each as `name status outcome`."""
+        spans, names = self.at(port), {call.rsplit(" ", 2)[0] for call in wanted}
+        expect({span["protocol"] for span in spans}, {protocol}, "protocols")
+        expect({span["method"] for span in spans} & {"unknown", "unreadable"}, set(), "calls that were not read")
+        named = [span for span in spans if span["method"] in names]
+        expect(Counter(f"{it['method']} {it['status']} {it.get('outcome')}" for it in named), Counter(wanted), "calls")
+
+    def tshark(self, port: int, dissector: str, field: str, only: str) -> list[tuple[int, str]]:
+        """Each value of a field, with the time of the packet that completed its message."""
+        fields = ("-Y", f"{field} && {only}", "-T", "fields", "-e", "frame.time_epoch", "-e", field)
+        lines = run("tshark", "-n", "-r", self.pcap, "-d", f"tcp.port=={port},{dissector}", *fields).splitlines()
+        rows = [line.split("\t") for line in lines]
+        return [(int(seconds.replace(".", "")), value) for seconds, values in rows for value in values.split(",")]
+
+    def ends(self, spans: list[Span], times: list[int]) -> str:
+        expect(sorted(span["end_ns"] for span in spans), sorted(times), "end times")
+        return f"{len(spans)} calls agree with tshark on their end"
+
+    def messages(self, port: int) -> None:
+        """Each message is processed once, under the key with which it was sent."""
+        sent, processed = (
+            Counter(span["message_key"] for span in self.at(port) if span["method"] == f"{verb} orders")
+            for verb in ("send", "process")
+        )
+        expect((processed, set(sent.values())), (sent, {1}), "keys")
+
+    def mongodb(self) -> str:
+        wanted = {"insert shipments 0 ok": 6, "insert shipments 11000 rejected": 6, "find shipments 0 ok": 6}
+        self.calls(MONGODB, "mongodb", wanted | {"getMore shipments 0 ok": 6, "find shipments 2 rejected": 6})
+        spans = [span for span in self.at(MONGODB) if span.get("exchange") != "one_way"]
+        replies = {at for at, _ in self.tshark(MONGODB, "mongo", "mongo.response_to", f"tcp.srcport=={MONGODB}")}
+        expect({span["end_ns"] for span in spans if span["method"].endswith("shipments")} - replies, set(), "end times")
+        beats = [span for span in spans if span["method"] in ("hello", "isMaster")]
+        expect([span for span in beats if span["error"]], [], "heartbeats that were cut off")
+        return f"{len(spans)} calls"
+
+    def memcached(self) -> str:
+        wanted = {"set 0 ok": 3, "get 0 ok": 3, "get 1 ok": 1, "incr 0 rejected": 1, "incr 6 rejected": 1}
+        self.calls(MEMCACHED, "memcached", wanted)
+        replies = self.tshark(MEMCACHED, "memcache", "memcache.status", "memcache.magic==0x81")
+        return self.ends(self.at(MEMCACHED)[-4:], [at for at, _ in replies])
+
+    def amqp(self) -> str:
+        wanted = {"send orders 0 ok": 12, "send missing 404 rejected": 2, "login 0 ok": 2, "login 403 rejected": 2}
+        self.calls(AMQP, "amqp", wanted | {"process orders 0 ok": 10, "process orders 0 error": 2})
+        self.messages(AMQP)
+        methods = self.tshark(AMQP, "amqp", "amqp.method.method", f"tcp.dstport=={AMQP}")
+        processed = [span for span in self.at(AMQP) if span["kind"] == "server"]
+        return self.ends(processed, [at for at, method in methods if method in ("80", "120")])
+
+    def kafka(self, port: int) -> str:
+        self.calls(port, "kafka", {"send orders 0 ok": 8, "process orders 0 None": 8})
+        self.messages(port)
+        replies = self.tshark(port, "kafka", "kafka.partition_id", "kafka.response_key==0")
+        return self.ends([span for span in self.at(port) if span["method"] == "send orders"], [at for at, _ in replies])
+
+    def nats(self) -> str:
+        wanted = {"send orders 0 ok": 4, "process orders 0 ok": 2, "process orders 0 None": 2}
+        self.calls(NATS, "nats", wanted | {"send user.{id} 503 error": 2, "send jobs 0 ok": 2})
+        self.messages(NATS)
+        return "tshark does not read it"
+
+    def dns(self) -> str:
+        wanted = {"rates.shop.internal 0 ok": 2, "{id}.shop.internal 3 rejected": 2, "example.com 5 rejected": 2}
+        self.calls(DNS, "dns", wanted)
+        return self.ends(
+            self.at(DNS), [at for at, _ in self.tshark(DNS, "dns", "dns.id", "dns.flags.response==1 && tcp")]
+        )
+
+    def fastcgi(self) -> str:
+        self.calls(FASTCGI, "fastcgi", {"POST /orders/{id} 200 ok": 2, "POST /api/errors 500 error": 2})
+        records = self.tshark(FASTCGI, "fcgi", "fcgi.type", f"tcp.srcport=={FASTCGI}")
+        return self.ends(self.at(FASTCGI), [at for at, kind in records if kind == "3"])
+
+
+def main() -> None:
+    sandbox.enter()
+    folder = sandbox.make_folder(Path(sys.argv[1]) if sys.argv[1:] else None)
+    host, pcap, out = Host("backends", folder), folder / "all.pcap", folder / "spans.jsonl"
+    kafka = start_servers(host)
+    command = ("tcpdump", "-Z", "root", "-B", 65536, "--nano", "-i", "lo", "-w", pcap)
+    recorder: Process = host.start("tcpdump", *command).wait_to_say("listening on")
+    talk(host, kafka)
+    # tcpdump leaves out what came in its last second.
+    time.sleep(2)
+    expect("\n0 packets dropped by kernel" in recorder.stop(), True, "a whole recording")
+    run(REQPATH, "init", "localhost", "--dir", folder / "cluster", "--data", folder / "data")
+    run(REQPATH, "agent", "--pcap", pcap, "--out", out, "--credentials", folder / "cluster/agent.credentials")
+    ours = Comparison(pcap, read_spans(out))
+    run_all({
+        "MongoDB": ours.mongodb,
+        "memcached": ours.memcached,
+        "AMQP": ours.amqp,
+        "Kafka": lambda: ours.kafka(kafka),
+        "NATS": ours.nats,
+        "DNS": ours.dns,
+        "FastCGI": ours.fastcgi,
+        "privacy": lambda: expect("CANARY" in out.read_text().upper(), False, "a leak"),
+    })  # fmt: skip
+
+
+if __name__ == "__main__":
+    main()

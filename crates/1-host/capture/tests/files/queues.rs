@@ -1,0 +1,151 @@
+//! AMQP, Kafka and NATS.
+
+use reqpath_capture::Options;
+use reqpath_records::{Exchange, Fingerprint, Kind};
+
+use crate::recording::{CLIENT, Found, Recording, SERVER, assert_calls_however_split};
+
+fn keys(found: &Found, exchange: Exchange) -> Vec<Option<Fingerprint>> {
+    let spans = found.select(|span| span.exchange() == exchange && span.peer.port == 8080);
+    spans.iter().map(|span| span.facts.message_key).collect()
+}
+
+fn frame(kind: u8, payload: &[u8]) -> Vec<u8> {
+    [&[kind, 0, u8::from(!payload.starts_with(&[0, 10]))], &(payload.len() as u32).to_be_bytes()[..], payload, &[0xce]]
+        .concat()
+}
+
+fn method(class: u8, id: u8, arguments: &[u8]) -> Vec<u8> {
+    frame(1, &[&[0, class, 0, id], arguments].concat())
+}
+
+fn content(body: &str) -> Vec<u8> {
+    [frame(2, &[&[0, 60, 0, 0], &(body.len() as u64).to_be_bytes()[..], &[0, 0]].concat()), frame(3, body.as_bytes())]
+        .concat()
+}
+
+pub fn publish(key: &str, body: &str) -> Vec<u8> {
+    [method(60, 40, &[&[0, 0, 0, key.len() as u8], key.as_bytes()].concat()), content(body)].concat()
+}
+
+fn deliver(number: u64, body: &str) -> Vec<u8> {
+    [method(60, 60, &[b"\x01c", &number.to_be_bytes()[..], b"\0\0\x04jobs"].concat()), content(body)].concat()
+}
+
+fn settle(id: u8, number: u64, is_multiple: bool) -> Vec<u8> {
+    method(60, id, &[&number.to_be_bytes()[..], &[is_multiple.into()]].concat())
+}
+
+#[test]
+fn amqp_messages_are_open_until_they_are_settled() {
+    let messages: [(usize, &[u8]); _] = [
+        (CLIENT, b"AMQP\0\0\x09\x01"),
+        (SERVER, &[method(10, 10, b""), method(10, 41, b"\0")].concat()),
+        (CLIENT, &[publish("jobs", "a"), method(85, 10, &[1]), publish("jobs", "b"), publish("jobs", "c")].concat()),
+        (SERVER, &[settle(120, 2, false), settle(80, 1, false), b"\x08\0\0\0\0\0\0\xce".into()].concat()),
+        (CLIENT, &method(60, 20, b"\0\0\x04jobs\0\0\0\0\0\0")),
+        (
+            SERVER,
+            &[method(60, 21, b"\x01c"), deliver(1, "a"), deliver(2, "b"), deliver(3, "c"), deliver(4, "d")].concat(),
+        ),
+        (CLIENT, &[settle(80, 2, true), settle(90, 3, true)].concat()),
+    ];
+    let sent = ["login 0 ok", "send jobs 0 ok", "send jobs 0 ok", "send jobs 0 failed", "basic.consume 0 ok"];
+    let processed = ["process jobs 0 ok", "process jobs 0 ok", "process jobs 0 failed", "process jobs 0 endless"];
+    assert_calls_however_split(&messages, &[&sent[..], &processed].concat());
+
+    let mut recording = Recording::connected();
+    messages
+        .iter()
+        .for_each(|(from, bytes)| _ = if *from == CLIENT { recording.ask(bytes) } else { recording.answer(bytes) });
+    let [sent, processed] = [Exchange::Send, Exchange::Process].map(|exchange| keys(&recording.read(), exchange));
+    assert!(sent == processed[..3] && sent[0].is_some() && sent[0] != sent[1]);
+    let without_secret = Found::in_file(&recording.raw_pcap(), &Options::new("host".into())).unwrap();
+    assert_eq!(keys(&without_secret, Exchange::Send), [None; 3]);
+}
+
+#[test]
+fn an_old_amqp_channel_shows_by_its_first_acknowledgement_that_it_uses_them() {
+    let (mut consumer, mut producer) = (Recording::midway(), Recording::midway());
+    for number in 700..703 {
+        consumer.answer(deliver(number, "a")).wait_ms(19).ask(settle(80, number, false));
+        producer.ask(publish("jobs", "a")).wait_ms(9).answer(settle(80, number, false));
+    }
+    assert_eq!(consumer.read().durations_ms(Kind::Server), [0, 20, 20]);
+    assert_eq!(producer.read().durations_ms(Kind::Client), [0, 10, 10]);
+}
+
+pub fn kafka(parts: &[&[u8]]) -> Vec<u8> {
+    [&(parts.concat().len() as u32).to_be_bytes()[..], &parts.concat()].concat()
+}
+
+/// Of 64 bytes.
+fn batch(offset: u64) -> Vec<u8> {
+    [&offset.to_be_bytes()[..], &[0, 0, 0, 52, 0, 0, 0, 0, 2], &[0; 41], b"CANARY"].concat()
+}
+
+/// In version 9, to two partitions.
+pub fn produce(acks: u8) -> Vec<u8> {
+    let partition = |index| [&[0, 0, 0, index, 65], &batch(0)[..], &[0]].concat();
+    kafka(&[
+        b"\0\0\0\x09\0\0\0\x01\0\x03app\0\0",
+        &[0, acks, 0, 0, 0, 9],
+        b"\x02\x05jobs\x03",
+        &partition(0),
+        &partition(1),
+        &[0, 0],
+    ])
+}
+
+#[test]
+fn a_kafka_batch_has_one_key_where_it_is_sent_and_where_it_is_fetched() {
+    let stored = |index, code| [&[0, 0, 0, index, 0, code], &41u64.to_be_bytes()[..], &[0; 16], &[1, 0, 0]].concat();
+    let records = [&[0; 30][..], &[0, 0, 0, 0, 0, 95], &batch(41), &batch(42)[..30], &[0, 0, 0]].concat();
+    let messages: [(usize, &[u8]); _] = [
+        (CLIENT, &produce(1)),
+        (SERVER, &kafka(&[b"\0\0\0\x01\0\x02\x05jobs\x03", &stored(1, 19), &stored(0, 0), &[0; 6]])),
+        (
+            CLIENT,
+            &[kafka(&[b"\0\x03\0\x0c\0\0\0\x02\0\x03app\0\0"]), kafka(&[b"\0\x0c\0\x03\0\0\0\x03\0\x03app"])].concat(),
+        ),
+        (
+            SERVER,
+            &kafka(&[b"\0\0\0\x02\0\0\0\0\0\x01\0\0\0\0\x01\x02\0\0\x05jobs", &[7; 16], &[0, 1, 0, 0, 0, 0, 0, 0]]),
+        ),
+        (SERVER, &kafka(&[&[0, 0, 0, 3, 0, 0, 0, 0, 0, 0]])),
+        (CLIENT, &kafka(&[b"\0\x01\0\x10\0\0\0\x04\0\x03app\0\0\0\x01\xf4"])),
+        (SERVER, &kafka(&[&[0, 0, 0, 4], &[0; 11], &[2], &[7; 16], &[2], &records])),
+    ];
+    let expected = ["send jobs 0 ok", "send jobs 19 failed", "Metadata 0 ok", "poll 0 ok", "process jobs 0 ended"];
+    assert_calls_however_split(&messages, &expected);
+
+    let mut recording = Recording::midway();
+    messages
+        .iter()
+        .for_each(|(from, bytes)| _ = if *from == CLIENT { recording.ask(bytes) } else { recording.answer(bytes) });
+    let found = recording.read();
+    let [sent, processed] = [Exchange::Send, Exchange::Process].map(|exchange| keys(&found, exchange));
+    assert!(sent[0].is_some() && sent == [processed[0], None]);
+    assert_eq!(keys(&found, Exchange::Wait).len(), 1);
+}
+
+#[test]
+fn a_send_to_a_frozen_broker_stays_open_unless_it_asks_for_no_answer() {
+    assert_eq!(Recording::connected().ask(produce(1)).read().calls(), ["send jobs 0 endless"; 2]);
+    assert_eq!(Recording::connected().ask(produce(0)).read().calls(), ["send jobs 0 ok"; 2]);
+}
+
+#[test]
+fn a_nats_request_is_open_until_its_reply() {
+    let messages: [(usize, &[u8]); _] = [
+        (SERVER, b"INFO {\"proto\":1}\r\n"),
+        (CLIENT, b"CONNECT {}\r\nSUB jobs 1\r\nPUB news 6\r\nPING\r\n\r\nPUB jobs _INBOX.a 1\r\nx\r\nPUB none _INBOX.b 0\r\n\r\n"),
+        (SERVER, b"PING\r\nHMSG _INBOX.b 2 16 16\r\nNATS/1.0 503\r\n\r\n\r\nMSG jobs 1 _INBOX.a 1\r\nx\r\n"),
+        (CLIENT, b"PONG\r\nPUB _INBOX.a 2\r\nok\r\n"),
+        (SERVER, b"MSG _INBOX.a 2 2\r\nok\r\n"),
+    ];
+    assert_calls_however_split(
+        &messages,
+        &["send news 0 ok", "send jobs 0 ok", "send none 503 failed", "process jobs 0 ok"],
+    );
+}

@@ -1,0 +1,83 @@
+//! What travels on HTTP or carries it: gRPC-Web, GraphQL and FastCGI.
+
+use crate::http2::{Encoder, PREFACE, frame};
+use crate::recording::{CLIENT, SERVER, assert_calls_however_split};
+
+/// Over HTTP/1 with a length and in chunks, and over HTTP/2.
+fn assert_call(path: &str, kind: &str, asked: &[u8], header: (&str, &str), answered: &[u8], expected: &str) {
+    let head = format!("POST {path} HTTP/1.1\r\nContent-Type: {kind}\r\nContent-Length: {}\r\n\r\n", asked.len());
+    let chunks = answered.chunks(9).flat_map(|part| [format!("{}\r\n", part.len()).as_bytes(), part, b"\r\n"].concat());
+    for (length, body) in [
+        (format!("Content-Length: {}", answered.len()), answered.to_vec()),
+        ("Transfer-Encoding: chunked".into(), chunks.chain(*b"0\r\n\r\n").collect()),
+    ] {
+        let reply =
+            format!("HTTP/1.1 200 OK\r\nContent-Type: {kind}\r\n{}: {}\r\n{length}\r\n\r\n", header.0, header.1);
+        let messages = [[head.as_bytes(), asked].concat(), [reply.as_bytes(), &body].concat()];
+        assert_calls_however_split(&[(CLIENT, &messages[0]), (SERVER, &messages[1])], &[expected]);
+    }
+    let request = Encoder::default().headers(1, 0, &[(":method", "POST"), (":path", path), ("content-type", kind)]);
+    let reply = Encoder::default().headers(1, 0, &[(":status", "200"), ("content-type", kind), header]);
+    let messages = [[PREFACE, &request, &frame(0, 1, 1, asked)].concat(), [reply, frame(0, 1, 1, answered)].concat()];
+    assert_calls_however_split(&[(CLIENT, &messages[0]), (SERVER, &messages[1])], &[expected]);
+}
+
+const PLAIN: (&str, &str) = ("server", "a");
+
+#[test]
+fn a_grpc_code_is_found_outside_http2s_trailers() {
+    for (kind, header, body, expected) in [
+        ("grpc-web+proto", PLAIN, &b"\0\0\0\0\x01\x80\x80\0\0\0\x10grpc-status: 0\r\n"[..], "0 ok"),
+        ("grpc-web", PLAIN, b"\x80\0\0\0\x10Grpc-Status:13\r\n", "13 failed"),
+        ("grpc-web", ("grpc-status", "14"), b"", "14 failed"),
+        ("grpc-web", PLAIN, b"\0\0\0\0\0", "0 ended"),
+        ("grpc-web-text", PLAIN, b"AAAAAAA=gAAAABBncnBjLXN0YXR1czoxMw0K", "13 failed"),
+        ("connect+proto", PLAIN, b"\x02\0\0\0\x1d{\"error\":{\"code\":\"internal\"}}", "13 failed"),
+    ] {
+        let (kind, expected) = (format!("application/{kind}"), format!("/a.B/Quote {expected}"));
+        assert_call("/a.B/Quote", &kind, &[0; 5], header, body, &expected);
+    }
+}
+
+#[test]
+fn graphql_is_named_by_its_operation_and_fails_by_its_errors() {
+    for (asked, answered, expected) in [
+        (
+            r#"{"variables":{"operationName":"alice"},"query":"\n query GetCart($a: ID) { b }"}"#,
+            r#"{"data":{"errors":[{}]}}"#,
+            " GetCart 200 ok",
+        ),
+        (
+            r#"[{"operationName": "Pay"}]"#,
+            r#"[{"data": {"a": "\"}"}, "errors": [ {"message": "no"}]}]"#,
+            " Pay 200 failed",
+        ),
+        (r#"{"query":"{ oops }","operationName":null}"#, r#"{"errors":[{"message":"no such field"}]}"#, " 200 ok"),
+    ] {
+        let expected = format!("POST /graphql{expected}");
+        assert_call("/graphql", "application/json", asked.as_bytes(), PLAIN, answered.as_bytes(), &expected);
+    }
+}
+
+fn record(kind: u8, content: &[u8]) -> Vec<u8> {
+    [&[1, kind, 0, 1, 0, content.len() as u8, 3, 0], content, &[0; 3]].concat()
+}
+
+pub fn fastcgi(target: &str) -> Vec<u8> {
+    let parameters =
+        [b"\x0e\x03REQUEST_METHODGET\x0b", &[target.len() as u8][..], b"REQUEST_URI", target.as_bytes()].concat();
+    let (first, rest) = parameters.split_at(25);
+    [record(1, &[0, 1, 1, 0, 0, 0, 0, 0]), record(4, first), record(4, rest), record(4, b""), record(5, b"")].concat()
+}
+
+#[test]
+fn fastcgi_is_read_as_the_http_that_it_carries() {
+    let reply = |output: &[u8]| [record(7, b"a warning"), record(6, output), record(3, &[0; 8])].concat();
+    let messages: [(usize, &[u8]); _] = [
+        (CLIENT, &fastcgi("/orders/7?a=b")),
+        (SERVER, &reply(b"Content-type: text/html\r\n\r\nStatus: 500\r\n")),
+        (CLIENT, &fastcgi("/cart")),
+        (SERVER, &reply(b"X-A: b\r\nStatus: 503 Busy\r\n\r\n")),
+    ];
+    assert_calls_however_split(&messages, &["GET /orders/{id} 200 ok", "GET /cart 503 failed"]);
+}

@@ -1,0 +1,146 @@
+//! What becomes of a connection's calls when an end closes or resets it.
+
+use reqpath_records::{Breakdown, Exchange, MILLISECOND_NS, Outcome};
+
+use super::{Conversation, State, calls_at};
+use crate::call::{Lapse, Stage};
+use crate::framer::Framer;
+use crate::opening::{Opening, SLOW_CONNECT_NS};
+use crate::{Call, Findings, Role, Side, WATERMARK_LAG_NS};
+
+/// A client that closes this soon after asking has only shut its sending half, and still reads the answer.
+const HALF_CLOSE_NS: i64 = 5 * MILLISECOND_NS;
+
+/// A small opaque message just before a close is a goodbye, such as PostgreSQL's, or Java's two padded TLS alerts.
+const GOODBYE_BYTES_MAX: u32 = 80;
+/// Java's database drivers send both, padded. The server may close before the second alert.
+const JAVA_GOODBYES_BYTES: [u32; 2] = [43 + 40, 43 + 2 * 40];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// This side will send no more.
+    Closed(Side),
+    Reset(Side),
+    /// The connection may go on, but it is no longer watched.
+    Unwatched,
+}
+
+impl Ending {
+    fn breakdown(self) -> Breakdown {
+        if matches!(self, Ending::Reset(_)) { Breakdown::Reset } else { Breakdown::Closed }
+    }
+
+    fn is_by(self, side: Side) -> bool {
+        self == Ending::Closed(side) || self == Ending::Reset(side)
+    }
+}
+
+impl Conversation {
+    /// Ends the calls that were made after the server closed. Its program never saw them.
+    pub(super) fn fail_late_calls(&mut self, findings: &mut Findings) {
+        if self.server_left && !self.open.is_empty() {
+            self.open.iter_mut().for_each(|call| call.for_server = false);
+            self.end_calls(Ending::Closed(self.client.other()), self.last_request_ns, findings);
+        }
+    }
+
+    /// An opening that is still unanswered gets its span if the server broke it off, or its client has waited long.
+    fn end_opening(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        let is_broken = ending.is_by(self.client.other());
+        self.show_opening_after(if is_broken { 0 } else { SLOW_CONNECT_NS }, now_ns, findings);
+        // A health check leaves without a word. One that leaves a hello early has a short limit or, like Go's client,
+        // has found another connection, so its outcome is unknown.
+        if matches!(self.opening, Some(Opening::Awaited(_))) && self.last_speaker.is_some() {
+            self.show_opening_after(HALF_CLOSE_NS, now_ns, findings);
+            if let Some(Opening::Slow) = self.opening.take() {
+                let end_ns = (ending != Ending::Unwatched).then_some(now_ns);
+                findings.finished.extend(self.open.pop_front().map(|call| Call { end_ns, ..call }));
+            }
+        }
+        self.opening.take_if(|opening| matches!(opening, Opening::Awaited(_)));
+    }
+
+    /// For a reset that acknowledges nothing, which is how a host answers for a socket that it does not have.
+    pub fn note_forgotten(&mut self, by: Side) {
+        self.was_forgotten = by != self.client;
+    }
+
+    pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        if ending.is_by(self.client.other()) {
+            self.open.front_mut().into_iter().for_each(|call| call.take_back_goodbye(now_ns));
+        }
+        if let (State::Reading { parser, .. }, Ending::Closed(side) | Ending::Reset(side)) = (&mut self.state, ending) {
+            let role = if side == self.client { Role::Client } else { Role::Server };
+            let mut calls = calls_at(&mut self.open, &mut self.probation, findings, now_ns);
+            calls.protocol = self.protocol;
+            parser.end(role, ending.breakdown(), &mut calls);
+        }
+        self.end_opening(ending, now_ns, findings);
+        self.fail_late_calls(findings);
+        self.end_calls(ending, now_ns, findings);
+        self.opening.take_if(|_| self.open.is_empty());
+        if let Ending::Closed(side) = ending {
+            // A pool's client learns of the close only from its next call.
+            self.server_left |= side != self.client;
+            return;
+        }
+        findings.losses.unparsed_bytes += match std::mem::replace(&mut self.state, State::Ignoring) {
+            State::Sniffing { prefix, .. } => prefix.len() as u64,
+            State::Reading { framers, .. } => framers.iter().map(Framer::held_bytes).sum(),
+            State::Ignoring => 0,
+        };
+    }
+
+    fn end_calls(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        let mut calls = calls_at(&mut self.open, &mut self.probation, findings, now_ns);
+        calls.end_probation();
+        calls.finish_settling();
+        calls.take_back(|call| matches!(call.lapse, Some((_, Lapse::Forgotten))));
+        if ending != Ending::Unwatched {
+            // What the server never got cannot be why it closed, so only the sizes of known goodbyes pass for one.
+            let was_unheard = self.server_left || self.was_forgotten;
+            let is_small = |call: &Call| {
+                let fits = match call.is_no_last_word {
+                    true => call.req_bytes <= GOODBYE_BYTES_MAX && !was_unheard,
+                    false => call.req_bytes <= GOODBYE_BYTES_MAX || JAVA_GOODBYES_BYTES.contains(&call.req_bytes),
+                };
+                call.opaque && fits
+            };
+            calls.take_back(|call| is_small(call) && (call.is_hidden() || now_ns - call.start_ns < WATERMARK_LAG_NS));
+        }
+        if ending == Ending::Closed(self.client) {
+            let is_polling = calls.open.front().is_some_and(|call| call.exchange == Exchange::Wait);
+            let has_waited = now_ns - self.last_request_ns > HALF_CLOSE_NS || self.opening.is_some() || is_polling;
+            self.client_left = has_waited || calls.answering().is_some();
+            if has_waited {
+                self.give_up(now_ns, findings);
+            }
+            return;
+        }
+        if ending == Ending::Reset(self.client) || (self.client_left && ending != Ending::Unwatched) {
+            (0..calls.open.len()).for_each(|_| calls.leave(0));
+        } else if ending != Ending::Unwatched {
+            let breakdown = ending.breakdown();
+            for call in calls.open.iter_mut() {
+                call.end_ns = Some(now_ns);
+                if call.stage != Stage::AnsweringUntilClose || matches!(ending, Ending::Reset(_)) {
+                    if call.status == 0 && call.error != Some(true) {
+                        call.status = breakdown.status();
+                    }
+                    call.break_off(call.outcome_if_cut(), breakdown.outcome());
+                }
+            }
+        }
+        calls.abandon_from(0);
+    }
+
+    /// The client's spans end now. The server's go on, as the server may still answer.
+    fn give_up(&mut self, now_ns: i64, findings: &mut Findings) {
+        for call in self.open.iter_mut().filter(|call| call.for_client) {
+            let error = call.outcome_if_left(Role::Client, now_ns);
+            let left = findings.finished.push_mut(Call { end_ns: Some(now_ns), for_server: false, ..*call });
+            left.break_off(error, Outcome::GaveUp);
+            call.for_client = false;
+        }
+    }
+}

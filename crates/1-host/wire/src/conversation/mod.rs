@@ -1,0 +1,456 @@
+//! One connection: learns its protocol from its content, then hands each direction to that protocol.
+
+mod ending;
+
+use std::collections::VecDeque;
+
+use reqpath_records::{Breakdown, Endpoint, Exchange, Instance, Protocol, REQUEST_NS_MAX, SECOND_NS};
+
+pub use self::ending::Ending;
+use crate::call::{Lapse, Stage};
+use crate::calls::{Calls, Handover};
+use crate::framer::Framer;
+use crate::opening::{Opening, SLOW_CONNECT_NS};
+use crate::parser::{Parser, Place, Sample};
+use crate::probation::Probation;
+use crate::protocols::http2::Http2;
+use crate::protocols::unknown::UnknownProtocol;
+use crate::protocols::{self, Reader, Sniffed, proxy};
+use crate::{Call, Chunk, Findings, Position, Role, Side};
+
+/// A protocol's own state and its box, roughly.
+const PROTOCOL_BYTES: usize = 256;
+
+/// Any bytes can pass for a protocol by chance. A parser that has not read this many calls is dropped once an end
+/// has finished that many turns in a row in the middle of a message.
+const PROVING_CALLS: u8 = 2;
+const MISFITS_MAX: u8 = 3;
+
+enum State {
+    /// The bytes are too few to tell their protocol, and come from the side that spoke last.
+    Sniffing {
+        prefix: Vec<u8>,
+        prefix_at: Position,
+        unknown: UnknownProtocol,
+    },
+    Reading {
+        parser: Box<dyn Parser>,
+        framers: [Framer; 2],
+        /// Counts down.
+        unproven_calls: u8,
+        misfits: [u8; 2],
+    },
+    Ignoring,
+}
+
+impl State {
+    fn reading(parser: Box<dyn Parser>, in_step: [bool; 2]) -> Self {
+        State::Reading { parser, framers: in_step.map(Framer::new), unproven_calls: PROVING_CALLS, misfits: [0; 2] }
+    }
+
+    fn sniffing() -> Self {
+        State::Sniffing { prefix: Vec::new(), prefix_at: Position::default(), unknown: UnknownProtocol::default() }
+    }
+}
+
+pub struct Conversation {
+    client: Side,
+    ends: [Endpoint; 2],
+    /// By side.
+    owners: [Option<Instance>; 2],
+    /// Every byte since the connection opened was seen.
+    whole: bool,
+    /// No byte has been passed over, so both directions stand at the start of a message.
+    at_start: bool,
+    reversed: bool,
+    /// Its parser took the other end for the client.
+    was_turned: bool,
+    may_be_shifted: bool,
+    client_left: bool,
+    /// The server will send no more, so no call can be answered.
+    server_left: bool,
+    /// The server had no such connection when the client last spoke.
+    was_forgotten: bool,
+    unreadable: bool,
+    protocol: Protocol,
+    client_has_spoken: bool,
+    /// When it last gave a mark for something that it could not read.
+    marked_ns: Option<i64>,
+    last_speaker: Option<Side>,
+    last_request_ns: i64,
+    state: State,
+    open: VecDeque<Call>,
+    probation: Option<Box<Probation>>,
+    opening: Option<Opening>,
+}
+
+impl Conversation {
+    /// Unless the connection is seen `from_start`, `client` is a guess that its content may correct.
+    pub fn new(client: Side, ends: [Endpoint; 2], from_start: bool) -> Self {
+        let (state, open) = (State::sniffing(), VecDeque::new());
+        let (whole, at_start) = (from_start, from_start);
+        Conversation {
+            client,
+            ends,
+            owners: [None; 2],
+            whole,
+            at_start,
+            reversed: false,
+            was_turned: false,
+            may_be_shifted: false,
+            client_left: false,
+            server_left: false,
+            was_forgotten: false,
+            unreadable: false,
+            protocol: Protocol::Tcp,
+            client_has_spoken: false,
+            marked_ns: None,
+            last_speaker: None,
+            last_request_ns: 0,
+            state,
+            open,
+            probation: None,
+            opening: None,
+        }
+    }
+
+    /// Values are compared among the calls of one owner.
+    pub fn set_owners(&mut self, client: Option<Instance>, server: Option<Instance>) {
+        self.owners = if self.client == Side::First { [client, server] } else { [server, client] };
+    }
+
+    pub fn client(&self) -> Side {
+        self.client
+    }
+
+    /// Whether it may carry calls that give no spans.
+    pub fn is_unreadable(&self) -> bool {
+        self.unreadable
+            || match &self.state {
+                State::Sniffing { unknown, .. } => unknown.is_passing_over(),
+                State::Reading { parser, .. } => parser.is_passing_over(),
+                State::Ignoring => false,
+            }
+    }
+
+    /// Whether its protocol is known, if only as TLS.
+    pub fn is_recognised(&self) -> bool {
+        self.protocol != Protocol::Tcp
+    }
+
+    pub fn open_calls(&self) -> impl ExactSizeIterator<Item = &Call> {
+        let is_hidden = self.probation.is_some() || self.open.front().is_some_and(Call::is_hidden);
+        self.open.range(..if is_hidden { 0 } else { self.open.len() })
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let state = match &self.state {
+            State::Sniffing { prefix, .. } => prefix.capacity(),
+            State::Reading { parser, framers: [client, server], .. } => {
+                PROTOCOL_BYTES + parser.heap_bytes() + client.heap_bytes() + server.heap_bytes()
+            }
+            State::Ignoring => 0,
+        };
+        let held = self.probation.as_ref().map_or(0, |probation| probation.finished.capacity());
+        state + (self.open.capacity() + held) * size_of::<Call>()
+    }
+
+    /// The earliest time at which a call may yet turn out to have begun or ended.
+    pub fn undecided_since_ns(&self) -> Option<i64> {
+        let unread = match &self.state {
+            State::Sniffing { prefix, prefix_at, .. } if !prefix.is_empty() => Some(prefix_at.time_ns),
+            State::Sniffing { unknown, .. } => unknown.undecided_since_ns(),
+            State::Reading { framers: [client, server], .. } => {
+                // A broker's message may be a delivery.
+                client.held_since_ns().or(server.held_since_ns().filter(|since_ns| *since_ns > self.last_request_ns))
+            }
+            State::Ignoring => None,
+        };
+        let doubted = self.probation.as_ref().map(|probation| probation.since_ns);
+        let awaited = match self.opening {
+            Some(Opening::Awaited(at)) => Some(at.time_ns),
+            _ => None,
+        };
+        let oldest = |call: &Call| if call.is_hidden() { Some(call.start_ns) } else { call.earliest_end_ns() };
+        unread.into_iter().chain(doubted).chain(awaited).chain(self.open.front().and_then(oldest)).min()
+    }
+
+    pub fn feed(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        if from == self.client
+            && !std::mem::replace(&mut self.client_has_spoken, true)
+            && let Some(rest) = proxy::header_bytes(chunk.bytes).map(|length| chunk.after(length))
+        {
+            if rest.wire_bytes() > 0 {
+                self.feed(from, &rest, findings);
+            }
+            return;
+        }
+        self.review_protocol(from, chunk, findings);
+        self.whole &= chunk.missing == 0;
+        // A client that speaks first was not waiting for a greeting.
+        if (from != self.client || self.last_speaker.is_none())
+            && let Some(Opening::Slow) = self.opening.take()
+        {
+            self.end_connect(Some(chunk.time_ns), None, findings);
+        }
+        match self.state {
+            State::Sniffing { .. } => self.sniff(from, chunk, findings),
+            _ => self.read(from, chunk, findings),
+        }
+    }
+
+    /// Drops a parser that was chosen by a chance match.
+    fn review_protocol(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        let State::Reading { framers, unproven_calls: 1.., misfits, .. } = &mut self.state else { return };
+        let last = if from == self.client { Role::Server } else { Role::Client } as usize;
+        if chunk.missing > 0 {
+            *misfits = [0; 2];
+        } else if self.last_speaker == Some(from.other()) {
+            misfits[last] = if framers[last].is_between_units() { 0 } else { misfits[last] + 1 };
+        }
+        if misfits[last] >= MISFITS_MAX && self.protocol != Protocol::Tls {
+            let mut calls = calls_at(&mut self.open, &mut self.probation, findings, chunk.time_ns);
+            calls.take_back(|_| true);
+            calls.abandon_from(0);
+            if std::mem::take(&mut self.was_turned) {
+                self.client = self.client.other();
+            }
+            self.mark_unread(chunk, findings);
+            (self.state, self.protocol, self.reversed) = (State::sniffing(), Protocol::Tcp, false);
+        }
+    }
+
+    fn mark_unread(&mut self, chunk: &Chunk, findings: &mut Findings) {
+        if self.marked_ns.is_none_or(|marked_ns| chunk.time_ns - marked_ns >= SECOND_NS) {
+            self.marked_ns = Some(chunk.time_ns);
+            // Their numbers are no call's nor each other's, so that they are joined to nothing.
+            for (offset, for_client) in [(1, true), (2, false)] {
+                let mark = findings.blind_mark(chunk.seq.wrapping_add(offset), chunk.time_ns.max(findings.reported_ns));
+                findings.finished.push(Call { protocol: self.protocol, for_client, for_server: !for_client, ..mark });
+            }
+        }
+    }
+
+    fn sniff(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        let State::Sniffing { prefix, prefix_at, .. } = &mut self.state else { return };
+        let (earlier, earlier_at) = (std::mem::take(prefix), *prefix_at);
+        let earlier_chunk = Chunk {
+            bytes: &earlier,
+            missing: 0,
+            seen: true,
+            seq: earlier_at.seq,
+            time_ns: earlier_at.time_ns,
+            ..*chunk
+        };
+        if let Some(speaker) = self.last_speaker.filter(|&speaker| speaker != from && !earlier.is_empty()) {
+            if self.is_first_turn_of_client(speaker)
+                && let Some(reader) = protocols::sniff_exchange(&earlier, chunk.bytes)
+            {
+                self.adopt(reader, speaker, Some(Role::Client), findings);
+            }
+            self.read(speaker, &Chunk { thread: 0, ..earlier_chunk }, findings);
+            return self.feed(from, chunk, findings);
+        }
+        let joined = if earlier.is_empty() { Vec::new() } else { [&earlier, chunk.bytes].concat() };
+        let bytes = if earlier.is_empty() { chunk.bytes } else { &joined };
+        let place = match self.whole {
+            true if self.is_first_turn_of_client(from) => Place::Opening,
+            true if !self.at_start => Place::Later,
+            _ => Place::Unknown,
+        };
+        match protocols::sniff(&Sample { bytes, wire_bytes: bytes.len() + chunk.missing as usize, place }) {
+            Sniffed::TooShort => {
+                if let State::Sniffing { prefix, prefix_at, .. } = &mut self.state {
+                    *prefix_at = if earlier.is_empty() { chunk.start() } else { earlier_at };
+                    *prefix = bytes.to_vec();
+                }
+                self.last_speaker = Some(from);
+                return;
+            }
+            Sniffed::Found { reader, sender } => self.adopt(reader, from, sender, findings),
+            Sniffed::Unknown => {}
+        }
+        if !earlier.is_empty() {
+            self.read(from, &earlier_chunk, findings);
+        }
+        self.read(from, chunk, findings);
+    }
+
+    fn is_first_turn_of_client(&self, speaker: Side) -> bool {
+        self.at_start && speaker == self.client
+    }
+
+    fn adopt(&mut self, (protocol, parser): Reader, from: Side, sender: Option<Role>, findings: &mut Findings) {
+        let client = sender.map_or(self.client, |role| if role == Role::Client { from } else { from.other() });
+        findings.finished.extend(self.open.drain(..));
+        if self.at_start {
+            findings.greeters.note(self.server_end(), from != self.client && parser.greets());
+        }
+        self.whole &= self.at_start;
+        (self.unreadable, self.protocol) = (false, protocol);
+        // One that has been silent since before the first report has no pipeline under way.
+        self.may_be_shifted = !self.whole && findings.reported_ns == 0;
+        self.was_turned = std::mem::replace(&mut self.client, client) != client;
+        self.reversed = self.was_turned && !self.whole;
+        self.state = State::reading(parser, [client, client.other()].map(|side| self.at_start || side == from));
+    }
+
+    fn read(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        let role = if from == self.client { Role::Client } else { Role::Server };
+        let turned = self.last_speaker.replace(from) == Some(from.other());
+        if role == Role::Client {
+            self.last_request_ns = chunk.time_ns;
+        }
+        let mut calls = calls_at(&mut self.open, &mut self.probation, findings, chunk.time_ns);
+        calls.protocol = self.protocol;
+        calls.ends = [self.client, self.client.other()].map(|side| self.ends[side as usize]);
+        calls.doubted_ack = (!self.whole).then_some(chunk.ack);
+        calls.owners = [self.client, self.client.other()].map(|side| self.owners[side as usize]);
+        calls.owners[Role::Server as usize].take_if(|_| self.server_left);
+        (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
+        calls.may_be_shifted = self.may_be_shifted;
+        calls.threads[role as usize] = chunk.thread;
+        let mut rest: &[u8] = &[];
+        match &mut self.state {
+            State::Sniffing { unknown, .. } if !self.unreadable => {
+                unknown.feed(role, chunk, self.at_start || turned, &mut calls)
+            }
+            State::Reading { parser, framers, unproven_calls, .. } => {
+                let framer = &mut framers[role as usize];
+                rest = framer.feed(parser.as_mut(), role, chunk, turned, &mut calls);
+                *unproven_calls = unproven_calls.saturating_sub(calls.finished);
+                // With a call open, they may be the rest of its request.
+                calls.has_unread |= role == Role::Client && chunk.seen && !framer.is_in_step() && calls.open.is_empty();
+            }
+            State::Sniffing { .. } | State::Ignoring => calls.count_unparsed(chunk.wire_bytes()),
+        }
+        (self.at_start, self.may_be_shifted) = (false, calls.may_be_shifted);
+        if let Some(call) = calls.answering().filter(|_| role == Role::Server) {
+            call.heard_ns = chunk.time_ns;
+            call.hear_from(chunk.thread);
+        }
+        if self.opening.is_none() && calls.open.is_empty() {
+            self.opening = calls.opening.map(Opening::Awaited);
+        }
+        let Some(handover) = calls.handover else {
+            if calls.has_unread {
+                self.mark_unread(chunk, findings);
+            }
+            return;
+        };
+        if handover == Handover::Http2 {
+            self.state = State::reading(Box::new(Http2::upgraded(&mut calls)), [true; 2]);
+            self.protocol = Protocol::Http2;
+            return self.read(from, &chunk.after(chunk.bytes.len() - rest.len()), findings);
+        }
+        self.unreadable = handover == Handover::GiveUp;
+        calls.end_probation();
+        calls.abandon_from(0);
+        match &mut self.state {
+            // On a connection that was joined midway, a later packet may yet show a protocol that can be read.
+            State::Sniffing { .. } if !self.whole => {}
+            state if handover == Handover::Sniff => (*state, self.protocol) = (State::sniffing(), Protocol::Tcp),
+            state => *state = State::Ignoring,
+        }
+        if !rest.is_empty() {
+            self.feed(from, &chunk.after(chunk.bytes.len() - rest.len()), findings);
+        }
+    }
+
+    /// Ends what only the passing of time can end, before a report of all that began up to `now_ns`.
+    pub fn tick(&mut self, now_ns: i64, findings: &mut Findings) {
+        self.show_opening_after(SLOW_CONNECT_NS, now_ns, findings);
+        self.fail_late_calls(findings);
+        findings.reported_ns = findings.reported_ns.max(now_ns);
+        if self.probation.as_ref().is_some_and(|probation| !probation.is_over(now_ns)) {
+            return;
+        }
+        calls_at(&mut self.open, &mut self.probation, findings, now_ns).end_probation();
+        self.lapse(now_ns, findings);
+        let settled = |call: &mut Call| matches!(call.stage, Stage::Settling { until_ns } if until_ns <= now_ns);
+        findings.finished.extend(self.open.pop_front_if(settled));
+        for call in self.open.iter_mut().take_while(|call| now_ns - call.start_ns > REQUEST_NS_MAX) {
+            if call.for_client || call.for_server {
+                findings.finished.push(Call { end_ns: None, error: None, ..*call });
+            }
+            // It keeps its place in the line, so that its answer goes to no other call.
+            (call.for_client, call.for_server) = (false, false);
+        }
+        if self.open.is_empty() && self.open.capacity() > 1 {
+            self.open = VecDeque::new();
+        }
+    }
+
+    fn lapse(&mut self, now_ns: i64, findings: &mut Findings) {
+        let due = |call: &Call| call.lapse.filter(|(at_ns, _)| *at_ns <= now_ns).map(|(_, lapse)| lapse);
+        if self.open.iter().any(|call| due(call).is_some()) {
+            let mut calls = calls_at(&mut self.open, &mut self.probation, findings, now_ns);
+            calls.take_back(|call| due(call) == Some(Lapse::Forgotten));
+            calls.abandon_where(|call| due(call) == Some(Lapse::Abandoned));
+            calls.open.iter_mut().filter(|call| due(call).is_some()).for_each(|call| call.lapse = None);
+        }
+    }
+
+    /// Opens a call that stands for an attempt to connect, which the server's program never sees.
+    pub fn begin_connect(&mut self, seq: u32, time_ns: i64, findings: &mut Findings) {
+        let mut calls = calls_at(&mut self.open, &mut self.probation, findings, time_ns);
+        let call = calls.begin("connect".into(), Position { seq, time_ns });
+        (call.exchange, call.for_server) = (Exchange::Connect, false);
+    }
+
+    fn server_end(&self) -> Endpoint {
+        self.ends[self.client.other() as usize]
+    }
+
+    /// Whether the server is one that speaks first.
+    pub fn expects_greeting(&self, findings: &Findings) -> bool {
+        findings.greeters.holds(self.server_end())
+    }
+
+    pub fn await_greeting(&mut self, seq: u32, time_ns: i64) {
+        self.opening = Some(Opening::Awaited(Position { seq, time_ns }));
+    }
+
+    /// Gives an unanswered opening its span, once it has waited this long.
+    fn show_opening_after(&mut self, wait_ns: i64, now_ns: i64, findings: &mut Findings) {
+        if let Some(Opening::Awaited(at)) = self.opening
+            && now_ns - at.time_ns > wait_ns
+        {
+            self.opening = self.open.is_empty().then_some(Opening::Slow);
+            if self.opening.is_some() {
+                self.begin_connect(at.seq, at.time_ns, findings);
+            }
+        }
+    }
+
+    pub fn end_connect(&mut self, end_ns: Option<i64>, breakdown: Option<Breakdown>, findings: &mut Findings) {
+        let (status, error) = (breakdown.map_or(0, Breakdown::status), Some(breakdown.is_some()));
+        findings.finished.extend(self.open.pop_front().map(|call| Call { end_ns, status, error, ..call }));
+    }
+}
+
+fn calls_at<'a>(
+    open: &'a mut VecDeque<Call>,
+    probation: &'a mut Option<Box<Probation>>,
+    findings: &'a mut Findings,
+    now_ns: i64,
+) -> Calls<'a> {
+    Calls {
+        open,
+        probation,
+        findings,
+        protocol: Protocol::Tcp,
+        ends: [Endpoint { octets: [0; 16], port: 0 }; 2],
+        owners: [None; 2],
+        now_ns,
+        threads: [0; 2],
+        doubted_ack: None,
+        may_be_shifted: false,
+        crossed: false,
+        reversed: false,
+        handover: None,
+        opening: None,
+        has_unread: false,
+        finished: 0,
+    }
+}

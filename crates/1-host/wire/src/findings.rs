@@ -1,0 +1,131 @@
+//! What all connections share and add to.
+
+use std::any::{Any, TypeId};
+
+use reqpath_records::{Breakdown, Exchange, Kind, Name, Protocol};
+use rustc_hash::FxHashMap;
+
+use crate::call::Stage;
+use crate::opening::Greeters;
+use crate::values::{Searched, Values};
+use crate::{Call, MessageSecret, Names, Position};
+
+/// What could not be turned into calls.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    pub unparsed_bytes: u64,
+    pub stray_responses: u64,
+    pub multiplexed_connections: u64,
+    pub overfull_connections: u64,
+}
+
+#[derive(Default)]
+pub struct Findings {
+    pub names: Names,
+    pub finished: Vec<Call>,
+    pub losses: Losses,
+    /// Set as an alert ends a TLS handshake.
+    pub is_handshake_broken: bool,
+    /// Calls that began before this time may have been reported as open.
+    pub(crate) reported_ns: i64,
+    /// Without it, messages get no keys that are made from their content.
+    pub(crate) message_secret: Option<MessageSecret>,
+    pub(crate) greeters: Greeters,
+    shared: FxHashMap<TypeId, Box<dyn Any + Send>>,
+    pub(crate) values: Values,
+    begun: u64,
+}
+
+impl Findings {
+    pub fn new(names: Names, message_secret: Option<MessageSecret>) -> Self {
+        Findings { names, message_secret, ..Findings::default() }
+    }
+
+    /// What a parser remembers across connections, by its type.
+    pub(crate) fn shared<T: Any + Default + Send>(&mut self) -> &mut T {
+        let entry = self.shared.entry(TypeId::of::<T>()).or_insert_with(|| Box::new(T::default()));
+        entry.downcast_mut().expect("it is listed by its type")
+    }
+
+    /// For a reading whose calls are not kept.
+    pub fn skip_values(&mut self) {
+        self.values.is_off = true;
+    }
+
+    pub fn take_finished(&mut self) -> impl Iterator<Item = Call> {
+        let served = self.finished.iter().filter(|call| call.for_server || call.kind_at(Kind::Client) == Kind::Server);
+        served.for_each(|call| self.values.release(call));
+        self.finished.drain(..)
+    }
+
+    /// Stands for whatever an unreadable connection's client asks at this moment.
+    pub fn blind_mark(&mut self, seq: u32, time_ns: i64) -> Call {
+        let call = self.new_call("unreadable".into(), Position { seq, time_ns });
+        Call { end_ns: Some(time_ns), exchange: Exchange::Unread, opaque: true, ..call }
+    }
+
+    /// The server's span of an attempt to connect that its host refused.
+    pub fn refusal_mark(&mut self, seq: u32, time_ns: i64) -> Call {
+        let (call, status) = (self.new_call("connect".into(), Position { seq, time_ns }), Breakdown::Refused.status());
+        Call {
+            end_ns: Some(time_ns),
+            exchange: Exchange::Connect,
+            status,
+            error: Some(true),
+            for_client: false,
+            ..call
+        }
+    }
+
+    /// The server's sign that a connection failed in TCP's or TLS's handshake.
+    pub fn handshake_mark(&mut self, seq: u32, time_ns: i64, how: Breakdown) -> Call {
+        let call = self.new_call("handshake".into(), Position { seq, time_ns });
+        Call {
+            end_ns: Some(time_ns),
+            exchange: Exchange::Handshake,
+            status: how.status(),
+            opaque: true,
+            for_client: false,
+            ..call
+        }
+    }
+
+    pub(crate) fn new_call(&mut self, method: Name, at: Position) -> Call {
+        self.begun += 1;
+        Call {
+            number: self.begun,
+            method,
+            seq: at.seq,
+            start_ns: at.time_ns,
+            end_ns: None,
+            status: 0,
+            error: None,
+            opaque: false,
+            protocol: Protocol::Tcp,
+            exchange: Exchange::Call,
+            outcome: None,
+            statement: None,
+            message_key: None,
+            req_bytes: 0,
+            resp_bytes: 0,
+            for_client: true,
+            for_server: true,
+            shares: None,
+            asking_thread: 0,
+            answering_thread: 0,
+            searched: Searched::default(),
+            tag: 0,
+            stage: Stage::Asked,
+            heard_ns: 0,
+            has_streamed: false,
+            deadline_ns: Some(i64::MAX),
+            other_method: None,
+            lapse: None,
+            is_challenged: false,
+            is_no_last_word: false,
+            before_goodbye: None,
+            is_behind_shifted: false,
+            ticket: None,
+        }
+    }
+}

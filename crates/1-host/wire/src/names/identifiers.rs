@@ -1,0 +1,115 @@
+//! Hides the values in the name of a table, a topic or a host, as in `orders_{id}` or `user.{id}.inbox`.
+//!
+//! Such a name is built from a part that a programmer chose, which may be in no dictionary, and parts that may be
+//! values. So one part may be any word, and the others must be words that could be a route's.
+
+use crate::listed;
+use crate::routes::dictionary;
+use crate::routes::vocabulary::{self, Class, Follows};
+
+const VARIABLE: &str = "{id}";
+const SEPARATORS: &[u8] = b"_-.:/";
+const BYTES_MAX: usize = 100;
+/// These are abbreviations, such as `db`, `eu` and `io`.
+const SHORT_WORD_BYTES: usize = 2;
+
+const INFRASTRUCTURE: &str = "com net org edu gov arpa addr lan corp svc consul localhost localdomain internal dev prod \
+    amazonaws googleapis azure rds elb sqs sns dynamodb postgres postgresql mysql mariadb redis memcached mongo \
+    mongodb kafka rabbitmq amq nats celery pidbox dlq dlx cmd tcp udp grpc txn tbl tmp";
+/// What follows these is somebody's name, as after a route's `users`.
+const GROUPS: &str = "tenant org team room workspace";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Spelling {
+    /// Its first part may be any word.
+    Resource,
+    /// Its registered domain may be, or else its first label.
+    Host,
+    /// It is not made while a program runs, as a column's name is not, so each part may be.
+    Code,
+}
+
+pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, out: &mut String) {
+    // Anything else may be an address or a sentence.
+    if !text.iter().all(|byte| byte.is_ascii_alphanumeric() || SEPARATORS.contains(byte) || *byte == b'$') {
+        return out.push_str(VARIABLE);
+    }
+    let free = match spelling {
+        Spelling::Resource => 0..1 + text.iter().take_while(|byte| SEPARATORS.contains(byte)).count(),
+        Spelling::Host => own_label(text),
+        Spelling::Code => 0..text.len(),
+    };
+    let (start, mut offset, mut follows_owner, mut follows_value) = (out.len(), 0, false, false);
+    for part in text.split(|byte| SEPARATORS.contains(byte)) {
+        // A piece of a random id may be a word by chance.
+        let is_scrap = follows_value && (part.len() <= SHORT_WORD_BYTES + 1 || part.iter().all(u8::is_ascii_hexdigit));
+        let is_joined = offset > 0 && b"_-".contains(&text[offset - 1]);
+        // `user.created` is an event and `user_profile` one name, but `user.page` may be a person.
+        let is_handle = follows_owner && spelling != Spelling::Host && !is_joined && !is_action(part);
+        let is_value = is_handle || (is_scrap && is_joined);
+        let is_kept = !is_value && is_word(part, free.contains(&offset), follows_owner);
+        let word = str::from_utf8(part).ok().filter(|_| is_kept && out.len() - start < BYTES_MAX);
+        if word.is_some() || !follows_value {
+            out.extend(offset.checked_sub(1).map(|before| char::from(text[before])));
+            out.push_str(word.unwrap_or(VARIABLE));
+        }
+        let is_owner = |word: &str| vocabulary::follows(word) == Follows::Owner || listed(part, GROUPS).is_some();
+        (follows_owner, follows_value) = (word.is_some_and(is_owner), word.is_none());
+        offset += part.len() + 1;
+    }
+}
+
+/// Where the label stands that says whose host it is.
+fn own_label(host: &[u8]) -> std::ops::Range<usize> {
+    let labels: Vec<_> = host.split(|byte| *byte == b'.').collect();
+    let index = match labels[..] {
+        _ if labels.iter().any(|label| listed(label, "svc consul").is_some()) => 0,
+        [.., _, b"co" | b"com" | b"org" | b"ac" | b"gov", [_, _]] => labels.len() - 3,
+        _ => labels.len().saturating_sub(2),
+    };
+    let start = labels[..index].iter().map(|label| label.len() + 1).sum();
+    start..start + labels[index].len()
+}
+
+fn is_action(part: &[u8]) -> bool {
+    part.ends_with(b"s") || part.ends_with(b"ed") || vocabulary::classify(part) == Class::Action
+}
+
+fn is_word(part: &[u8], is_free: bool, follows_owner: bool) -> bool {
+    let part = part.strip_prefix(b"$").unwrap_or(part);
+    let part = if part.iter().any(u8::is_ascii_lowercase) { part.to_vec() } else { part.to_ascii_lowercase() };
+    let digits = part.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
+    let stem = &part[..part.len() - digits];
+    let stem = stem.strip_suffix(b"V").unwrap_or(stem);
+    match vocabulary::classify(&part) {
+        Class::Action | Class::Common => true,
+        Class::Unknown if is_free || listed(&part, INFRASTRUCTURE).is_some() => true,
+        Class::Unknown => !follows_owner && (part.len() <= SHORT_WORD_BYTES || dictionary::holds(&part)),
+        // Such as `address1`, `t2` or `GetOrderV2`.
+        Class::Value => is_free && digits == 1 && !stem.is_empty() && vocabulary::classify(stem) <= Class::Common,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_are_hidden_and_what_a_programmer_chose_stays() {
+        let resources = "pgbench_accounts ORDER_ITEMS orders.created.v2 __consumer_offsets user_profiles \
+            orders_2027_01=orders_{id} orders_alice=orders_{id} user.walrus.inbox=user.{id}.inbox \
+            tenant_acme_orders=tenant_{id}_orders amq.gen-JzTY20BRgKO-a_HjmUJj0wLg=amq.{id} alice@example.com={id} \
+            jobs.0a1b2c3d-face-4abc-beef-444455556666.done=jobs.{id}.done Hunter2={id}";
+        let hosts = "api.stripe.com marrowgate marrowgate.prod.svc.cluster.local www.bbc.co.uk rates.shop.internal \
+            alice.example.com={id}.example.com 10-0-0-7.pod.example.org={id}.pod.example.org \
+            7.0.0.10.in-addr.arpa={id}.in-addr.arpa";
+        let code = "GetOrderV2 o_orderkey Order_8812=Order_{id}";
+        for (spelling, cases) in [(Spelling::Resource, resources), (Spelling::Host, hosts), (Spelling::Code, code)] {
+            for (text, expected) in cases.split(' ').map(|case| case.split_once('=').unwrap_or((case, case))) {
+                let mut name = String::new();
+                write_identifier(text.as_bytes(), spelling, &mut name);
+                assert_eq!(name, expected);
+            }
+        }
+    }
+}

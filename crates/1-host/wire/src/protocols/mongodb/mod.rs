@@ -1,0 +1,233 @@
+//! MongoDB's wire protocol. A call is a command and its reply, and its status is the first error's code.
+
+mod bson;
+
+use std::io::Read;
+
+use reqpath_records::{Exchange, Outcome, Protocol};
+use rustc_hash::FxHashSet;
+
+use self::bson::Value;
+use crate::call::Stage;
+use crate::calls::Calls;
+use crate::cursor::{Cursor, require};
+use crate::names::{Subject, UNKNOWN};
+use crate::parser::{Head, Match, Parser, Recognise, Sample, Step};
+use crate::{Call, Role, listed, little_endian};
+
+const HEADER_BYTES: usize = 16;
+const MESSAGE_BYTES_MAX: u64 = 48_000_000;
+/// A command's name, and a reply's errors, come first.
+const READ_BYTES_MAX: u64 = 16 << 10;
+/// A larger message in Snappy or Zstandard is not unpacked.
+const UNPACKED_BYTES_MAX: usize = 256 << 10;
+
+const OP_REPLY: u64 = 1;
+const OP_QUERY: u64 = 2004;
+const OP_COMPRESSED: u64 = 2012;
+const OP_MSG: u64 = 2013;
+const MORE_TO_COME: u32 = 2;
+
+/// Their value is a collection.
+const COLLECTION_COMMANDS: &str = "find insert update delete aggregate count distinct findAndModify getMore killCursors \
+    create drop createIndexes dropIndexes listIndexes collMod collStats mapReduce";
+const COMMANDS: &str = "hello isMaster ping bulkWrite commitTransaction abortTransaction endSessions explain buildInfo \
+    listCollections listDatabases dropDatabase renameCollection dbStats serverStatus getParameter getLog currentOp \
+    replSetHeartbeat replSetGetStatus replSetUpdatePosition createUser updateUser usersInfo";
+const LOGINS: &str = "saslStart saslContinue authenticate";
+
+/// From the server's `error_codes.yml`: bad values and rights, missing or existing things, duplicates and validation.
+const REJECTIONS: [i64; 15] = [2, 9, 13, 14, 18, 26, 28, 40, 43, 48, 59, 66, 85, 121, 11000];
+const TIMEOUTS: [i64; 2] = [50, 262];
+const CURSORS_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Mongodb {
+    /// The request whose reply is passing.
+    answering: Option<u64>,
+}
+
+/// The cursors that wait for new documents. A pool reads one on any of its connections.
+#[derive(Default)]
+struct Tailing(FxHashSet<i64>);
+
+struct Header {
+    length: u64,
+    id: u64,
+    /// The id of the request that it answers.
+    answers: u64,
+    operation: u64,
+}
+
+impl Header {
+    fn read(bytes: &[u8]) -> Result<Header, Step> {
+        let mut cursor = Cursor::new(bytes);
+        let length = cursor.little_endian(4)?;
+        require((HEADER_BYTES as u64 + 5..=MESSAGE_BYTES_MAX).contains(&length))?;
+        let (id, answers, operation) = (cursor.little_endian(4)?, cursor.little_endian(4)?, cursor.little_endian(4)?);
+        require([OP_REPLY, OP_QUERY, OP_COMPRESSED, OP_MSG].contains(&operation))?;
+        Ok(Header { length, id, answers, operation })
+    }
+}
+
+/// The operation inside a compressed message, and as much of its body as can be had.
+fn unpack(body: &[u8]) -> Option<(u64, Vec<u8>)> {
+    let (packed, mut plain) = (body.get(9..)?, Vec::new());
+    match body[8] {
+        0 => plain.extend(packed),
+        1 if snap::raw::decompress_len(packed).ok()? <= UNPACKED_BYTES_MAX => {
+            plain = snap::raw::Decoder::new().decompress_vec(packed).ok()?;
+        }
+        2 => _ = flate2::bufread::ZlibDecoder::new(packed).take(READ_BYTES_MAX).read_to_end(&mut plain),
+        3 => {
+            plain = zstd::bulk::decompress(packed, (little_endian(body, 4..8) as usize).min(UNPACKED_BYTES_MAX)).ok()?
+        }
+        _ => return None,
+    }
+    Some((little_endian(body, 0..4).into(), plain))
+}
+
+/// A message's main document, and the first of any that are sent beside it.
+fn documents(operation: u64, body: &[u8]) -> [Value<'_>; 2] {
+    fn after_name(bytes: &[u8], more: usize) -> Option<&[u8]> {
+        bytes.get(memchr::memchr(0, bytes)? + 1 + more..)
+    }
+    let (mut found, mut rest) = ([None; 2], body.get(4..).unwrap_or_default());
+    match operation {
+        OP_REPLY => found[0] = rest.get(16..),
+        OP_QUERY => found[0] = after_name(rest, 8),
+        _ => {
+            while let [kind @ (0 | 1), section @ ..] = rest {
+                let document =
+                    if *kind == 0 { Some(section) } else { section.get(4..).and_then(|it| after_name(it, 0)) };
+                found[usize::from(*kind)] = document;
+                rest = section.get(little_endian(section, 0..4) as usize..).unwrap_or_default();
+            }
+        }
+    }
+    found.map(|bytes| Value::document(bytes.unwrap_or_default()))
+}
+
+fn request(header: &Header, body: &[u8], head: &Head, calls: &mut Calls) {
+    let [command, beside] = documents(header.operation, body);
+    let command = command.get("$query").unwrap_or(command);
+    let (word, value) = command.members().next().unzip();
+    let word = word.unwrap_or_default();
+    let method = match listed(word, COLLECTION_COMMANDS) {
+        Some(name) => {
+            let collection = value.and_then(Value::text).or_else(|| command.get("collection")?.text());
+            calls.findings.names.of(name, Subject::Table, collection.unwrap_or_default())
+        }
+        None => listed(word, COMMANDS).or(listed(word, LOGINS).map(|_| "login")).unwrap_or(UNKNOWN).into(),
+    };
+    // A driver's heartbeat, which the server answers only when something changes.
+    if command.get("maxAwaitTimeMS").is_some() {
+        return;
+    }
+    let mut is_tailing =
+        || value.and_then(Value::number).is_some_and(|id| calls.findings.shared::<Tailing>().0.contains(&id));
+    let waits = word == b"getMore" && (command.get("maxTimeMS").is_some() || is_tailing());
+    let call = match header.operation == OP_MSG && little_endian(body, 0..4) & MORE_TO_COME != 0 {
+        true => calls.begin_one_way(method, head.at),
+        false => calls.begin(method, head.at),
+    };
+    (call.tag, call.exchange) = (header.id, if waits { Exchange::Wait } else { call.exchange });
+    call.add_bytes(Role::Client, header.length);
+    calls.search(Role::Client, |scanner| {
+        command
+            .members()
+            .skip(1)
+            .filter(|(name, _)| !name.starts_with(b"$"))
+            .for_each(|(_, value)| value.scan(1, scanner));
+        beside.scan(0, scanner);
+    });
+}
+
+fn judge(call: &mut Call, reply: Value) {
+    let of_write =
+        || reply.get("writeErrors").and_then(|errors| errors.get("0")).or_else(|| reply.get("writeConcernError"));
+    let has_failed =
+        reply.get("ok").and_then(Value::number) == Some(0) || reply.get("nErrors").and_then(Value::number) > Some(0);
+    let Some(error) = has_failed.then_some(reply).or_else(of_write) else { return call.succeed() };
+    let code = error.get("code").and_then(Value::number).unwrap_or(0);
+    let outcome = match code {
+        _ if REJECTIONS.contains(&code) => Outcome::Rejected,
+        _ if TIMEOUTS.contains(&code) => Outcome::GaveUp,
+        _ => Outcome::Error,
+    };
+    // Larger codes are places in the server's source.
+    call.fail(if (0..60_000).contains(&code) { code as u16 } else { 0 }, outcome);
+}
+
+/// The id of a reply's cursor, if that is a change stream's or stays open with nothing to give.
+fn tailing_cursor(reply: Value) -> Option<i64> {
+    let cursor = reply.get("cursor")?;
+    let is_empty = cursor.get("firstBatch").or(cursor.get("nextBatch"))?.members().next().is_none();
+    cursor.get("id")?.number().filter(|id| *id != 0 && (is_empty || cursor.get("postBatchResumeToken").is_some()))
+}
+
+impl Mongodb {
+    fn message(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Result<u64, Step> {
+        let mut header = Header::read(head.bytes)?;
+        let mut body = &head.wait_for(header.length.min(READ_BYTES_MAX))?[HEADER_BYTES..];
+        let unpacked;
+        if header.operation == OP_COMPRESSED {
+            (header.operation, unpacked) = unpack(body).unwrap_or_default();
+            body = &unpacked;
+        }
+        if role == Role::Client {
+            request(&header, body, head, calls);
+        } else if let Some(index) = calls.index_of(header.answers) {
+            let (call, [reply, _]) = (&mut calls.open[index], documents(header.operation, body));
+            (call.stage, self.answering) = (Stage::Answering, Some(header.answers));
+            call.add_bytes(role, header.length);
+            judge(call, reply);
+            // What the capture cut off may have held an error.
+            call.error.take_if(|failed| !*failed && (head.bytes.len() as u64) < header.length.min(READ_BYTES_MAX));
+            if let Some(id) = tailing_cursor(reply) {
+                let Tailing(cursors) = calls.findings.shared();
+                if cursors.len() >= CURSORS_MAX {
+                    cursors.clear();
+                }
+                cursors.insert(id);
+            }
+        }
+        Ok(header.length)
+    }
+}
+
+impl Recognise for Mongodb {
+    const PROTOCOL: Protocol = Protocol::Mongodb;
+
+    fn recognise(sample: &Sample) -> Match {
+        match Header::read(sample.bytes) {
+            Ok(Header { operation: OP_REPLY, .. }) => Match::No,
+            Ok(Header { answers: 0, .. }) => Match::CLIENT,
+            Ok(_) => Match::SERVER,
+            Err(step) => step.into(),
+        }
+    }
+}
+
+impl Parser for Mongodb {
+    fn resumes(&self, _role: Role, bytes: &[u8], _turned: bool) -> bool {
+        Header::read(bytes).is_ok()
+    }
+
+    fn head(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Step {
+        self.message(role, head, calls).into()
+    }
+
+    fn tail(&mut self, role: Role, calls: &mut Calls) {
+        match role {
+            Role::Client => calls.finish_one_way(),
+            Role::Server => calls.finish_tagged(self.answering.take()),
+        }
+    }
+
+    fn lose(&mut self, role: Role, _packet_seen: bool, calls: &mut Calls) {
+        if role == Role::Server {
+            calls.abandon_from(0);
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Traffic that no parser knows. It gives calls only once it has been answered and is plainly not noise.
+
+use crate::calls::{Calls, QUIET_NS};
+use crate::turns::{FULL_PACKET_BYTES, Part, Turns};
+use crate::{Chunk, Position, Role};
+
+/// How much of two messages' beginnings is compared, and how much must agree for both to be requests. Headers differ
+/// in a length and an id, while the parts of one request, such as FastCGI's records, agree in half at most.
+const OPENING_BYTES: usize = 12;
+const ALIKE_BYTES_MIN: usize = 8;
+/// Messages of a few bytes may need nearly as many to show that they are no noise.
+const NOISY_TURNS_MIN: u8 = 3;
+
+#[derive(Default)]
+pub(crate) struct UnknownProtocol {
+    sampled_bytes: u32,
+    high_bytes: u32,
+    trusted: bool,
+    /// How often the client was answered before that.
+    unread_turns: u8,
+    /// A second request was sent before the first was answered.
+    overlapped: bool,
+    /// A request that awaits that proof, and its size.
+    unproven: Option<(Position, u64)>,
+    /// How the request that awaits its answer began, unless its last packet was full.
+    opening: Option<[u8; OPENING_BYTES]>,
+    turns: Turns,
+}
+
+impl UnknownProtocol {
+    /// Ends that take turns with what looks like noise may be making encrypted calls.
+    pub fn is_passing_over(&self) -> bool {
+        !self.trusted && self.unread_turns >= NOISY_TURNS_MIN
+    }
+
+    pub fn undecided_since_ns(&self) -> Option<i64> {
+        self.unproven.map(|(at, _)| at.time_ns)
+    }
+
+    pub fn feed(&mut self, role: Role, chunk: &Chunk, begins_turn: bool, calls: &mut Calls) {
+        let bytes = chunk.wire_bytes();
+        if !self.trusted {
+            self.sample(chunk.bytes);
+        }
+        if self.overlaps(role, chunk, begins_turn) {
+            self.unproven = None;
+            self.overlapped = true;
+        }
+        if !self.trusted {
+            match (role, self.unproven.take()) {
+                (Role::Client, _) if begins_turn => self.unproven = Some((chunk.start(), bytes)),
+                (Role::Client, unproven) => self.unproven = unproven.map(|(at, earlier)| (at, earlier + bytes)),
+                (Role::Server, Some((at, asked))) if self.is_structured() => {
+                    self.trusted = true;
+                    self.turns.request("TCP".into(), Part { may_be_last_word: false, ..Part::plain(at, asked) }, calls);
+                }
+                (Role::Server, asked) => self.unread_turns = self.unread_turns.saturating_add(asked.is_some().into()),
+            }
+        }
+        match role {
+            // Which answer is whose cannot be told. A stream that is never answered is not worth a warning.
+            Role::Server if self.overlapped && (self.trusted || self.is_structured()) => self.turns.give_up(calls),
+            _ if !self.trusted => calls.count_unparsed(bytes),
+            Role::Client => self.turns.request("TCP".into(), Part::plain(chunk.start(), bytes), calls),
+            Role::Server => self.turns.response(bytes, QUIET_NS, calls),
+        }
+        calls.search(role, |scanner| scanner.text(chunk.bytes));
+    }
+
+    fn overlaps(&mut self, role: Role, chunk: &Chunk, begins_turn: bool) -> bool {
+        let opening = chunk.bytes.first_chunk().copied().filter(|_| role == Role::Client);
+        let earlier = self.opening.filter(|_| !begins_turn);
+        let may_be_whole = role == Role::Client && chunk.wire_bytes() < FULL_PACKET_BYTES;
+        self.opening = if begins_turn { opening } else { earlier }.filter(|_| may_be_whole);
+        let alike = |(first, second): ([u8; _], [u8; _])| first.iter().zip(second).filter(|(a, b)| *a == b).count();
+        earlier.zip(opening).map_or(0, alike) >= ALIKE_BYTES_MIN
+    }
+
+    fn sample(&mut self, bytes: &[u8]) {
+        if self.sampled_bytes < 4096 {
+            let sample = &bytes[..bytes.len().min(64)];
+            self.sampled_bytes += sample.len() as u32;
+            self.high_bytes += sample.iter().filter(|byte| !byte.is_ascii()).count() as u32;
+        }
+    }
+
+    /// Half of all random bytes have their top bit set, and few in text or in binary headers.
+    /// This asks for a shortfall of five standard deviations.
+    fn is_structured(&self) -> bool {
+        let shortfall = self.sampled_bytes.saturating_sub(2 * self.high_bytes);
+        shortfall > 0 && shortfall * shortfall >= 25 * self.sampled_bytes
+    }
+}

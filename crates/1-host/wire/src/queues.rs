@@ -1,0 +1,64 @@
+//! The two sides of a queue: `send TOPIC` at a producer, and `process TOPIC` at a consumer.
+
+use std::fmt;
+use std::hash::Hasher;
+
+use reqpath_records::{Exchange, Fingerprint};
+use siphasher::sip128::{Hasher128, SipHasher24};
+
+use crate::calls::Calls;
+use crate::names::Subject;
+use crate::{Call, Position, Role};
+
+/// How much of a message its key is made from, besides its size.
+pub(crate) const KEYED_BYTES: u64 = 1024;
+/// A consumer may be given any number of messages ahead. Later ones are not followed to their acknowledgement.
+pub(crate) const AWAITED_MAX: usize = 2048;
+
+/// What all agents of a cluster share, so that they give a message one key from which its content cannot be guessed.
+#[derive(Clone, Copy)]
+pub struct MessageSecret([u8; 16]);
+
+impl MessageSecret {
+    pub fn derive(credential: &[u8]) -> Self {
+        let mut hasher = SipHasher24::new();
+        hasher.write(credential);
+        MessageSecret(hasher.finish128().as_bytes())
+    }
+}
+
+impl fmt::Debug for MessageSecret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("MessageSecret(..)")
+    }
+}
+
+impl Calls<'_> {
+    /// One that the broker does not confirm has a span only at its producer, and ends with its last byte.
+    pub fn begin_send(&mut self, topic: &[u8], is_confirmed: bool, at: Position) -> &mut Call {
+        let method = self.findings.names.of("send", Subject::Topic, topic);
+        let call = self.begin(method, at);
+        (call.exchange, call.for_server) = (Exchange::Send, is_confirmed);
+        call.error = (!is_confirmed).then_some(false);
+        call
+    }
+
+    /// It has a span only at its consumer, which is the connection's client.
+    pub fn begin_process(&mut self, topic: &[u8], at: Position) -> &mut Call {
+        let method = self.findings.names.of("process", Subject::Topic, topic);
+        let call = self.begin(method, at);
+        (call.exchange, call.for_server) = (Exchange::Process, false);
+        call
+    }
+
+    /// `start` is as much of a message of this size as is in view. `route` is a hash of where it was sent.
+    pub fn read_message(&mut self, index: usize, route: u64, start: &[u8], bytes: u64) {
+        self.search_in(index, Role::Client, |scanner| scanner.body(start));
+        let keyed = start.get(..bytes.min(KEYED_BYTES) as usize);
+        self.open[index].message_key = self.findings.message_secret.zip(keyed).map(|(MessageSecret(secret), keyed)| {
+            let mut hasher = SipHasher24::new_with_key(&secret);
+            [&route.to_le_bytes(), &bytes.to_le_bytes(), keyed].into_iter().for_each(|part| hasher.write(part));
+            Fingerprint::of(hasher.finish())
+        });
+    }
+}

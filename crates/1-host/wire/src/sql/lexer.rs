@@ -1,0 +1,155 @@
+//! Cuts SQL into tokens, and drops its comments and the text of its literals.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Dialect {
+    Postgres,
+    Mysql,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Token<'a> {
+    Word(&'a [u8]),
+    /// An identifier in quotes.
+    Quoted(&'a [u8]),
+    /// Or a parameter's placeholder.
+    Literal,
+    Sign(u8),
+    /// The rest is not in view.
+    Cut,
+    /// The rest has more than one reading, or none.
+    Unclear,
+}
+
+impl Token<'_> {
+    pub fn among(self, words: &'static str) -> Option<&'static str> {
+        if let Token::Word(word) = self { crate::listed(word, words) } else { None }
+    }
+}
+
+/// Gives each token with whether a space or a comment stands before it.
+#[derive(Clone)]
+pub(super) struct Lexer<'a> {
+    pub rest: &'a [u8],
+    pub dialect: Dialect,
+    pub is_cut: bool,
+}
+
+fn is_in_word(byte: &u8) -> bool {
+    byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$')
+}
+
+impl<'a> Lexer<'a> {
+    fn take_while(&mut self, belongs: impl Fn(&u8) -> bool) -> &'a [u8] {
+        let taken;
+        (taken, self.rest) = self.rest.split_at(self.rest.iter().take_while(|byte| belongs(byte)).count());
+        taken
+    }
+
+    /// `None` if a comment does not end.
+    fn skip_space(&mut self) -> Option<()> {
+        let is_mysql = self.dialect == Dialect::Mysql;
+        let is_in_line = |byte: &u8| *byte != b'\n' && (is_mysql || *byte != b'\r');
+        loop {
+            self.rest = self.rest.trim_ascii_start();
+            match self.rest {
+                [b'-', b'-', rest @ ..] if !is_mysql || rest.first().is_none_or(|next| *next <= b' ') => {
+                    self.take_while(is_in_line);
+                }
+                [b'#', ..] if is_mysql => _ = self.take_while(is_in_line),
+                [b'/', b'*', rest @ ..] => {
+                    let mut depth = 1;
+                    self.rest = rest;
+                    while depth > 0 {
+                        (depth, self.rest) = match self.rest {
+                            [b'*', b'/', rest @ ..] => (depth - 1, rest),
+                            [b'/', b'*', rest @ ..] if !is_mysql => (depth + 1, rest),
+                            // MySQL runs what is in such a comment, so a string there may hold `*/`.
+                            [b'\'' | b'"', ..] if is_mysql && matches!(rest, [b'!' | b'+', ..] | [b'M', b'!', ..]) => {
+                                return None;
+                            }
+                            rest => (depth, rest.get(1..)?),
+                        };
+                    }
+                }
+                _ => return Some(()),
+            }
+        }
+    }
+
+    /// Whether a backslash escapes depends on the session's settings, unless it is `known` to. So a quote that only
+    /// one of the two readings takes for the end gives `None`.
+    fn quoted(&mut self, escapes_are_known: bool) -> Option<&'a [u8]> {
+        let (quote, text) = self.rest.split_first()?;
+        let mut end = 0;
+        loop {
+            end += memchr::memchr(*quote, &text[end..])?;
+            let is_escaped = text[..end].iter().rev().take_while(|byte| **byte == b'\\').count() % 2 == 1;
+            match text.get(end + 1) {
+                _ if is_escaped => end += escapes_are_known.then_some(1)?,
+                Some(next) if next == quote => end += 2,
+                _ => break,
+            }
+        }
+        self.rest = &text[end + 1..];
+        Some(&text[..end])
+    }
+
+    /// PostgreSQL's `$1`, or `$tag$text$tag$`.
+    fn dollar(&mut self) -> Option<()> {
+        let all = self.rest;
+        self.rest = &all[1..];
+        if self.take_while(u8::is_ascii_digit).is_empty() {
+            let tag = all.get(..self.take_while(|byte| is_in_word(byte) && *byte != b'$').len() + 2)?;
+            let end = memchr::memmem::find(&all[tag.len()..], tag).filter(|_| tag.ends_with(b"$"))?;
+            self.rest = &all[end + 2 * tag.len()..];
+        }
+        Some(())
+    }
+
+    fn token(&mut self) -> Option<Token<'a>> {
+        let is_mysql = self.dialect == Dialect::Mysql;
+        match *self.rest.first()? {
+            b'"' if !is_mysql => self.quoted(false).map(Token::Quoted),
+            b'`' if is_mysql => self.quoted(false).map(Token::Quoted),
+            b'\'' | b'"' => self.quoted(false).map(|_| Token::Literal),
+            b'$' if !is_mysql => self.dollar().map(|()| Token::Literal),
+            b'0'..=b'9' => Some(self.take_while(|byte| is_in_word(byte) || *byte == b'.')).map(|_| Token::Literal),
+            first if is_in_word(&first) => {
+                let word = self.take_while(is_in_word);
+                let is_prefix = word.len() == 1 || first == b'_';
+                match self.rest {
+                    [b'\'', ..] if is_prefix => {
+                        self.quoted(!is_mysql && b"eE".contains(&first)).map(|_| Token::Literal)
+                    }
+                    _ if word.eq_ignore_ascii_case(b"true") || word.eq_ignore_ascii_case(b"false") => {
+                        Some(Token::Literal)
+                    }
+                    _ => Some(Token::Word(word)),
+                }
+            }
+            sign if sign.is_ascii_punctuation() => self.rest.split_off_first().map(|_| Token::Sign(sign)),
+            _ => None,
+        }
+    }
+}
+
+impl<'a> Iterator for Lexer<'a> {
+    type Item = (bool, Token<'a>);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let before = self.rest.len();
+        let skipped = self.skip_space();
+        if skipped.is_some() && self.rest.is_empty() && !self.is_cut {
+            return None;
+        }
+        let is_spaced = self.rest.len() < before;
+        let token = skipped.and_then(|()| self.token()).filter(|_| !(self.is_cut && self.rest.is_empty()));
+        Some((
+            is_spaced,
+            token.unwrap_or_else(|| {
+                self.rest = &[];
+                if std::mem::take(&mut self.is_cut) { Token::Cut } else { Token::Unclear }
+            }),
+        ))
+    }
+}

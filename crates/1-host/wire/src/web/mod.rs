@@ -1,0 +1,77 @@
+//! What travels on HTTP of any version, and has its name or outcome in the bodies.
+
+mod graphql;
+pub(crate) mod grpc;
+mod trailer;
+
+use rustc_hash::FxHashMap;
+
+use self::graphql::Graphql;
+pub(crate) use self::graphql::is_endpoint as is_graphql_endpoint;
+pub(crate) use self::trailer::Framing;
+use self::trailer::Trailer;
+use crate::Role;
+use crate::calls::Calls;
+
+/// On one connection. A call beyond these has only what its headers say.
+const CALLS_MAX: usize = 1024;
+/// What a reader holds, roughly.
+const READER_BYTES: usize = 2048;
+
+enum Reader {
+    Graphql(Graphql),
+    Trailer(Trailer),
+}
+
+/// The readers of a connection's open calls, by the call's number.
+#[derive(Default)]
+pub(crate) struct Bodies(FxHashMap<u64, Reader>);
+
+impl Bodies {
+    /// For the newest call.
+    pub fn expect_graphql(&mut self, target: &[u8], calls: &mut Calls) {
+        let index = calls.open.len() - 1;
+        let reader = Graphql::new(target, &mut calls.open[index], &mut calls.findings.names);
+        self.insert(index, Reader::Graphql(reader), calls);
+    }
+
+    /// For a response whose code comes at the end of its body.
+    pub fn expect_trailer(&mut self, index: usize, framing: Framing, calls: &mut Calls) {
+        (calls.open[index].status, calls.open[index].error) = (0, None);
+        self.insert(index, Reader::Trailer(Trailer::new(framing)), calls);
+    }
+
+    fn insert(&mut self, index: usize, reader: Reader, calls: &Calls) {
+        if self.0.len() >= calls.open.len() {
+            self.0.retain(|number, _| calls.open.binary_search_by_key(number, |call| call.number).is_ok());
+        }
+        if self.0.len() < CALLS_MAX {
+            self.0.insert(calls.open[index].number, reader);
+        }
+    }
+
+    pub fn read(&mut self, index: usize, role: Role, bytes: &[u8], calls: &mut Calls) {
+        calls.search_in(index, role, |scanner| scanner.body(bytes));
+        let call = &mut calls.open[index];
+        match self.0.get_mut(&call.number) {
+            Some(Reader::Graphql(reader)) => reader.read(role, bytes, call, &mut calls.findings.names),
+            Some(Reader::Trailer(reader)) if role == Role::Server => {
+                call.has_streamed |= !bytes.is_empty();
+                reader.read(bytes);
+            }
+            _ => {}
+        }
+    }
+
+    /// The response is whole.
+    pub fn conclude(&mut self, index: usize, calls: &mut Calls) {
+        let call = &mut calls.open[index];
+        if let Some(Reader::Trailer(reader)) = self.0.remove(&call.number) {
+            reader.code().into_iter().for_each(|code| grpc::set_code(call, code));
+        }
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.0.len() * READER_BYTES
+    }
+}
