@@ -10,7 +10,7 @@ use reqpath_consensus::Replica;
 use reqpath_ingest::Ingest;
 use reqpath_pipeline::Pipeline;
 use reqpath_platform::{Class, Platform, Service, owned};
-use reqpath_store::Traces;
+use reqpath_store::{Codec, Traces};
 use tokio::task::JoinSet;
 
 use crate::health::{NodeHealth, Reporter};
@@ -76,7 +76,7 @@ impl Node {
         }
         let addresses = (config.peer_address.clone(), config.url.clone());
         let pipeline =
-            Arc::new(Pipeline::start(platform.clone(), catalog.clone(), blobs.clone(), addresses, &mut tasks));
+            Arc::new(Pipeline::start(platform.clone(), catalog.clone(), blobs.clone(), &Codec, addresses, &mut tasks));
         let (ingest, ingesting) =
             Ingest::new(platform.clone(), catalog.clone(), blobs.with_class(Class::Acknowledgement));
         tasks.spawn(owned(ingesting));

@@ -36,6 +36,7 @@ use reqpath_assemble::Assembler;
 use reqpath_blobs::Blobs;
 use reqpath_catalog::Catalog;
 use reqpath_platform::{NodeId, Platform, Service, owned};
+use reqpath_segments::SegmentCodec;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
@@ -53,6 +54,7 @@ struct Context {
     platform: Platform,
     catalog: Catalog,
     blobs: Blobs,
+    codec: &'static dyn SegmentCodec,
     node: NodeId,
     /// Drawn again to give up a seat.
     incarnation: AtomicU64,
@@ -84,6 +86,7 @@ impl Pipeline {
         platform: Platform,
         catalog: Catalog,
         blobs: Blobs,
+        codec: &'static dyn SegmentCodec,
         (address, url): (String, String),
         tasks: &mut JoinSet<()>,
     ) -> Self {
@@ -102,6 +105,7 @@ impl Pipeline {
             platform,
             catalog,
             blobs,
+            codec,
         });
         context.platform.network.serve(Service::Assemble, context.exchange.clone());
         tasks.spawn(owned(stay::run(context.clone())));

@@ -18,7 +18,7 @@ use reqpath_assemble::Origin;
 use reqpath_blobs::NewBlob;
 use reqpath_catalog::{Command, ProposeError, Rejection, Seal, State};
 use reqpath_records::{FINAL_WITHIN_NS, Seats, Trace, TraceId};
-use reqpath_store::EncodedSegment;
+use reqpath_segments::{EncodedSegment, SegmentCodec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -177,7 +177,8 @@ async fn encode(stay: &Stay, mut lot: Lot) -> EncodedLot {
         stay.tell_assembler(Input::GatherAgain(lost.into_iter().map(|(_, origin)| origin).collect()));
         (lot.traces, lot.origins) = kept.into_iter().unzip();
     }
-    context.busy.encoding.time(context.platform.compute(move || lot.encode(ahead_ns))).await
+    let codec = context.codec;
+    context.busy.encoding.time(context.platform.compute(move || lot.encode(codec, ahead_ns))).await
 }
 
 impl Lot {
@@ -198,7 +199,7 @@ impl Lot {
         }
     }
 
-    fn encode(mut self, ahead_ns: i64) -> EncodedLot {
+    fn encode(mut self, codec: &dyn SegmentCodec, ahead_ns: i64) -> EncodedLot {
         let change_ns = ahead_ns - std::mem::replace(&mut self.ahead_ns, ahead_ns);
         if change_ns != 0 {
             self.traces.iter_mut().for_each(|trace| move_to_wall_time(trace, change_ns));
@@ -207,7 +208,7 @@ impl Lot {
         let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
         let traces_per_task = traces.len().div_ceil(spans.div_ceil(TASK_SPANS_MAX).max(1)).max(1);
         // A single task stays on this thread, since waking the pool costs more than it saves.
-        let segments = traces.par_chunks(traces_per_task).flat_map_iter(reqpath_store::encode).collect();
+        let segments = traces.par_chunks(traces_per_task).flat_map_iter(|traces| codec.encode(traces)).collect();
         let receipt = Receipt::of(traces);
         EncodedLot { lot: self, segments, receipt }
     }

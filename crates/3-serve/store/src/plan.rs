@@ -2,13 +2,10 @@
 
 use reqpath_blobs::NewBlob;
 use reqpath_records::Name;
+use reqpath_segments::SEGMENT_BYTES;
 
 use crate::{Bounds, Run, Segment, SegmentCommand, SegmentSummary, SegmentTable};
 
-const SEGMENT_BYTES: u64 = 64 << 20;
-/// Merging sends every byte to two more nodes, so a segment of this size is left as it is: after no merge, after one,
-/// and after more.
-const LARGE_BYTES: [u64; 3] = [256 << 10, 2 << 20, SEGMENT_BYTES / 2];
 /// A run of fewer segments has been merged before, and may be merged with its neighbours.
 const BUSY_RUN_SEGMENTS_MIN: u32 = 64;
 /// These two bound a plan's memory.
@@ -166,13 +163,6 @@ fn groups<'a>(mut run: &'a [Segment], limits: &Limits) -> impl Iterator<Item = (
         let group = run.split_off(..fitting)?;
         Some((group, !run.is_empty() || fitting == INPUTS_MAX))
     })
-}
-
-impl Segment {
-    /// Whether it is worth leaving alone. Thinned segments are kept too long for that.
-    pub fn is_large(&self) -> bool {
-        self.thinned_at.is_none() && self.summary.bytes >= LARGE_BYTES[usize::from(self.level).min(2)]
-    }
 }
 
 impl Limits {

@@ -1,12 +1,25 @@
-//! Reads a whole segment.
+//! Whole segments, as the pipeline writes and reads them.
 
 use reqpath_records::Trace;
+use reqpath_segments::{EncodedSegment, SegmentCodec};
 
 use crate::Segment;
 use crate::format::body::Dictionary;
 use crate::format::head::{Head, slice};
 use crate::format::rows::{Selection, decode_rows};
 use crate::format::{Corrupt, read_page};
+
+pub struct Codec;
+
+impl SegmentCodec for Codec {
+    fn encode(&self, traces: &[Trace]) -> Vec<EncodedSegment> {
+        crate::encode(traces)
+    }
+
+    fn for_each_trace(&self, segment: &Segment, bytes: &[u8], visit: &mut dyn FnMut(Trace)) -> Result<(), Corrupt> {
+        for_each_trace(segment, bytes, visit)
+    }
+}
 
 /// The traces have no stamps.
 pub fn for_each_trace(segment: &Segment, bytes: &[u8], mut visit: impl FnMut(Trace)) -> Result<(), Corrupt> {

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Writes a fixture into the new folder $2 with the program $1: the data of a one-node cluster that was killed with
-# spans still pending, the traces that it had shown before, and its ledger. Add one whenever a stored format changes.
+# spans still pending, the traces that it had shown before, a cursor after their first 100 spans, and its ledger.
+# Add one whenever a stored format changes.
 set -euo pipefail
 reqpath=$(realpath "$1")
 port=${PORT:-9900}
@@ -17,6 +18,7 @@ until "$reqpath" status >/dev/null 2>&1; do sleep 0.2; done
 agents=$!
 until [[ -f node-1/consensus/snapshot ]]; do sleep 1; done
 sleep 25
+curl --fail --silent --noproxy "*" --output /dev/null --write-out "%header{reqpath-next}" "$REQPATH_FROM/api/v1/export?limit=100" >"$fixture/cursor"
 "$reqpath" export --out "$fixture/traces.jsonl.zst"
 kill -KILL $agents
 sleep 0.3

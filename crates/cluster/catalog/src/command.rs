@@ -6,7 +6,7 @@ use std::ops::Range;
 use reqpath_blobs::{AdmitError, BlobCommand, NewBlob};
 use reqpath_platform::NodeId;
 use reqpath_records::{Name, Seat, StreamId, StreamReport};
-use reqpath_store::{SegmentCommand, SegmentSummary};
+use reqpath_segments::{SegmentCommand, SegmentSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::SettingsCommand;

@@ -7,7 +7,7 @@ use reqpath_consensus::Applied;
 use reqpath_platform::NodeId;
 use reqpath_platform::tagged::Unreadable;
 use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS, Seat};
-use reqpath_store::{SegmentCommand, SegmentTable};
+use reqpath_segments::{SegmentCommand, SegmentTable};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Decision, Progress, Rejection, Reply, Seal};

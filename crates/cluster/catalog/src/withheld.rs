@@ -4,7 +4,7 @@
 //! sight until that stamp is due, which takes at most 10 s.
 
 use reqpath_blobs::BlobId;
-use reqpath_store::{SegmentSummary, SegmentTable};
+use reqpath_segments::{SegmentSummary, SegmentTable};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use reqpath_blobs::BlobId;
 use reqpath_records::status::Ledger;
-use reqpath_store::{Segment, SegmentCommand};
+use reqpath_segments::{Segment, SegmentCommand};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{MISSING, WRITTEN_OFF, add_count, take_count};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use reqpath_catalog::State;
 use reqpath_records::{Batch, Name, SECOND_NS, SpanId};
-use reqpath_store::{Segment, for_each_trace};
+use reqpath_segments::Segment;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Books, Stored};
@@ -63,15 +63,16 @@ async fn find<T: Send + 'static>(
     segments: Vec<Segment>,
     pick: impl Fn(Name, SpanId) -> Option<T> + Send + Sync + 'static,
 ) -> Result<Vec<T>> {
-    let (mut all, pick) = (Vec::new(), Arc::new(pick));
+    let (mut all, pick, codec) = (Vec::new(), Arc::new(pick), context.codec);
     for segment in segments {
         let (bytes, pick) = (context.blobs.read(segment.blob, 0..segment.summary.bytes).await?, pick.clone());
         let look = move || {
             let mut found = Vec::new();
-            for_each_trace(&segment, &bytes, |trace| {
-                found.extend(trace.spans.iter().filter_map(|it| pick(it.span.instance.host(), it.span.id)));
-            })
-            .map(|()| found)
+            codec
+                .for_each_trace(&segment, &bytes, &mut |trace| {
+                    found.extend(trace.spans.iter().filter_map(|it| pick(it.span.instance.host(), it.span.id)));
+                })
+                .map(|()| found)
         };
         all.extend(context.platform.compute_bulk(look).await?);
     }

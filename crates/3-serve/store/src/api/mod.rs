@@ -89,34 +89,4 @@ pub struct Services {
     pub partial: Option<Partial>,
 }
 
-/// Gives a cursor a text form, its fields joined by dots, which is also its serialized form.
-macro_rules! text_cursor {
-    ($type:ident) => {
-        impl std::fmt::Display for $type {
-            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                f.write_str(&self.text())
-            }
-        }
-        impl std::str::FromStr for $type {
-            type Err = String;
-
-            fn from_str(text: &str) -> Result<Self, String> {
-                $type::from_fields(&Vec::from_iter(text.split('.'))).ok_or_else(|| format!("{text:?} is not a cursor"))
-            }
-        }
-        impl From<$type> for String {
-            fn from(cursor: $type) -> String {
-                cursor.to_string()
-            }
-        }
-        impl TryFrom<String> for $type {
-            type Error = String;
-
-            fn try_from(text: String) -> Result<Self, String> {
-                text.parse()
-            }
-        }
-    };
-}
-text_cursor!(SearchCursor);
-text_cursor!(ExportCursor);
+reqpath_segments::text_cursor!(SearchCursor);

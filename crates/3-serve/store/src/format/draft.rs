@@ -1,7 +1,7 @@
 //! A segment that is being written, from new traces or from other segments.
 
-use bytes::Bytes;
 use reqpath_records::{Name, Trace};
+pub(crate) use reqpath_segments::EncodedSegment;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::body::{EncodedPart, encode_part};
@@ -15,12 +15,6 @@ use crate::{Coverage, Operation, SegmentSummary, TraceSummary};
 
 /// A part ends with the trace that reaches this many spans.
 pub(crate) const PART_SPANS: usize = 400_000;
-
-#[derive(Clone, Debug)]
-pub struct EncodedSegment {
-    pub bytes: Bytes,
-    pub summary: SegmentSummary,
-}
 
 /// One segment, or several for very many traces. It works on the calling thread alone.
 ///

@@ -1,19 +1,17 @@
 //! The bytes of a segment. `docs/internals/storage.md` shows the layout.
 
-mod bits;
 pub(crate) mod body;
 pub(crate) mod draft;
 pub(crate) mod head;
 pub(crate) mod index;
-pub(crate) mod listed;
 pub(crate) mod names;
-pub(crate) mod packing;
 pub(crate) mod rows;
 pub(crate) mod travelling;
 
-use std::borrow::Cow;
 use std::cell::RefCell;
 
+pub use reqpath_segments::Corrupt;
+pub(crate) use reqpath_segments::{bits, packing};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zstd::bulk::{Compressor, Decompressor};
@@ -24,18 +22,6 @@ const ZSTD_LEVEL: i32 = 1;
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(ZSTD_LEVEL).expect("a valid level"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("unreadable segment: {0}")]
-pub struct Corrupt(Cow<'static, str>);
-
-impl Corrupt {
-    pub(crate) const BAD_REFERENCE: Corrupt = Corrupt(Cow::Borrowed("a reference leads nowhere"));
-
-    fn new(cause: impl ToString) -> Self {
-        Corrupt(cause.to_string().into())
-    }
 }
 
 /// A compressed value, then bytes that are kept as they are.

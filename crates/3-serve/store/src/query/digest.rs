@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use reqpath_records::SECOND_NS;
+use reqpath_segments::RUN_SEQUENCES;
 use rustc_hash::FxHashSet;
 use xxhash_rust::xxh3::{Xxh3DefaultBuilder, xxh3_64_with_seed};
 
@@ -18,7 +19,6 @@ use crate::format::draft::sorted;
 use crate::format::rows::Selection;
 use crate::format::{Corrupt, read_page, write_page};
 use crate::rollup::{Cells, Detail, Scope, Window};
-use crate::runs::RUN_SEQUENCES;
 use crate::{Bounds, OPERATION_GRAIN_NS, Operation, Segment, SegmentTable};
 
 /// The newest runs have digests of this many commits each.
@@ -45,12 +45,10 @@ const WARMED: [(Detail, Grain); 6] = [
 
 type Digest = Vec<(Detail, Bounds, Bytes)>;
 
-impl SegmentTable {
-    /// The runs before the one of this number have had time to get their digests.
-    pub(super) fn first_fresh_run(&self) -> u64 {
-        let since_ns = self.clock().cluster_ns().unwrap_or(0).saturating_sub(WARMING_NS);
-        self.runs().rfind(|run| run.sealed_ns.max <= since_ns).map_or(0, |run| run.number + 1)
-    }
+/// The runs before the one of this number have had time to get their digests.
+pub(super) fn first_fresh_run(table: &SegmentTable) -> u64 {
+    let since_ns = table.clock().cluster_ns().unwrap_or(0).saturating_sub(WARMING_NS);
+    table.runs().rfind(|run| run.sealed_ns.max <= since_ns).map_or(0, |run| run.number + 1)
 }
 
 /// Cuts neighbours into those that share a digest, and single ones.

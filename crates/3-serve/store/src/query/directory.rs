@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use reqpath_segments::RUN_SEQUENCES;
 use rustc_hash::FxHashMap;
 
 use super::Outcome;
 use crate::format::draft::sorted;
-use crate::runs::RUN_SEQUENCES;
 use crate::{Bounds, Operation, Segment, SegmentTable};
 
 /// A node that has just started may have hours of the peak to read.

@@ -244,7 +244,7 @@ impl<B: Backend> Traces for Engine<B> {
     async fn services(&self, from_ns: i64, until_ns: i64) -> Result<Services, QueryError> {
         let range_ns = Bounds::between(Some(from_ns), Some(until_ns));
         let read = |table: &SegmentTable| {
-            (self.directory.lock().unknown(table, range_ns), table.start_ns(), table.first_fresh_run())
+            (self.directory.lock().unknown(table, range_ns), table.start_ns(), digest::first_fresh_run(table))
         };
         let ((unknown, is_cut), stored_ns, first_fresh_run) = self.backend.table(read).await?;
         let outcome = self.backend.run(&Task(Work::Operations(first_fresh_run)), unknown.clone()).await;
@@ -259,7 +259,8 @@ impl<B: Backend> Traces for Engine<B> {
         let window = Window::new(query)?;
         let attempt = || async {
             let select = |table: &SegmentTable| {
-                let task = Task(Work::Rollup(Window { first_fresh_run: table.first_fresh_run(), ..window.clone() }));
+                let task =
+                    Task(Work::Rollup(Window { first_fresh_run: digest::first_fresh_run(table), ..window.clone() }));
                 (task.select(table), task)
             };
             let (runs, task) = self.backend.table(select).await?;

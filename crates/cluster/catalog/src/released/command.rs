@@ -5,7 +5,7 @@ use std::ops::Range;
 use reqpath_blobs::{BlobCommand, NewBlob};
 use reqpath_platform::NodeId;
 use reqpath_records::{Name, StreamId, StreamReport};
-use reqpath_store::{SegmentCommand, SegmentSummary};
+use reqpath_segments::{SegmentCommand, SegmentSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::{Cost, Join};

@@ -4,7 +4,7 @@ use reqpath_blobs::{BUCKET, NewBlob};
 use reqpath_catalog::*;
 use reqpath_consensus::Member;
 use reqpath_platform::NodeId;
-use reqpath_store::SegmentSummary;
+use reqpath_segments::SegmentSummary;
 
 use crate::rig::Rig;
 

@@ -6,7 +6,7 @@ use reqpath_blobs::{AdmitError, BlobId, NewBlob};
 use reqpath_catalog::State;
 use reqpath_consensus::State as _;
 use reqpath_platform::NodeId;
-use reqpath_store::{RetentionClock, Segment, SegmentTotals};
+use reqpath_segments::{RetentionClock, Segment, SegmentTotals};
 
 const BLOB_TABLE: &[u8] = include_bytes!("../../../blobs/tests/fixtures/table-v1");
 /// The blobs themselves follow the table.

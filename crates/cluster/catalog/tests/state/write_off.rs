@@ -1,7 +1,7 @@
 use reqpath_blobs::{BlobCommand, BlobId};
 use reqpath_catalog::{Command, Intake, Rejection, Reply, Seal, Start};
 use reqpath_platform::NodeId;
-use reqpath_store::SegmentSummary;
+use reqpath_segments::SegmentSummary;
 
 use crate::rig::Rig;
 

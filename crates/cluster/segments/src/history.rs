@@ -116,7 +116,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
-    use crate::api::Giver;
+    use crate::cursor::Giver;
 
     /// A history, and which commit took each number.
     #[derive(Clone, Default)]

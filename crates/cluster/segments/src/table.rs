@@ -9,11 +9,15 @@ use reqpath_blobs::{BlobId, NewBlob};
 use reqpath_records::{Name, SECOND_NS, Trace, TraceId};
 use serde::{Deserialize, Serialize};
 
-use crate::api::Giver;
+use crate::cursor::Giver;
 use crate::history::{History, Leg};
 use crate::runs::{Run, Runs};
 use crate::{Bounds, Coverage, ExportCursor, RetentionClock, SegmentSummary};
 
+pub const SEGMENT_BYTES: u64 = 64 << 20;
+/// Merging sends every byte to two more nodes, so a segment of this size is left as it is: after no merge, after one,
+/// and after more.
+const LARGE_BYTES: [u64; 3] = [256 << 10, 2 << 20, SEGMENT_BYTES / 2];
 /// A running cluster publishes several times a second, and even a change of its leader takes less than this.
 const STEADY_STEP_NS: Range<i64> = 0..3 * SECOND_NS;
 
@@ -50,13 +54,18 @@ pub struct Segment {
 }
 
 impl Segment {
+    /// Whether it is worth leaving alone. Thinned segments are kept too long for that.
+    pub fn is_large(&self) -> bool {
+        self.thinned_at.is_none() && self.summary.bytes >= LARGE_BYTES[usize::from(self.level).min(2)]
+    }
+
     /// The stamp that its traces are still to be given.
-    pub(crate) fn stamp_ns(&self) -> Option<i64> {
+    pub fn stamp_ns(&self) -> Option<i64> {
         (self.level == 0 && self.sealed_ns.min == self.sealed_ns.max).then_some(self.sealed_ns.min)
     }
 
     /// Whether that stamp makes any trace late, which the segment's index and roll-ups cannot know.
-    pub(crate) fn hides_lateness(&self) -> bool {
+    pub fn hides_lateness(&self) -> bool {
         self.stamp_ns().is_some_and(|sealed_ns| Trace::is_late(self.summary.coverage.end_ns.min, sealed_ns))
     }
 }
@@ -112,8 +121,7 @@ pub struct Effects {
 }
 
 impl SegmentTable {
-    #[cfg(test)]
-    pub(crate) fn of(segments: Vec<Segment>) -> Self {
+    pub fn of(segments: Vec<Segment>) -> Self {
         let mut table = SegmentTable::default();
         for segment in segments {
             table.totals.add(&segment.summary);
@@ -155,7 +163,7 @@ impl SegmentTable {
     }
 
     /// With empty bounds, traces keep whatever stamps they were encoded with.
-    pub(crate) fn reveal(&mut self, through_index: u64, sealed_ns: Bounds) {
+    pub fn reveal(&mut self, through_index: u64, sealed_ns: Bounds) {
         let ready = self.unpublished.partition_point(|&(index, ..)| index <= through_index);
         for (_, blob, summary) in Vec::from_iter(self.unpublished.drain(..ready)) {
             self.show(blob, summary, sealed_ns);
@@ -261,7 +269,7 @@ impl SegmentTable {
     }
 
     /// The segments that end at or after this number, and whose coverage is wanted.
-    pub(crate) fn covering_from(
+    pub fn covering_from(
         &self,
         sequence: u64,
         is_wanted: impl Fn(&Coverage) -> bool + Copy,
@@ -277,7 +285,7 @@ impl SegmentTable {
         self.visible.within(first..end.max(first)).filter(move |segment| segment.last_sequence >= start)
     }
 
-    pub(crate) fn cursor_at(&self, sequence: u64, cluster: u64) -> ExportCursor {
+    pub fn cursor_at(&self, sequence: u64, cluster: u64) -> ExportCursor {
         let present = self.present();
         let giver = Some(Giver { cluster, given_ns: present.began_ns, trail: self.history.trail(present) });
         ExportCursor { sequence, id: TraceId(0), spans_expired: present.spans_expired, giver }
@@ -285,14 +293,14 @@ impl SegmentTable {
 
     /// Moves a cursor back if it has gone into a history that a restore has undone, or is of a cluster that this one
     /// has replaced. `None` if it is of one that has run beside this.
-    pub(crate) fn place(&self, cursor: ExportCursor, cluster: u64) -> Option<ExportCursor> {
+    pub fn place(&self, cursor: ExportCursor, cluster: u64) -> Option<ExportCursor> {
         let is_foreign = |giver: Giver| giver.cluster != cluster && !self.history.is_all_after(giver.given_ns);
         let placed = self.history.place(cursor, self.present());
         (!cursor.giver.is_some_and(is_foreign) && placed.sequence <= self.next_sequence()).then_some(placed)
     }
 
     /// Whether retention has removed traces ahead of the cursor since it was given out.
-    pub(crate) fn has_overtaken(&self, cursor: ExportCursor, wants_only_failed: bool) -> bool {
+    pub fn has_overtaken(&self, cursor: ExportCursor, wants_only_failed: bool) -> bool {
         let is_news = |thinned_at: Option<u64>| !wants_only_failed && thinned_at > Some(cursor.spans_expired);
         let dropped = self.dropped_sequence >= cursor.sequence && self.dropped_at > cursor.spans_expired;
         let first_run = self.touching(cursor.sequence..u64::MAX).next().map_or(u64::MAX, |first| first.run());
@@ -316,11 +324,11 @@ impl SegmentTable {
     }
 
     /// The times of all visible traces.
-    pub(crate) fn start_ns(&self) -> Bounds {
+    pub fn start_ns(&self) -> Bounds {
         self.runs().fold(Bounds::default(), |all, run| all.union(run.coverage.start_ns))
     }
 
-    pub(crate) fn next_sequence(&self) -> u64 {
+    pub fn next_sequence(&self) -> u64 {
         self.last_sequence + 1
     }
 }

@@ -48,7 +48,7 @@ impl RetentionClock {
     }
 
     /// The last time that it was told.
-    pub(crate) fn cluster_ns(&self) -> Option<i64> {
+    pub fn cluster_ns(&self) -> Option<i64> {
         self.cluster_ns
     }
 

@@ -18,24 +18,24 @@ impl Default for Bounds {
 }
 
 impl Bounds {
-    pub(crate) fn at(time_ns: i64) -> Self {
+    pub fn at(time_ns: i64) -> Self {
         Bounds { min: time_ns, max: time_ns }
     }
 
-    pub(crate) fn between(from_ns: Option<i64>, until_ns: Option<i64>) -> Self {
+    pub fn between(from_ns: Option<i64>, until_ns: Option<i64>) -> Self {
         Bounds { min: from_ns.unwrap_or(i64::MIN), max: until_ns.map_or(i64::MAX, |until| until.saturating_sub(1)) }
     }
 
-    pub(crate) fn union(self, other: Bounds) -> Self {
+    pub fn union(self, other: Bounds) -> Self {
         Bounds { min: self.min.min(other.min), max: self.max.max(other.max) }
     }
 
-    pub(crate) fn overlaps(self, other: Bounds) -> bool {
+    pub fn overlaps(self, other: Bounds) -> bool {
         self.min.max(other.min) <= self.max.min(other.max)
     }
 
     /// How much of this lies in bounds that overlap it.
-    pub(crate) fn share_in(self, other: Bounds) -> f64 {
+    pub fn share_in(self, other: Bounds) -> f64 {
         let length = |min: i64, max: i64| max.abs_diff(min) as f64 + 1.0;
         length(self.min.max(other.min), self.max.min(other.max)) / length(self.min, self.max)
     }
@@ -57,7 +57,7 @@ pub struct Coverage {
 }
 
 impl Coverage {
-    pub(crate) fn of(id: TraceId, start_ns: i64, end_ns: Bounds) -> Self {
+    pub fn of(id: TraceId, start_ns: i64, end_ns: Bounds) -> Self {
         Coverage {
             start_ns: Bounds::at(start_ns),
             end_ns,
@@ -66,7 +66,7 @@ impl Coverage {
         }
     }
 
-    pub(crate) fn union(self, other: Coverage) -> Self {
+    pub fn union(self, other: Coverage) -> Self {
         Coverage {
             start_ns: self.start_ns.union(other.start_ns),
             end_ns: self.end_ns.union(other.end_ns),
@@ -80,7 +80,7 @@ impl Coverage {
     }
 
     /// From the first root's start to the last root's end.
-    pub(crate) fn active_ns(&self) -> Bounds {
+    pub fn active_ns(&self) -> Bounds {
         self.start_ns.union(self.end_ns)
     }
 }
@@ -101,7 +101,7 @@ pub struct SegmentSummary {
 }
 
 impl SegmentSummary {
-    pub(crate) fn head(&self) -> std::ops::Range<u64> {
+    pub fn head(&self) -> std::ops::Range<u64> {
         self.bytes.saturating_sub(self.head_bytes.into())..self.bytes
     }
 }

@@ -6,7 +6,7 @@ const STEP_BITS: u32 = 56;
 const VALUE_BYTES_MAX: usize = 25;
 
 #[derive(Default)]
-pub(crate) struct BitWriter {
+pub struct BitWriter {
     /// Longer than what is written, by at least a word before each step.
     bytes: Vec<u8>,
     length: usize,
@@ -77,7 +77,7 @@ impl BitWriter {
 }
 
 /// Reads zeros past the end.
-pub(crate) struct BitReader<'a> {
+pub struct BitReader<'a> {
     bytes: &'a [u8],
     position: usize,
 }

@@ -72,7 +72,7 @@ impl Seen {
 }
 
 #[derive(Default)]
-pub(crate) struct Packer {
+pub struct Packer {
     values: Vec<i64>,
     contexts: Vec<u32>,
     seen: Vec<Seen>,
@@ -80,7 +80,7 @@ pub(crate) struct Packer {
     marks: Vec<usize>,
 }
 
-pub(crate) struct Packed {
+pub struct Packed {
     pub codes: Codes,
     pub bytes: Vec<u8>,
     /// Where each mark fell.
@@ -150,7 +150,7 @@ impl Packer {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(into = "StoredCodes", from = "StoredCodes")]
-pub(crate) struct Codes(Vec<Code>);
+pub struct Codes(Vec<Code>);
 
 /// In columns, which compress better.
 #[derive(Serialize, Deserialize)]
@@ -192,7 +192,7 @@ impl Codes {
     }
 }
 
-pub(crate) struct Unpacker<'a> {
+pub struct Unpacker<'a> {
     codes: &'a [Code],
     reader: BitReader<'a>,
 }
@@ -219,7 +219,7 @@ impl<'a> Unpacker<'a> {
 }
 
 /// Numbers values in the order in which they are first seen.
-pub(crate) struct Numbering<T> {
+pub struct Numbering<T> {
     pub list: Vec<T>,
     numbers: FxHashMap<T, u32>,
 }
@@ -241,7 +241,7 @@ impl<T: Clone + Eq + Hash> Numbering<T> {
 }
 
 /// A short list of values for each owner, such as the addresses of each instance.
-pub(crate) struct Menus<T> {
+pub struct Menus<T> {
     pub lists: Vec<Vec<T>>,
     places: FxHashMap<(u32, T), u32>,
 }
@@ -269,6 +269,6 @@ impl<T: Copy + Eq + Hash> Menus<T> {
     }
 }
 
-pub(crate) fn menu<T>(lists: &[Vec<T>], owner: u32) -> &[T] {
+pub fn menu<T>(lists: &[Vec<T>], owner: u32) -> &[T] {
     lists.get(owner as usize).map_or(&[], Vec::as_slice)
 }

@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::format::listed::PackedSegments;
+use crate::listed::PackedSegments;
 use crate::{Bounds, Coverage, Segment};
 
 /// Nine seconds of six nodes' commits.
-pub(crate) const RUN_SEQUENCES: u64 = 256;
+pub const RUN_SEQUENCES: u64 = 256;
 /// Fewer are smaller as they are.
 const PACKED_SEGMENTS_MIN: usize = 4;
 
@@ -26,7 +26,7 @@ pub struct Run {
     /// The greatest of its segments'.
     pub thinned_at: Option<u64>,
     /// Two neighbours are small and of one level.
-    pub(crate) may_merge: bool,
+    pub may_merge: bool,
     listed: Arc<Listed>,
 }
 

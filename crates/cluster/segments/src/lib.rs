@@ -1,0 +1,23 @@
+//! The catalog's table of segments: which there are, what each covers, and cursors into their order.
+//!
+//! What is inside a segment is the store's business. Only the bit packing is shared, since the table's entries use it too.
+
+pub mod bits;
+mod codec;
+mod corrupt;
+mod cursor;
+mod history;
+mod listed;
+pub mod packing;
+mod retention_clock;
+mod runs;
+mod summary;
+mod table;
+
+pub use codec::{EncodedSegment, SegmentCodec};
+pub use corrupt::Corrupt;
+pub use cursor::ExportCursor;
+pub use retention_clock::RetentionClock;
+pub use runs::{RUN_SEQUENCES, Run};
+pub use summary::{Bounds, Coverage, SegmentSummary};
+pub use table::{Cut, Effects, SEGMENT_BYTES, Segment, SegmentCommand, SegmentTable, SegmentTotals};
