@@ -28,6 +28,8 @@ const FAILED: &str = "the query met a fault in reqpath, which a node's log descr
 pub(crate) enum Request {
     /// Answered with an `Outcome`.
     Run(Box<Task>, Listing),
+    /// The same under a name that the previous release refuses, so that another node takes the task.
+    RunAtLevel3(Box<Task>, Listing),
     Ping,
     /// Answered with the saved digests of the run of this number, or with nothing.
     Digests(u64),
@@ -40,7 +42,7 @@ impl Handler for Server {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
         let node = self.0.upgrade().ok_or("the node is stopping")?;
         let (task, listing) = match tagged::decode(&request).map_err(|cause| cause.to_string())? {
-            Request::Run(task, listing) => (task, listing),
+            Request::Run(task, listing) | Request::RunAtLevel3(task, listing) => (task, listing),
             Request::Ping => return Ok(Bytes::new()),
             Request::Digests(run) => {
                 return Ok(crate::saved::read(&*node.platform.disk, run).await.unwrap_or_default());

@@ -141,6 +141,16 @@ fn causes(spans: &[SpanId]) -> Vec<Terms> {
 }
 
 impl Task {
+    /// If not, a node of that release would skip a condition in silence.
+    pub fn suits_previous_release(&self) -> bool {
+        match &self.0 {
+            Work::Search { filter, .. } | Work::Export { filter, .. } => filter.suits_previous_release(),
+            Work::LookUp(_) | Work::Effects { .. } | Work::Holder { .. } | Work::Rollup(_) | Work::Operations(_) => {
+                true
+            }
+        }
+    }
+
     pub(crate) fn for_search(filter: &Filter, limit: usize, after: Option<SearchCursor>) -> Self {
         Task(Work::Search { filter: filter.clone(), limit, after })
     }
