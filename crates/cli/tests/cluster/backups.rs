@@ -10,13 +10,6 @@ fn traces(cluster: &Cluster) -> BTreeSet<String> {
     cluster.text("traces.jsonl").lines().map(str::to_owned).collect()
 }
 
-#[tokio::main]
-async fn export_header(cluster: &Cluster, query: &str, name: &str) -> String {
-    let url = format!("http://127.0.0.1:{}/api/v1/export{query}", cluster.port);
-    let answer = reqpath_agent::http_client().unwrap().get(url).send().await.unwrap().error_for_status().unwrap();
-    answer.headers()[name].to_str().unwrap().into()
-}
-
 fn assert_refused(answer: Result<String, String>, words: &str) {
     assert!(answer.as_ref().is_err_and(|why| why.contains(words)), "{answer:?}");
 }
@@ -31,7 +24,7 @@ fn a_backup_under_load_and_without_a_node_holds_every_final_trace_and_agents_and
     cluster.ask("cluster backup backups").unwrap();
     let backed_up = cluster.until(|_| true).ledger.in_traces;
     cluster.until(|status| status.ledger.in_traces > backed_up || status.ledger.in_traces == spans);
-    let cursor = export_header(&cluster, "", "reqpath-next");
+    let cursor = cluster.export_page("").0["reqpath-next"].to_str().unwrap().to_owned();
     assert_refused(cluster.ask("cluster restore backups"), "needs empty nodes");
 
     cluster.stop();
@@ -45,7 +38,7 @@ fn a_backup_under_load_and_without_a_node_holds_every_final_trace_and_agents_and
     assert!(ledger.dropped_by_reason.keys().all(|reason| reason.as_str() == "missing_after_acknowledgement"));
     assert_eq!((ledger.captured, ledger.in_traces + ledger.dropped), (spans, spans), "{ledger:?}");
     cluster.export(ledger.in_traces);
-    assert_eq!(export_header(&cluster, &format!("?after={cursor}"), "reqpath-caught-up"), "true");
+    assert_eq!(cluster.export_page(&format!("after={cursor}")).0["reqpath-caught-up"], "true");
 }
 
 /// A cluster of one, and the folder of its backups.

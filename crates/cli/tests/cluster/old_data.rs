@@ -9,7 +9,7 @@ use reqpath_node::Config;
 use reqpath_records::files;
 use reqpath_records::status::Ledger;
 
-use crate::support::Cluster;
+use crate::support::{Cluster, eventually};
 
 const CENTURY: std::time::Duration = std::time::Duration::from_hours(100 * 365 * 24);
 
@@ -28,7 +28,16 @@ fn the_second_release_keeps_its_traces_and_links_its_pending_spans() {
     check("tests/data/cluster-3");
 }
 
-fn check(fixture: &str) {
+#[test]
+fn the_third_release_keeps_its_traces_and_its_cursors_and_links_its_pending_spans() {
+    let cluster = check("tests/data/cluster-4");
+    let page_after = |cursor: &str| cluster.export_page(&format!("limit=100&after={cursor}")).1;
+    let same_place = cluster.export_page("limit=100").0["reqpath-next"].to_str().unwrap().to_owned();
+    let page = page_after(include_str!("../data/cluster-4/cursor"));
+    assert!(!page.is_empty() && page == page_after(&same_place));
+}
+
+fn check(fixture: &str) -> Cluster {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture);
     let read = |name| std::io::read_to_string(files::open(&fixture.join(name)).unwrap()).unwrap();
     let mut cluster = Cluster::new(1);
@@ -43,10 +52,12 @@ fn check(fixture: &str) {
     let then: Ledger = serde_json::from_str(&read("ledger.json")).unwrap();
     let now = cluster.until(|status| status.ledger.pending == 0).ledger;
     assert_eq!((now.captured, now.in_traces), (then.captured, then.stored));
+    eventually(|| cluster.ask("cluster finish-upgrade"));
     cluster.export(now.in_traces);
     let (old, new) = (read("traces.jsonl.zst"), cluster.text("traces.jsonl"));
     let new: BTreeSet<&str> = new.lines().collect();
     assert!(old.lines().count() > 100 && new.len() > old.lines().count());
     old.lines().for_each(|trace| assert!(new.contains(trace), "{trace} has changed or is gone"));
     assert!(cluster.ask("search --since 1000000000 --service billing").unwrap().contains("web"));
+    cluster
 }

@@ -129,6 +129,13 @@ impl Cluster {
         (Running(replay.stderr(Stdio::null()).spawn().unwrap()), self.text("spans.jsonl").lines().count() as u64)
     }
 
+    #[tokio::main]
+    pub async fn export_page(&self, query: &str) -> (reqwest::header::HeaderMap, String) {
+        let url = format!("http://127.0.0.1:{}/api/v1/export?{query}", self.port);
+        let answer = reqpath_agent::http_client().unwrap().get(url).send().await.unwrap().error_for_status().unwrap();
+        (answer.headers().clone(), answer.text().await.unwrap())
+    }
+
     /// Exports to `traces.jsonl`, once that has as many spans as the ledger, and returns their ids in order.
     pub fn export(&self, spans: u64) -> Vec<String> {
         eventually(|| {

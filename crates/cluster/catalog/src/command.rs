@@ -10,7 +10,7 @@ use reqpath_segments::{SegmentCommand, SegmentSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::SettingsCommand;
-use crate::{Bar, Cost, Group, HostNews, Worker, released};
+use crate::{Bar, Cost, Group, HostNews, Worker, migration};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -52,7 +52,7 @@ pub enum Command {
     /// Lets the nodes of a restored cluster begin to work.
     FinishRestore,
     /// Only ever read from a log that the first release wrote.
-    Released(released::Command),
+    Released(migration::Command),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,13 +5,12 @@ use std::collections::BTreeSet;
 use reqpath_blobs::{AdmitError, BlobId, BlobTable, NewBlob};
 use reqpath_consensus::Applied;
 use reqpath_platform::NodeId;
-use reqpath_platform::tagged::Unreadable;
 use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS, Seat};
 use reqpath_segments::{SegmentCommand, SegmentTable};
 use serde::{Deserialize, Serialize};
 
 use crate::command::{Command, Decision, Progress, Rejection, Reply, Seal};
-use crate::released::{self, Released};
+use crate::migration::Released;
 use crate::settings::Settings;
 use crate::withheld::Withheld;
 use crate::write_off::WrittenOff;
@@ -32,9 +31,9 @@ pub struct State {
     pub restoring: Option<Restoring>,
     /// Of the cluster whose backup this one was restored from.
     pub(crate) inherited_id: Option<u64>,
-    /// What the first release left, until all of it is in checkpoints.
+    /// What the first release left, until all of it is in checkpoints. Nothing here changes it.
     pub released: Option<Released>,
-    /// A command of a later release has been applied, so `released` changes no more.
+    /// The migration is over, or there was nothing to migrate.
     pub(crate) has_moved_on: bool,
     pub(crate) now: Moment,
     /// In spans.
@@ -48,15 +47,12 @@ pub struct State {
     pub(crate) trim_due_ns: i64,
 }
 
-impl reqpath_consensus::State for State {
-    type Command = Command;
-    type Reply = Result<Reply, Rejection>;
-
-    fn apply(&mut self, at: Applied, command: Command) -> Self::Reply {
+impl State {
+    pub(crate) fn obey(&mut self, at: Applied, command: Command) -> Result<Reply, Rejection> {
         self.now.advance_to(at.time_ns);
         self.blobs.advance_to(self.now.uptime_ns);
         let reply = self.execute(at, command);
-        if self.has_moved_on && self.now.uptime_ns >= self.trim_due_ns {
+        if self.now.uptime_ns >= self.trim_due_ns {
             self.trim_due_ns = self.now.uptime_ns + TRIM_INTERVAL_NS;
             self.trim();
         }
@@ -64,44 +60,23 @@ impl reqpath_consensus::State for State {
     }
 
     /// Traces get their wall times before their commit and their stamps after it, and both must be by the same clocks.
-    fn before_clocks_change(&mut self, at: Applied) {
+    pub(crate) fn note_clocks_change(&mut self, at: Applied) {
         self.now.advance_to(at.time_ns);
         self.segments.publish(at.index, at.wall_ns());
         self.groups.open_epoch();
-        self.with_released(|released, state| released.renew_view(state.now));
     }
 
     /// Traces that were made ready without these doubts are withheld if committed, and otherwise fenced off.
-    fn after_unmeasured_outage(&mut self, at: Applied) {
+    pub(crate) fn note_unmeasured_outage(&mut self, at: Applied) {
         self.withheld.take_from(&mut self.segments, self.now.time_ns + FINAL_WITHIN_NS, at.ahead_ns);
         self.now.advance_to(at.time_ns);
-        self.with_released(|released, state| released.doubt_all(state.now));
         self.hosts.doubt_all(at.time_ns);
         self.feed.push(FeedItem::Outage, self.now);
         self.decide(Decision { unseated: self.roster.seated().map(|(seat, _)| seat).collect(), ..Decision::default() });
     }
 
-    fn check_release(&self) -> Result<(), Unreadable> {
-        self.settings.check_level()
-    }
-
-    fn read_first_form_command(bytes: &[u8]) -> Result<Command, Unreadable> {
-        released::read_command(bytes)
-    }
-
-    fn read_first_form(bytes: &[u8]) -> Result<(Self, i64), Unreadable> {
-        released::read_state(bytes)
-    }
-}
-
-impl State {
     pub fn now(&self) -> Moment {
         self.now
-    }
-
-    /// No command of any release has been applied.
-    pub(crate) fn is_new(&self) -> bool {
-        !self.has_moved_on && self.released.is_none()
     }
 
     /// Whether it has missed no more than a pulse or two.
@@ -133,9 +108,6 @@ impl State {
     }
 
     fn execute(&mut self, at: Applied, command: Command) -> Result<Reply, Rejection> {
-        if !self.has_moved_on && !matches!(command, Command::Released(_)) {
-            self.move_on();
-        }
         match command {
             Command::Join(join) => {
                 self.segments.note_restart(at.wall_ns());
@@ -175,7 +147,7 @@ impl State {
             }
             Command::RetireHost(_) => return Err(Rejection::UnknownHost),
             Command::WriteOff => return self.write_off().map(Reply::WrittenOff),
-            Command::Released(command) => self.with_released(|released, state| released.apply(state, at, command)),
+            Command::Released(_) => {}
         }
         Ok(Reply::Done)
     }

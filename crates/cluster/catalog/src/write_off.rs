@@ -6,7 +6,7 @@ use reqpath_segments::{Segment, SegmentCommand};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{MISSING, WRITTEN_OFF, add_count, take_count};
-use crate::released::Released;
+use crate::migration::Released;
 use crate::{Rejection, State};
 
 /// In spans. Which hosts they came from was known only to the lost blobs.

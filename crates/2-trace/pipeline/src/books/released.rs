@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use reqpath_catalog::Group;
-use reqpath_catalog::released::{Left, LeftHost};
+use reqpath_catalog::migration::{Left, LeftHost};
 use reqpath_records::Span;
 
 use super::doubt::Doubt;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use reqpath_blobs::BlobId;
-use reqpath_catalog::released::LeftHost;
+use reqpath_catalog::migration::LeftHost;
 use reqpath_catalog::{Arrival, BatchArrival, Taken};
 use reqpath_platform::NodeId;
 use reqpath_records::{Batch, SpanId, StreamId, StreamReport};

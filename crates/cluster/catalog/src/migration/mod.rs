@@ -1,14 +1,16 @@
-//! The first release's catalog, kept only to open its data.
+//! The one-way migration of the first release's catalog.
 //!
 //! That release worked out its views while it applied its log, and took or refused each seal by them. So the tail of
 //! its log can only be read by doing exactly as it did, and nothing in here may change what it decides. The first
-//! command of a later release freezes this state. Owners then make books of it, and it goes with their checkpoints.
+//! command of a later release ends the migration. What is left is data: owners make books of it, and it goes with their
+//! checkpoints.
 
 mod balance;
 mod command;
 mod doubts;
 mod feed;
 mod first_form;
+mod gate;
 mod hosts;
 mod replay;
 mod roster;
@@ -22,9 +24,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::command::Command;
 use self::feed::{Feed, FeedItem};
-pub(crate) use self::first_form::{read_command, read_state};
 use self::hosts::{Hosts, Start};
-use crate::{Account, Moment, State};
+use crate::{Account, Moment};
 
 type Piece = (BlobId, Range<u32>);
 
@@ -108,40 +109,5 @@ impl Released {
 
     pub(crate) fn blobs(&self) -> impl Iterator<Item = BlobId> {
         self.feed.since(0).map(|entry| entry.blob).chain(self.checkpoint_blobs.iter().copied())
-    }
-}
-
-impl State {
-    /// False until the first command of this release, before which the hosts of an upgraded cluster are not listed.
-    pub fn has_moved_on(&self) -> bool {
-        self.has_moved_on
-    }
-
-    /// Does nothing once a later release has taken over.
-    pub(crate) fn with_released(&mut self, change: impl FnOnce(&mut Released, &mut State)) {
-        if !self.has_moved_on {
-            let mut released = self.released.take().unwrap_or_default();
-            change(&mut released, self);
-            self.released = Some(released);
-        }
-    }
-
-    /// Copies what is not about linking. A replica may have begun from any snapshot of the first release, so whatever
-    /// else its log has left here is dropped.
-    pub(crate) fn move_on(&mut self) {
-        (self.roster, self.groups, self.hosts, self.feed) = Default::default();
-        self.has_moved_on = true;
-        let Some(released) = &self.released else { return };
-        for (&id, old) in released.roster.nodes() {
-            let node = self.roster.add(id);
-            (node.address, node.url, node.draining) = (old.address.clone(), old.url.clone(), old.draining);
-            (node.cores, node.pulsed_ns) = (old.cores, i64::MIN / 2);
-        }
-        for (name, old) in released.hosts.iter() {
-            let host = self.hosts.add(name);
-            (host.expired, host.is_doubted) = (old.account.expired, released.doubts.end(name).is_none());
-        }
-        self.roster.linked_ns = released.roster.linked_ns();
-        (self.hosts.resumed_ns, self.hosts.forgotten) = (released.doubts.resumed_ns, released.hosts.forgotten.clone());
     }
 }
