@@ -34,10 +34,15 @@ spec:
             appArmorProfile: { type: Unconfined }
             capabilities:
               drop: [ALL]
-              # With SYS_ADMIN too, the agent tells a pod's workers apart, which makes the links of gunicorn and the like
-              # nearly exact. It is left out as it is close to full root; add it if such pods' links are unsure.
-              # See journal/agent-workers.md.
-              add: [NET_RAW, SYS_PTRACE, DAC_READ_SEARCH, BPF]
+              add:
+                - NET_RAW
+                - SYS_PTRACE
+                - DAC_READ_SEARCH
+                - BPF
+                - PERFMON
+                # For the uprobes that follow Go and asyncio, at a few microseconds a request. It is close to full root.
+                # Delete this line to withhold it; those programs are then linked from timing.
+                - SYS_ADMIN
           resources:
             requests: { cpu: 100m, memory: 128Mi }
             limits: { memory: 256Mi }

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from common import REQPATH, become_the_machine, expect, read_spans, run_all
+from common import HAS_PROBES, REQPATH, become_the_machine, expect, read_spans, run_all
 from harness import sandbox
 from harness.sandbox import Host, Process, Word, wait_for
 from harness.servers import start_redis
@@ -160,24 +160,28 @@ def a_client_gives_up_on_a_dead_neighbour(host: Host) -> None:
     expect(found, [("curl", 65002, True)], "attempts, and whether each lies within its client's life")
 
 
-def known_issue_an_attempt_behind_a_dead_gateway_is_dated_late(host: Host) -> str:
-    """It shows only in the kernel's error, once the gateway has been asked for three times, a second apart."""
+def a_client_gives_up_behind_a_dead_gateway(host: Host) -> None:
+    """Without probes it shows only in the kernel's error, once the gateway has been asked for three times."""
     host.ip("route add 198.19.0.2 via 198.18.0.84")
     with serving(host, {}):
         began_ns = time.time_ns()
         host.run(sys.executable, "-c", GIVE_UP, "198.19.0.2")
+        left_ns = time.time_ns()
         wait_for("the kernel to give up", lambda: "FAILED" in host.run("ip", "neighbour", "show", "198.18.0.84"))
         wait_for("a span", (host.folder / "spans.jsonl").read_text)
         seen_ns = time.time_ns()
     spans = read_spans(host.folder / "spans.jsonl")
     expect([(span["peer"], span["status"]) for span in spans], [("198.19.0.2:80", 65002)], "attempts")
-    # The kernel's timer is never early, so both bounds hold on a busy machine too.
-    expect(began_ns + 2e9 < spans[0]["start_ns"] < seen_ns, True, "the known issue still shows")
-    return f"known issue: dated {(spans[0]['start_ns'] - began_ns) / 1e9:.1f} s late"
+    start_ns = spans[0]["start_ns"]
+    if HAS_PROBES:
+        expect(began_ns < start_ns < spans[0]["end_ns"] - 1.9e9 < left_ns - 1.9e9, True, "it has its true times")
+    else:
+        # The kernel's timer is never early, so both bounds hold on a busy machine too.
+        expect(began_ns + 2e9 < start_ns < seen_ns, True, "it is dated at the error")
 
 
 def attempts_overflow_the_queue_of_a_dead_gateway(hosts: dict[str, Host]) -> None:
-    """Known issue: those that the kernel drops have no span. They are counted."""
+    """Without probes, those that the kernel drops have no span. They are counted."""
     host, spans = hosts["client"], hosts["client"].folder / "spans.jsonl"
     host.ip("route add 198.19.0.1 via 198.18.0.83")
     host.run("sysctl", "net.ipv4.neigh.eth0.unres_qlen=3")
@@ -187,7 +191,7 @@ def attempts_overflow_the_queue_of_a_dead_gateway(hosts: dict[str, Host]) -> Non
     summary = agent.stop()
     host.run("sysctl", "net.ipv4.neigh.eth0.unres_qlen=101")
     counted = sum(map(int, re.findall(r"(\d+) attempts_behind_silent_gateway", summary)))
-    expect((counted > 0, counted + len(read_spans(spans))), (True, 30), summary)
+    expect((counted > 0, counted + len(read_spans(spans))), (not HAS_PROBES, 30), summary)
 
 
 def a_socket_passes_over_the_error_for_a_dead_neighbour(host: Host) -> None:
@@ -239,7 +243,7 @@ def a_client_posts_and_leaves_over_a_long_path(hosts: dict[str, Host]) -> None:
 
 
 def a_containers_neighbour_is_dead(hosts: dict[str, Host]) -> None:
-    """Known issue: its attempts have no spans. They are counted."""
+    """Without probes its attempts have no spans. They are counted."""
     pod, machine = hosts["pod"], hosts[sandbox.SWITCH]
     pod.ip("address add fd00::3/64 dev eth0 nodad")
     pod.ip("neighbour flush all")
@@ -248,7 +252,8 @@ def a_containers_neighbour_is_dead(hosts: dict[str, Host]) -> None:
         pod.run("curl", "--silent", f"{address}:8000/orders", check=False)
         summary = agent.stop()
         expect(re.findall(r"(\d+) (?:unanswered_neighbour_requests|unreadable_packets)", summary), count, summary)
-        expect(": 0 spans" in summary, bool(count), summary)
+        statuses = {span["status"] for span in read_spans(machine.folder / "spans.jsonl")}
+        expect(statuses, {200} if not count else {65002} if HAS_PROBES else set(), summary)
 
 
 def call_late_neighbour(hosts: dict[str, Host], address: str) -> list[tuple[str, bool | None]]:
@@ -375,7 +380,7 @@ def main() -> None:
         "an address that leaves": lambda: an_address_moves_away(hosts),
         "a dead neighbour": lambda: a_neighbour_on_a_named_interface_is_dead(hosts["client"]),
         "a dead neighbour, given up": lambda: a_client_gives_up_on_a_dead_neighbour(hosts["client"]),
-        "a dead gateway, given up": lambda: known_issue_an_attempt_behind_a_dead_gateway_is_dated_late(hosts["client"]),
+        "a dead gateway, given up": lambda: a_client_gives_up_behind_a_dead_gateway(hosts["client"]),
         "a dead gateway": lambda: attempts_overflow_the_queue_of_a_dead_gateway(hosts),
         "a dead neighbour, unheard": lambda: a_socket_passes_over_the_error_for_a_dead_neighbour(hosts["client"]),
         "a cut path": lambda: a_client_gives_up_while_the_path_is_cut(hosts),

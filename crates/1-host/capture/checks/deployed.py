@@ -3,7 +3,6 @@
 The kernel holds an eBPF program to stricter rules then than it does for root.
 """
 
-import os
 import re
 import shutil
 import signal
@@ -39,33 +38,34 @@ with socket.create_connection(("server", 8001)) as server:
 """
 
 
-def start_agent(host: Host) -> tuple[Process, Path]:
-    names = re.findall(r"(?m)^AmbientCapabilities=(.*)", UNIT.read_text())[0].split()
+def start_agent(host: Host, *options: str) -> tuple[Process, Path]:
+    names = " ".join(re.findall(r"(?m)^AmbientCapabilities=(.*)", UNIT.read_text())).split()
     granted = ",".join(["-all", *(name.lower().replace("cap_", "+") for name in names)])
     user = ["--reuid=65534", "--regid=65534", "--clear-groups"]
     user += [f"--{kind}={granted}" for kind in ("bounding-set", "inh-caps", "ambient-caps")]
     host.folder.chmod(0o777)
     program, spans = shutil.copy(REQPATH, host.folder), host.folder / "spans.jsonl"
     spans.unlink(missing_ok=True)
-    return host.start("agent", "setpriv", *user, program, "agent", "--out", spans).wait_to_say("capturing"), spans
+    agent = host.start("agent", "setpriv", *user, program, "agent", "--out", spans, *options)
+    return agent.wait_to_say("capturing"), spans
 
 
-def the_filter_loads(client: Host, server: Host) -> str:
-    if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 10):
-        return "SKIPPED: this kernel does not show the sending thread"
+def the_probes_load(client: Host, server: Host) -> None:
     start_nginx(server, 8000, "server { listen 8000; return 200; }")
     agent, spans = start_agent(client)
     client.run(sys.executable, "-c", CALL_IN_A_THREAD)
-    expect(re.findall(".*not told apart.*", agent.stop()), [], "warnings")
+    expect(re.findall(".*WARN.*", agent.stop()), [], "warnings")
     expect([bool(span.get("thread")) for span in read_spans(spans)], [True], "whether each call has a thread")
-    return "ok"
 
 
-def large_requests_to_a_frozen_callee(client: Host, server: Host) -> None:
-    """Each FIN waits behind a shut window. One client waits for the thaw, one wants no answer, and one gives up."""
+def large_requests_to_a_frozen_callee(client: Host, server: Host, *options: str) -> None:
+    """Each FIN waits behind a shut window. One client waits for the thaw, one wants no answer, and one gives up.
+
+    Only probes tell the second from one that gives up before the first look at its socket.
+    """
     sink = server.serve("sink", 8001, sys.executable, "-c", SINK)
     sink.child.send_signal(signal.SIGSTOP)
-    agent, spans = start_agent(client)
+    agent, spans = start_agent(client, *options)
     patient = client.start("patient", sys.executable, "-c", POST, "/orders", 60)
     client.run(sys.executable, "-c", POST.replace("server.recv(4096)", ""), "/events", 0)
     client.run(sys.executable, "-c", POST, "/search", 2, check=False)
@@ -75,7 +75,9 @@ def large_requests_to_a_frozen_callee(client: Host, server: Host) -> None:
     wait_for("three spans", lambda: spans.read_text().count("\n") >= 3)
     agent.stop()
     found = sorted((span["method"], span.get("status", 0), span.get("error")) for span in read_spans(spans))
-    expect(found, [("POST /events", 204, False), ("POST /orders", 204, False), ("POST /search", 0, True)], "calls")
+    sink.stop()
+    unasked = ("POST /events", 0, None) if options else ("POST /events", 204, False)
+    expect(found, [unasked, ("POST /orders", 204, False), ("POST /search", 0, True)], "calls")
 
 
 def main() -> None:
@@ -83,8 +85,9 @@ def main() -> None:
     hosts = sandbox.make_network(["client", "server"], sandbox.make_folder())
     client, server = hosts["client"], hosts["server"]
     run_all({
-        "the eBPF filter": lambda: the_filter_loads(client, server),
+        "the probes": lambda: the_probes_load(client, server),
         "large requests to a frozen callee": lambda: large_requests_to_a_frozen_callee(client, server),
+        "the same without probes": lambda: large_requests_to_a_frozen_callee(client, server, "--no-probes"),
     })  # fmt: skip
 
 

@@ -6,7 +6,7 @@ import sys
 from collections import Counter
 from pathlib import Path
 
-from common import REQPATH, expect, read_spans, run_all, start_nginx
+from common import HAS_PROBES, REQPATH, expect, read_spans, run_all, start_nginx
 from harness import sandbox
 from harness.sandbox import Host, Process, Word
 from harness.servers import start_redis
@@ -81,18 +81,20 @@ def count_right_owners_of_brief_connections(host: Host, *wrapper: Word) -> int:
 
 
 def brief_connections_have_their_process_or_count_as_guesses(host: Host) -> str:
-    return f"{count_right_owners_of_brief_connections(host)} of 400 spans have their process"
+    right = count_right_owners_of_brief_connections(host)
+    expect(right == 400 or not HAS_PROBES, True, f"{right} of 400 spans have their process")
+    return f"{right} of 400 spans have their process"
 
 
-def known_issue_brief_connections_lose_their_process(host: Host) -> str:
+def without_its_capability_the_agent_says_so_and_counts_its_guesses(host: Host) -> str:
     right = count_right_owners_of_brief_connections(host, "setpriv", "--bounding-set=-bpf")
-    expect(right < 400, True, "the known issue still shows")
-    return f"known issue: {right} of 400 spans have their process"
+    expect("CAP_BPF" in (host.folder / "agent.log").read_text(), HAS_PROBES, "it names what it lacks")
+    return f"{right} of 400 spans have their process"
 
 
 def refused_attempts_go_to_their_own_copy(hosts: dict[str, Host]) -> str:
-    if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 10):
-        return "SKIPPED: this kernel does not show the sending thread"
+    if not HAS_PROBES:
+        return "SKIPPED: only probes show whose a refused attempt is"
     host = hosts["client"]
     server = hosts["server"].serve("deaf", 8001, sys.executable, "-c", DEAF)
     command = ("env", "OTEL_SERVICE_NAME=web", sys.executable, "-c", CALLS_ACROSS_A_DEATH)
@@ -143,7 +145,7 @@ def main() -> None:
     start_nginx(hosts["server"], 8000, SITE)
     run_all({
         "brief connections": lambda: brief_connections_have_their_process_or_count_as_guesses(hosts["client"]),
-        "brief connections, no CAP_BPF": lambda: known_issue_brief_connections_lose_their_process(hosts["client"]),
+        "no CAP_BPF": lambda: without_its_capability_the_agent_says_so_and_counts_its_guesses(hosts["client"]),
         "copies of a service": lambda: refused_attempts_go_to_their_own_copy(hosts),
         "address translation": lambda: sockets_are_found_behind_translation(hosts),
         "rewritten titles": lambda: a_rewritten_title_hides_no_declared_name(folder),

@@ -5,14 +5,13 @@ no sizes to find a worker, so they are the truth.
 """
 
 import json
-import os
 import sys
 import time
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
-from common import REQPATH, Span, become_the_machine, expect, read_spans, run_all, start_nginx
+from common import HAS_PROBES, REQPATH, Span, become_the_machine, expect, read_spans, run_all, start_nginx
 from harness import sandbox
 from harness.sandbox import Host, Word
 
@@ -96,9 +95,8 @@ def one_instance(hosts: dict[str, Host], name: str, *command: Word, watched: str
 
 
 def threads(hosts: dict[str, Host], *command: Word, watched: str = "app") -> str:
-    """The sandbox has thread ids of its own, so each need only go with one size."""
-    if tuple(map(int, os.uname().release.split(".")[:2])) < (6, 10):
-        return "SKIPPED: this kernel does not show the sending thread"
+    if not HAS_PROBES:
+        return "SKIPPED: only probes show threads"
     spans = capture(hosts, watched, ("env", "BY_THREAD=1", *command))
     senders = {
         kind: Counter((s.get(SENDER[kind]), body_bytes(s)) for s in spans if s["kind"] == kind) for kind in SENDER

@@ -32,8 +32,12 @@ impl Backlog {
         }
     }
 
+    pub fn is_large(&self) -> bool {
+        self.unanswered_bytes >= WATCHED_BYTES_MIN
+    }
+
     pub fn wants_look(&self) -> bool {
-        self.unanswered_bytes >= WATCHED_BYTES_MIN && !self.is_settled
+        self.is_large() && !self.is_settled
     }
 
     /// If the client has given up, gives the time when it was last seen to wait.

@@ -5,8 +5,11 @@ use reqpath_wire::{Call, Chunk, Conversation, Ending, Findings, SLOW_CONNECT_NS,
 
 use crate::backlog::Backlog;
 use crate::closed::Numbers;
-use crate::identity::{Identity, Owners, Pair};
+use crate::copies::Copies;
+use crate::identity::{Actor, End, Identity, Owners, Pair};
+use crate::late_answer::LateAnswer;
 use crate::marks::Exchange;
+use crate::observed::{SocketId, Sought};
 use crate::packet::Segment;
 use crate::reassembly::Reassembly;
 
@@ -21,6 +24,9 @@ const FIRST_TIMEOUT_NS: i64 = 200 * MILLISECOND_NS;
 /// The kernel waits 3 s for a neighbour, unless it is told otherwise.
 pub(crate) const UNSENT_NS_MAX: i64 = 10 * SECOND_NS;
 
+/// A client that leaves sooner than this after it has spoken has not waited for an answer.
+pub(crate) const WAITED_NS_MIN: i64 = 50 * MILLISECOND_NS;
+
 /// The lower endpoint is [`Side::First`].
 pub(crate) type Ends = [Endpoint; 2];
 
@@ -29,13 +35,6 @@ enum Phase {
     Connecting { since_ns: i64, has_span: bool },
     Open,
     Closed,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Heard {
-    Nothing,
-    Packets,
-    Fin,
 }
 
 /// What reading a segment adds to.
@@ -54,12 +53,13 @@ pub(crate) struct Connection {
     pub active_ns: i64,
     /// When the last bytes that were read in order were seen.
     read_ns: i64,
-    /// A translated connection is seen twice or more. For each end, the copy that is nearer to it and speaks for it.
-    pub nearer: [Option<(Ends, Side)>; 2],
-    /// By side.
-    heard: [Heard; 2],
-    /// The source and destination that the server's packets bear, if those are not `ends`.
-    pub replies_seen_as: Option<[Endpoint; 2]>,
+    pub copies: Copies,
+    /// By side, where events have shown them. Such a socket needs no looks.
+    pub sockets: [Option<(SocketId, Actor)>; 2],
+    /// By side, where its latest run of bytes began.
+    turns: [Option<u32>; 2],
+    last_speaker: Option<Side>,
+    pub late_answer: LateAnswer,
     /// When and how its attempt to connect seems to have failed, which holds unless the SYN is repeated or answered.
     /// Linux passes over an ICMP error that comes while `connect` still runs, as that of the host's own firewall does.
     failure: Option<(i64, Breakdown)>,
@@ -83,6 +83,8 @@ pub(crate) struct Connection {
     exchange: Exchange,
     /// With the client that they were found for, and when.
     owners: Option<(Owners, Side, i64)>,
+    /// When they were first dropped as stale.
+    reviewed_ns: Option<i64>,
 }
 
 pub(crate) fn ends_and_sender(segment: &Segment) -> (Ends, Side) {
@@ -105,9 +107,11 @@ impl Connection {
             conversation: Conversation::new(client, ends, first.syn),
             active_ns: first.time_ns,
             read_ns: first.time_ns,
-            nearer: [None; 2],
-            heard: [Heard::Nothing; 2],
-            replies_seen_as: None,
+            copies: Copies::default(),
+            sockets: [None; 2],
+            turns: [None; 2],
+            last_speaker: None,
+            late_answer: LateAnswer::default(),
             failure: None,
             dialling_ns: None,
             abandoned_ns: None,
@@ -122,6 +126,7 @@ impl Connection {
             told_ended: [false; 2],
             exchange: Exchange::default(),
             owners: None,
+            reviewed_ns: None,
         }
     }
 
@@ -172,6 +177,10 @@ impl Connection {
             && matches!(self.phase, Phase::Connecting { since_ns, .. } if segment.time_ns - since_ns > REPEAT_NS_MIN)
     }
 
+    pub fn connecting_since_ns(&self) -> Option<i64> {
+        if let Phase::Connecting { since_ns, .. } = self.phase { Some(since_ns) } else { None }
+    }
+
     pub fn has_opened(&self) -> bool {
         self.opened
     }
@@ -202,28 +211,84 @@ impl Connection {
         let held: usize = self.directions.iter().map(Reassembly::heap_bytes).sum();
         // Each batch lists every open call, and a few batches may be waiting.
         let listed = self.conversation.open_calls().len() * 4 * size_of::<Span>();
-        size_of::<Self>() + table_slot + held + listed + self.conversation.heap_bytes()
+        size_of::<Self>() + table_slot + held + listed + self.copies.heap_bytes() + self.conversation.heap_bytes()
     }
 
     /// At most, as a call may lack the span of one side.
     pub fn open_spans(&self) -> usize {
-        let Some((owners, client, _)) = self.owners else { return 0 };
-        let sides = [(owners.client, client), (owners.server, client.other())];
-        let sides =
-            sides.iter().filter(|(owner, side)| owner.is_some() && self.nearer[*side as usize].is_none()).count();
+        let sides = self.owners.map_or(0, |(owners, ..)| owners.client.iter().chain(&owners.server).count());
         sides * self.conversation.open_calls().len()
     }
 
-    fn pair(&self) -> Pair {
-        let client = self.conversation.client();
-        Pair { client: self.ends[client as usize], server: self.ends[client.other() as usize], syn_seq: self.syn_seq }
+    /// A side's own endpoint and its peer's, as they were seen nearest to it.
+    pub fn view(&self, side: Side) -> [Endpoint; 2] {
+        let ends = self.copies.view(side).unwrap_or(self.ends);
+        [ends[side as usize], ends[side.other() as usize]]
+    }
+
+    /// As its client has it.
+    pub fn pair(&self) -> Pair {
+        self.end(self.conversation.client()).pair
+    }
+
+    fn end(&self, side: Side) -> End {
+        let (ends, client) = (self.copies.view(side).unwrap_or(self.ends), self.conversation.client());
+        End {
+            pair: Pair { client: ends[client as usize], server: ends[client.other() as usize], syn_seq: self.syn_seq },
+            actor: self.sockets[side as usize].map(|(_, actor)| actor),
+            begins_here: self.copies.begins_here(side),
+            has_lasted: self.reviewed_ns.is_some_and(|reviewed_ns| self.read_ns > reviewed_ns)
+                && self.told_ended == [false; 2],
+        }
+    }
+
+    /// For a segment that is about to be handled.
+    pub fn note_turn(&mut self, segment: &Segment, sender: Side) {
+        if segment.wire_bytes() > 0 && self.last_speaker.replace(sender) != Some(sender) {
+            self.turns[sender as usize] = Some(segment.seq);
+        }
+    }
+
+    /// Unless its socket is known, or that end is another host's.
+    pub fn sought(&self, side: Side) -> Option<Sought> {
+        let is_client = side == self.conversation.client();
+        let is_owned = |(owners, ..): (Owners, _, _)| if is_client { owners.client } else { owners.server }.is_some();
+        let may_be_here = self.owners.is_none_or(is_owned) || self.copies.begins_here(side);
+        let sides = [side as usize, side.other() as usize];
+        (self.sockets[side as usize].is_none() && may_be_here).then(|| Sought {
+            place: (self.ends, side),
+            ends: self.view(side),
+            syn_seq: self.syn_seq.filter(|_| is_client),
+            turns: sides.map(|side| self.turns[side]),
+            next: sides.map(|side| self.directions[side].next().or(self.turns[side])),
+        })
+    }
+
+    /// A span that has been reported as open must keep its instance.
+    pub fn take_socket(&mut self, side: Side, socket: (SocketId, Actor), reported_ns: i64) {
+        self.sockets[side as usize] = Some(socket);
+        match &mut self.owners {
+            Some((owners, ..)) if self.conversation.open_calls().next().is_some_and(|it| it.start_ns < reported_ns) => {
+                owners.provisional = true;
+            }
+            _ => self.forget_owners(),
+        }
+    }
+
+    pub fn forget_owners(&mut self) {
+        self.owners = None;
+    }
+
+    fn is_client_probed(&self) -> bool {
+        self.sockets[self.conversation.client() as usize].is_some()
     }
 
     /// Also asks for the server's worker, which is not known before it has accepted the connection.
     pub fn owners_with_workers(&mut self, identity: &mut dyn Identity, answered: bool) -> Owners {
         self.answers = self.answers.saturating_add(answered.into());
         if self.owners(identity).awaits_worker
-            && let Some((instance, worker)) = identity.acceptor(self.pair(), self.answers)
+            && let Some((instance, worker)) =
+                identity.acceptor(self.end(self.conversation.client().other()), self.answers)
             && let Some((owners, ..)) = &mut self.owners
         {
             owners.server = owners.server.map(|guess| instance.filter(|_| owners.awaits_instance).unwrap_or(guess));
@@ -234,22 +299,13 @@ impl Connection {
 
     pub fn owners(&mut self, identity: &mut dyn Identity) -> Owners {
         let client = self.conversation.client();
-        let (client_index, server_index) = (client as usize, client.other() as usize);
-        let owners = match self.owners {
+        match self.owners {
             Some((owners, found_for, _)) if found_for == client => owners,
             _ => {
-                let owners = identity.owners(self.pair(), self.opened);
+                let owners = identity.owners(self.end(client), self.end(client.other()), self.opened);
                 self.owners.insert((owners, client, self.active_ns)).0
             }
-        };
-        let client = owners.client.filter(|_| self.nearer[client_index].is_none());
-        Owners { client, server: owners.server.filter(|_| self.nearer[server_index].is_none()), ..owners }
-    }
-
-    /// Whether it gives the spans of this end.
-    pub fn speaks_for(&mut self, end: Side, identity: &mut dyn Identity) -> bool {
-        let owners = self.owners(identity);
-        if end == self.conversation.client() { owners.client.is_some() } else { owners.server.is_some() }
+        }
     }
 
     fn is_watched(&mut self, identity: &mut dyn Identity) -> bool {
@@ -289,13 +345,20 @@ impl Connection {
         }
         let seq = segment.seq.wrapping_add(segment.syn.into());
         let (from, to) = (sender as usize, sender.other() as usize);
-        self.heard[from] = self.heard[from].max(if segment.fin { Heard::Fin } else { Heard::Packets });
         if segment.syn {
             self.directions[from].start_at(seq);
             segment.ack.into_iter().for_each(|ack| self.directions[to].start_at(ack));
         }
         // A bare acknowledgement may have overtaken its data on the way into a merged file, so it proves no loss.
         let has_data = segment.wire_bytes() > 0 && !segment.reset;
+        if has_data && sender == self.conversation.client() && !self.is_client_probed() {
+            let is_overdue = self
+                .conversation
+                .open_calls()
+                .next()
+                .is_some_and(|it| segment.time_ns - it.start_ns >= FIRST_TIMEOUT_NS);
+            self.late_answer.see_request(is_overdue, self.directions[from].is_beyond(seq), self.backlog.is_large());
+        }
         if sender != self.conversation.client() {
             self.unheard_ns = None;
         } else if has_data {
@@ -313,8 +376,8 @@ impl Connection {
             if has_data {
                 let (ack, time_ns) = (segment.ack.unwrap_or(0), segment.time_ns);
                 let crossed = self.directions[to].is_beyond(ack);
-                let (bytes, missing, thread) = (segment.payload, segment.missing, identity.sending_thread(segment.seq));
-                let chunk = Chunk { bytes, missing, seen: true, seq, ack, crossed, time_ns, thread };
+                let (bytes, missing) = (segment.payload, segment.missing);
+                let chunk = Chunk { bytes, missing, seen: true, seq, ack, crossed, time_ns, ..Chunk::default() };
                 self.directions[from]
                     .push(chunk, &mut deliverer(&mut self.conversation, sender, &mut self.read_ns, harvest));
             }
@@ -372,6 +435,32 @@ impl Connection {
         }
     }
 
+    /// Its client was seen to leave. After a moment only, it may have had its answer first.
+    pub fn abandon(&mut self, time_ns: i64, harvest: &mut Harvest) {
+        let Some(since_ns) = self.connecting_since_ns() else { return };
+        let is_final = self.failure.is_some() || time_ns - since_ns >= WAITED_NS_MIN;
+        self.failure.get_or_insert((time_ns, Breakdown::TimedOut));
+        self.abandoned_ns = Some(time_ns);
+        if is_final {
+            self.close(Ending::Unwatched, harvest);
+        }
+    }
+
+    /// Its socket has connected. If no packet has shown that, its packets take a path that is not in view.
+    pub fn lose_sight(&mut self, harvest: &mut Harvest) {
+        if self.connecting_since_ns().is_some() {
+            self.failure = None;
+            self.close(Ending::Unwatched, harvest);
+        }
+    }
+
+    /// For a close whose FIN waits behind other bytes.
+    pub fn leave(&mut self, side: Side, time_ns: i64, findings: &mut Findings) {
+        if side == self.conversation.client() && self.is_client_waiting() {
+            self.conversation.end(Ending::Closed(side), time_ns, findings);
+        }
+    }
+
     pub fn close(&mut self, ending: Ending, harvest: &mut Harvest) {
         if let Some((at_ns, breakdown)) = self.failure {
             self.end_connecting(Some(at_ns), Some(breakdown), &mut harvest.findings);
@@ -397,7 +486,7 @@ impl Connection {
             self.failure = None;
         }
         if matches!(self.phase, Phase::Connecting { .. }) && self.failure.is_none() {
-            let is_dialling = identity.is_dialling(self.pair());
+            let is_dialling = self.is_client_probed().then_some(true).or_else(|| identity.is_dialling(self.pair()));
             let seen_ns = std::mem::replace(&mut self.dialling_ns, (is_dialling == Some(true)).then_some(now_ns));
             let end_ns = seen_ns.filter(|_| is_dialling == Some(false)).map(|seen_ns| seen_ns.max(self.active_ns));
             self.failure = end_ns.map(|end_ns| (end_ns, Breakdown::TimedOut));
@@ -410,7 +499,10 @@ impl Connection {
     pub fn watch_unheard_call(&mut self, now_ns: i64, identity: &mut dyn Identity, findings: &mut Findings) {
         let Some(waited_ns) = self.unheard_ns.filter(|waited_ns| *waited_ns < now_ns) else { return };
         self.unheard_ns = Some(now_ns);
-        if self.is_client_waiting() && identity.has_left_unheard(self.pair()) {
+        let wants_look = !self.is_client_probed() && self.is_client_waiting();
+        let has_left = wants_look.then(|| identity.has_left_unheard(self.pair())).flatten();
+        self.late_answer.is_socket_in_view = has_left.is_some();
+        if has_left == Some(true) {
             self.conversation.end(Ending::Closed(self.conversation.client()), waited_ns, findings);
         }
     }
@@ -419,6 +511,7 @@ impl Connection {
     pub fn watch_backlog(&mut self, now_ns: i64, identity: &mut dyn Identity, findings: &mut Findings) {
         let is_opaque = || self.conversation.open_calls().any(|call| call.opaque);
         if self.backlog.wants_look()
+            && !self.is_client_probed()
             && self.is_client_waiting()
             && let Some(waited_ns) = self.backlog.handle_look(identity.queue(self.pair()), is_opaque(), now_ns)
         {
@@ -463,14 +556,6 @@ impl Connection {
         idle_ns < IDLE_NS_MAX && !(unowned && (idle_ns > UNOWNED_IDLE_NS_MAX || self.has_stale_owners(now_ns)))
     }
 
-    /// A copy that speaks for nobody is not read, so its directions never come to their end.
-    pub fn is_spent_copy(&mut self, now_ns: i64, identity: &mut dyn Identity) -> bool {
-        // If it is the first to show an end's packets, the next of those would begin it again as no copy.
-        let is_needed = (0..2).any(|side| self.heard[side] == Heard::Packets && self.nearer[side].is_none());
-        let is_over = self.heard.contains(&Heard::Fin) && !is_needed && now_ns - self.active_ns > UNOWNED_IDLE_NS_MAX;
-        is_over && self.nearer != [None; 2] && !self.is_watched(identity)
-    }
-
     fn has_stale_owners(&self, now_ns: i64) -> bool {
         self.owners.is_some_and(|(owners, _, found_ns)| owners.provisional && now_ns - found_ns > PROVISIONAL_OWNERS_NS)
     }
@@ -486,6 +571,7 @@ impl Connection {
     pub fn review_owners(&mut self, now_ns: i64) {
         if self.has_stale_owners(now_ns) && self.conversation.open_calls().next().is_none() {
             self.owners = None;
+            self.reviewed_ns.get_or_insert(now_ns);
         }
         if self.unplaced_since_ns().is_some_and(|since_ns| now_ns - since_ns > UNDECIDED_NS_MAX)
             && let Some((owners, ..)) = &mut self.owners

@@ -1,6 +1,6 @@
 //! Whose a connection's ends are.
 
-use reqpath_records::{Endpoint, Instance};
+use reqpath_records::{Endpoint, Instance, Span};
 
 /// One connection. Its first sequence number, if that was seen, tells it from others between the same ports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -8,6 +8,27 @@ pub(crate) struct Pair {
     pub client: Endpoint,
     pub server: Endpoint,
     pub syn_seq: Option<u32>,
+}
+
+/// The process that a probe has seen use a socket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Actor {
+    pub pid: u32,
+    /// Its network namespace's inode.
+    pub network: u32,
+}
+
+/// What is known of one end of a connection.
+#[derive(Clone, Copy)]
+#[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+pub(crate) struct End {
+    /// With the addresses that were seen nearest to this end.
+    pub pair: Pair,
+    pub actor: Option<Actor>,
+    /// Its packets leave without having come in, so it may be this host's under any address.
+    pub begins_here: bool,
+    /// It is still in use, long after a look that left its owners in doubt.
+    pub has_lasted: bool,
 }
 
 /// An end has no owner if it is out of view, or is to be left out.
@@ -24,6 +45,8 @@ pub(crate) struct Owners {
     pub awaits_instance: bool,
     /// A later look may know better.
     pub provisional: bool,
+    /// The client's socket was not found.
+    pub guesses_client: bool,
 }
 
 /// A socket's bytes that are unsent or not acknowledged.
@@ -38,17 +61,22 @@ pub(crate) struct Queue {
 
 pub(crate) trait Identity {
     /// `opened` is false for a mere attempt to connect.
-    fn owners(&mut self, pair: Pair, opened: bool) -> Owners;
+    fn owners(&mut self, client: End, server: End, opened: bool) -> Owners;
 
     /// The server's instance, if it was found, and its worker, once those are settled. A connection with any
     /// `answers` has been accepted.
-    fn acceptor(&mut self, _pair: Pair, _answers: u8) -> Option<(Option<Instance>, u32)> {
+    fn acceptor(&mut self, _server: End, _answers: u8) -> Option<(Option<Instance>, u32)> {
         None
     }
 
-    /// Of the packet with this sequence number, if that came from this host. Zero if unknown.
-    fn sending_thread(&self, _seq: u32) -> u32 {
-        0
+    /// The instances whose requests may lack a call, since its client is only a guess.
+    fn rival_callers(&mut self, _call: &Span) -> Vec<Instance> {
+        Vec::new()
+    }
+
+    /// Whether packets from this source would be captured, if they left.
+    fn is_in_scope(&self, _source: Endpoint) -> bool {
+        true
     }
 
     /// Whether the client's socket is open at this moment, if that can be found out.
@@ -56,9 +84,9 @@ pub(crate) trait Identity {
         None
     }
 
-    /// Whether the client's socket is known to have been closed while it still held bytes that had timed out.
-    fn has_left_unheard(&mut self, _pair: Pair) -> bool {
-        false
+    /// Whether the client's socket was closed while it held bytes that had timed out, if that can be found out.
+    fn has_left_unheard(&mut self, _pair: Pair) -> Option<bool> {
+        None
     }
 
     /// What the client's socket has yet to deliver, if that can be found out.

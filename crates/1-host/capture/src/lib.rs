@@ -8,13 +8,17 @@ mod closed;
 mod connection;
 mod copies;
 mod cutter;
+mod doubts;
 pub mod file;
 mod identity;
+mod late_answer;
 #[cfg(target_os = "linux")]
 pub mod live;
 mod marks;
+mod observed;
 mod packet;
 mod reassembly;
+mod recent;
 mod rules;
 mod stranded;
 mod tracker;

@@ -53,6 +53,25 @@ pub(crate) struct Segment<'a> {
 }
 
 impl Segment<'_> {
+    /// An empty one that is known from its socket, and was on no interface.
+    pub fn of_socket([source, destination]: [Endpoint; 2], seq: u32, time_ns: i64) -> Self {
+        Segment {
+            source,
+            destination,
+            seq,
+            ack: None,
+            syn: false,
+            fin: false,
+            reset: false,
+            icmp_error: None,
+            payload: &[],
+            missing: 0,
+            interface: u32::MAX,
+            is_outgoing: true,
+            time_ns,
+        }
+    }
+
     pub fn wire_bytes(&self) -> u32 {
         (self.payload.len() as u32).saturating_add(self.missing)
     }

@@ -43,6 +43,7 @@ struct ServiceRule {
     port: Option<u16>,
     command: Option<String>,
     cgroup: Option<String>,
+    probes: Option<bool>,
 }
 
 /// What is known of a process, a container, or an address in a file.
@@ -77,6 +78,12 @@ impl Rules {
     #[cfg(target_os = "linux")]
     pub(crate) fn use_ports(&self) -> bool {
         self.services.iter().any(|rule| rule.get_ref().port.is_some())
+    }
+
+    /// Whether a rule turns the probes off for this service.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn mutes(&self, service: Name) -> bool {
+        self.services.iter().map(toml::Spanned::get_ref).any(|rule| rule.name == service && rule.probes == Some(false))
     }
 
     /// The name from the first rule that applies.

@@ -21,21 +21,7 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     pub fn syn(&self) -> Segment<'static> {
-        Segment {
-            source: self.client,
-            destination: self.server,
-            seq: self.inode as u32,
-            ack: None,
-            syn: true,
-            fin: false,
-            reset: false,
-            icmp_error: None,
-            payload: &[],
-            missing: 0,
-            interface: 0,
-            is_outgoing: false,
-            time_ns: self.since_ns,
-        }
+        Segment { syn: true, ..Segment::of_socket([self.client, self.server], self.inode as u32, self.since_ns) }
     }
 }
 

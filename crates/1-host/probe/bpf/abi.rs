@@ -11,6 +11,8 @@ pub enum Action {
     Connect,
     /// The process has closed the socket, and `seq` is its FIN's number. `len` bytes were not yet acknowledged.
     Close,
+    /// The process has left an attempt to connect that never succeeded.
+    Abandon,
     /// A read found that the peer sends no more. Only for `is_hidden` sockets.
     End,
     /// A part of a write that no captured packet may show. Up to `len` bytes follow the event.
@@ -21,13 +23,23 @@ pub enum Action {
     Spawn,
 }
 
+/// Whose tasks an event names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Runtime {
+    #[default]
+    Unknown,
+    Go,
+    Python,
+}
+
 /// Something that a watched thread did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]
 pub struct Event {
     /// On `CLOCK_BOOTTIME`.
     pub time_ns: i64,
-    /// The runtime's own unit of work, such as a goroutine, and the one that made it. Zero if unknown.
+    /// The runtime's own unit of work, such as a goroutine. Zero if unknown.
     pub task: u64,
     pub parent: u64,
     /// The socket's own, then its peer's. IPv4 is in its IPv6-mapped form.
@@ -49,7 +61,8 @@ pub struct Event {
     pub action: Action,
     /// No packet of this socket is in view: it is a Unix socket, or on a container's loopback.
     pub is_hidden: bool,
-    pub padding: [u8; 2],
+    pub is_unix: bool,
+    pub runtime: Runtime,
 }
 
 /// A Unix socket is given addresses as if it were TCP on loopback. The server's is this one, with a port made from its
@@ -69,15 +82,16 @@ pub struct Network {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]
 pub struct Layout {
-    /// Offsets in Go's `runtime.g` and `http.persistConn`.
+    /// Offsets in Go's `runtime.g`, `runtime.m` and `http.persistConn`.
     pub goroutine_id: u64,
-    pub goroutine_parent: u64,
+    pub goroutine_thread: u64,
+    pub thread_goroutine: u64,
     pub http_connection: u64,
     /// Where the Go program's file is mapped, from and to.
     pub image: [u64; 2],
     /// The address of `context` in the `PyThreadState` of the main thread.
     pub python_context: u64,
-    /// Nothing but its attempts to connect is reported.
+    /// Only its connecting and closing is reported.
     pub is_muted: u64,
 }
 
@@ -112,6 +126,7 @@ fields! {
     SocketInode = socket_alloc.vfs_inode,
     InodeNumber = inode.i_ino,
     Family = sock_common.skc_family,
+    State = sock_common.skc_state,
     PeerPort = sock_common.skc_dport,
     PeerV4 = sock_common.skc_daddr,
     LocalV4 = sock_common.skc_rcv_saddr,
@@ -126,6 +141,8 @@ fields! {
     WriteSeq = tcp_sock.write_seq,
     ReadSeq = tcp_sock.copied_seq,
     Unacknowledged = tcp_sock.snd_una,
+    AcknowledgedBytes = tcp_sock.bytes_acked,
+    ReceivedBytes = tcp_sock.bytes_received,
     UnixPeer = unix_sock.peer,
     UnixAddress = unix_sock.addr,
     UnixNameBytes = unix_address.len,

@@ -1,6 +1,6 @@
-//! Go: the running goroutine, and which one an HTTP call is made for.
+//! Go: the running goroutine, who made it, and which one an HTTP call is made for.
 
-use crate::abi::{Action, Event, Layout};
+use crate::abi::{Action, Event, Layout, Runtime};
 use crate::kernel::read_user;
 use crate::watch::{Task, emit, layout_of};
 use crate::{machine, program, sockets};
@@ -13,10 +13,20 @@ const WRAPPERS_MAX: u32 = 4;
 pub unsafe fn name_task(task: Task, layout: &Layout, event: &mut Event) {
     if layout.goroutine_id != 0 {
         let goroutine: u64 = task.registers().register(machine::GOROUTINE);
-        event.task = read_user(goroutine + layout.goroutine_id);
-        if layout.goroutine_parent != 0 {
-            event.parent = read_user(goroutine + layout.goroutine_parent);
-        }
+        (event.runtime, event.task) = (Runtime::Go, read_user(goroutine + layout.goroutine_id));
+    }
+}
+
+program! {
+    /// Where `runtime.newproc` queues a new goroutine, on its thread's own stack.
+    "uprobe" fn go_spawn(task, registers) {
+        let event = &mut Event::default();
+        task.begin(event, Action::Spawn)?;
+        let layout = layout_of(event.pid)?;
+        let thread: u64 = read_user(registers.register::<u64>(machine::GOROUTINE) + layout.goroutine_thread);
+        event.parent = read_user(read_user::<u64>(thread + layout.thread_goroutine) + layout.goroutine_id);
+        event.task = read_user(registers.register::<u64>(machine::GO_ARGUMENTS[1]) + layout.goroutine_id);
+        emit(event)
     }
 }
 
@@ -28,7 +38,7 @@ program! {
         let layout = layout_of(event.pid)?;
         // An interface is a table in the program's image and a value. TLS and other wrappers begin with the interface
         // that they wrap, and a plain connection with its `netFD`.
-        let mut value: [u64; 2] = read_user(registers.register::<u64>(machine::RESULT) + layout.http_connection);
+        let mut value: [u64; 2] = read_user(registers.register::<u64>(machine::GO_ARGUMENTS[0]) + layout.http_connection);
         for _ in 0..WRAPPERS_MAX {
             if value[0].wrapping_sub(layout.image[0]) >= layout.image[1] - layout.image[0] {
                 break;

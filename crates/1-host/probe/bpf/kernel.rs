@@ -27,6 +27,7 @@ helpers! {
     113: probe_read_kernel(to, bytes, from);
     125: ktime_get_boot_ns();
     130: ringbuf_output(map, data, bytes, flags);
+    134: ringbuf_query(map, what);
     158: get_current_task_btf();
     175: task_pt_regs(task);
 }

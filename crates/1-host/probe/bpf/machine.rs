@@ -8,8 +8,8 @@ pub const EPOLL_PWAIT2: u32 = 441;
 mod of_target {
     pub const CALL_NUMBER: u64 = 120;
     pub const CALL_ARGUMENTS: [u64; 2] = [112, 104];
-    /// Also Go's first argument.
     pub const RESULT: u64 = 80;
+    pub const GO_ARGUMENTS: [u64; 2] = [80, 40];
     pub const GOROUTINE: u64 = 8;
 
     pub const WRITE: u32 = 1;
@@ -27,6 +27,7 @@ mod of_target {
     pub const CALL_NUMBER: u64 = 280;
     pub const CALL_ARGUMENTS: [u64; 2] = [272, 8];
     pub const RESULT: u64 = 0;
+    pub const GO_ARGUMENTS: [u64; 2] = [0, 8];
     pub const GOROUTINE: u64 = 224;
 
     pub const WRITE: u32 = 64;

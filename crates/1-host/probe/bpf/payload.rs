@@ -4,7 +4,7 @@ use crate::abi::{Action, Event};
 use crate::kernel::{masked, probe_read_user, read_user};
 use crate::machine::{CALL_ARGUMENTS, SENDMSG, SENDTO, WRITE, WRITEV};
 use crate::map;
-use crate::watch::{Task, emit_with};
+use crate::watch::{Task, emit_with, has_room_for_bytes};
 
 const PART_BYTES_MAX: u64 = 4095;
 /// Of one write. The rest is reported by its length alone, as with a snap length. So is all of a `sendfile`.
@@ -32,6 +32,7 @@ pub unsafe fn emit_written(task: Task, write: &Event) -> Option<()> {
     (part.event.action, part.left) = (Action::Payload, write.len.into());
     let source = task.registers().register(CALL_ARGUMENTS[1]);
     (part.buffer, part.vector) = match task.system_call() {
+        _ if !has_room_for_bytes() => return emit_with(&part.event, 0),
         WRITE | SENDTO => ([source, part.left], 0),
         WRITEV => ([0; 2], source),
         SENDMSG => ([0; 2], read_user(source + MESSAGE_VECTOR)),

@@ -2,8 +2,8 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event};
-use crate::kernel::{offset, read};
-use crate::machine::{CALL_ARGUMENTS, CLOSE, CONNECT, EPOLL_PWAIT, EPOLL_PWAIT2, EPOLL_WAIT};
+use crate::kernel::{ktime_get_boot_ns, offset, read};
+use crate::machine::*;
 use crate::watch::{Task, emit};
 use crate::{payload, program, tcp, unix};
 
@@ -33,12 +33,20 @@ unsafe fn describe(task: Task, sock: u64, action: Action, len: u32, event: &mut 
 }
 
 #[inline(always)]
-unsafe fn report_unix(task: Task, action: Action) -> Option<()> {
-    let sock = task.socket(task.registers().register::<u64>(CALL_ARGUMENTS[0]) as u32)?;
-    unix::is_watched(task, sock).then_some(())?;
+fn is_write(system_call: u32) -> bool {
+    matches!(system_call, WRITE | WRITEV | SENDTO | SENDMSG)
+}
+
+/// The socket that the current system call is about.
+#[inline(always)]
+unsafe fn subject(task: Task) -> Option<u64> {
+    task.socket(task.registers().register::<u64>(CALL_ARGUMENTS[0]) as u32)
+}
+
+#[inline(always)]
+unsafe fn report(task: Task, sock: u64, action: Action) -> Option<()> {
     let event = &mut Event::default();
-    task.begin(event, action)?;
-    unix::describe(sock, event)?;
+    describe(task, sock, action, 0, event)?;
     emit(event)
 }
 
@@ -48,6 +56,11 @@ program! {
         (len > 0).then_some(())?;
         let event = &mut Event::default();
         describe(task, sock, Action::Write, len as u32, event)?;
+        // Its reader may have acted on it by now.
+        let since_ns = core::mem::take(&mut task.known_thread()?.writing_since_ns);
+        if since_ns != 0 && is_write(task.system_call()) {
+            event.time_ns = since_ns;
+        }
         emit(event);
         if event.is_hidden || tcp::is_held_up(task, sock)? {
             payload::emit_written(task, event);
@@ -71,8 +84,14 @@ program! {
 
 program! {
     "tp_btf/sys_enter" fn sys_enter(task, context) {
+        if is_write(context.argument(1) as u32) {
+            task.thread()?.writing_since_ns = ktime_get_boot_ns() as i64;
+        }
         (context.argument(1) as u32 == CLOSE).then_some(())?;
-        report_unix(task, Action::Close)
+        let sock = subject(task)?;
+        // Any other TCP socket changes its state.
+        let action = if tcp::is_tcp(sock) { tcp::has_failed_to_connect(sock).then_some(Action::Abandon)? } else { Action::Close };
+        report(task, sock, action)
     }
 }
 
@@ -82,8 +101,12 @@ program! {
         if call == EPOLL_WAIT || call == EPOLL_PWAIT || call == EPOLL_PWAIT2 {
             let thread = task.thread()?;
             thread.round = thread.round.wrapping_add(1);
-        } else if call == CONNECT && tcp::report_connect(task).is_none() && context.argument(1) == 0 {
-            report_unix(task, Action::Connect);
+        } else if call == CONNECT {
+            tcp::report_connect(task);
+            task.thread()?.is_held_up = false;
+            let sock = subject(task)?;
+            (context.argument(1) == 0 && !tcp::is_tcp(sock)).then_some(())?;
+            report(task, sock, Action::Connect);
         }
         Some(())
     }

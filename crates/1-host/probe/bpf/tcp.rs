@@ -12,6 +12,7 @@ pub const SOCK_STREAM: u16 = 1;
 const IPPROTO_TCP: u16 = 6;
 const ESTABLISHED: u32 = 1;
 const SYN_SENT: u32 = 2;
+const CLOSED: u8 = 7;
 const CLOSE_WAIT: u32 = 8;
 /// `close` shuts both directions before it changes the state. Whatever else ends a connection does so afterwards.
 const SHUT_BOTH: u8 = 3;
@@ -50,6 +51,14 @@ pub unsafe fn is_held_up(task: Task, sock: u64) -> Option<bool> {
     Some(core::mem::take(&mut task.known_thread()?.is_held_up) || read::<u8>(sock, Repeats) > 0)
 }
 
+/// Whether it has sent a SYN, and the kernel has since ended it with nothing acknowledged.
+#[inline(always)]
+pub unsafe fn has_failed_to_connect(sock: u64) -> bool {
+    read::<u8>(sock, State) == CLOSED
+        && read::<u32>(sock, Unacknowledged) != 0
+        && read::<u64>(sock, AcknowledgedBytes) | read::<u64>(sock, ReceivedBytes) == 0
+}
+
 /// An attempt has its port and its number only after it has changed its state. It is reported as its SYN reaches a
 /// device or begins to wait for a neighbour, or else as `connect` returns.
 #[inline(always)]
@@ -82,7 +91,7 @@ program! {
         }
         (matches!(from, ESTABLISHED | SYN_SENT | CLOSE_WAIT) && read::<u8>(sock, Shutdown) == SHUT_BOTH).then_some(())?;
         let event = &mut Event::default();
-        task.begin(event, Action::Close)?;
+        task.begin(event, if from == SYN_SENT { Action::Abandon } else { Action::Close })?;
         describe(task, sock, event)?;
         event.len = event.seq.wrapping_sub(read(sock, Unacknowledged));
         emit(event)

@@ -52,7 +52,7 @@ unsafe fn is_server(sock: u64) -> bool {
 pub unsafe fn describe(sock: u64, event: &mut Event) -> Option<()> {
     (event.action != Action::Write || !is_log(sock)).then_some(())?;
     let (peer, is_server): (u64, bool) = (read(sock, UnixPeer), is_server(sock));
-    (event.socket, event.is_hidden) = (inode(sock)?, true);
+    (event.socket, event.is_hidden, event.is_unix) = (inode(sock)?, true, true);
     let client = if is_server { inode(peer)? } else { event.socket };
     let stream = match STREAMS.get(client) {
         Some(stream) => stream,

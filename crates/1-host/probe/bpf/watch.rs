@@ -1,7 +1,7 @@
 //! Which tasks are watched, and how their events reach the agent.
 //!
-//! A hook sees the whole machine. A task is watched only if the agent has listed its network namespace, and gives events
-//! only if it also has an id in the agent's pid namespace. The list starts empty.
+//! A hook sees the whole machine. A task is watched only if the agent has listed its network namespace, and it has an
+//! id in the agent's pid namespace. The list starts empty.
 
 use core::ptr::read_volatile;
 
@@ -13,9 +13,17 @@ use crate::{go, machine, map, program, python};
 map!(NETWORKS: HASH<u32, Network>, 4096);
 map!(LAYOUTS: HASH<u32, Layout>, 4096);
 map!(THREADS: LRU_HASH<[u64; 2], Thread>, 32_768);
-map!(EVENTS: RING<(), ()>, 16 << 20);
+map!(EVENTS: RING<(), ()>, RING_BYTES);
+map!(
+    /// A copy of each thread's first event, which wakes the agent, so that it can name even a brief process.
+    NEWCOMERS: RING<(), ()>, 256 << 10
+);
 map!(LOST: PER_CPU_ARRAY<u32, u64>, 1);
 
+/// The kernel's `PROC_PID_INIT_INO`. Every task has an id there.
+const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
+/// About 75,000 events.
+const RING_BYTES: u32 = 8 << 20;
 const PID_LEVELS_MAX: u64 = 8;
 /// The agent polls, so that no service pays for waking it.
 const NO_WAKE_UP: u64 = 1;
@@ -25,6 +33,8 @@ pub struct Thread {
     /// The socket that it is connecting, while that has no port yet, and since when.
     pub dialling: u64,
     pub dialled_ns: i64,
+    /// When it began its latest system call that writes.
+    pub writing_since_ns: i64,
     pid: u32,
     id: u32,
     pub round: u32,
@@ -32,6 +42,7 @@ pub struct Thread {
     pub is_held_up: bool,
     /// It was watched as it began to exit. It leaves its namespaces before its sockets are closed.
     is_exiting: bool,
+    is_announced: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -51,7 +62,8 @@ impl Task {
             return THREADS.get(task.key())?.is_exiting.then_some(task);
         }
         let network_inode = load(load::<u64>(namespaces, Net) + offset(NetCommon), NamespaceInode);
-        Some(Task { address, network_inode, network: *NETWORKS.get(network_inode)? })
+        let task = Task { address, network_inode, network: *NETWORKS.get(network_inode)? };
+        (read_volatile(&SETTINGS.pid_namespace) == FIRST_PID_NAMESPACE || task.thread().is_some()).then_some(task)
     }
 
     /// Ids alone are used again.
@@ -102,8 +114,11 @@ impl Task {
         let thread = self.thread()?;
         (event.action, event.time_ns, event.network) = (action, ktime_get_boot_ns() as i64, self.network_inode);
         (event.pid, event.thread, event.round) = (thread.pid, thread.id, thread.round);
+        if !core::mem::replace(&mut thread.is_announced, true) {
+            ringbuf_output(NEWCOMERS.address(), &raw const *event as u64, size_of::<Event>() as u64, 0);
+        }
         if let Some(layout) = LAYOUTS.get(thread.pid) {
-            (layout.is_muted == 0 || action == Action::Connect).then_some(())?;
+            (layout.is_muted == 0 || !matches!(action, Action::Read | Action::Write)).then_some(())?;
             go::name_task(self, layout, event);
             python::name_task(layout, event);
         }
@@ -135,6 +150,13 @@ unsafe fn visible_id(task: u64) -> Option<u32> {
 #[inline(always)]
 pub unsafe fn emit(event: &Event) -> Option<()> {
     emit_with(event, 0)
+}
+
+/// Bytes give way to events, so that a bulk transfer costs only its own calls their names.
+#[inline(always)]
+pub unsafe fn has_room_for_bytes() -> bool {
+    const WAITING_BYTES: u64 = 0;
+    ringbuf_query(EVENTS.address(), WAITING_BYTES) < u64::from(RING_BYTES / 4 * 3)
 }
 
 /// With this many of the bytes that follow it.

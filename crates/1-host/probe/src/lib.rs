@@ -17,8 +17,8 @@ mod loader;
 #[cfg(target_os = "linux")]
 mod runtimes;
 
-pub use abi::{Action, Event, Network, UNIX_SERVER};
+pub use abi::{Action, Event, Network, Runtime};
 #[cfg(target_os = "linux")]
-pub use loader::{Error, Events, Probes};
+pub use loader::{Error, Events, Newcomers, Probes};
 #[cfg(target_os = "linux")]
-pub use runtimes::{Plan, Runtime};
+pub use runtimes::Plan;

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 
 use aya::maps::{HashMap, Map, MapData, PerCpuArray, RingBuf};
@@ -60,8 +61,11 @@ pub struct Events {
     lost_before: u64,
 }
 
+/// Each thread's first event. Unlike [`Events`], it wakes whoever polls its descriptor.
+pub struct Newcomers(RingBuf<MapData>);
+
 impl Probes {
-    pub fn load() -> Result<(Probes, Events), Error> {
+    pub fn load() -> Result<(Probes, Events, Newcomers), Error> {
         if OBJECT.is_empty() {
             return Err(Error::Lacks("a build for x86-64 or Arm64 by a rustc with a shared LLVM"));
         }
@@ -80,8 +84,9 @@ impl Probes {
         }
         let (networks, layouts) = (take_map(&mut programs, "NETWORKS")?, take_map(&mut programs, "LAYOUTS")?);
         let (ring, lost) = (take_map(&mut programs, "EVENTS")?, take_map(&mut programs, "LOST")?);
+        let newcomers = Newcomers(take_map(&mut programs, "NEWCOMERS")?);
         let probes = Probes { programs, networks, watched: BTreeSet::new(), layouts, uprobes: BTreeMap::new() };
-        Ok((probes, Events { ring, lost, lost_before: 0 }))
+        Ok((probes, Events { ring, lost, lost_before: 0 }, newcomers))
     }
 
     /// Watches just these network namespaces, by their inodes.
@@ -121,7 +126,7 @@ impl Probes {
         Ok(())
     }
 
-    /// From now on only the process's attempts to connect are reported, and its memory is not read.
+    /// From now on the process's reads and writes are not reported.
     pub fn mute(&mut self, pid: u32) -> Result<(), Error> {
         self.layouts.insert(pid, Layout { is_muted: 1, ..Layout::default() }, 0).map_err(failed)
     }
@@ -152,13 +157,32 @@ fn settings() -> Result<Settings, Error> {
     Ok(Settings { pid_namespace: std::fs::metadata("/proc/self/ns/pid").map_err(failed)?.ino(), offsets })
 }
 
+fn split(record: &[u8]) -> (Event, &[u8]) {
+    let (event, payload) = record.split_at(size_of::<Event>());
+    // SAFETY: only the probes write to the rings, and each of their records begins with an event.
+    (unsafe { event.as_ptr().cast::<Event>().read_unaligned() }, payload)
+}
+
+impl Iterator for Newcomers {
+    type Item = Event;
+
+    fn next(&mut self) -> Option<Event> {
+        self.0.next().map(|record| split(&record).0)
+    }
+}
+
+impl AsFd for Newcomers {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
 impl Events {
     /// Hands over the events that wait, each with its payload, for as long as `take` asks for more.
     pub fn drain(&mut self, mut take: impl FnMut(&Event, &[u8]) -> bool) {
         while let Some(record) = self.ring.next() {
-            let (event, payload) = record.split_at(size_of::<Event>());
-            // SAFETY: only the probes write to the ring, and each of their records begins with an event.
-            if !take(&unsafe { event.as_ptr().cast::<Event>().read_unaligned() }, payload) {
+            let (event, payload) = split(&record);
+            if !take(&event, payload) {
                 break;
             }
         }

@@ -44,7 +44,7 @@ fn watching(network: Network, work: impl FnOnce(&mut Probes, &mut Events) + Send
     static TURN: Mutex<()> = Mutex::new(());
     let _turn = TURN.lock();
     in_new_network(|inode| match Probes::load() {
-        Ok((mut probes, mut events)) => {
+        Ok((mut probes, mut events, _)) => {
             call_over_tcp();
             assert_eq!(drain(&mut events), [], "the list starts empty");
             probes.watch(&BTreeMap::from([(inode, network)])).unwrap();
@@ -176,12 +176,12 @@ fn events_that_find_the_ring_full_are_counted() {
     watching(HOST, |_, events| {
         let (mut client, mut server) = unix_connection();
         drain(events);
-        for _ in 0..5000 {
+        for _ in 0..20_000 {
             client.write_all(&[7; 4000]).unwrap();
             server.read_exact(&mut [0; 4000]).unwrap();
         }
         let (kept, lost) = (drain(events).len() as u64, events.take_lost().unwrap());
         assert!(lost > 0);
-        assert_eq!(kept + lost, 3 * 5000);
+        assert_eq!(kept + lost, 3 * 20_000);
     });
 }

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use reqpath_records::{Endpoint, Instance, Name};
 
 use crate::Options;
-use crate::identity::{Identity, Owners, Pair};
+use crate::identity::{End, Identity, Owners};
 use crate::rules::Subject;
 
 /// Clients past this number share one instance, and so do servers past twice this number.
@@ -70,10 +70,10 @@ fn default_name(address: IpAddr, ports: &[u16]) -> Name {
 }
 
 impl Identity for Addresses {
-    fn owners(&mut self, Pair { client, server, .. }: Pair, opened: bool) -> Owners {
+    fn owners(&mut self, client: End, server: End, opened: bool) -> Owners {
         Owners {
-            client: self.instance(client.ip()),
-            server: self.instance(server.ip()).filter(|_| opened),
+            client: self.instance(client.pair.client.ip()),
+            server: self.instance(server.pair.server.ip()).filter(|_| opened),
             ..Owners::default()
         }
     }

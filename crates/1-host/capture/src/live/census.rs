@@ -7,14 +7,14 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use reqpath_records::{Endpoint, Kind};
+use reqpath_records::{Endpoint, Instance, Kind};
 
 use super::clock::thread_time;
 use super::holders::{Budget, Holders, LOOK_UP_TIME};
 use super::naming::is_sidecar;
 use super::programs::{Member, Program, Programs};
-use super::sockets::{Found, Listed, Sockets};
-use super::{interfaces, processes, remember};
+use super::sockets::{Found, Sockets};
+use super::{conntrack, interfaces, processes, remember};
 use crate::Options;
 use crate::identity::Pair;
 
@@ -44,13 +44,14 @@ const STAND_INS: [&str; 16] = [
     "catatonit",
 ];
 
+const CAP_NET_ADMIN: u32 = 12;
 const CAP_SYS_ADMIN: u32 = 21;
 
 #[derive(Clone)]
 pub(super) struct Container {
     pub program: Program,
     pub founder: i32,
-    network: u64,
+    pub network: u64,
     /// Only if it has workers to tell apart.
     sockets: Option<Arc<Sockets>>,
 }
@@ -67,6 +68,7 @@ pub(super) struct Census {
     /// Only the agent of the machine's first namespace speaks for the others.
     pub adopts_containers: bool,
     pub enters_containers: bool,
+    asks_conntrack: bool,
     /// The processes of the watched namespace. The last to be found holding a socket stands first.
     pids: Vec<i32>,
     holders: Holders,
@@ -90,6 +92,7 @@ impl Census {
             network,
             adopts_containers,
             enters_containers: adopts_containers && processes::has_capability(CAP_SYS_ADMIN),
+            asks_conntrack: processes::has_capability(CAP_NET_ADMIN),
             pids: Vec::new(),
             holders: Holders::default(),
             watch_budget: Budget::default(),
@@ -140,28 +143,43 @@ impl Census {
         (self.watch_budget.share_left() > WATCH_RESERVE).then(|| self.spare_look(client))?
     }
 
-    /// The socket at one end of a connection whose server's address this host translates. The client's is the same on
-    /// the wire and in the socket, so it finds the socket.
-    pub fn translated(&mut self, pair: Pair, end: Kind) -> Option<Listed> {
+    /// A connection as the socket at one end has it, if this host translates it.
+    pub fn translated(&mut self, pair: Pair, end: Kind) -> Option<Pair> {
+        let seen = if end == Kind::Client { [pair.client, pair.server] } else { [pair.server, pair.client] };
         let is_due = self.walked_in_vain.get(&(end, pair.server)).is_none_or(|at| at.elapsed() > RECOUNT_PERIOD);
-        let local = if end == Kind::Client { pair.client } else { pair.server };
-        if !is_due || !self.is_own_address(local.ip()) || self.budget().share_left() <= WALK_RESERVE {
+        let (may_walk, started) = (is_due && self.budget().share_left() > WALK_RESERVE, thread_time());
+        if self.container(seen[0]).is_some() || self.budget().share_left() <= 0.0 || !(may_walk || self.asks_conntrack)
+        {
             return None;
         }
-        let (started, port) = (thread_time(), pair.client.port);
-        let mut found = if end == Kind::Client { self.sockets.list(port, 0) } else { self.sockets.list(0, port) };
-        found.retain(|socket| match end {
-            Kind::Client => socket.local == pair.client,
-            Kind::Server => socket.remote == pair.client,
-        });
+        let found = match self.asks_conntrack {
+            true => conntrack::look_up([seen[1], seen[0]]),
+            false => conntrack::search([seen[1], seen[0]]),
+        };
+        let found = found.or_else(|| may_walk.then(|| self.walk_by_client(pair, end))?);
         self.budget().spend(thread_time() - started);
+        let [local, remote] = found.filter(|found| *found != seen)?;
+        let (client, server) = if end == Kind::Client { (local, remote) } else { (remote, local) };
+        Some(Pair { client, server, ..pair })
+    }
+
+    /// Where only the server's address is translated, the client's finds the socket.
+    fn walk_by_client(&mut self, pair: Pair, end: Kind) -> Option<[Endpoint; 2]> {
+        let port = pair.client.port;
+        let mut found = if end == Kind::Client { self.sockets.list(port, 0) } else { self.sockets.list(0, port) };
+        found.retain(|socket| pair.client == if end == Kind::Client { socket.local } else { socket.remote });
         // One port may have connections to several servers.
-        let is_translated = |socket: &Listed| ![socket.local, socket.remote].contains(&pair.server);
-        let socket = found.pop().filter(|socket| found.is_empty() && is_translated(socket));
-        if socket.is_none() {
+        let ends = found.pop().map(|socket| [socket.local, socket.remote]);
+        let ends = ends.filter(|ends| found.is_empty() && !ends.contains(&pair.server));
+        if ends.is_none() {
             remember(&mut self.walked_in_vain, (end, pair.server), Instant::now());
         }
-        socket
+        ends
+    }
+
+    /// Those of the watched namespace itself.
+    pub fn instances(&self) -> Vec<Instance> {
+        Vec::from_iter(HashSet::<_>::from_iter(self.pids.iter().filter_map(|&pid| self.programs.known(pid))))
     }
 
     /// `at_once` is for a sign of a new container or address.
@@ -178,7 +196,8 @@ impl Census {
 
     /// Those that have gone stay, as their last packets may still be in the ring.
     pub fn add_new_addresses(&mut self) {
-        self.addresses.extend(interfaces::addresses_on(|_| true));
+        self.sockets.interfaces = interfaces::indexed_addresses();
+        self.addresses.extend(self.sockets.interfaces.iter().map(|(address, _)| *address));
         self.addresses.sort_unstable();
         self.addresses.dedup();
     }

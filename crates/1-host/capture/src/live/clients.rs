@@ -4,13 +4,13 @@
 use std::net::SocketAddr;
 
 use foldhash::HashMap;
-use reqpath_records::{Endpoint, Instance, Kind};
+use reqpath_records::{Endpoint, Instance, Kind, Span};
 
 use super::census::Census;
 use super::holders::{LOOK_UP_TIME, RESERVE};
 use super::programs::{Member, Program};
 use super::{processes, remember};
-use crate::identity::Pair;
+use crate::identity::{End, Pair};
 
 const CALLERS_MAX: usize = 4;
 
@@ -26,6 +26,8 @@ pub(super) struct Clients {
     dialled: HashMap<Pair, Member>,
     /// Of each server, one process of each program that has called it, the latest first.
     callers: HashMap<Endpoint, Vec<Member>>,
+    /// The servers that have a caller whose sockets cannot be found.
+    hidden: HashMap<Endpoint, ()>,
 }
 
 impl Clients {
@@ -49,18 +51,17 @@ impl Clients {
         }
     }
 
-    /// `running` is the process that ran as its SYN passed.
-    pub fn find(&mut self, pair: Pair, opened: bool, running: Option<i32>, census: &mut Census) -> Option<Caller> {
+    pub fn find(&mut self, End { mut pair, has_lasted, .. }: End, opened: bool, census: &mut Census) -> Option<Caller> {
         let container = census.container(pair.client).map(|container| container.program);
         let has_guess = container.is_some() || self.callers.contains_key(&pair.server);
         // A look that came late leaves its result here, and the process may have been named again since.
         let dialled = self.dialled.remove(&pair);
         let mut found = dialled.map(|member| census.member_at(pair.client, member.pid).unwrap_or(member));
-        if found.is_none() && (!has_guess || census.budget().share_left() > RESERVE) {
+        if found.is_none() && (!has_guess || has_lasted || census.budget().share_left() > RESERVE) {
             census.budget().spend(LOOK_UP_TIME);
             found = census.holder(pair.client, pair.server, 0.0).or_else(|| {
-                let socket = opened.then(|| census.translated(pair, Kind::Client)).flatten();
-                census.socket_holder(socket.filter(|socket| socket.inode != 0)?.inode, 0.0)
+                pair = opened.then(|| census.translated(pair, Kind::Client))??;
+                census.holder(pair.client, pair.server, 0.0)
             });
             found.into_iter().filter(|_| container.is_none()).for_each(|member| self.note_caller(pair.server, member));
         }
@@ -69,10 +70,13 @@ impl Clients {
             if !opened && container.is_none() && reqpath_platform::is_dialled_by_node(server) {
                 return Some(Caller { program: Program::Tracer, worker: 0, is_certain: true });
             }
+            // Its socket has not gone, so a translation hides it, and who else calls that server says nothing.
+            if has_lasted && container.is_none() {
+                remember(&mut self.hidden, pair.server, ());
+            }
             // A program seldom calls itself, where a command that has gone since may well have.
             let sole = census.sole_program.filter(|_| !opened || !census.is_own_address(pair.server.ip()));
-            let running = running.and_then(|pid| census.programs.known(pid));
-            let program = container.or_else(|| self.likely_caller(pair.server, running)).or(sole)?;
+            let program = container.or_else(|| self.likely_caller(pair.server)).or(sole)?;
             return Some(Caller { program, worker: 0, is_certain: container.is_some() });
         };
         // What a master opened before it forked, all its workers hold.
@@ -92,14 +96,22 @@ impl Clients {
         remember(&mut self.callers, server, callers);
     }
 
-    /// A SYN that waited in a queue passes under any process, so the one that ran counts only if its service is known to
-    /// call that server. Otherwise a service that still runs is likelier than a command that has come and gone since.
-    fn likely_caller(&self, server: Endpoint, running: Option<Instance>) -> Option<Program> {
-        let callers = self.callers.get(&server)?;
-        let mut services = callers.iter().filter_map(|caller| Some(caller.program.instance()?.service()));
-        if let Some(running) = running.filter(|running| services.any(|service| service == running.service())) {
-            return Some(Program::Service(running));
+    /// The instances that may have made a call whose owner is a guess. Most guesses are right, so only a failure, which
+    /// would make its request name itself, is worth doubting all of the server's callers for.
+    pub fn rivals(&self, call: &Span, census: &Census) -> Vec<Instance> {
+        if self.hidden.contains_key(&call.peer) {
+            return Some(census.instances()).filter(|_| census.sole_program.is_none()).unwrap_or_default();
         }
+        let Some(callers) = self.callers.get(&call.peer).filter(|_| call.failed()) else { return Vec::new() };
+        let services = Vec::from_iter(callers.iter().filter_map(|caller| Some(caller.program.instance()?.service())));
+        let mut rivals = census.instances();
+        rivals.retain(|rival| services.contains(&rival.service()));
+        if rivals.iter().all(|rival| *rival == call.instance) { Vec::new() } else { rivals }
+    }
+
+    /// A service that still runs is likelier than a command that has come and gone since.
+    fn likely_caller(&self, server: Endpoint) -> Option<Program> {
+        let callers = self.callers.get(&server).filter(|_| !self.hidden.contains_key(&server))?;
         let living = callers.iter().find(|caller| callers.len() > 1 && processes::lives(caller.founder));
         living.or(callers.first()).map(|caller| caller.program)
     }

@@ -53,6 +53,11 @@ impl Interfaces {
         self.indexes.iter().filter(|index| **index != ABSENT && !earlier.contains(index)).count() as u64
     }
 
+    /// Their addresses, if any are named.
+    pub fn scope(&self) -> Option<Vec<IpAddr>> {
+        (!self.names.is_empty()).then(|| self.addresses.clone())
+    }
+
     /// False for the host's own rejection of a segment that was to leave by another interface.
     pub fn cover(&self, packet: &Packet) -> bool {
         // The filter lets no other TCP through, and the ring may hold packets of an interface that has gone since.
@@ -63,12 +68,20 @@ impl Interfaces {
 }
 
 pub(super) fn addresses_on(is_wanted: impl Fn(&str) -> bool) -> Vec<IpAddr> {
-    let all = nix::ifaddrs::getifaddrs().into_iter().flatten();
-    let addresses = all.filter(|it| is_wanted(&it.interface_name)).filter_map(|it| it.address).filter_map(|address| {
+    named_addresses().filter(|(_, name)| is_wanted(name)).map(|(address, _)| address).collect()
+}
+
+/// Each with its interface's index.
+pub(super) fn indexed_addresses() -> Vec<(IpAddr, u32)> {
+    named_addresses().filter_map(|(address, name)| Some((address, if_nametoindex(name.as_str()).ok()?))).collect()
+}
+
+fn named_addresses() -> impl Iterator<Item = (IpAddr, String)> {
+    nix::ifaddrs::getifaddrs().into_iter().flatten().filter_map(|entry| {
+        let address = entry.address?;
         let ipv4 = address.as_sockaddr_in().map(|ipv4| IpAddr::from(ipv4.ip()));
-        ipv4.or(address.as_sockaddr_in6().map(|ipv6| ipv6.ip().into()))
-    });
-    addresses.collect()
+        Some((ipv4.or(address.as_sockaddr_in6().map(|ipv6| ipv6.ip().into()))?, entry.interface_name))
+    })
 }
 
 fn subscribe() -> io::Result<Socket> {

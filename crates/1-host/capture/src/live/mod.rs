@@ -1,21 +1,27 @@
-//! Spans from the packets of a running Linux host.
+//! Spans from the packets of a running Linux host, and from probes on its sockets.
 
+mod actors;
 mod census;
 mod clients;
 mod clock;
+mod conntrack;
 mod environment;
+mod evidence;
 mod filter;
 mod holders;
+mod hops;
 mod interfaces;
 mod names;
 mod naming;
 mod neighbours;
 mod netlink;
 mod owners;
+mod polling;
+mod probing;
 mod processes;
 mod programs;
 mod ring;
-mod senders;
+mod runtimes;
 mod servers;
 mod sockets;
 mod solicitations;
@@ -28,16 +34,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, anyhow};
 use nix::sched::{CloneFlags, setns};
-use reqpath_records::{CaptureGap, Loss, MILLISECOND_NS};
+use reqpath_records::{CaptureGap, Loss, MILLISECOND_NS, SECOND_NS};
 use reqpath_wire::{Names, WATERMARK_LAG_NS};
-use socket2::Socket;
 
 use self::census::Census;
 use self::clock::Restamper;
 pub use self::clock::SteadyClock;
+use self::evidence::Evidence;
 use self::interfaces::Interfaces;
-use self::neighbours::Neighbours;
 use self::owners::HostOwners;
+use self::polling::Polling;
+use self::probing::Probing;
 use self::ring::{BLOCK_TIMEOUT_MS, Ring};
 use self::solicitations::Solicitations;
 use crate::packet::Packet;
@@ -55,6 +62,7 @@ pub struct Scope {
     /// A name that `ip netns` knows, or a path such as `/proc/1234/ns/net`.
     pub namespace: Option<PathBuf>,
     pub interfaces: Vec<String>,
+    pub without_probes: bool,
 }
 
 impl Scope {
@@ -84,14 +92,18 @@ impl Tap {
     }
 }
 
+/// How the host's sockets are known.
+enum Sockets {
+    Probed(Box<Probing>),
+    Polled(Box<Polling>),
+}
+
 pub struct Capture {
     ring: Ring,
     interfaces: Interfaces,
-    neighbours: Neighbours,
     solicitations: Solicitations,
-    /// For the SYNs and for their answers.
-    handshakes: [Socket; 2],
-    enters_containers: bool,
+    sockets: Sockets,
+    evidence: Evidence,
     tracker: Tracker<HostOwners>,
     clock: SteadyClock,
     restamper: Restamper,
@@ -112,25 +124,27 @@ impl Capture {
         let Tap { ring, interfaces, opened_ns: now_ns } = tap;
         let census = Census::new(options).context("cannot look up sockets")?;
         let enters_containers = census.enters_containers;
-        let handshakes = |answer| {
-            // A container's packets come in to its host.
-            let filter = filter::handshake(&interfaces.indexes, answer, enters_containers);
-            ring::packet_socket(&filter).map_err(refused)
-        };
-        let (syns, syn_acks) = (handshakes(false)?, handshakes(true)?);
-        let handshakes = [syns.try_clone()?, syn_acks.try_clone()?];
         warn_of_hidden_processes();
-        let owners = HostOwners::start(census, syns, syn_acks).context("cannot watch handshakes")?;
+        let mut owners = HostOwners::new(census).context("cannot look at the network namespace")?;
+        owners.scope = interfaces.scope();
+        let (sockets, state) = match (!scope.without_probes).then(|| Probing::start(&owners, options, scope)) {
+            Some(Ok(probing)) => (Sockets::Probed(Box::new(probing)), "probed".into()),
+            other => {
+                let hindrance = other.and_then(Result::err).map(|cause| format!("probing {cause}"));
+                hindrance.iter().for_each(|hindrance| tracing::warn!("working from packets alone, as {hindrance}"));
+                let polling = Polling::start(&owners, &interfaces.indexes, enters_containers)?;
+                (Sockets::Polled(Box::new(polling)), hindrance.unwrap_or_else(|| "probing is turned off".into()))
+            }
+        };
         let mut tracker = Tracker::new(options, owners, Names::new(&options.rules.routes()), rand::random());
         // Earlier calls are captured too, but their sockets may be gone before anyone has asked whose they were.
         tracker.cutter.begin(clock.now_ns());
         Ok(Capture {
             ring,
             interfaces,
-            neighbours: Neighbours::open().context("cannot look up neighbours")?,
             solicitations: Solicitations::default(),
-            handshakes,
-            enters_containers,
+            sockets,
+            evidence: Evidence::new(&state, options.rules.clone()),
             tracker,
             clock,
             restamper: Restamper::default(),
@@ -161,6 +175,7 @@ impl Capture {
         while !stop.load(Ordering::Relaxed) {
             if cut_ns.is_none_or(|cut_ns| self.handled_ns - cut_ns >= BATCH_NS && is_sink_ready())
                 || self.tracker.cutter.is_full()
+                || self.tracker.observer.as_ref().is_some_and(|observer| observer.wants_cut(self.handled_ns))
             {
                 cut_ns = Some(self.handled_ns);
                 let report = self.report(Tracker::cut)?;
@@ -168,8 +183,11 @@ impl Capture {
                 sink(report)?;
             }
             self.read_block()?;
-            if self.neighbours.is_due(self.clock.now_ns()) {
-                self.find_unsent_attempts();
+            if let Sockets::Polled(polling) = &mut self.sockets {
+                polling.hops.look(&self.tracker.identity, self.clock.now_ns());
+                if polling.neighbours.is_due(self.clock.now_ns()) {
+                    polling.find_unsent_attempts(&mut self.tracker, &self.interfaces.indexes, self.clock);
+                }
             }
             tell(&self.tracker);
         }
@@ -195,13 +213,14 @@ impl Capture {
         self.tracker.identity.see_new_addresses();
         self.addresses_changed_ns = Some(self.clock.now_ns());
         let remade = self.interfaces.look_up();
+        self.tracker.identity.scope = self.interfaces.scope();
         if remade > 0 {
             // Its first packets may have passed already.
             self.tracker.cutter.count_loss("remade_interfaces", remade);
             let indexes = &self.interfaces.indexes;
             self.ring.socket.attach_filter(&filter::tcp(indexes))?;
-            for (socket, answer) in self.handshakes.iter().zip([false, true]) {
-                socket.attach_filter(&filter::handshake(indexes, answer, self.enters_containers))?;
+            if let Sockets::Polled(polling) = &self.sockets {
+                polling.watch(indexes)?;
             }
         }
         Ok(())
@@ -216,6 +235,9 @@ impl Capture {
         let has_block = self.ring.has_block();
         // An address is announced before any packet bears it.
         self.follow_interfaces().context("cannot watch an interface that was made again")?;
+        if let Sockets::Probed(probing) = &mut self.sockets {
+            probing.read(&mut self.tracker, self.clock);
+        }
         if has_block {
             let stepped = self.restamper.observe(self.clock.wall_lead_ns(), self.clock.now_ns());
             self.tracker.cutter.count("clock_steps", stepped.into());
@@ -225,17 +247,25 @@ impl Capture {
                     self.tracker.identity.forget_departed_addresses();
                 }
                 let repeater = self.solicitations.repeater(packet.bytes, time_ns);
-                if repeater.is_some_and(|address| self.tracker.identity.speaks_for(address)) {
+                if let Some(address) = repeater.filter(|address| self.tracker.identity.speaks_for(*address)) {
                     self.tracker.cutter.count("unanswered_neighbour_requests", 1);
+                    let unseen =
+                        self.tracker.identity.container_at(address).filter(|_| self.tracker.observer.is_none());
+                    self.tracker.doubts.add(unseen, time_ns - solicitations::REPEAT_NS.end, time_ns + SECOND_NS);
                 }
                 if !solicitations::is_arp(packet.bytes) && self.interfaces.cover(&packet) {
-                    self.tracker.identity.see_interface(&packet);
+                    if self.tracker.identity.see_interface(&packet)
+                        && let Sockets::Probed(probing) = &mut self.sockets
+                    {
+                        probing.watch(&self.tracker.identity);
+                    }
                     self.tracker.handle(&Packet { time_ns, ..packet });
                 }
             });
         }
         // Cores stamp their packets a little before they queue them, so the newest time is not quite a bound.
         self.handled_ns = self.handled_ns.max(self.restamper.latest_ns() - WATERMARK_LAG_NS);
+        self.tracker.follow_signals(self.handled_ns);
         self.count_drops()
     }
 
@@ -252,23 +282,31 @@ impl Capture {
         Ok(())
     }
 
-    fn find_unsent_attempts(&mut self) {
-        for (attempt, neighbour) in self.neighbours.waiting_attempts(&self.interfaces.indexes, self.clock) {
-            match neighbour == attempt.server.ip() {
-                true => self.tracker.see_unsent(&attempt, self.clock.now_ns()),
-                false => self.tracker.see_stranded(&attempt),
-            }
-        }
-    }
-
     fn report(&mut self, cut: fn(&mut Tracker<HostOwners>, i64) -> Report) -> Result<Report> {
         self.count_drops()?;
         self.tracker.cutter.count("connections_with_guessed_owner", self.tracker.identity.take_guessed());
         self.tracker.cutter.count("programs_past_name_limit", self.tracker.identity.take_unnamed());
-        self.find_unsent_attempts();
+        match &mut self.sockets {
+            Sockets::Probed(probing) => probing.count_lost(&mut self.tracker, self.clock.now_ns())?,
+            Sockets::Polled(polling) => {
+                polling.find_unsent_attempts(&mut self.tracker, &self.interfaces.indexes, self.clock)
+            }
+        }
         let mut report = cut(&mut self.tracker, self.handled_ns);
         report.batch.addresses = self.tracker.identity.addresses();
         let (from_ns, until_ns) = (self.reported_ns, self.clock.now_ns());
+        let mut parents = Default::default();
+        match &mut self.sockets {
+            Sockets::Probed(probing) => {
+                probing.watch(&self.tracker.identity);
+                parents = probing.follow_relays(&self.tracker, &self.evidence.rules);
+            }
+            Sockets::Polled(polling) => {
+                let losses = polling.hops.losses(&report.batch, &self.tracker.identity);
+                report.batch.coverage.get_or_insert_default().losses.extend(losses);
+            }
+        }
+        self.evidence.add_to(&mut report.batch, &parents);
         report.gap = std::mem::take(&mut self.has_dropped).then_some(CaptureGap { from_ns, until_ns });
         self.reported_ns = until_ns;
         Ok(report)

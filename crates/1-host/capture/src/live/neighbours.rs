@@ -19,12 +19,10 @@ use crate::unsent::Attempt;
 const FIRST_TIMER_NS: i64 = SECOND_NS;
 /// While a neighbour is silent. An attempt that begins after the last look is dated at the kernel's message.
 const LOOKS_APART_NS: i64 = 40 * MILLISECOND_NS;
-/// Offsets into an answer: a header, `struct ndmsg`, and then the attributes.
+/// Offsets into an answer: a header, `struct ndmsg` or `struct rtmsg`, and then the attributes.
 const ANSWER_INTERFACE: usize = HEADER_BYTES + 4;
 const ANSWER_STATE: usize = HEADER_BYTES + 8;
 const ANSWER_ATTRIBUTES: usize = HEADER_BYTES + 12;
-/// `struct rtmsg` is as long as `struct ndmsg`. An attribute begins with its length and its kind.
-const ATTRIBUTE_HEADER_BYTES: usize = 4;
 const RTA_VIA: u16 = 18;
 
 pub(super) struct Neighbours {
@@ -96,8 +94,7 @@ impl Neighbours {
         };
         let mut route = [0; ANSWER_ATTRIBUTES - HEADER_BYTES];
         (route[0], route[1]) = (family as u8, 8 * octets.len() as u8);
-        let length = (ATTRIBUTE_HEADER_BYTES + octets.len()) as u16;
-        let parts: [&[u8]; _] = [&route, &length.to_ne_bytes(), &libc::RTA_DST.to_ne_bytes(), &octets];
+        let parts: [&[u8]; _] = [&route, &netlink::attribute(libc::RTA_DST, &octets)];
         let mut gateway = None;
         netlink::dump(&self.table, &netlink::request(libc::RTM_GETROUTE, 0, &parts), |answer| {
             if netlink::is_of_kind(answer, libc::RTM_NEWROUTE) {
@@ -119,14 +116,8 @@ fn gateway_of_other_family(answer: &[u8]) -> Option<IpAddr> {
     address_of_family(u16::from_ne_bytes(*family).into(), octets)
 }
 
-/// An answer about a neighbour or a route, from the value of its attribute of this kind on.
 fn attribute(answer: &[u8], kind: u16) -> Option<&[u8]> {
-    let mut rest = answer.get(ANSWER_ATTRIBUTES..)?;
-    while rest.get(2..ATTRIBUTE_HEADER_BYTES)? != kind.to_ne_bytes() {
-        let length = usize::from(u16::from_ne_bytes([rest[0], rest[1]]));
-        rest = rest.get(length.max(ATTRIBUTE_HEADER_BYTES).next_multiple_of(4)..)?;
-    }
-    Some(&rest[ATTRIBUTE_HEADER_BYTES..])
+    netlink::value(answer.get(ANSWER_ATTRIBUTES..)?, kind)
 }
 
 fn address_of_family(family: i32, octets: &[u8]) -> Option<IpAddr> {

@@ -1,37 +1,49 @@
 //! Whose the ends of a live connection are.
 //!
-//! A connection's socket may be gone long before the ring shows its packets. So two more threads wake on the packets of
-//! each handshake and look at once: one for the process that connects, and one for the worker that accepts.
+//! A connection's socket, and its process too, may be gone long before the ring shows its packets. With probes the
+//! events name the process, and one more thread wakes to look at each new one. Without, two threads wake on the packets
+//! of each handshake and look at once: one for the process that connects, and one for the worker that accepts.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read};
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::MetadataExt;
+use std::sync::mpsc::Sender;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use reqpath_records::{Endpoint, Instance};
+use reqpath_probe::Newcomers;
+use reqpath_records::{Endpoint, Instance, Span};
 use socket2::Socket;
 
+use super::actors::Actors;
 use super::census::Census;
 use super::clients::Clients;
 use super::clock::thread_time;
 use super::holders::{LOOK_UP_TIME, RESERVE};
 use super::programs::{Member, Program};
-use super::senders::Senders;
+use super::runtimes::Order;
 use super::servers::Servers;
 use super::sockets::Found;
-use super::{remember, ring};
-use crate::identity::{Identity, Owners, Pair, Queue};
+use super::{processes, remember, ring};
+use crate::Rules;
+use crate::identity::{Actor, End, Identity, Owners, Pair, Queue};
 use crate::packet::{Link, Packet};
 
 const FIRST_ANSWER_RESERVE: f64 = 0.9;
+const RESOLVE_WAIT: Duration = Duration::from_millis(200);
 const SPENT_PAUSE: Duration = Duration::from_millis(100);
 /// Between looks at a connection that is not yet accepted. The pause grows with its wait.
 const ACCEPT_PAUSE_MIN: Duration = Duration::from_micros(150);
 const ACCEPT_PAUSE_MAX: Duration = Duration::from_millis(1);
 
+/// Network namespaces by their inodes. A container's comes with its address.
+pub(super) type Networks = BTreeMap<u32, Option<IpAddr>>;
+
 struct State {
+    actors: Actors,
     census: Census,
     clients: Clients,
     servers: Servers,
@@ -42,7 +54,10 @@ pub(super) struct HostOwners {
     state: Arc<Mutex<State>>,
     /// The furthest that any connection on each has come.
     interfaces: HashMap<u32, Handshake>,
-    senders: Option<Senders>,
+    /// The inode of the watched network namespace.
+    network: u32,
+    /// If interfaces are named, their addresses.
+    pub scope: Option<Vec<IpAddr>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,24 +67,39 @@ enum Handshake {
 }
 
 impl HostOwners {
+    pub fn new(mut census: Census) -> io::Result<Self> {
+        let (clients, (actors, servers)) = (Clients::new(&mut census), Default::default());
+        let state = Arc::new(Mutex::new(State { actors, census, clients, servers, guessed_connections: 0 }));
+        let network = std::fs::metadata("/proc/thread-self/ns/net")?.ino() as u32;
+        Ok(HostOwners { state, interfaces: HashMap::default(), network, scope: None })
+    }
+
+    pub fn watch_newcomers(&self, newcomers: Newcomers, rules: Rules, orders: Sender<(u32, Order)>) -> io::Result<()> {
+        let state = Arc::downgrade(&self.state);
+        let watch = move || watch_newcomers(newcomers, &state, &rules, &orders);
+        std::thread::Builder::new().name("newcomers".into()).spawn(watch).map(drop)
+    }
+
     /// The sockets receive the first and the second packet of each handshake.
-    pub fn start(mut census: Census, syns: Socket, syn_acks: Socket) -> io::Result<Self> {
-        let senders = Senders::open().inspect_err(|cause| {
-            tracing::warn!("threads are not told apart, which needs the capability CAP_BPF and Linux 6.10: {cause}");
-        });
-        let clients = Clients::new(&mut census);
-        let state =
-            Arc::new(Mutex::new(State { census, clients, servers: Servers::default(), guessed_connections: 0 }));
+    pub fn watch_handshakes(&self, [syns, syn_acks]: &[Socket; 2]) -> io::Result<()> {
         type Watch = fn(&Socket, &Weak<Mutex<State>>);
         for (name, socket, watch) in [("connects", syns, watch_connects as Watch), ("accepts", syn_acks, watch_accepts)]
         {
             // A short queue, since a packet that has waited is of no use.
             socket.set_recv_buffer_size(32 << 10)?;
             socket.set_nonblocking(true)?;
-            let state = Arc::downgrade(&state);
+            let (state, socket) = (Arc::downgrade(&self.state), socket.try_clone()?);
             std::thread::Builder::new().name(name.into()).spawn(move || watch(&socket, &state))?;
         }
-        Ok(HostOwners { state, interfaces: HashMap::default(), senders: senders.ok() })
+        Ok(())
+    }
+
+    /// Those that this agent speaks for.
+    pub fn networks(&self) -> Networks {
+        let census = &self.state.lock().census;
+        let containers = census.containers.iter().rev().filter(|(_, it)| it.program != Program::Tracer);
+        let containers = containers.map(|(address, container)| (container.network as u32, Some(*address)));
+        containers.filter(|_| processes::sees_namespaces()).chain([(self.network, None)]).collect()
     }
 
     /// The addresses that this agent speaks for.
@@ -81,7 +111,8 @@ impl HostOwners {
 
     /// A container comes with a new interface, so it can be found before its first packet is handled. Its program may
     /// start only after the interface has carried IPv6 chatter or a refused probe, but it runs once a SYN is answered.
-    pub fn see_interface(&mut self, packet: &Packet) {
+    /// Says whether it has looked.
+    pub fn see_interface(&mut self, packet: &Packet) -> bool {
         let known = self.interfaces.get(&packet.interface).copied();
         if known != Some(Handshake::Answered)
             && let Some(syn) = packet.segment().ok().filter(|segment| segment.syn)
@@ -90,12 +121,22 @@ impl HostOwners {
         {
             remember(&mut self.interfaces, packet.interface, seen);
             self.state.lock().census.recount_if_due(true);
+            return true;
         }
+        false
     }
 
     pub fn speaks_for(&self, address: IpAddr) -> bool {
         let census = &self.state.lock().census;
         census.is_own_address(address) || census.containers.contains_key(&address)
+    }
+
+    pub fn holder_of(&self, socket: u64) -> Option<Instance> {
+        self.state.lock().census.socket_holder(socket, RESERVE)?.program.instance()
+    }
+
+    pub fn container_at(&self, address: IpAddr) -> Option<Instance> {
+        self.state.lock().census.container(Endpoint::new(address, 0))?.program.instance()
     }
 
     pub fn see_new_addresses(&self) {
@@ -109,12 +150,17 @@ impl HostOwners {
     pub fn note_own_servers(&self, servers: impl FnOnce() -> Vec<SocketAddr> + Send + 'static) -> io::Result<()> {
         let (state, pid) = (self.state.clone(), std::process::id() as i32);
         let agent = Member { program: Program::Tracer, pid, founder: pid };
+        let (running, ended) = std::sync::mpsc::channel::<()>();
         let note = move || {
+            let _running = running;
             for server in servers() {
                 state.lock().clients.note_caller(Endpoint::new(server.ip(), server.port()), agent);
             }
         };
-        std::thread::Builder::new().name("resolve".into()).spawn(note).map(drop)
+        std::thread::Builder::new().name("resolve".into()).spawn(note)?;
+        // The first attempt may be in the ring already.
+        _ = ended.recv_timeout(RESOLVE_WAIT);
+        Ok(())
     }
 
     pub fn take_unnamed(&self) -> u64 {
@@ -137,6 +183,19 @@ fn next_handshake(mut socket: &Socket) -> Option<Pair> {
         None => Pair { client: syn.source, server: syn.destination, syn_seq: Some(syn.seq) },
         Some(ack) => Pair { client: syn.destination, server: syn.source, syn_seq: Some(ack.wrapping_sub(1)) },
     })
+}
+
+fn watch_newcomers(mut newcomers: Newcomers, state: &Weak<Mutex<State>>, rules: &Rules, orders: &Sender<(u32, Order)>) {
+    while let Some(state) = state.upgrade() {
+        ring::wait(&newcomers, 500);
+        for event in &mut newcomers {
+            let State { actors, census, .. } = &mut *state.lock();
+            let member = actors.member(Actor { pid: event.pid, network: event.network }, census);
+            if member.is_some_and(|it| it.program.instance().is_none_or(|instance| rules.mutes(instance.service()))) {
+                drop(orders.send((event.pid, Order::Mute)));
+            }
+        }
+    }
 }
 
 fn watch_connects(syns: &Socket, state: &Weak<Mutex<State>>) {
@@ -186,34 +245,47 @@ fn watch_accepts(syn_acks: &Socket, state: &Weak<Mutex<State>>) {
 }
 
 impl Identity for HostOwners {
-    fn owners(&mut self, pair: Pair, opened: bool) -> Owners {
-        let State { census, clients, servers, guessed_connections } = &mut *self.state.lock();
+    fn owners(&mut self, client: End, server: End, opened: bool) -> Owners {
+        let State { actors, census, clients, servers, guessed_connections } = &mut *self.state.lock();
         let unknown = Program::Service(census.programs.unknown());
         let mut owners = Owners::default();
         let mut note_certainty = |is_certain: bool| {
             *guessed_connections += u64::from(!is_certain);
             owners.provisional |= !is_certain;
         };
+        let pair = server.pair;
         let mut callee = census.container(pair.server).map(|container| container.program);
-        if opened && census.can_see(pair.server.ip()) {
+        let is_in_view = census.can_see(pair.server.ip());
+        let mut reader = server.actor.and_then(|actor| actors.member(actor, census));
+        if let Some(member) = reader.filter(|member| servers.former(pair.server) != Some(member.program)) {
+            census.programs.review_ports(member.founder);
+            reader = server.actor.and_then(|actor| actors.member(actor, census));
+        }
+        if let Some(member) = reader {
+            (callee, owners.server_worker) = (Some(member.program), member.worker());
+            servers.note_reader(pair.server, member.program);
+        } else if opened && (is_in_view || (server.begins_here && callee.is_none())) {
             servers.holders.budget.note_connection();
             let served = servers.find(pair, census);
-            note_certainty(served.is_some());
-            owners.awaits_instance = served.as_ref().is_some_and(|served| served.is_guess);
-            callee = Some(served.as_ref().map_or(unknown, |served| served.program));
-            let worker = served.map_or(Some(0), |served| served.worker);
-            (owners.server_worker, owners.awaits_worker) = (worker.unwrap_or(0), worker.is_none());
+            if served.is_some() || is_in_view {
+                note_certainty(served.is_some());
+                owners.awaits_instance = served.as_ref().is_some_and(|served| served.is_guess);
+                callee = served.as_ref().map(|served| served.program).or(servers.former(pair.server)).or(Some(unknown));
+                let worker = served.map_or(Some(0), |served| served.worker);
+                (owners.server_worker, owners.awaits_worker) = (worker.unwrap_or(0), worker.is_none());
+            }
         }
         if !opened {
             callee = callee.or(servers.former(pair.server).filter(|_| census.is_own_address(pair.server.ip())));
         }
-        let mut caller = census.container(pair.client).map(|container| container.program);
-        if census.can_see(pair.client.ip()) {
+        let mut caller = census.container(client.pair.client).map(|container| container.program);
+        if let Some(member) = client.actor.and_then(|actor| actors.member(actor, census)) {
+            (caller, owners.client_worker) = (Some(member.program), member.worker());
+        } else if census.can_see(client.pair.client.ip()) {
             census.budget().note_connection();
-            let running =
-                self.senders.as_ref().zip(pair.syn_seq).and_then(|(senders, seq)| senders.process_at_syn(seq));
-            let found = clients.find(pair, opened, running, census);
-            note_certainty(found.as_ref().is_some_and(|found| found.is_certain));
+            let found = clients.find(client, opened, census);
+            owners.guesses_client = found.as_ref().is_none_or(|found| !found.is_certain);
+            note_certainty(!owners.guesses_client);
             caller = Some(found.as_ref().map_or(unknown, |found| found.program));
             owners.client_worker = found.map_or(0, |found| found.worker);
         }
@@ -224,8 +296,11 @@ impl Identity for HostOwners {
         Owners { client, server, provisional: owners.provisional || owners.awaits_instance || is_new, ..owners }
     }
 
-    fn acceptor(&mut self, pair: Pair, answers: u8) -> Option<(Option<Instance>, u32)> {
-        let State { census, servers, guessed_connections, .. } = &mut *self.state.lock();
+    fn acceptor(&mut self, End { pair, actor, .. }: End, answers: u8) -> Option<(Option<Instance>, u32)> {
+        let State { actors, census, servers, guessed_connections, .. } = &mut *self.state.lock();
+        if let Some(member) = actor.and_then(|actor| actors.member(actor, census)) {
+            return Some((member.program.instance(), member.worker()));
+        }
         // A connection that has served one call has most often closed by now, so that look is the first to be saved.
         let reserve = match answers {
             0 => None,
@@ -239,8 +314,14 @@ impl Identity for HostOwners {
         Some(member.map_or((None, 0), |member| (member.program.instance(), member.worker())))
     }
 
-    fn sending_thread(&self, seq: u32) -> u32 {
-        self.senders.as_ref().map_or(0, |senders| senders.thread_of(seq))
+    fn rival_callers(&mut self, call: &Span) -> Vec<Instance> {
+        let State { census, clients, .. } = &*self.state.lock();
+        clients.rivals(call, census)
+    }
+
+    fn is_in_scope(&self, source: Endpoint) -> bool {
+        let covers = |address: &IpAddr| *address == source.ip() || (address.is_loopback() && source.ip().is_loopback());
+        self.scope.as_ref().is_none_or(|addresses| addresses.iter().any(covers))
     }
 
     fn is_dialling(&mut self, pair: Pair) -> Option<bool> {
@@ -248,9 +329,9 @@ impl Identity for HostOwners {
         Some(census.spare_look(pair.client)?.connection(pair.client, pair.server) != Found::Gone)
     }
 
-    fn has_left_unheard(&mut self, pair: Pair) -> bool {
+    fn has_left_unheard(&mut self, pair: Pair) -> Option<bool> {
         let census = &mut self.state.lock().census;
-        census.spare_look(pair.client).is_some_and(|sockets| sockets.is_left_unheard(pair.client, pair.server))
+        census.spare_look(pair.client).map(|sockets| sockets.is_left_unheard(pair.client, pair.server))
     }
 
     fn queue(&mut self, pair: Pair) -> Option<Queue> {

@@ -24,12 +24,17 @@ pub(super) fn pids() -> impl Iterator<Item = i32> {
 
 /// Of a process id, or of `thread-self`.
 pub(super) fn network_of(process: impl std::fmt::Display) -> Option<u64> {
-    static SEES_ALL: LazyLock<bool> = LazyLock::new(|| has_capability(CAP_SYS_PTRACE));
-    match *SEES_ALL {
+    match sees_namespaces() {
         true => inode_in(Path::new(&format!("/proc/{process}/ns/net")), "net"),
         // Each namespace has its own copy of this file, which anyone may look at. That is slower.
         false => fs::metadata(format!("/proc/{process}/net/dev")).ok().map(|file| file.ino()),
     }
+}
+
+/// Whether `network_of` gives a namespace's own inode.
+pub(super) fn sees_namespaces() -> bool {
+    static SEES_ALL: LazyLock<bool> = LazyLock::new(|| has_capability(CAP_SYS_PTRACE));
+    *SEES_ALL
 }
 
 /// By its number in capabilities(7).

@@ -32,7 +32,7 @@ pub(super) fn packet_socket(filter: &[SockFilter]) -> io::Result<Socket> {
 }
 
 /// Says whether there is something to read.
-pub(super) fn wait(socket: &Socket, limit_ms: u16) -> bool {
+pub(super) fn wait(socket: &impl AsFd, limit_ms: u16) -> bool {
     poll(&mut [PollFd::new(socket.as_fd(), PollFlags::POLLIN)], limit_ms).is_ok_and(|ready| ready > 0)
 }
 

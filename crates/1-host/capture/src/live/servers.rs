@@ -57,6 +57,8 @@ pub(super) struct Servers {
     /// Each listener's connections that no worker has been seen to hold, oldest first.
     waiting: HashMap<Endpoint, VecDeque<Waiting>>,
     accepted: HashMap<Pair, Member>,
+    /// The program that a probe last saw serve each endpoint.
+    readers: HashMap<Endpoint, Program>,
     /// Where this host sends connections to an endpoint on which nothing listens.
     redirects: HashMap<Endpoint, Endpoint>,
 }
@@ -85,9 +87,9 @@ impl Servers {
         if self.listener(pair.server, census).is_some() {
             self.redirects.remove(&pair.server);
         } else if census.connection(self.redirected(pair).server, pair.client) == Found::Gone
-            && let Some(socket) = census.translated(pair, Kind::Server)
+            && let Some(real) = census.translated(pair, Kind::Server)
         {
-            remember(&mut self.redirects, pair.server, socket.local);
+            remember(&mut self.redirects, pair.server, real.server);
         }
     }
 
@@ -98,7 +100,11 @@ impl Servers {
 
     /// Who last listened there.
     pub fn former(&self, server: Endpoint) -> Option<Program> {
-        self.listeners.get(&server).map(|listener| listener.program)
+        self.readers.get(&server).copied().or(self.listeners.get(&server).map(|listener| listener.program))
+    }
+
+    pub fn note_reader(&mut self, server: Endpoint, program: Program) {
+        remember(&mut self.readers, server, program);
     }
 
     pub fn is_mixed(&self, server: Endpoint) -> bool {

@@ -9,18 +9,19 @@ use nix::sched::{CloneFlags, setns};
 use reqpath_records::Endpoint;
 use socket2::Socket;
 
+use super::interfaces;
 use super::netlink::{self, HEADER_BYTES};
 use super::ring::word;
 use crate::identity::Queue;
 
-const SOCK_DIAG_BY_FAMILY: u16 = 20;
-const TCP_ESTABLISHED: u8 = 1;
+pub(super) const SOCK_DIAG_BY_FAMILY: u16 = 20;
+pub(super) const TCP_ESTABLISHED: u8 = 1;
 const TCP_SYN_SENT: u8 = 2;
 const TCP_SYN_RECV: u8 = 3;
 const TCP_FIN_WAIT1: u8 = 4;
 const TCP_CLOSE: u8 = 7;
 const TCP_CLOSE_WAIT: u8 = 8;
-const TCP_LISTEN: u8 = 10;
+pub(super) const TCP_LISTEN: u8 = 10;
 /// The timer that probes a shut window.
 const PROBE_TIMER: u8 = 4;
 /// One bit for each state up to that of a new SYN.
@@ -57,11 +58,16 @@ pub(super) struct Listed {
     pub inode: u64,
 }
 
-pub(super) struct Sockets(Socket);
+pub(super) struct Sockets {
+    kernel: Socket,
+    /// The interface of each of the namespace's addresses.
+    pub interfaces: Vec<(IpAddr, u32)>,
+}
 
 impl Sockets {
     pub fn open() -> io::Result<Self> {
-        netlink::open(libc::NETLINK_SOCK_DIAG).map(Sockets)
+        netlink::open(libc::NETLINK_SOCK_DIAG)
+            .map(|kernel| Sockets { kernel, interfaces: interfaces::indexed_addresses() })
     }
 
     /// For another process's network namespace, which lives at least as long as this. It needs `CAP_SYS_ADMIN`.
@@ -146,7 +152,7 @@ impl Sockets {
         // A socket of IPv6 may hold a connection of IPv4.
         for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
             let [local, remote] = [local_port, remote_port].map(|port| Endpoint::new(any, port));
-            netlink::dump(&self.0, &request(local, remote, states, libc::NLM_F_DUMP), |answer| {
+            netlink::dump(&self.kernel, &request(local, remote, 0, states, libc::NLM_F_DUMP), |answer| {
                 if is_socket(answer) {
                     take(answer);
                 }
@@ -159,11 +165,15 @@ impl Sockets {
     }
 
     fn ask<T>(&self, local: Endpoint, remote: Endpoint, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
-        self.0.send(&request(local, remote, CONNECTION_STATES, 0)).ok()?;
-        // The kernel has answered by the time that `send` returns.
         let mut answer = [0; 1024];
-        let length = (&self.0).read(&mut answer).ok()?;
-        is_socket(&answer[..length]).then(|| read(&answer))
+        let is_on = |interface| {
+            // The kernel has answered by the time that `send` returns.
+            self.kernel.send(&request(local, remote, interface, CONNECTION_STATES, 0)).is_ok()
+                && (&self.kernel).read(&mut answer).is_ok_and(|length| is_socket(&answer[..length]))
+        };
+        // One that is bound to a device is found only by that, and any other by every interface.
+        let own = || self.interfaces.iter().filter(|(address, _)| *address == local.ip()).map(|(_, index)| *index);
+        own().chain(own().next().is_none().then_some(0)).any(is_on).then(|| read(&answer))
     }
 }
 
@@ -186,14 +196,14 @@ impl Listed {
 }
 
 /// A `struct inet_diag_req_v2`.
-fn request(local: Endpoint, remote: Endpoint, states: u32, flags: libc::c_int) -> Vec<u8> {
+fn request(local: Endpoint, remote: Endpoint, interface: u32, states: u32, flags: libc::c_int) -> Vec<u8> {
     let is_ipv4 = local.ip().is_ipv4();
     let address = |mut endpoint: Endpoint| {
         endpoint.octets.rotate_left(if is_ipv4 { 12 } else { 0 });
         endpoint.octets
     };
     let family = if is_ipv4 { libc::AF_INET } else { libc::AF_INET6 };
-    let (any_interface, no_cookie) = ([0; 4], [0xff; 8]);
+    let no_cookie = [0xff; 8];
     let parts: [&[u8]; _] = [
         &[family as u8, libc::IPPROTO_TCP as u8, 0, 0],
         // Only a list heeds these.
@@ -202,7 +212,7 @@ fn request(local: Endpoint, remote: Endpoint, states: u32, flags: libc::c_int) -
         &remote.port.to_be_bytes(),
         &address(local),
         &address(remote),
-        &any_interface,
+        &interface.to_ne_bytes(),
         &no_cookie,
     ];
     netlink::request(SOCK_DIAG_BY_FAMILY, flags, &parts)

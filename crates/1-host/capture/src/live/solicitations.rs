@@ -11,7 +11,7 @@ use reqpath_records::MILLISECOND_NS;
 use super::remember;
 
 /// Linux asks once a second. A bridge's copies of one request come sooner.
-const REPEAT_NS: Range<i64> = 500 * MILLISECOND_NS..1500 * MILLISECOND_NS;
+pub(super) const REPEAT_NS: Range<i64> = 500 * MILLISECOND_NS..1500 * MILLISECOND_NS;
 /// For Ethernet and IPv4 (RFC 826).
 const ARP_REQUEST: [u8; 8] = [0, 1, 8, 0, 6, 4, 0, 1];
 const ICMPV6: u8 = 58;

@@ -79,6 +79,14 @@ fn a_copy_that_shows_only_the_replies_has_missed_nothing() {
 }
 
 #[test]
+fn each_end_names_its_peer_beyond_the_translation() {
+    let found = bridge().connect().call().read();
+    let peers = [Kind::Client, Kind::Server].map(|kind| found.spans(kind)[0]);
+    let peers = peers.map(|span| [span.peer, span.facts.real_peer.unwrap()].map(|peer| peer.to_string()));
+    assert_eq!(peers, [[DIALLED[SERVER], MASQUERADED[SERVER]], [MASQUERADED[CLIENT], DIALLED[CLIENT]]]);
+}
+
+#[test]
 fn a_container_that_calls_itself_through_its_host_has_one_span_for_each_end() {
     let mut host = Host::new(&[(DIALLED, 1, IN), (MASQUERADED, 1, OUT)], &[(MASQUERADED, 1, IN), (DIALLED, 1, OUT)]);
     host.connect().call().assert_calls(1);
@@ -100,8 +108,7 @@ fn a_copy_that_is_forgotten_after_one_ends_close_speaks_for_nobody_when_it_retur
 
 /// A promiscuous bridge may send a second copy of each packet on, half translated, which the server resets.
 #[test]
-#[should_panic(expected = "the spans of one end")]
-fn known_issue_a_stray_copy_that_is_reset_takes_the_servers_spans_along() {
+fn a_stray_copy_that_is_reset_leaves_the_servers_spans_alone() {
     let mut host = bridge();
     host.paths[CLIENT].push((HALFWAY, 3, IN));
     host.connect();
@@ -112,18 +119,16 @@ fn known_issue_a_stray_copy_that_is_reset_takes_the_servers_spans_along() {
 
 /// A container calls its own host through a virtual IP, and the bridge shows the real address on requests only.
 #[test]
-#[should_panic(expected = "the server's span has no outcome")]
-fn known_issue_a_server_whose_address_shows_on_requests_only_has_no_answers() {
+fn a_server_whose_address_shows_on_requests_only_has_its_answers() {
     let mut host = Host::new(&[(DIALLED, 2, IN), (HALFWAY, 3, IN)], &[(DIALLED, 3, OUT), (DIALLED, 2, OUT)]);
     let found = host.connect().call().read();
-    let statuses = Vec::from_iter(found.spans(Kind::Server).iter().map(|span| span.status));
-    assert_eq!(statuses, [200], "the server's span has no outcome");
+    let statuses = Vec::from_iter(found.spans(Kind::Server).iter().map(|span| (span.local.to_string(), span.status)));
+    assert_eq!(statuses, [(HALFWAY[SERVER].to_owned(), 200)]);
 }
 
-/// Only a handshake pairs the two directions of a connection that is translated on loopback.
+/// On loopback its two directions have no address in common.
 #[test]
-#[should_panic(expected = "no call has an outcome")]
-fn known_issue_an_old_connection_that_is_translated_within_its_host_has_no_answers() {
+fn an_old_connection_that_is_translated_within_its_host_has_its_answers() {
     let found = Host::new(&[(HALFWAY, 1, IN)], &[(DIALLED, 1, IN)]).call().call().read();
-    assert!(found.spans(Kind::Client).iter().any(|span| span.status == 200), "no call has an outcome");
+    assert_eq!(found.calls(), ["GET /a 200 ok"; 2]);
 }

@@ -172,12 +172,14 @@ fn an_icmp_error_fails_an_attempt_to_connect() {
 }
 
 #[test]
-#[should_panic(expected = "an attempt is dated late")]
-fn known_issue_an_attempt_that_shows_only_in_an_icmp_error_is_dated_at_that() {
+fn an_attempt_that_shows_only_in_an_icmp_error_has_its_true_start_in_a_loss() {
     let mut recording = Recording::midway();
     let syn = recording.send(CLIENT, Flag::Syn, b"").packets.remove(0);
     recording.packets.push(Packet { time_ns: syn.time_ns + 3_000_000_000, ..icmp_error(1, &syn) });
-    assert_eq!(recording.read().spans(Kind::Client)[0].start_ns, syn.time_ns, "an attempt is dated late");
+    let found = recording.read();
+    let owner = Some(found.spans(Kind::Client)[0].instance);
+    let mut losses = found.batches.iter().flat_map(|batch| &batch.coverage).flat_map(|coverage| &coverage.losses);
+    assert!(losses.any(|loss| loss.instance == owner && (loss.from_ns..loss.until_ns).contains(&syn.time_ns)));
 }
 
 #[test]
@@ -361,21 +363,49 @@ fn a_request_that_shows_only_in_an_icmp_error_is_counted() {
 }
 
 #[test]
-#[should_panic(expected = "a call has no span")]
-fn known_issue_a_request_that_shows_only_in_an_icmp_error_has_no_span() {
+fn a_request_that_shows_only_in_an_icmp_error_has_a_span() {
     assert_eq!(undelivered_call().calls().len(), 1, "a call has no span");
 }
 
 /// The client closed long before, but its FIN waited behind the request.
 #[test]
-#[should_panic(expected = "a call that was given up succeeds")]
-fn known_issue_without_its_socket_a_call_that_was_given_up_in_a_cut_takes_the_late_answer() {
+fn a_call_that_was_given_up_in_a_cut_does_not_take_the_late_answer() {
     let mut recording = Recording::connected();
     let request = recording.ask(get("/a")).packets.last().unwrap().clone();
     idle(&mut recording, 60);
     recording.packets.push(Packet { time_ns: recording.now_ns, ..request });
     let found = recording.answer(OK).send(CLIENT, Flag::BareReset, b"").read();
     assert_eq!(found.calls(), ["GET /a 0 failed"], "a call that was given up succeeds");
+}
+
+#[test]
+fn a_client_that_has_outwaited_a_cut_keeps_its_answer_though_it_then_resets() {
+    let mut recording = Recording::connected();
+    let request = recording.ask(get("/a")).packets.last().unwrap().clone();
+    idle(&mut recording, 60);
+    recording.packets.push(Packet { time_ns: recording.now_ns, ..request });
+    assert_eq!(recording.answer(OK).send(CLIENT, Flag::Reset, b"").read().calls(), ["GET /a 200 ok"]);
+}
+
+/// Its client may have given up, or may have wanted no answer.
+#[test]
+fn a_large_request_that_was_read_late_has_no_outcome_if_its_client_has_left() {
+    let mut recording = Recording::connected();
+    recording
+        .ask("POST /a HTTP/1.1\r\nContent-Length: 60000\r\n\r\n")
+        .ask([b'a'; 30_000])
+        .wait_ms(2000)
+        .ask([b'a'; 30_000]);
+    assert_eq!(recording.answer(OK).send(CLIENT, Flag::BareReset, b"").read().calls(), ["POST /a 0 ended"]);
+}
+
+#[test]
+fn an_attempt_that_is_answered_after_its_client_has_left_has_failed() {
+    for (reply, call) in [(Flag::BareReset, "connect 65002 failed"), (Flag::Ack, "connect 0 ok")] {
+        let mut recording = Recording::midway();
+        idle(recording.send(CLIENT, Flag::Syn, b""), 12);
+        assert_eq!(recording.send(SERVER, Flag::SynAck, b"").send(CLIENT, reply, b"").read().calls(), [call]);
+    }
 }
 
 #[test]

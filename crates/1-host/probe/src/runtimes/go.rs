@@ -23,6 +23,7 @@ const HEADER_NAMES: u64 = 32;
 const FIELD_BYTES: u64 = 24;
 const FIELD_OFFSET: u64 = 16;
 const FIELDS_MAX: u64 = 128;
+const SHORT_FUNCTION_BYTES: u64 = 160;
 /// It follows the two bounds of the stack in every version, since compiled code reads it.
 const STACK_GUARD_OFFSET: u64 = 16;
 
@@ -33,22 +34,36 @@ pub(super) fn inspect(process: &Process) -> Option<Result<Plan, Error>> {
 }
 
 fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
-    let goroutine = Fields::beside(elf, "stackguard0")?;
+    let [guard, id, thread] = offsets(elf, ["stackguard0", "goid", "m"])?;
     // Go 1.18 doubles its offsets.
-    let scale = Some(goroutine.offset("stackguard0")? / STACK_GUARD_OFFSET).filter(|scale| matches!(scale, 1 | 2))?;
+    let scale = Some(guard / STACK_GUARD_OFFSET).filter(|scale| matches!(scale, 1 | 2))?;
     let end = elf.segments().map(|segment| segment.address().saturating_add(segment.size())).max()?;
     let mut layout = Layout {
-        goroutine_id: goroutine.offset("goid")? / scale,
-        goroutine_parent: goroutine.offset("parentGoid").unwrap_or(0),
+        goroutine_id: id / scale,
+        goroutine_thread: thread / scale,
+        thread_goroutine: offsets(elf, ["curg", "g0"])?[0] / scale,
         image: [image.start, image.mapped(elf, end)?],
         ..Layout::default()
     };
-    let mut uprobes = Vec::new();
-    if let Some(entry) = function(elf, module(elf)?, ROUND_TRIP) {
-        layout.http_connection = Fields::beside(elf, "writeErrCh")?.offset("conn")? / scale;
+    let module = module(elf)?;
+    let spawn =
+        call_site(elf, function(elf, module, "runtime.newproc.func1")?, function(elf, module, "runtime.runqput")?)?;
+    let mut uprobes = vec![("go_spawn", file_offset(elf, spawn)?)];
+    if let Some(entry) = function(elf, module, ROUND_TRIP) {
+        layout.http_connection = offsets(elf, ["writeErrCh", "conn"])?[1] / scale;
         uprobes.push(("go_round_trip", file_offset(elf, entry)? + cheap_place(bytes_at(elf, entry)?)?));
     }
     Some(Plan { pid: process.pid as u32, layout, file: image.path.clone(), uprobes })
+}
+
+/// Where a short function calls another. The kernel emulates a call too.
+fn call_site(elf: &Elf, caller: u64, callee: u64) -> Option<u64> {
+    let call_from = |site: u64| match cfg!(target_arch = "x86_64") {
+        true => [&[0xe8], &(callee.wrapping_sub(site + 5) as u32).to_le_bytes()[..]].concat(),
+        false => (0x9400_0000 | (callee.wrapping_sub(site) as u32 >> 2 & 0x03ff_ffff)).to_le_bytes().to_vec(),
+    };
+    let mut sites = caller..caller.checked_add(SHORT_FUNCTION_BYTES)?;
+    sites.find(|&site| bytes_at(elf, site).is_some_and(|code| code.starts_with(&call_from(site))))
 }
 
 fn module(elf: &Elf) -> Option<u64> {
@@ -89,29 +104,28 @@ fn cheap_place(code: &[u8]) -> Option<u64> {
     code.starts_with(&[0x90, 0x0b, 0x40, 0xf9]).then_some(0)
 }
 
+/// Of these fields, in the first structure that has them all. The first name should be the rarest.
+fn offsets<const N: usize>(elf: &Elf, names: [&str; N]) -> Option<[u64; N]> {
+    let texts = find(elf, &[&[0, names[0].len() as u8], names[0].as_bytes()].concat());
+    let uses = texts.flat_map(|text| find(elf, &text.to_le_bytes()));
+    uses.filter(|at| at % 8 == 0 && is_field(elf, *at)).find_map(|known| {
+        let fields = fields_beside(elf, known)?;
+        let offsets = names.map(|name| fields.iter().find(|field| field.0 == name.as_bytes()).map(|field| field.1));
+        Vec::from_iter(offsets.into_iter().flatten()).try_into().ok()
+    })
+}
+
 /// The names and offsets of one structure's fields.
-struct Fields<'a>(Vec<(&'a [u8], u64)>);
-
-impl<'a> Fields<'a> {
-    /// Of the structure that has a field of this name.
-    fn beside(elf: &Elf<'a>, name: &str) -> Option<Self> {
-        let field = |address: u64| {
-            let [_flags, length, text @ ..] = bytes_at(elf, word_at(elf, address)?)? else { return None };
-            Some((text.get(..usize::from(*length))?, word_at(elf, address + FIELD_OFFSET)?))
-        };
-        let mut places = find(elf, &[&[0, name.len() as u8], name.as_bytes()].concat());
-        let known =
-            places.find_map(|name| find(elf, &name.to_le_bytes()).find(|at| at % 8 == 0 && is_field(elf, *at)))?;
-        let mut earlier = (0..FIELDS_MAX).map_while(|back| known.checked_sub(back * FIELD_BYTES));
-        let first = earlier.find(|&address| field(address).is_none_or(|(_, offset)| offset == 0))?;
-        let mut fields = Vec::from_iter((0..FIELDS_MAX).map_while(|index| field(first + index * FIELD_BYTES)));
-        fields.truncate(1 + fields.windows(2).take_while(|pair| pair[0].1 <= pair[1].1).count());
-        Some(Fields(fields))
-    }
-
-    fn offset(&self, name: &str) -> Option<u64> {
-        self.0.iter().find(|field| field.0 == name.as_bytes()).map(|field| field.1)
-    }
+fn fields_beside<'a>(elf: &Elf<'a>, known: u64) -> Option<Vec<(&'a [u8], u64)>> {
+    let field = |address: u64| {
+        let [_flags, length, text @ ..] = bytes_at(elf, word_at(elf, address)?)? else { return None };
+        Some((text.get(..usize::from(*length))?, word_at(elf, address + FIELD_OFFSET)?))
+    };
+    let mut earlier = (0..FIELDS_MAX).map_while(|back| known.checked_sub(back * FIELD_BYTES));
+    let first = earlier.find(|&address| field(address).is_none_or(|(_, offset)| offset == 0))?;
+    let mut fields = Vec::from_iter((0..FIELDS_MAX).map_while(|index| field(first + index * FIELD_BYTES)));
+    fields.truncate(1 + fields.windows(2).take_while(|pair| pair[0].1 <= pair[1].1).count());
+    Some(fields)
 }
 
 /// A relocation holds a name's address too.

@@ -11,18 +11,12 @@ use std::path::PathBuf;
 use procfs::process::Process;
 
 use crate::Error;
-use crate::abi::Layout;
+use crate::abi::{Layout, Runtime};
 
 /// Gives `None` for a program of another runtime.
 type Inspect = fn(&Process) -> Option<Result<Plan, Error>>;
 
 const RUNTIMES: [(Runtime, Inspect); 2] = [(Runtime::Go, go::inspect), (Runtime::Python, python::inspect)];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Runtime {
-    Go,
-    Python,
-}
 
 /// How to follow one process.
 #[derive(Debug)]

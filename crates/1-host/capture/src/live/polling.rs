@@ -1,0 +1,53 @@
+//! Without probes, sockets are looked at as their handshakes pass, and while a neighbour is silent.
+
+use std::io;
+
+use anyhow::{Context, Result};
+use socket2::Socket;
+
+use super::clock::SteadyClock;
+use super::hops::Hops;
+use super::neighbours::Neighbours;
+use super::owners::HostOwners;
+use super::{filter, refused, ring};
+use crate::tracker::Tracker;
+
+pub(super) struct Polling {
+    pub neighbours: Neighbours,
+    pub hops: Hops,
+    /// For the SYNs and for their answers.
+    handshakes: [Socket; 2],
+    /// A container's packets come in to its host.
+    enters_containers: bool,
+}
+
+impl Polling {
+    pub fn start(owners: &HostOwners, interfaces: &[u32], enters_containers: bool) -> Result<Self> {
+        let open = |answer| ring::packet_socket(&filter::handshake(interfaces, answer, enters_containers));
+        let handshakes = [open(false).map_err(refused)?, open(true).map_err(refused)?];
+        owners.watch_handshakes(&handshakes).context("cannot watch handshakes")?;
+        Ok(Polling {
+            neighbours: Neighbours::open().context("cannot look up neighbours")?,
+            hops: Hops::open().context("cannot look up Unix sockets")?,
+            handshakes,
+            enters_containers,
+        })
+    }
+
+    pub fn watch(&self, interfaces: &[u32]) -> io::Result<()> {
+        self.handshakes.iter().zip([false, true]).try_for_each(|(socket, answer)| {
+            socket.attach_filter(&filter::handshake(interfaces, answer, self.enters_containers))
+        })
+    }
+
+    pub fn find_unsent_attempts(&mut self, tracker: &mut Tracker<HostOwners>, interfaces: &[u32], clock: SteadyClock) {
+        for (attempt, neighbour) in self.neighbours.waiting_attempts(interfaces, clock) {
+            if neighbour == attempt.server.ip() {
+                tracker.see_unsent(&attempt, clock.now_ns());
+            } else {
+                tracker.see_stranded(&attempt);
+                tracker.doubts.add(tracker.identity.holder_of(attempt.inode), attempt.since_ns, clock.now_ns());
+            }
+        }
+    }
+}

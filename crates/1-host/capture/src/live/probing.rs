@@ -1,0 +1,104 @@
+//! Runs the probes beside a capture: feeds their events to the tracker, and tells them what to watch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use reqpath_probe::{Error, Event, Events, Network, Probes};
+use reqpath_records::{Endpoint, Instance, Loss, Name};
+
+use super::clock::SteadyClock;
+use super::owners::{HostOwners, Networks};
+use super::runtimes::Runtimes;
+use super::{Scope, evidence};
+use crate::tracker::Tracker;
+use crate::{Options, Rules};
+
+pub(super) struct Probing {
+    probes: Arc<Mutex<Probes>>,
+    runtimes: Runtimes,
+    events: Events,
+    /// Unix sockets count as loopback, and so are left out if only other interfaces are named.
+    with_loopback: bool,
+    networks: Networks,
+    /// Events have been lost since this time, if at all.
+    counted_ns: Option<i64>,
+}
+
+impl Probing {
+    pub fn start(owners: &HostOwners, options: &Options, scope: &Scope) -> Result<Probing, Error> {
+        let (probes, events, newcomers) = Probes::load()?;
+        let (probes, failed) = (Arc::new(Mutex::new(probes)), |cause: std::io::Error| Error::Failed(cause.to_string()));
+        let runtimes = Runtimes::start(probes.clone()).map_err(failed)?;
+        owners.watch_newcomers(newcomers, options.rules.clone(), runtimes.orders.clone()).map_err(failed)?;
+        let with_loopback = scope.interfaces.is_empty() || scope.interfaces.iter().any(|name| name == "lo");
+        let mut probing =
+            Probing { probes, runtimes, events, with_loopback, networks: Networks::new(), counted_ns: None };
+        probing.watch(owners);
+        Ok(probing)
+    }
+
+    /// Watches just the namespaces that the agent speaks for.
+    pub fn watch(&mut self, owners: &HostOwners) {
+        if std::mem::replace(&mut self.networks, owners.networks()) == self.networks {
+            return;
+        }
+        let network = |is_container| Network {
+            hides_loopback: is_container && self.with_loopback,
+            with_unix_sockets: self.with_loopback,
+        };
+        let watched = self.networks.iter().map(|(inode, address)| (*inode, network(address.is_some())));
+        if let Err(cause) = self.probes.lock().watch(&BTreeMap::from_iter(watched)) {
+            tracing::warn!("some containers are known from packets alone, as probing them {cause}");
+        }
+    }
+
+    /// Has each relay's runtime followed, and says what its instance's parents rest on.
+    pub fn follow_relays(&self, tracker: &Tracker<HostOwners>, rules: &Rules) -> HashMap<Instance, Name> {
+        let mut parents = HashMap::default();
+        let relays = tracker.observer.iter().flat_map(|observer| observer.relays());
+        for relay in relays.filter(|relay| !rules.mutes(relay.instance.service())) {
+            match (relay.rule, self.runtimes.follow(&relay)) {
+                (Some(rule), _) => _ = parents.insert(relay.instance, rule.word().into()),
+                (None, Some(why)) => {
+                    _ = parents.entry(relay.instance).or_insert(evidence::state(&format!("timing, as {why}")))
+                }
+                (None, None) => {}
+            }
+        }
+        parents
+    }
+
+    /// Call it before each block of packets, so that their events are known.
+    pub fn read(&mut self, tracker: &mut Tracker<HostOwners>, clock: SteadyClock) {
+        let observer = tracker.observer.get_or_insert_default();
+        if observer.is_full() {
+            return;
+        }
+        self.events.drain(|event, payload| {
+            let mut event = Event { time_ns: clock.at_boot_ns(event.time_ns), ..*event };
+            // All containers' loopbacks have the same addresses, so each container's own stands in for those.
+            if event.is_hidden
+                && !event.is_unix
+                && let Some(&Some(own)) = self.networks.get(&event.network)
+            {
+                event.addresses = [Endpoint::new(own, 0).octets; 2];
+            }
+            observer.handle(&event, payload);
+            !observer.is_full()
+        });
+    }
+
+    /// A lost event may have held a call on a socket that has no packets.
+    pub fn count_lost(&mut self, tracker: &mut Tracker<HostOwners>, now_ns: i64) -> Result<(), Error> {
+        let lost = self.events.take_lost()?;
+        let from_ns = self.counted_ns.replace(now_ns).unwrap_or(now_ns);
+        if lost > 0 {
+            tracker.cutter.count("lost_probe_events", lost);
+            tracker.cutter.declare(Loss::of_host(from_ns, now_ns));
+            tracker.observer.get_or_insert_default().handle_loss(now_ns);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,92 @@
+//! Has the probes follow the runtime of each process that both serves and calls. Reading a program and removing a
+//! uprobe are slow, so they have a thread.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use reqpath_probe::{Probes, Runtime};
+
+use super::processes::{self, Image};
+use crate::observed::Relay;
+
+/// How soon a process that has ended, or begun another program, is let go.
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+
+pub(super) enum Order {
+    Follow { has_event_loop: bool },
+    Mute,
+}
+
+#[derive(Clone, Default)]
+struct State {
+    has_event_loop: bool,
+    /// Why its runtime is not followed.
+    hindrance: Option<String>,
+}
+
+pub(super) struct Runtimes {
+    pub orders: Sender<(u32, Order)>,
+    states: Arc<Mutex<HashMap<u32, State>>>,
+}
+
+impl Runtimes {
+    pub fn start(probes: Arc<Mutex<Probes>>) -> io::Result<Self> {
+        let ((orders, taken), states) = (channel(), Arc::default());
+        let runtimes = Runtimes { orders, states: Arc::clone(&states) };
+        std::thread::Builder::new().name("runtimes".into()).spawn(move || serve(&taken, &probes, &states))?;
+        Ok(runtimes)
+    }
+
+    /// Says why its runtime cannot be followed, once that is known.
+    pub fn follow(&self, &Relay { pid, has_event_loop, .. }: &Relay) -> Option<String> {
+        let mut states = self.states.lock();
+        if states.get(&pid).is_none_or(|state| has_event_loop && !state.has_event_loop) {
+            states.insert(pid, State { has_event_loop, hindrance: None });
+            drop(self.orders.send((pid, Order::Follow { has_event_loop })));
+        }
+        states[&pid].hindrance.clone()
+    }
+}
+
+fn serve(orders: &Receiver<(u32, Order)>, probes: &Mutex<Probes>, states: &Mutex<HashMap<u32, State>>) {
+    let mut images: HashMap<u32, Option<Image>> = HashMap::default();
+    let mut reviewed = std::time::Instant::now();
+    loop {
+        match orders.recv_timeout(REVIEW_PERIOD) {
+            Ok((pid, order)) => {
+                images.entry(pid).or_insert_with(|| processes::image(pid as i32));
+                if let Err(hindrance) = obey(pid, order, probes) {
+                    tracing::warn!("in process {pid}, {hindrance}");
+                    states.lock().entry(pid).or_default().hindrance = Some(hindrance);
+                }
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        if reviewed.elapsed() >= REVIEW_PERIOD {
+            for (pid, _) in images.extract_if(|pid, image| image.is_none() || processes::image(*pid as i32) != *image) {
+                let uprobes = probes.lock().forget(pid);
+                states.lock().remove(&pid);
+                drop(uprobes);
+            }
+            reviewed = std::time::Instant::now();
+        }
+    }
+}
+
+fn obey(pid: u32, order: Order, probes: &Mutex<Probes>) -> Result<(), String> {
+    let Order::Follow { has_event_loop } = order else {
+        return probes.lock().mute(pid).map_err(|cause| format!("turning the probes off {cause}"));
+    };
+    match Runtime::of(pid) {
+        // Python's threads need no uprobe.
+        Some((runtime, plan)) if runtime != Runtime::Python || has_event_loop => {
+            plan.and_then(|plan| probes.lock().follow(&plan)).map_err(|cause| format!("following {runtime:?} {cause}"))
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,129 @@
+//! Which requests and responses a read or a write held, by their sequence numbers, and what that tells of their spans.
+
+use std::collections::VecDeque;
+
+use reqpath_probe::{Action, Event};
+use reqpath_records::{Instance, Kind, Name, Span, SpanId};
+
+use super::parents::{Act, Link};
+use crate::recent::Recent;
+
+/// Of one socket, between two batches. More are a bulk pipeline, or its events do not come.
+const MESSAGES_MAX: usize = 4096;
+const NOTES_KEPT: usize = 57_000;
+
+/// A span's request or response.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Message {
+    pub id: SpanId,
+    pub instance: Instance,
+    pub method: Name,
+    /// Of a request's first byte, or a response's last.
+    pub seq: u32,
+}
+
+/// Those of one socket that no event has passed yet, each kind in order.
+#[derive(Default)]
+pub(crate) struct Messages {
+    kind: Option<Kind>,
+    requests: VecDeque<Message>,
+    responses: VecDeque<Message>,
+    /// The latest request that was passed.
+    latest: Option<Message>,
+}
+
+fn is_before(seq: u32, other: u32) -> bool {
+    (seq.wrapping_sub(other) as i32) < 0
+}
+
+impl Messages {
+    /// A span may be placed while it is open, and again once its response has ended before `response_end`.
+    pub fn place(&mut self, span: &Span, response_end: Option<u32>) {
+        let request = Message { id: span.id, instance: span.instance, method: span.method, seq: span.seq };
+        self.kind = Some(span.kind);
+        let index = self.requests.partition_point(|earlier| is_before(earlier.seq, span.seq));
+        let is_new = self.latest.is_none_or(|latest| is_before(latest.seq, span.seq))
+            && self.requests.get(index).is_none_or(|same| same.seq != span.seq);
+        if is_new && self.requests.len() < MESSAGES_MAX {
+            self.requests.insert(index, request);
+        }
+        if let Some(end) = response_end.filter(|_| self.responses.len() < MESSAGES_MAX) {
+            self.responses.push_back(Message { seq: end.wrapping_sub(1), ..request });
+        }
+    }
+
+    /// Adds the messages of a read or a write to `passed`.
+    pub(super) fn pass(&mut self, event: &Event, passed: &mut Vec<Message>, notes: &mut Notes) -> Act {
+        let Some(kind) = self.kind else { return Act::Other };
+        let is_read = event.action == Action::Read;
+        let holds_requests = is_read == (kind == Kind::Server);
+        let queue = if holds_requests { &mut self.requests } else { &mut self.responses };
+        while let Some(message) = queue.pop_front_if(|it| is_before(it.seq, event.seq.wrapping_add(event.len))) {
+            if !is_before(message.seq, event.seq) {
+                notes.handle(message.id, holds_requests, event);
+                passed.push(message);
+            }
+            self.latest = if holds_requests { Some(message) } else { self.latest };
+        }
+        match (kind, is_read) {
+            (Kind::Server, false) => Act::Respond,
+            (Kind::Client, false) => Act::Call,
+            (Kind::Server, true) => {
+                passed.extend(self.latest.filter(|_| passed.is_empty()));
+                Act::TakeRequests
+            }
+            (Kind::Client, true) => {
+                let are_whole = !passed.is_empty();
+                passed.extend(self.responses.front().copied().or(self.latest).filter(|_| !are_whole));
+                Act::TakeReplies { are_whole }
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Note {
+    /// When the request was read or written, and when the response. Zero if unknown.
+    handled_ns: [i64; 2],
+    /// The thread that wrote its message. Zero for a process's first, which says no more than the process does.
+    writer: u32,
+    link: Option<Link>,
+}
+
+/// What events have told of the spans that are not reported yet.
+#[derive(Default)]
+pub(super) struct Notes(Recent<SpanId, Note, NOTES_KEPT>);
+
+impl Notes {
+    /// A busy process reads a reply after its span has been reported, and that must leave nothing behind.
+    fn handle(&mut self, id: SpanId, is_request: bool, event: &Event) {
+        let note = if is_request { Some(self.0.get_or_insert_with(id, Note::default)) } else { self.0.get_mut(id) };
+        let Some(note) = note else { return };
+        note.handled_ns[usize::from(!is_request)] = event.time_ns;
+        if event.action == Action::Write && event.thread != event.pid {
+            note.writer = event.thread;
+        }
+    }
+
+    pub fn link(&mut self, id: SpanId, link: Link) {
+        self.0.get_mut(id).into_iter().for_each(|note| note.link = Some(link));
+    }
+
+    pub fn apply(&mut self, span: &mut Span) {
+        let Some(&mut Note { handled_ns: [request_ns, response_ns], writer, link }) = self.0.get_mut(span.id) else {
+            return;
+        };
+        let lag_us = |at_ns: i64, wire_ns: i64| i32::try_from((at_ns - wire_ns) / 1000).ok().filter(|_| at_ns != 0);
+        span.facts.start_lag_us = lag_us(request_ns, span.start_ns);
+        span.facts.end_lag_us = span.end_ns.and_then(|end_ns| lag_us(response_ns, end_ns));
+        (span.facts.observed, span.facts.observed_by) = link.unzip();
+        // The other of the two goes on naming the worker.
+        if writer != 0 {
+            *if span.kind == Kind::Client { &mut span.thread } else { &mut span.end_thread } = writer;
+        }
+    }
+
+    pub fn forget(&mut self, id: SpanId) {
+        self.0.remove(id);
+    }
+}

@@ -1,0 +1,122 @@
+//! What the probes' events add to the packets. It reads no clock and touches no socket.
+//!
+//! Events come at once, and packets some milliseconds later. So an event is used in three steps:
+//!
+//! 1. As it comes it tells whose a socket is (`sockets`), ahead of the packets that need an owner.
+//! 2. Among the packets of its own time, it stands in for those that no capture shows (`signals`).
+//! 3. Once the calls of its time are known, it says who read and wrote them (`messages`), and why (`parents`).
+#![cfg_attr(not(target_os = "linux"), allow(dead_code))]
+
+mod messages;
+mod parents;
+mod signals;
+mod sockets;
+
+use std::collections::VecDeque;
+
+use reqpath_probe::{Action, Event};
+use reqpath_records::{Instance, Rule, Span};
+
+use self::messages::Notes;
+use self::parents::{Act, Parents};
+pub(crate) use self::signals::Signal;
+use self::signals::Signals;
+use self::sockets::Sockets;
+pub(crate) use self::sockets::{SocketId, Sought};
+
+/// About 14 MiB. A batch is cut early once this many wait.
+const WAITING_EVENTS_MAX: usize = 120_000;
+
+#[derive(Default)]
+pub(crate) struct Observer {
+    pub sockets: Sockets,
+    signals: Signals,
+    /// In the order of the kernel's ring, which is each thread's own order.
+    events: VecDeque<Event>,
+    notes: Notes,
+    parents: Parents,
+    /// Some events before this time were lost.
+    lost_until_ns: i64,
+}
+
+impl Observer {
+    pub fn handle(&mut self, event: &Event, payload: &[u8]) {
+        if !matches!(event.action, Action::HandOver | Action::Spawn) {
+            self.sockets.handle(event);
+            self.signals.handle(event, payload, &self.sockets);
+        }
+        if !matches!(event.action, Action::Payload | Action::End) {
+            self.events.push_back(*event);
+        }
+    }
+
+    /// A rule that has missed a step would go on with the wrong request, so each must prove itself anew.
+    pub fn handle_loss(&mut self, now_ns: i64) {
+        self.lost_until_ns = now_ns;
+        self.parents = Parents::default();
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.events.len() >= WAITING_EVENTS_MAX || self.signals.is_full()
+    }
+
+    /// Whether a batch that is cut at this time would make room.
+    pub fn wants_cut(&self, now_ns: i64) -> bool {
+        self.events.get(WAITING_EVENTS_MAX / 2).is_some_and(|event| event.time_ns < now_ns)
+    }
+
+    pub fn next_signal(&mut self, now_ns: i64) -> Option<Signal> {
+        self.signals.next(now_ns, &mut self.sockets)
+    }
+
+    /// The earliest time that a signal may still bear.
+    pub fn undecided_since_ns(&self) -> Option<i64> {
+        self.signals.undecided_since_ns(&self.sockets)
+    }
+
+    /// Goes through the events up to this time, all of whose calls must have been placed on their sockets.
+    pub fn replay(&mut self, until_ns: i64) {
+        let mut passed = Vec::new();
+        while let Some(event) = self.events.pop_front_if(|event| event.time_ns < until_ns) {
+            passed.clear();
+            let act = match event.action {
+                Action::Close | Action::Abandon => {
+                    self.sockets.retire_unless_joined(event.socket);
+                    continue;
+                }
+                Action::Read | Action::Write => match self.sockets.messages(event.socket) {
+                    Some(messages) => messages.pass(&event, &mut passed, &mut self.notes),
+                    None => Act::Other,
+                },
+                _ => Act::Other,
+            };
+            if event.time_ns >= self.lost_until_ns {
+                self.parents.handle(&event, act, &passed, &mut |id, link| self.notes.link(id, link));
+            }
+        }
+        self.sockets.forget_retired();
+        self.parents.forget_idle(until_ns);
+    }
+
+    pub fn annotate(&mut self, span: &mut Span) {
+        self.notes.apply(span);
+    }
+
+    /// For a span that has been reported.
+    pub fn forget(&mut self, span: &Span) {
+        self.notes.forget(span.id);
+    }
+
+    pub fn relays(&self) -> impl Iterator<Item = Relay> {
+        self.parents.relays()
+    }
+}
+
+/// A process that both serves requests and makes calls.
+pub(crate) struct Relay {
+    pub pid: u32,
+    pub instance: Instance,
+    pub rule: Option<Rule>,
+    /// Its first thread makes calls from an event loop.
+    pub has_event_loop: bool,
+}

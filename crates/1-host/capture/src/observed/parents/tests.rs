@@ -1,0 +1,135 @@
+use std::collections::BTreeMap;
+
+use super::*;
+
+/// One process's doings. A request's id is a multiple of ten, and its calls have the next ones.
+#[derive(Default)]
+struct Story {
+    parents: Parents,
+    now: Event,
+    links: BTreeMap<u64, u64>,
+}
+
+impl Story {
+    fn of(runtime: Runtime) -> Self {
+        Story { now: Event { pid: 1, thread: 1, runtime, ..Event::default() }, ..Story::default() }
+    }
+
+    fn act(&mut self, action: Action, act: Act, id: u64) -> &mut Self {
+        self.now = Event { action, socket: id as u32, time_ns: self.now.time_ns + 1000, ..self.now };
+        let (instance, method) = (Instance::named("host", "web", "web-1"), Name::new(&format!("step {}", id % 10)));
+        let message = Message { id: SpanId(id), instance, method, seq: 0 };
+        self.parents.handle(&self.now, act, &[message], &mut |from, (to, _)| _ = self.links.insert(from.0, to.0));
+        self
+    }
+
+    fn read(&mut self, id: u64) -> &mut Self {
+        let act = if id.is_multiple_of(10) { Act::TakeRequests } else { Act::TakeReplies { are_whole: true } };
+        self.act(Action::Read, act, id)
+    }
+
+    fn write(&mut self, id: u64) -> &mut Self {
+        self.act(Action::Write, if id.is_multiple_of(10) { Act::Respond } else { Act::Call }, id)
+    }
+
+    fn round(&mut self) -> &mut Self {
+        self.now.round += 1;
+        self
+    }
+
+    fn thread(&mut self, thread: u32) -> &mut Self {
+        self.now.thread = thread;
+        self
+    }
+
+    fn task(&mut self, task: u64) -> &mut Self {
+        self.now.task = task;
+        self
+    }
+
+    /// It goes on in the new task.
+    fn spawn(&mut self, task: u64) -> &mut Self {
+        self.now.parent = self.now.task;
+        self.task(task).act(Action::Spawn, Act::Other, 0)
+    }
+
+    /// Tells of two requests at a time, and gives the links of the last two as if those were 10 and 20.
+    fn repeat(&mut self, times: u64, tell: impl Fn(&mut Self, u64, u64)) -> Vec<[u64; 2]> {
+        let mut base = 0;
+        for _ in 0..times {
+            (base, self.links) = (self.now.time_ns as u64, BTreeMap::new());
+            tell(self, base + 10, base + 20);
+        }
+        self.links.iter().map(|(from, to)| [from - base, to - base]).collect()
+    }
+}
+
+fn interleave(story: &mut Story, a: u64, b: u64) {
+    story.round().read(a).write(a + 1).read(b).write(b + 1);
+    story.round().read(b + 1).write(b).read(a + 1).write(a);
+}
+
+#[test]
+fn a_loop_calls_for_what_it_read_last_once_that_has_proved_true() {
+    let mut story = Story::of(Runtime::Unknown);
+    assert!(story.repeat(5, interleave).is_empty());
+    assert_eq!(story.repeat(20, interleave), [[11, 10], [21, 20]]);
+}
+
+#[test]
+fn a_rule_that_stops_holding_gives_no_more_links() {
+    let mut story = Story::of(Runtime::Unknown);
+    story.repeat(1000, interleave);
+    let crossed = story.repeat(3, |story, a, b| {
+        story.round().read(a).write(b + 1).read(b).write(a + 1);
+        story.round().read(b + 1).write(b).read(a + 1).write(a);
+    });
+    assert!(crossed.is_empty());
+}
+
+#[test]
+fn a_response_claims_the_call_that_a_timer_made() {
+    let links = Story::of(Runtime::Unknown).repeat(100, |story, a, b| {
+        story.round().read(a).write(a + 1).read(b).write(b + 1).round().read(a + 1).read(b + 1);
+        story.round().write(b + 2).write(a + 2).round().read(a + 2).write(a).read(b + 2).write(b);
+    });
+    assert_eq!(links, [[10, 12], [11, 10], [20, 22], [21, 20]]);
+}
+
+#[test]
+fn a_thread_calls_for_the_request_that_it_holds_and_then_for_none() {
+    let links = Story::of(Runtime::Unknown).repeat(20, |story, a, b| {
+        story.thread(2).read(a).thread(3).read(b).thread(2).write(a + 1).thread(3).write(b + 1);
+        story.read(b + 1).write(b).thread(2).read(a + 1).write(a).write(a + 2).read(a + 2);
+    });
+    assert_eq!(links, [[11, 10], [21, 20]]);
+}
+
+#[test]
+fn a_goroutine_calls_for_its_makers_request_through_the_connections_writer() {
+    let links = Story::of(Runtime::Go).repeat(20, |story, a, b| {
+        story.task(1).read(a).spawn(a).spawn(a + 1).act(Action::HandOver, Act::Other, a + 1);
+        story.task(2).read(b).write(b + 1).task(3).write(a + 1).task(4).write(a + 5);
+        story.task(2).write(b).task(1).write(a);
+    });
+    assert_eq!(links, [[11, 10], [21, 20]]);
+}
+
+#[test]
+fn a_python_task_that_is_made_as_a_request_is_read_works_for_it() {
+    let links = Story::of(Runtime::Python).repeat(20, |story, a, b| {
+        story.round().task(0).read(a).spawn(a).task(0).read(b).spawn(b);
+        story.round().task(b).write(b + 1).task(a).spawn(a + 1).write(a + 1);
+        story.round().task(0).read(a + 1).read(b + 1).round().task(a).write(a).task(b).write(b);
+    });
+    assert_eq!(links, [[11, 10], [21, 20]]);
+}
+
+#[test]
+fn one_that_its_connections_task_makes_later_is_claimed_by_the_response() {
+    let links = Story::of(Runtime::Python).repeat(20, |story, a, b| {
+        story.round().task(0).read(a).read(b).round().task(a).spawn(a + 1).task(b).spawn(b + 1);
+        story.round().write(b + 1).task(a + 1).write(a + 1).write(a + 2).write(a).task(b + 1).write(b);
+    });
+    assert_eq!(links, [[10, 11], [12, 11], [20, 21]]);
+}

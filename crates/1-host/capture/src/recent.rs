@@ -1,0 +1,67 @@
+//! A map that forgets what has not been used for longest, in two generations.
+
+use std::hash::Hash;
+
+use foldhash::HashMap;
+
+/// It keeps at least the latest `KEPT` entries, and at most twice as many.
+pub(crate) struct Recent<Key, Value, const KEPT: usize> {
+    young: HashMap<Key, Value>,
+    old: HashMap<Key, Value>,
+}
+
+impl<Key, Value, const KEPT: usize> Default for Recent<Key, Value, KEPT> {
+    fn default() -> Self {
+        Recent { young: HashMap::default(), old: HashMap::default() }
+    }
+}
+
+impl<Key: Copy + Eq + Hash, Value, const KEPT: usize> Recent<Key, Value, KEPT> {
+    pub fn get(&self, key: Key) -> Option<&Value> {
+        self.young.get(&key).or_else(|| self.old.get(&key))
+    }
+
+    /// Counts as a use.
+    pub fn get_mut(&mut self, key: Key) -> Option<&mut Value> {
+        self.refresh(key);
+        self.young.get_mut(&key)
+    }
+
+    pub fn get_or_insert_with(&mut self, key: Key, make: impl FnOnce() -> Value) -> &mut Value {
+        self.refresh(key);
+        self.young.entry(key).or_insert_with(make)
+    }
+
+    pub fn insert(&mut self, key: Key, value: Value) {
+        self.refresh(key);
+        self.young.insert(key, value);
+    }
+
+    pub fn remove(&mut self, key: Key) -> Option<Value> {
+        self.young.remove(&key).or_else(|| self.old.remove(&key))
+    }
+
+    fn refresh(&mut self, key: Key) {
+        if self.young.len() >= KEPT && !self.young.contains_key(&key) {
+            let kept = self.old.remove_entry(&key);
+            self.old = std::mem::replace(&mut self.young, kept.into_iter().collect());
+        } else if !self.old.is_empty() {
+            self.young.extend(self.old.remove_entry(&key));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_stays_for_as_long_as_it_is_used() {
+        let mut recent = Recent::<u32, u32, 4>::default();
+        for key in 0..100 {
+            recent.insert(key, key);
+            assert!(recent.get_mut(0).is_some() && recent.young.len() + recent.old.len() <= 8);
+        }
+        assert_eq!([1, 98].map(|key| recent.get(key)), [None, Some(&98)]);
+    }
+}

@@ -1,0 +1,74 @@
+//! Where the probes' events meet the connections.
+
+use reqpath_records::{Exchange, Kind, MILLISECOND_NS, Span};
+use reqpath_wire::{Side, WATERMARK_LAG_NS};
+
+use super::Tracker;
+use crate::connection::Connection;
+use crate::identity::Identity;
+use crate::observed::{Observer, Signal};
+use crate::packet::Segment;
+
+/// Events and packets are stamped by different clocks, and an event must not pass the packet that caused it.
+pub(super) const CLOCK_ERROR_NS: i64 = MILLISECOND_NS;
+/// The calls of this much more time than a batch covers are known as it is cut.
+pub(super) const FORESIGHT_NS: i64 = WATERMARK_LAG_NS / 2;
+/// With more calls open on one connection, no read or write says anything of a single one.
+const OPEN_CALLS_MAX: usize = 2048;
+
+impl<I: Identity> Tracker<I> {
+    pub fn follow_signals(&mut self, until_ns: i64) {
+        while let Some(signal) = self.observer.as_mut().and_then(|observer| observer.next_signal(until_ns)) {
+            match signal {
+                Signal::Sent { mut segment, payload, place } => {
+                    if let Some((connection, side)) =
+                        place.and_then(|(ends, side)| self.connections.get(&ends).zip(Some(side)))
+                    {
+                        [segment.source, segment.destination] = connection.view(side);
+                    }
+                    if self.is_wanted(&segment) && self.identity.is_in_scope(segment.source) {
+                        self.handle_segment(&Segment { payload: &payload, ..segment });
+                    }
+                }
+                Signal::Connected(ends) => self.update(ends, |connection, _, harvest| connection.lose_sight(harvest)),
+                Signal::Abandoned(ends, time_ns) => self.abandon(ends, time_ns),
+                Signal::Left(ends, side, time_ns) => {
+                    self.update(ends, |connection, _, harvest| connection.leave(side, time_ns, &mut harvest.findings));
+                }
+            }
+        }
+    }
+
+    /// Adds what the events have shown to the spans of the next batch.
+    pub(super) fn annotate(&mut self, until_ns: i64, open: &mut [Span]) {
+        if let Some(observer) = &mut self.observer {
+            observer.replay(until_ns);
+            self.cutter.waiting.iter_mut().chain(open).for_each(|span| observer.annotate(span));
+        }
+    }
+}
+
+/// Ties a connection to the sockets at its ends, as far as events have shown them.
+pub(super) fn join(connection: &mut Connection, observer: &mut Option<Observer>, reported_ns: i64) {
+    let Some(observer) = observer else { return };
+    for side in [Side::First, Side::Second] {
+        if let Some(found) = connection.sought(side).and_then(|sought| observer.sockets.join(&sought)) {
+            connection.take_socket(side, found, reported_ns);
+        }
+    }
+}
+
+/// Tells the span's socket where its messages lie.
+pub(super) fn place(span: &Span, connection: &Connection, observer: &mut Option<Observer>) {
+    let client = connection.conversation.client();
+    let side = if span.kind == Kind::Client { client } else { client.other() };
+    if let Some((observer, (socket, _))) = observer.as_mut().zip(connection.sockets[side as usize])
+        && span.req_bytes > 0
+        && span.facts.exchange != Some(Exchange::Process)
+        && connection.conversation.open_calls().len() < OPEN_CALLS_MAX
+        && let Some(messages) = observer.sockets.messages(socket)
+    {
+        let is_answered = span.end_ns.is_some() && span.resp_bytes > 0;
+        messages.place(span, connection.numbers().next[client.other() as usize].filter(|_| is_answered));
+    }
+}

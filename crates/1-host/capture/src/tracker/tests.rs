@@ -1,0 +1,124 @@
+use reqpath_records::{Instance, SECOND_NS};
+
+use super::*;
+use crate::identity::{End, Pair};
+use crate::unsent::Attempt;
+
+/// Every client is this host's, and its socket has gone.
+struct Clients;
+
+impl Identity for Clients {
+    fn owners(&mut self, _: End, _: End, _: bool) -> Owners {
+        Owners { client: Some(Instance::named("host", "shop", "shop-1")), ..Owners::default() }
+    }
+
+    fn is_dialling(&mut self, _: Pair) -> Option<bool> {
+        Some(false)
+    }
+
+    fn listens(&mut self, _: Endpoint) -> bool {
+        false
+    }
+}
+
+/// Of one attempt whose SYN left from this address just before its neighbour was lost.
+fn spans_of_attempt(source: [u8; 4]) -> usize {
+    let options = Options::new("host".into());
+    let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+    let (client, server) = (Endpoint::new([10, 0, 0, 1].into(), 40_000), Endpoint::new([10, 0, 0, 9].into(), 80));
+    let attempt = Attempt { client, server, inode: 1, since_ns: SECOND_NS };
+    tracker.handle_segment(&Segment { source: Endpoint::new(source.into(), 40_000), seq: 7, ..attempt.syn() });
+    tracker.see_unsent(&attempt, SECOND_NS);
+    (2..200).map(|second| tracker.cut(second * SECOND_NS).batch.spans.len()).sum()
+}
+
+/// As the copy of a container's call that leaves under its host's address.
+#[test]
+fn a_copy_that_speaks_for_nobody_does_not_outlive_its_connection() {
+    let options = Options::new("host".into());
+    let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+    for (interface, address) in [(1, [172, 17, 0, 2]), (2, [10, 0, 0, 1])] {
+        let (client, server) = (Endpoint::new(address.into(), 40_000), Endpoint::new([10, 0, 0, 9].into(), 80));
+        let syn = Segment { interface, ..Attempt { client, server, inode: 1, since_ns: SECOND_NS }.syn() };
+        tracker.handle_segment(&syn);
+    }
+    for [first, second] in Vec::from_iter(tracker.connections.keys().copied()) {
+        let (client, server) = if first.port == 80 { (second, first) } else { (first, second) };
+        let syn = Attempt { client, server, inode: 1, since_ns: SECOND_NS }.syn();
+        let back = Segment { source: server, destination: client, seq: 50, ack: Some(2), ..syn };
+        tracker.handle_segment(&back);
+        tracker.handle_segment(&Segment { seq: 2, ack: Some(51), syn: false, fin: true, payload: b"hi", ..syn });
+        tracker.handle_segment(&Segment { seq: 51, ack: Some(5), syn: false, fin: true, ..back });
+    }
+    tracker.cut(5 * SECOND_NS);
+    assert_eq!(tracker.connections.len(), 0);
+}
+
+#[test]
+fn a_host_that_only_forwards_has_no_span_for_a_pools_call_after_the_servers_close() {
+    /// Only its own address has an owner.
+    struct Servers;
+    impl Identity for Servers {
+        fn owners(&mut self, client: End, server: End, _: bool) -> Owners {
+            let own = |end: Endpoint| (end.octets[15] == 1).then(|| Instance::named("host", "unknown", "unknown"));
+            Owners { client: own(client.pair.client), server: own(server.pair.server), ..Owners::default() }
+        }
+
+        fn listens(&mut self, _: Endpoint) -> bool {
+            false
+        }
+    }
+    let options = Options::new("host".into());
+    let mut tracker = Tracker::new(&options, Servers, Names::new(&options.rules.routes()), 0);
+    let syns = [(1, "10.0.0.9:40000", "10.0.0.1:80"), (2, "172.17.0.1:40000", "172.17.0.2:80")].map(
+        |(interface, client, server)| {
+            let (client, server) = (client.parse().unwrap(), server.parse().unwrap());
+            Segment { interface, ..Attempt { client, server, inode: 1, since_ns: SECOND_NS }.syn() }
+        },
+    );
+    syns.iter().for_each(|syn| tracker.handle_segment(syn));
+    for syn in syns.iter().rev() {
+        let back = Segment { source: syn.destination, destination: syn.source, seq: 50, ack: Some(2), ..*syn };
+        tracker.handle_segment(&back);
+        tracker.handle_segment(&Segment { seq: 51, syn: false, fin: true, ..back });
+    }
+    tracker.cut(5 * SECOND_NS);
+    let later = |syn: &Segment<'static>| Segment { syn: false, time_ns: 6 * SECOND_NS, ..*syn };
+    for syn in &syns {
+        tracker.handle_segment(&Segment { seq: 2, ack: Some(52), payload: b"GET / HTTP/1.1\r\n\r\n", ..later(syn) });
+    }
+    for syn in syns.iter().rev() {
+        let (source, destination) = (syn.destination, syn.source);
+        tracker.handle_segment(&Segment { source, destination, seq: 52, reset: true, ..later(syn) });
+    }
+    assert_eq!(tracker.finish(7 * SECOND_NS).batch.spans, []);
+}
+
+#[test]
+fn an_attempt_behind_a_silent_gateway_is_counted_once_unless_its_syn_shows() {
+    let options = Options::new("host".into());
+    let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+    let server = Endpoint::new([10, 9, 0, 9].into(), 80);
+    let attempts = [40_000, 40_001, 40_002].map(|port| Attempt {
+        client: Endpoint::new([10, 0, 0, 1].into(), port),
+        server,
+        inode: port.into(),
+        since_ns: SECOND_NS,
+    });
+    attempts.iter().chain(&attempts).for_each(|attempt| tracker.see_stranded(attempt));
+    // The server is a virtual IP.
+    tracker.claim_unsent(&Segment { destination: Endpoint::new([10, 9, 1, 1].into(), 80), ..attempts[0].syn() });
+    let reports = Vec::from_iter((2..30).map(|second| tracker.cut(second * SECOND_NS)));
+    assert!(reports.iter().all(|report| report.batch.spans.is_empty()));
+    assert_eq!(reports.iter().flat_map(|it| it.unseen.get("attempts_behind_silent_gateway")).sum::<u64>(), 2);
+}
+
+#[test]
+fn an_attempt_that_shows_on_the_wire_and_in_its_socket_has_one_span() {
+    assert_eq!(spans_of_attempt([10, 0, 0, 1]), 1);
+}
+
+#[test]
+fn so_has_one_behind_its_hosts_source_nat() {
+    assert_eq!(spans_of_attempt([10, 0, 0, 2]), 1);
+}
