@@ -1,0 +1,126 @@
+"""Scores the links of one real runtime under 500 users. Nothing on the wire ties a call to its request."""
+
+import argparse
+import json
+import os
+import re
+import sys
+import time
+from collections import Counter
+from pathlib import Path
+
+from common import REQPATH, Span, read_spans
+from harness import sandbox
+from harness.packets import read_streams
+from harness.sandbox import Process, run, wait_for
+from harness.truth import GRPC_PORT, grpc_messages
+from relays import COMMANDS, Lab, served
+
+MARK = re.compile(rb"mk[0-9a-f]{16}")
+SURE = 0.9
+
+
+def marks(spans: list[Span], pcap: Path) -> dict[str, Span]:
+    streams, found = read_streams([pcap]), {}
+    channels = [stream for (_, to), each in streams.items() if to.endswith(f":{GRPC_PORT}") for stream in each]
+    messages = {id(stream): grpc_messages(stream.data) for stream in channels}
+    for span in spans:
+        ends = (span["local"], span["peer"]) if span["kind"] == "client" else (span["peer"], span["local"])
+        for stream in streams.get(ends, []):
+            start = stream.offset(span["seq"])
+            request = stream.data[start : start + span.get("req_bytes", 0)]
+            if mark := MARK.search(messages[id(stream)].get(start, b"") if id(stream) in messages else request):
+                found[mark[0].decode()] = span
+    return found
+
+
+def true_parents(spans: list[Span], folder: Path, since_ns: int) -> dict[str, str]:
+    """Of the calls of requests that began since then."""
+    marked = marks(spans, folder / "truth.pcap")
+    logged = re.findall(r"call (mk\w{16}) (mk\w{16})", (folder / "relay.log").read_text())
+    sent = {mark.decode() for mark in MARK.findall((folder / "truth.pcap").read_bytes())}
+    if lacking := [mark for pair in logged for mark in pair if mark in sent and mark not in marked]:
+        sys.exit(f"{len(lacking)} calls have no span, such as {lacking[0]}")
+    pairs = [(marked[request], marked[call]) for request, call in logged if {request, call} <= sent]
+    return {call["id"]: request["id"] for request, call in pairs if request["start_ns"] >= since_ns}
+
+
+def observed_parents(spans: list[Span]) -> dict[str, str]:
+    """A call names its request, or the first call of a chain that a request may name in turn."""
+    requests = {
+        key: span["id"] for span in spans if span["kind"] == "server" for key in (span["id"], span.get("observed"))
+    }
+    return {span["id"]: requests[span["observed"]] for span in spans if span.get("observed", "") in requests}
+
+
+def start_cluster(folder: Path) -> Process:
+    command = (REQPATH, "cluster", "up", "--nodes", 1, "--dir", folder / "cluster")
+    return Process(folder / "cluster.log", *command).wait_to_say("ready")
+
+
+def export(traces: Path) -> None:
+    def is_settled() -> bool:
+        ledger = json.loads(run(REQPATH, "status", "--json"))["ledger"]
+        return bool(ledger["in_traces"] >= ledger["captured"])
+
+    wait_for("the last traces", is_settled)
+    run(REQPATH, "export", "--out", traces)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("runtime", choices=COMMANDS)
+    parser.add_argument("load", choices=["paced", "saturated"], help="a slow callee, or a fast one and one core")
+    parser.add_argument("shapes", type=lambda text: text.split(","), help="of which each request draws one")
+    parser.add_argument("--seconds", type=float, default=8)
+    parser.add_argument("--warm-up", type=float, default=2, help="seconds with a few users, which are not scored")
+    parser.add_argument("--right", type=float, default=0, help="the percentage of links that must be right")
+    parser.add_argument("--cluster", action="store_true", help="link in a live cluster")
+    parser.add_argument("--no-probes", action="store_true")
+    parser.add_argument("--keep", type=Path, help="a new folder for the records and the truth")
+    options = parser.parse_args()
+    sandbox.enter(own_loopback=True)
+    lab = Lab(folder := sandbox.make_folder(options.keep))
+    records, traces = folder / "spans.jsonl", folder / "traces.jsonl"
+    if options.cluster:
+        start_cluster(folder)
+    recorder = lab.relay.start_tcpdump(folder / "truth.pcap", "-i", "eth0")
+    if options.load == "paced":
+        lab.start(options.runtime, options.shapes, 150)
+    else:
+        lab.start(options.runtime, options.shapes, 5, "taskset", "-c", min(os.sched_getaffinity(0)))
+    output = ["--to", "127.0.0.1:7700"] if options.cluster else ["--out", str(records)]
+    agent = lab.relay.start_agent(REQPATH, *output, *["--no-probes"] * options.no_probes)
+    served(lab.start_users(50, options.warm_up, options.shapes))
+    since_ns = time.time_ns()
+    served(lab.start_users(500, options.seconds, options.shapes))
+    summary = agent.stop()
+    recorder.stop()
+    if options.cluster:
+        export(traces)
+    else:
+        run(REQPATH, "reconstruct", records, "--out", traces)
+
+    linked = {span["id"]: span for line in traces.read_text().splitlines() for span in json.loads(line)["spans"]}
+    spans = list(linked.values()) if options.cluster else read_spans(records)
+    truth, observed = true_parents(spans, folder, since_ns), observed_parents(spans)
+    rows = (json.dumps({"id": call, "parent": request}) + "\n" for call, request in truth.items())
+    (folder / "truth.jsonl").write_text("".join(rows))
+    counts: Counter[str] = Counter()
+    for call, request in truth.items():
+        is_right, is_sure = linked[call]["parent"] == request, linked[call].get("confidence", 0) >= SURE
+        counts.update({"right": is_right, "sure": is_sure, "surely wrong": is_sure and not is_right})
+        if not options.cluster:
+            counts.update({"observed": call in observed, "wrongly observed": observed.get(call, request) != request})
+    shares = ", ".join(f"{100 * count / len(truth):.2f}% {what}" for what, count in counts.items())
+    print(f"{options.runtime} {options.load} {','.join(options.shapes)}: {len(truth)} calls, {shares}")
+    if not options.no_probes and (trouble := re.findall(".*(?:probing|following|lost_probe_events).*", summary)):
+        sys.exit("\n".join(trouble))
+    if len(truth) < 500 or 100 * counts["right"] < options.right * len(truth):
+        sys.exit(f"at least 500 calls are needed, and {options.right}% of them must be right")
+    if counts["surely wrong"] > max(0.05 * counts["sure"], 0.001 * len(truth)):
+        sys.exit("sure links must be 95% right")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,62 @@
+"""Real runtimes that relay requests, each on a host of its own between its users and its callees.
+
+`.ci/checks/probes` installs them, and names their folder in `RELAYS`.
+"""
+
+import os
+import resource
+from pathlib import Path
+
+from harness import sandbox
+from harness.sandbox import Process, Word
+from harness.servers import start_postgres, start_redis
+
+SERVICES = Path(__file__).resolve().with_name("services")
+INSTALLED = Path(os.environ["RELAYS"])
+GUNICORN = "-m gunicorn --bind :8000 --threads 512 --keep-alive 60 --timeout 90 --log-level error relay_threads:app"
+COMMANDS: dict[str, list[Word]] = {
+    "go-old": [INSTALLED / "relay-old"],
+    "go": [INSTALLED / "relay"],
+    "node-old": ["node", "relay.js", "http"],
+    "node": [INSTALLED / "node", "relay.js", "http"],
+    "node-fetch": [INSTALLED / "node", "relay.js", "fetch"],
+    "aiohttp-old": [INSTALLED / "python-old/bin/python", "relay_tasks.py", "aiohttp"],
+    "aiohttp": [INSTALLED / "python/bin/python", "relay_tasks.py", "aiohttp"],
+    "fastapi-old": [INSTALLED / "python-old/bin/python", "relay_tasks.py", "fastapi"],
+    "fastapi": [INSTALLED / "python/bin/python", "relay_tasks.py", "fastapi"],
+    "flask": [INSTALLED / "python/bin/python", *GUNICORN.split()],
+    "java": ["java", "-cp", INSTALLED, "Relay"],
+    "java-async": ["java", "-cp", INSTALLED, "Relay", "async"],
+    "nginx": ["nginx", "-e", "stderr", "-c", SERVICES / "nginx.conf"],
+}
+
+
+class Lab:
+    def __init__(self, folder: Path) -> None:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        hosts = sandbox.make_network(["users", "relay", "callee"], folder)
+        self.folder, self.users, self.relay, self.callee = folder, hosts["users"], hosts["relay"], hosts["callee"]
+        self.relay.run("sysctl", "net.ipv4.tcp_max_tw_buckets=0")
+
+    def start(self, runtime: str, shapes: list[str], callee_ms: float, *wrapper: Word) -> Process:
+        self.callee.serve("callee", 9000, INSTALLED / "world", "callee", callee_ms)
+        if "cache" in shapes:
+            start_redis(self.callee)
+        if "database" in shapes:
+            start_postgres(self.callee, "ssl=off")
+        if "channel" in shapes:
+            self.callee.serve("prices", 50051, "node", SERVICES / "prices.js", callee_ms)
+        settings = ("OTEL_SERVICE_NAME=relay", f"NODE_PATH={INSTALLED}/node_modules", "PYTHONDONTWRITEBYTECODE=1")
+        return self.relay.serve("relay", 8000, *wrapper, "env", *settings, *COMMANDS[runtime], cwd=SERVICES)
+
+    def start_users(self, count: int, seconds: float, shapes: list[str]) -> Process:
+        return self.users.start("users", INSTALLED / "world", "users", count, seconds, *shapes)
+
+
+def served(users: Process) -> int:
+    """Waits for their end. None may have failed."""
+    users.child.wait()
+    summary = users.log.read_text()
+    if not summary.endswith(", 0 failed\n"):
+        raise AssertionError(f"the users say: {summary}")
+    return int(summary.split()[0])
