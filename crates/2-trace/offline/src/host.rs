@@ -108,6 +108,19 @@ impl Host {
         Ok(era)
     }
 
+    /// A clock that is far off for a while and then right again has one offset before and after another's era.
+    pub fn parts_around(&self, eras: &[Host], starts: Period) -> Vec<Period> {
+        let times_ns = |era: &Host| [era.active.from_ns, era.active.until_ns].map(|ns| era.to_timeline(ns));
+        let [first_ns, last_ns] = times_ns(self);
+        let inside =
+            eras.iter().filter(|era| era.spans > 0).map(times_ns).filter(|it| first_ns < it[0] && it[1] < last_ns);
+        let partings_ns = inside.map(|it| it[0].midpoint(it[1]).saturating_add(self.offset_ns));
+        let mut bounds_ns =
+            Vec::from_iter(partings_ns.filter(|&ns| starts.contains(ns)).chain([starts.from_ns, starts.until_ns]));
+        bounds_ns.sort_unstable();
+        bounds_ns.windows(2).map(|pair| Period { from_ns: pair[0], until_ns: pair[1] }).collect()
+    }
+
     pub fn note(&mut self, record: &Record) {
         self.spans += 1;
         self.active.cover(record);

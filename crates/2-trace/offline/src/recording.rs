@@ -149,8 +149,15 @@ impl Builder {
         for jumped @ (host, several) in timed.iter().filter(|(_, eras)| eras.len() > 1) {
             let (strays, unsorted) = find_strays(jumped, &timed, &spill)?;
             let strays = strays.into();
-            for &(starts, offset_ns) in several {
-                eras.push(Host { offset_ns, unsorted: unsorted.clone(), ..host.era(starts, &strays, &spill)? });
+            let era = |starts, offset_ns| {
+                anyhow::Ok(Host { offset_ns, unsorted: unsorted.clone(), ..host.era(starts, &strays, &spill)? })
+            };
+            let whole: Vec<Host> =
+                several.iter().map(|&(starts, offset_ns)| era(starts, offset_ns)).collect::<Result<_>>()?;
+            for (one, &(starts, offset_ns)) in whole.iter().zip(several) {
+                for part in one.parts_around(&whole, starts) {
+                    eras.push(era(part, offset_ns)?);
+                }
             }
         }
         let steady = timed.into_iter().filter(|(_, eras)| eras.len() == 1);

@@ -179,13 +179,15 @@ fn known_issue_a_clock_that_is_set_back_into_records_with_no_other_side_is_corre
 }
 
 #[test]
-#[should_panic(expected = "right times are spoilt")]
-fn known_issue_a_clock_that_is_far_off_for_some_seconds_spoils_no_others() {
-    let mut scene = Scene::traffic(90, &[2, 3]);
-    scene.shift_clock("h1", 30_100, 3_600_000);
-    scene.shift_clock("h1", 3_635_100, -3_600_000);
-    let traces = scene.reconstruct().traces;
-    assert!(traces.iter().filter(|trace| trace.is_complete()).count() >= 5 * 80, "right times are spoilt");
+fn a_clock_that_is_far_off_for_some_seconds_spoils_no_others() {
+    for (host, by_ms) in [("h1", 3_600_000), ("h1", -3_600_000), ("h2", 3_600_000)] {
+        let mut scene = Scene::traffic(90, &[2, 3]);
+        for record in scene.on_host(host).filter(|it| (at_ms(30_100)..at_ms(35_100)).contains(&it.span.start_ns)) {
+            record.span.start_ns += by_ms * MILLISECOND_NS;
+            record.span.end_ns = record.span.end_ns.map(|end_ns| end_ns + by_ms * MILLISECOND_NS);
+        }
+        scene.reconstruct().assert_all_complete(450, 5);
+    }
 }
 
 #[test]
