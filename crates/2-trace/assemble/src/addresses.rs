@@ -103,7 +103,14 @@ impl Addresses {
         tenures.filter(move |tenure| (tenure.from_ns..=tenure.until_ns).contains(&time_ns)).map(|tenure| tenure.host)
     }
 
-    pub fn tidy(&mut self) {
+    pub fn forget_before(&mut self, time_ns: i64) {
+        let mut losers = FxHashSet::default();
+        self.tenures.retain(|_, tenures| {
+            losers.extend(tenures.extract_if(.., |tenure| tenure.until_ns < time_ns).map(|tenure| tenure.host));
+            !tenures.is_empty()
+        });
+        let has = |host, address| self.tenures.get(&address).is_some_and(|all| all.iter().any(|it| it.host == host));
+        self.by_host.retain(|&host, had| !losers.contains(&host) || had.iter().any(|&address| has(host, address)));
         self.digests = self.tenures.keys().copied().map(digest).collect();
     }
 }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ipnet::IpNet;
 use rayon::prelude::*;
-use reqpath_records::wire::Writer;
 use reqpath_records::{Announced, FormerClock, KnownHost, Linked, Name, SECOND_NS, Seat, Span, Trace, View};
 use rustc_hash::FxHashMap;
 
+use crate::coverage::News;
 use crate::fleet::Fleet;
 use crate::mail::{LANES, SeqHash, Standing, join_number, place, seat_at, shard_at};
 use crate::post::{Outbox, Post};
@@ -19,7 +19,7 @@ use crate::wire::envelope::{
     Envelope, FORMER_CLOCKS, HOST_RECORDS, LETTERS, LOST_CALLS, MISSING_CALLS, MalformedMessage, NEWS, PROGRESS, Part,
 };
 use crate::wire::letters::Parcel;
-use crate::wire::{Glossaries, Glossary, Told};
+use crate::wire::{Entry, Glossaries};
 use crate::{Backlog, ClockReport, Holder, Origin};
 
 /// Less work than this, in letters, takes one thread under 10 ms. Waking others costs more than it saves.
@@ -64,14 +64,12 @@ struct Stay {
     own_letters: Vec<Outbox>,
     /// Not yet known to the fleet: from this seat's linkers, and from other seats'.
     own_progress: Vec<Progress>,
-    other_progress: Vec<Progress>,
+    other_progress: Vec<(Seat, News)>,
     /// Of the hosts with announced batches: the watermark up to which each has been linked.
     linked_ns: FxHashMap<Name, i64>,
     /// What the other seats have yet to hear.
     former_clocks: Vec<(Name, FormerClock)>,
     has_records_to_tell: bool,
-    /// The progress that each seat has told in the present view, this one included.
-    told: BTreeMap<Seat, Told>,
     /// For the next step to return.
     done: Step,
 }
@@ -86,8 +84,7 @@ struct Received {
 impl Stay {
     fn new(me: Seat, shards: usize) -> Self {
         let (view, own_letters) = (Arc::new(View::alone(me)), (0..shards).map(|_| Outbox::default()).collect());
-        let (horizons_ns, mut glossaries, received, early, own_progress, other_progress, told, done) =
-            Default::default();
+        let (horizons_ns, mut glossaries, received, early, own_progress, other_progress, done) = Default::default();
         Glossaries::of_seat(&mut glossaries, me, shards);
         Stay {
             me,
@@ -103,7 +100,6 @@ impl Stay {
             linked_ns: FxHashMap::default(),
             former_clocks: Vec::new(),
             has_records_to_tell: false,
-            told,
             done,
         }
     }
@@ -176,7 +172,6 @@ impl Assembler {
             |(from, lane, letters)| Received { from, lane, view: since_view, letters: Bytes::copy_from_slice(letters) };
         stay.received = stay.own_lanes().map(keep).collect();
         stay.clear_own_letters();
-        stay.told.clear();
         stay.horizons_ns.clear();
         stay.settled.clear();
         stay.linked_ns.clear();
@@ -239,7 +234,7 @@ impl Assembler {
         let mut by_shard = vec![Vec::new(); self.shards.len()];
         for Announced { spans, progress } in announced {
             by_shard[self.shard_of(progress.host)].push(spans);
-            self.fleet.coverage.note_uncovered(progress.host, &progress.uncovered);
+            self.fleet.coverage.lapses.note(progress.host, &progress.uncovered);
             let ends_ns = || spans.iter().filter_map(|span| span.end_ns).fold(progress.watermark_ns, i64::min);
             let linked_ns = *self.stay.linked_ns.entry(progress.host).or_insert_with(ends_ns);
             let unlinked_s = progress.watermark_ns.abs_diff(linked_ns) / SECOND_NS as u64;
@@ -261,7 +256,7 @@ impl Assembler {
                 self.stay.former_clocks.push((linked.progress.host, former));
             }
             let progress = &linked.progress;
-            self.fleet.coverage.note_uncovered(progress.host, &progress.uncovered);
+            self.fleet.coverage.lapses.note(progress.host, &progress.uncovered);
             if linked.is_announced {
                 self.stay.linked_ns.insert(progress.host, progress.watermark_ns);
             } else if !linked.is_flush {
@@ -326,8 +321,8 @@ impl Assembler {
         for Part { kind, shard, lane, bytes } in parts {
             match kind {
                 PROGRESS if is_present => {
-                    let told = stay.told.entry(from).or_default();
-                    told.read(bytes, &mut stay.other_progress).map_err(MalformedMessage::undecodable)?;
+                    stay.other_progress
+                        .push((from, postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?));
                 }
                 MISSING_CALLS => {
                     let calls: Vec<_> = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
@@ -346,7 +341,7 @@ impl Assembler {
                     records.into_iter().for_each(|it| self.fleet.coverage.recall(it, false, &mut self.fleet.roles));
                 }
                 NEWS => {
-                    let news: Glossary = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
+                    let news: Vec<Entry> = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
                     glossaries[shard].extend(news, &mut self.fleet.roles);
                 }
                 LETTERS => {
@@ -377,11 +372,11 @@ impl Assembler {
         if are_all_heard {
             self.fleet.note_view(self.stay.view.number);
         }
-        let mut progress = std::mem::take(&mut self.stay.own_progress);
-        self.stay.other_progress.drain(..).for_each(|mut progress| self.fleet.hear(&mut progress, false));
-        progress.iter_mut().for_each(|progress| self.fleet.hear(progress, true));
         let Fleet { coverage, clocks, roles, horizon_ns: reached_ns, .. } = &mut self.fleet;
-        coverage.advance([now_ns, *reached_ns], least_ns >= Some(*reached_ns), clocks, roles);
+        coverage.now_ns = now_ns;
+        self.stay.other_progress.drain(..).for_each(|(from, news)| coverage.hear(from, news, clocks));
+        self.stay.own_progress.drain(..).for_each(|progress| coverage.hear_own(progress, clocks));
+        coverage.advance([*reached_ns, horizon_ns], least_ns >= Some(*reached_ns), clocks, roles);
         self.pass();
         while self.is_worth_another_pass() {
             self.pass();
@@ -398,7 +393,7 @@ impl Assembler {
         }
         self.fleet.clocks.solve(now_ns);
         self.fleet.tidy();
-        done.outgoing.extend(self.messages(&progress, before_ns != Some(horizon_ns) || has_just_settled));
+        done.outgoing.extend(self.messages(before_ns != Some(horizon_ns) || has_just_settled));
         Step { has_more: has_just_settled || self.bytes_for(self.stay.me) > 0, ..done }
     }
 
@@ -435,10 +430,10 @@ impl Assembler {
         stay.clear_own_letters();
     }
 
-    fn messages(&mut self, progress: &[Progress], has_new_header: bool) -> Vec<(Seat, Bytes)> {
+    fn messages(&mut self, has_new_header: bool) -> Vec<(Seat, Bytes)> {
         let (view, horizon_ns) = (self.stay.view.number, self.stay.horizons_ns[&self.stay.me]);
-        let (told, mut hosts) = (self.stay.told.entry(self.stay.me).or_default(), Writer::default());
-        progress.iter().for_each(|progress| told.write(progress, &mut hosts));
+        let hosts = std::mem::take(&mut self.fleet.coverage.news);
+        let hosts = encode_unless(hosts.is_empty(), &hosts);
         let missing_calls = self.fleet.unreported.take_news();
         let missing_calls = encode_unless(missing_calls.is_empty(), &missing_calls);
         let lost_calls = std::mem::take(&mut self.fleet.lost_calls.news);
@@ -450,7 +445,7 @@ impl Assembler {
         let (records, is_settled) = (encode_unless(records.is_empty(), &records), self.fleet.is_settled);
         let for_all = [
             Part::of(HOST_RECORDS, &records),
-            Part::of(PROGRESS, &hosts.0),
+            Part::of(PROGRESS, &hosts),
             Part::of(MISSING_CALLS, &missing_calls),
             Part::of(LOST_CALLS, &lost_calls),
             Part::of(FORMER_CLOCKS, &former_clocks),

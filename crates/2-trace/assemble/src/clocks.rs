@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 
 use reqpath_records::{ClockAnchor, FormerClock, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Span};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::clock_tree::{self, ClockSample, Relative};
@@ -17,6 +17,8 @@ use crate::warm::warm;
 const SOLVE_EVERY_NS: i64 = SECOND_NS;
 /// How soon a host that no call has placed yet is worth solving again for.
 const SOLVE_FOR_NEW_HOST_NS: i64 = 100 * MILLISECOND_NS;
+/// A solution takes time in proportion to the fleet, so a large one has fewer. Anchors place its hosts meanwhile.
+const SOLVE_EVERY_NS_PER_HOST: i64 = 400_000;
 /// An old sample grows less certain as the clocks drift apart, by 1 ns in this many.
 const DRIFT_PARTS: i64 = 5000;
 const DRIFT_PPM_MAX: f64 = 500.0;
@@ -49,6 +51,8 @@ pub struct Clocks {
     /// The tightest sample of each pair of hosts since the last solution.
     fresh: FxHashMap<[Name; 2], ClockSample>,
     forest: Vec<ClockSample>,
+    /// The hosts whose samples so far no longer hold. All hosts can step at once, so those are dropped together.
+    outdated: FxHashSet<Name>,
     has_new_host: bool,
     solved_ns: Option<i64>,
 }
@@ -220,17 +224,21 @@ impl Clocks {
     fn note_step(&mut self, host: Name, now_ns: i64) {
         let clock = self.clocks.entry(host).or_default();
         (clock.stepped_ns, clock.group, clock.baseline, clock.was_doubted) = (Some(now_ns), None, None, false);
-        self.drop_samples_of(host);
+        self.outdated.insert(host);
     }
 
-    fn drop_samples_of(&mut self, host: Name) {
-        self.forest.retain(|sample| !sample.hosts.contains(&host));
-        self.fresh.retain(|hosts, _| !hosts.contains(&host));
+    fn drop_outdated_samples(&mut self) {
+        if !self.outdated.is_empty() {
+            let outdated = std::mem::take(&mut self.outdated);
+            let holds = |hosts: &[Name; 2]| !hosts.iter().any(|host| outdated.contains(host));
+            self.forest.retain(|sample| holds(&sample.hosts));
+            self.fresh.retain(|hosts, _| holds(hosts));
+        }
     }
 
     pub(crate) fn forget(&mut self, host: Name) {
         self.clocks.remove(&host);
-        self.drop_samples_of(host);
+        self.outdated.insert(host);
     }
 
     /// It fits the clock that one of its hosts had before a leap, and not the present one.
@@ -263,6 +271,7 @@ impl Clocks {
         if self.is_outdated(&sample) {
             return;
         }
+        self.drop_outdated_samples();
         let best = self.fresh.entry(sample.hosts).or_insert(sample);
         if sample.uncertainty_ns < best.uncertainty_ns {
             *best = sample;
@@ -274,8 +283,9 @@ impl Clocks {
     /// Takes in the samples observed so far, unless it did so only a moment ago.
     pub fn solve(&mut self, now_ns: i64) {
         let elapsed_ns = self.solved_ns.map_or(i64::MAX, |solved_ns| now_ns.saturating_sub(solved_ns));
-        if self.fresh.is_empty() || elapsed_ns < if self.has_new_host { SOLVE_FOR_NEW_HOST_NS } else { SOLVE_EVERY_NS }
-        {
+        let every_ns = if self.has_new_host { SOLVE_FOR_NEW_HOST_NS } else { SOLVE_EVERY_NS };
+        self.drop_outdated_samples();
+        if self.fresh.is_empty() || elapsed_ns < every_ns.max(SOLVE_EVERY_NS_PER_HOST * self.clocks.len() as i64) {
             return;
         }
         (self.solved_ns, self.has_new_host) = (Some(now_ns), false);
@@ -309,28 +319,36 @@ impl Clocks {
     /// A host jumped if most of its samples contradict the picture: two or more at once, or one twice in a row.
     /// Its contradicting samples then replace all its others.
     fn set_contradictions_aside(&mut self, now_ns: i64) {
-        let mut against: Vec<ClockSample> =
-            self.fresh.values().copied().filter(|sample| self.contradicts(sample)).collect();
-        self.fresh.retain(|hosts, _| against.iter().all(|sample| sample.hosts != *hosts));
-        let count =
-            |samples: &[ClockSample], host| samples.iter().filter(|sample| sample.hosts.contains(&host)).count();
-        let mut suspects: Vec<Name> = against.iter().flat_map(|sample| sample.hosts).collect();
-        suspects.sort_by_cached_key(|&host| (Reverse(count(&against, host)), !self.has_stepped(host), host));
-        suspects.dedup();
-        self.clocks.iter_mut().for_each(|(host, clock)| clock.was_doubted &= suspects.contains(host));
-        for host in suspects {
-            let is_excused = |other: &Name| *other != host && self.is_unsettled(*other, now_ns);
-            let counts = |sample: &&ClockSample| sample.hosts.contains(&host) && !sample.hosts.iter().any(is_excused);
-            let (contradicting, agreeing) =
-                (against.iter().filter(counts).count(), self.fresh.values().filter(counts).count());
+        let against = Vec::from_iter(self.fresh.values().copied().filter(|sample| self.contradicts(sample)));
+        // Each with the hosts at the other end of its contradicting samples, and of its agreeing ones.
+        let mut suspects = FxHashMap::<Name, [Vec<Name>; 2]>::default();
+        let both_ways = |[one, other]: [Name; 2]| [(one, other), (other, one)];
+        for sample in &against {
+            self.fresh.remove(&sample.hosts);
+            both_ways(sample.hosts)
+                .into_iter()
+                .for_each(|(host, other)| suspects.entry(host).or_default()[0].push(other));
+        }
+        for (host, other) in self.fresh.keys().copied().flat_map(both_ways) {
+            suspects.get_mut(&host).into_iter().for_each(|[_, agreeing]| agreeing.push(other));
+        }
+        self.clocks.iter_mut().for_each(|(host, clock)| clock.was_doubted &= suspects.contains_key(host));
+        let mut suspects = Vec::from_iter(suspects);
+        suspects.sort_by_cached_key(|(host, [contradicting, _])| {
+            (Reverse(contradicting.len()), !self.has_stepped(*host), *host)
+        });
+        for (host, others) in suspects {
+            let [contradicting, agreeing] =
+                others.map(|it| it.iter().filter(|&&it| !self.is_unsettled(it, now_ns)).count());
             let clock = self.clocks.entry(host).or_default();
             if contradicting > agreeing && (std::mem::replace(&mut clock.was_doubted, true) || contradicting > 1) {
                 self.note_step(host, now_ns);
-                self.fresh.extend(
-                    against.extract_if(.., |sample| sample.hosts.contains(&host)).map(|sample| (sample.hosts, sample)),
-                );
             }
         }
+        let shows_a_jump = |it: &ClockSample| it.hosts.iter().filter(|host| self.outdated.contains(host)).count() == 1;
+        let replacing = Vec::from_iter(against.into_iter().filter(shows_a_jump));
+        self.drop_outdated_samples();
+        self.fresh.extend(replacing.into_iter().map(|sample| (sample.hosts, sample)));
     }
 
     /// By the group's anchors or, without any, by where its clocks were thought to be. Hosts that never jumped come first.

@@ -1,13 +1,18 @@
 //! For which times each host's agent vouches: up to how far it has reported, but for the periods that it left uncovered.
 
+mod cohorts;
 mod holes;
+mod lapses;
 mod survey;
 
-use reqpath_records::{ClockAnchor, KnownHost, Lapse, Name, REQUEST_NS_MAX, SECOND_NS, Uncovered};
+use reqpath_records::{ClockAnchor, KnownHost, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Seat, Uncovered};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use self::cohorts::Heard;
+pub(crate) use self::cohorts::Watermarks;
 pub(crate) use self::holes::{Hole, Hosts, Why};
+use self::lapses::Lapses;
 use self::survey::Survey;
 use crate::progress::Progress;
 use crate::reasons::Gap;
@@ -21,8 +26,8 @@ pub(crate) const FORGET_AFTER_NS: i64 = 3600 * SECOND_NS;
 const QUIET_NS: i64 = SECOND_NS;
 /// Hearing a host for this long shows what its processes do.
 const WATCHED_NS_MIN: i64 = 10 * SECOND_NS;
-/// For each host. Older ones are merged.
-const UNCOVERED_MAX: usize = 64;
+/// A smaller change of an anchor is not told, and nor is one within a quarter of its uncertainty.
+const ANCHOR_CHANGE_NS_MIN: i64 = MILLISECOND_NS;
 
 /// Batches of a host that exist and have not been joined, and that the horizon does not wait for.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,10 +45,16 @@ pub enum Holder {
 
 #[derive(Clone)]
 pub(crate) struct Coverage {
+    /// This seat's own, and those in no cohort. Only these are ever scanned.
     hosts: FxHashMap<Name, Host>,
+    /// The rest, each with its seat and as it was last told.
+    in_cohorts: FxHashMap<Name, (Seat, Host)>,
+    watermarks: FxHashMap<Seat, Heard>,
+    pub lapses: Lapses,
+    pub news: News,
     pub backlogs: FxHashMap<Name, Backlog>,
     pub survey: Survey,
-    now_ns: i64,
+    pub now_ns: i64,
     horizon_ns: i64,
     /// Time less any outage or leap of the clocks, neither of which makes a host silent.
     uptime_ns: i64,
@@ -51,8 +62,21 @@ pub(crate) struct Coverage {
     pub recalled_ns: i64,
 }
 
+/// What the other seats have yet to hear of a seat's hosts.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct News {
+    hosts: Vec<Progress>,
+    watermarks: Option<Watermarks>,
+}
+
+impl News {
+    pub fn is_empty(&self) -> bool {
+        self.hosts.is_empty() && self.watermarks.is_none()
+    }
+}
+
 /// Times are cluster time, unless said.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 struct Host {
     /// In the present view, in which some stubs may have had to be sent again.
     told: Option<Told>,
@@ -64,8 +88,9 @@ struct Host {
     heard_ns: i64,
     /// The uptimes at its first and last signs of life.
     seen_ns: Option<(i64, i64)>,
-    /// Oldest first.
-    uncovered: Vec<Uncovered>,
+    cohort: Option<u8>,
+    /// As this seat last told it.
+    anchor: Option<ClockAnchor>,
     listing: Option<Listing>,
     /// This seat keeps its record for a next owner.
     is_own: bool,
@@ -113,7 +138,8 @@ impl Host {
         reached_ns: i64::MIN,
         heard_ns: i64::MIN,
         seen_ns: None,
-        uncovered: Vec::new(),
+        cohort: None,
+        anchor: None,
         listing: None,
         is_own: false,
     };
@@ -126,35 +152,70 @@ impl Host {
         self.seen_ns.is_some_and(|(first_ns, last_ns)| last_ns - first_ns > WATCHED_NS_MIN)
     }
 
-    /// A period may be told many times.
-    fn note(&mut self, period: Uncovered) {
-        let sort = |it: &Uncovered| (it.lapse, it.is_declared, it.instance);
-        let goes_on = |known: &&mut Uncovered| {
-            let has_jumped = known.anchor.zip(period.anchor).is_some_and(|(old, new)| new.has_jumped_from(old));
-            sort(known) == sort(&period) && !has_jumped && (known.from_ns..=known.until_ns).contains(&period.from_ns)
+    /// Whether its cohort's watermark says all that the other seats need of this.
+    fn expects(&self, progress: &Progress) -> bool {
+        let is_near = |(old, new): (ClockAnchor, ClockAnchor)| {
+            let change_ns =
+                old.offset_ns.abs_diff(new.offset_ns).max(old.uncertainty_ns.abs_diff(new.uncertainty_ns) / 2);
+            change_ns <= (new.uncertainty_ns / 4).max(ANCHOR_CHANGE_NS_MIN) as u64
         };
-        match self.uncovered.iter_mut().rfind(goes_on) {
-            Some(known) => known.until_ns = known.until_ns.max(period.until_ns),
-            None => self.uncovered.push(period),
+        self.cohort.is_some()
+            && self.anchor.zip(progress.anchor).map_or(self.anchor == progress.anchor, is_near)
+            && self.told.is_some_and(|told| told.is_declared == progress.is_declared)
+            && progress.reported_ns >= self.own_reported_ns
+            && (progress.last, progress.unlinked_s, progress.uncovered.len()) == (false, 0, 0)
+    }
+
+    fn hear(&mut self, progress: &Progress, [now_ns, uptime_ns]: [i64; 2], clocks: &mut Clocks) {
+        let &Progress { host: name, reported_ns: own_ns, unlinked_s, age_ns, anchor, last, is_declared, .. } = progress;
+        // Each view is told again how far a dead agent came, which is no sign of life.
+        if self.told.is_some() || own_ns != self.own_reported_ns {
+            self.heard_ns = now_ns.saturating_sub(age_ns);
+            self.see(uptime_ns);
         }
-        if self.uncovered.len() > UNCOVERED_MAX {
-            let (oldest, next) = (self.uncovered.remove(0), &mut self.uncovered[0]);
-            let both = Uncovered::within(next.from_ns.min(oldest.from_ns), next.until_ns.max(oldest.until_ns));
-            let instance = next.instance.filter(|_| next.instance == oldest.instance);
-            *next = Uncovered { anchor: next.anchor, lapse: next.lapse.max(oldest.lapse), instance, ..both };
-        }
+        let by_anchor_ns = own_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
+        anchor.into_iter().for_each(|anchor| clocks.anchor(name, anchor, now_ns));
+        let surely_ns = clocks.correct_at_earliest(name, own_ns, now_ns).saturating_sub(clocks.uncertainty_ns(name));
+        let reported_ns = if last { i64::MAX } else { surely_ns };
+        let unlinked_ns = i64::from(unlinked_s) * SECOND_NS;
+        let linked_ns = if unlinked_s == 0 { reported_ns } else { surely_ns.saturating_sub(unlinked_ns) };
+        self.told = Some(Told { reported_ns, linked_ns, stopped_ns: last.then_some(by_anchor_ns), is_declared });
+        (self.own_reported_ns, self.was_ever_told) = (own_ns, true);
+        self.reached_ns = self.reached_ns.max(by_anchor_ns.min(now_ns));
     }
 }
 
 impl Coverage {
     pub fn new() -> Self {
-        let (hosts, backlogs, never) = (FxHashMap::default(), FxHashMap::default(), i64::MIN);
-        let survey = Survey::new();
-        Coverage { hosts, backlogs, survey, now_ns: never, horizon_ns: never, uptime_ns: 0, recalled_ns: never }
+        let (hosts, in_cohorts, watermarks, lapses, news, backlogs) = Default::default();
+        let (survey, [now_ns, horizon_ns, recalled_ns]) = (Survey::new(), [i64::MIN; 3]);
+        Coverage {
+            hosts,
+            in_cohorts,
+            watermarks,
+            lapses,
+            news,
+            backlogs,
+            survey,
+            now_ns,
+            horizon_ns,
+            uptime_ns: 0,
+            recalled_ns,
+        }
+    }
+
+    #[inline]
+    fn host(&self, name: Name) -> Option<Host> {
+        let carried =
+            |(seat, host): &(Seat, Host)| self.watermarks.get(seat).and_then(|it| host.carried(it)).unwrap_or(*host);
+        self.in_cohorts.get(&name).map(carried).or_else(|| self.hosts.get(&name).copied())
     }
 
     fn host_mut(&mut self, name: Name) -> &mut Host {
-        self.hosts.entry(name).or_insert(Host::UNHEARD)
+        match self.in_cohorts.get_mut(&name) {
+            Some((_, host)) => host,
+            None => self.hosts.entry(name).or_insert(Host::UNHEARD),
+        }
     }
 
     pub fn know(&mut self, &KnownHost { name, since_ns, gone_ns, .. }: &KnownHost) {
@@ -174,42 +235,60 @@ impl Coverage {
 
     /// Progress says that stubs have been sent, and in a new view some must be sent again.
     pub fn forget_progress(&mut self) {
-        self.hosts.values_mut().for_each(|host| host.told = None);
+        let carried = Vec::from_iter(self.in_cohorts.keys().filter_map(|&name| Some((name, self.host(name)?))));
+        self.hosts.extend(carried);
+        self.hosts.values_mut().for_each(|host| (host.told, host.cohort) = (None, None));
+        (self.in_cohorts, self.watermarks, self.news, self.survey.watermarks) = Default::default();
         self.survey.outdate();
     }
 
-    pub fn note_uncovered(&mut self, name: Name, periods: &[Uncovered]) {
-        periods.iter().for_each(|&period| self.host_mut(name).note(period));
+    pub fn hear_own(&mut self, mut progress: Progress, clocks: &mut Clocks) {
+        let name = progress.host;
+        let taken_over = || self.in_cohorts.remove(&name).map_or(Host::UNHEARD, |(_, it)| Host { cohort: None, ..it });
+        let host = self.hosts.entry(name).or_insert_with(taken_over);
+        let is_news = !host.expects(&progress);
+        if host.told.is_none() {
+            // A seat may be new in this view.
+            progress.uncovered = self.lapses.of(name).to_vec();
+        }
+        host.hear(&progress, [self.now_ns, self.uptime_ns], clocks);
+        if is_news {
+            (host.is_own, host.cohort, host.anchor) = (true, None, progress.anchor);
+            self.news.hosts.push(progress);
+        }
     }
 
-    /// The first that a view hears of a host gains the earlier uncovered periods, for seats that are new.
-    pub fn hear(&mut self, progress: &mut Progress, is_own: bool, clocks: &Clocks) {
-        let Progress { host: name, reported_ns: own_ns, unlinked_s, anchor, last, is_declared, .. } = *progress;
-        let (now_ns, uptime_ns) = (self.now_ns, self.uptime_ns);
-        let host = self.host_mut(name);
-        progress.uncovered.iter().for_each(|&period| host.note(period));
-        if host.told.is_none() {
-            progress.uncovered.clone_from(&host.uncovered);
+    pub fn hear(&mut self, from: Seat, News { hosts, watermarks }: News, clocks: &mut Clocks) {
+        let (time_ns, uptime_ns) = (self.now_ns, self.uptime_ns);
+        for progress @ Progress { host: name, cohort, .. } in &hosts {
+            self.lapses.note(*name, &progress.uncovered);
+            // As a host changes hands, only the seat that has put it in a cohort takes it out.
+            if cohort.is_none() && self.in_cohorts.get(name).is_some_and(|&(seat, _)| seat != from) {
+                continue;
+            }
+            let mut host = self.host(*name).unwrap_or(Host::UNHEARD);
+            if host.cohort.take().is_some() && host.is_own {
+                self.news.hosts.push(host.restate(*name, time_ns));
+            }
+            host.hear(progress, [time_ns, uptime_ns], clocks);
+            (host.is_own, host.cohort) = (false, *cohort);
+            if cohort.is_some() {
+                self.hosts.remove(name);
+                self.in_cohorts.insert(*name, (from, host));
+            } else {
+                self.in_cohorts.remove(name);
+                self.hosts.insert(*name, host);
+            }
         }
-        // Each view is told again how far a dead agent came, which is no sign of life.
-        if host.told.is_some() || own_ns != host.own_reported_ns {
-            host.heard_ns = now_ns;
-            host.see(uptime_ns);
-        }
-        let by_anchor_ns = own_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
-        let surely_ns = clocks.correct_at_earliest(name, own_ns, now_ns).saturating_sub(clocks.uncertainty_ns(name));
-        let reported_ns = if last { i64::MAX } else { surely_ns };
-        let unlinked_ns = i64::from(unlinked_s) * SECOND_NS;
-        let linked_ns = if unlinked_s == 0 { reported_ns } else { surely_ns.saturating_sub(unlinked_ns) };
-        host.told = Some(Told { reported_ns, linked_ns, stopped_ns: last.then_some(by_anchor_ns), is_declared });
-        (host.own_reported_ns, host.is_own, host.was_ever_told) = (own_ns, is_own, true);
-        host.reached_ns = host.reached_ns.max(by_anchor_ns.min(now_ns));
+        self.watermarks.extend(watermarks.map(|watermarks| (from, Heard { watermarks, time_ns, uptime_ns })));
+        // A scan takes as long as the map is wide.
+        self.hosts.shrink_to(2 * self.hosts.len());
     }
 
     fn record(&self, name: Name, host: &Host, roles: &Roles) -> Option<HostRecord> {
         let (&Host { own_reported_ns, reached_ns, heard_ns, .. }, (first_ns, last_ns)) = (host, host.seen_ns?);
         let (watched_ns, silent_ns) = (last_ns - first_ns, self.uptime_ns - last_ns);
-        let (uncovered, services) = (host.uncovered.clone(), roles.services(name).to_vec());
+        let (uncovered, services) = (self.lapses.of(name).to_vec(), roles.services(name).to_vec());
         Some(HostRecord { name, own_reported_ns, reached_ns, heard_ns, watched_ns, silent_ns, uncovered, services })
     }
 
@@ -227,8 +306,8 @@ impl Coverage {
 
     pub fn recall(&mut self, record: HostRecord, is_own: bool, roles: &mut Roles) {
         let last_ns = self.uptime_ns - record.silent_ns;
+        self.lapses.note(record.name, &record.uncovered);
         let host = self.host_mut(record.name);
-        record.uncovered.iter().for_each(|&period| host.note(period));
         record.services.iter().for_each(|&service| roles.note_service(record.name, service));
         // A new process takes the last report of a dead agent for a sign of life.
         let was_told_again = record.own_reported_ns == host.own_reported_ns && record.heard_ns < host.heard_ns;
@@ -243,10 +322,9 @@ impl Coverage {
 
     /// Returns the hosts that it has forgotten.
     pub fn tidy(&mut self, clocks: &Clocks) -> Vec<Name> {
-        for (&name, host) in &mut self.hosts {
-            let stale_ns = host.reached_ns.saturating_sub(REQUEST_NS_MAX);
-            host.uncovered.retain(|period| hole_of(name, period, clocks).until_ns > stale_ns);
-        }
+        let mut lapses = std::mem::take(&mut self.lapses);
+        lapses.tidy(clocks, |name| self.host(name).map_or(i64::MAX, |it| it.reached_ns.saturating_sub(REQUEST_NS_MAX)));
+        self.lapses = lapses;
         let stale_ns = self.uptime_ns - FORGET_AFTER_NS;
         let is_stale = |host: &Host| match (host.seen_ns, host.listing) {
             (Some((_, seen_ns)), _) => seen_ns < stale_ns,
@@ -256,15 +334,15 @@ impl Coverage {
     }
 
     pub fn has_heard(&self, name: Name) -> bool {
-        self.hosts.get(&name).is_some_and(|host| host.was_ever_told)
+        self.host(name).is_some_and(|host| host.was_ever_told)
     }
 
     fn told(&self, name: Name) -> Option<Told> {
-        self.hosts.get(&name)?.told
+        self.host(name)?.told
     }
 
     pub fn first_contact_ns(&self, name: Name) -> Option<i64> {
-        Some(self.hosts.get(&name)?.listing?.contact_ns)
+        Some(self.host(name)?.listing?.contact_ns)
     }
 
     /// The cluster time before which every span that began on the host has surely sent a stub.
@@ -274,7 +352,7 @@ impl Coverage {
 
     /// The same on the host's own clock.
     pub fn own_reported_ns(&self, name: Name) -> i64 {
-        self.hosts.get(&name).filter(|host| host.told.is_some()).map_or(i64::MIN, |host| host.own_reported_ns)
+        self.host(name).filter(|host| host.told.is_some()).map_or(i64::MIN, |host| host.own_reported_ns)
     }
 
     pub fn linked_ns(&self, name: Name) -> i64 {
@@ -283,34 +361,18 @@ impl Coverage {
 
     /// Whether its agent declares what it covers, and had begun by then.
     pub fn declares(&self, name: Name, time_ns: i64) -> bool {
-        let host = self.hosts.get(&name).filter(|host| host.listing.is_some_and(|it| it.since_ns < time_ns));
+        let host = self.host(name).filter(|host| host.listing.is_some_and(|it| it.since_ns < time_ns));
         host.and_then(|host| host.told).is_some_and(|told| told.is_declared)
-    }
-
-    pub fn uncovered(&self, name: Name) -> &[Uncovered] {
-        self.hosts.get(&name).map_or(&[], |host| &host.uncovered)
     }
 
     /// What the host has left uncovered, its agent's stop included.
     pub fn holes_of(&self, name: Name, clocks: &Clocks) -> impl Iterator<Item = Hole> {
-        self.hosts.get(&name).into_iter().flat_map(move |host| self.holes(name, host, i64::MIN, clocks))
-    }
-
-    fn holes(&self, name: Name, host: &Host, stale_ns: i64, clocks: &Clocks) -> impl Iterator<Item = Hole> {
-        let restart = self.stop_ns(host).map(|from_ns| Hole {
-            host: name,
-            why: Why::Stopped,
-            from_ns,
-            until_ns: from_ns.saturating_add(GIVEN_UP_AFTER_NS),
-        });
-        let is_recent =
-            move |it: &&Uncovered| it.anchor.is_none_or(|at| it.until_ns.saturating_sub(at.offset_ns) >= stale_ns);
-        host.uncovered.iter().filter(is_recent).map(move |period| hole_of(name, period, clocks)).chain(restart)
+        self.lapses.holes(name, clocks).chain(self.stopped_ns(name).map(|stopped_ns| restart(name, stopped_ns)))
     }
 
     /// When its agent stopped or it was retired.
     pub fn stopped_ns(&self, name: Name) -> Option<i64> {
-        self.stop_ns(self.hosts.get(&name)?)
+        self.stop_ns(&self.host(name)?)
     }
 
     /// By the catalog only once the horizon has passed all that the host shipped.
@@ -321,14 +383,14 @@ impl Coverage {
 
     /// Whether the host shipped past this time, and left or died before this view could hear that.
     pub fn has_gone_after(&self, name: Name, time_ns: i64) -> bool {
-        let host = self.hosts.get(&name).filter(|host| host.told.is_none() && !self.backlogs.contains_key(&name));
-        host.and_then(|host| self.stop_ns(host).or(self.is_quiet(host).then_some(host.reached_ns))) > Some(time_ns)
+        let host = self.host(name).filter(|host| host.told.is_none() && !self.backlogs.contains_key(&name));
+        host.and_then(|host| self.stop_ns(&host).or(self.is_quiet(&host).then_some(host.reached_ns))) > Some(time_ns)
     }
 
     /// Whether the host may yet report a span that began by then.
     pub fn may_yet_report(&self, name: Name, time_ns: i64) -> bool {
         let is_remembered = |host: &Host| host.reached_ns > time_ns.saturating_sub(FORGET_AFTER_NS);
-        let is_running = self.hosts.get(&name).is_some_and(|host| is_remembered(host) && self.stop_ns(host).is_none());
+        let is_running = self.host(name).is_some_and(|host| is_remembered(&host) && self.stop_ns(&host).is_none());
         is_running && self.reported_ns(name) < time_ns && !self.has_gone_after(name, time_ns)
     }
 
@@ -342,7 +404,7 @@ impl Coverage {
     }
 
     pub fn is_silent_for(&self, name: Name, duration_ns: i64) -> bool {
-        self.hosts.get(&name).is_none_or(|host| host.heard_ns.saturating_add(duration_ns) < self.horizon_ns)
+        self.host(name).is_none_or(|host| host.heard_ns.saturating_add(duration_ns) < self.horizon_ns)
     }
 
     /// It has been heard, but not just now.
@@ -359,24 +421,12 @@ impl Coverage {
         match self.backlogs.get(&name).map(|backlog| backlog.held_by) {
             Some(Holder::Cluster) => Gap::OutOfReach(name),
             Some(Holder::Agent) => Gap::AgentLate(name),
-            None if self.hosts.get(&name).is_some_and(|host| self.is_heard_lately(host)) => Gap::AgentLate(name),
+            None if self.host(name).is_some_and(|host| self.is_heard_lately(&host)) => Gap::AgentLate(name),
             None => Gap::AgentSilent(name),
         }
     }
 }
 
-fn hole_of(host: Name, period: &Uncovered, clocks: &Clocks) -> Hole {
-    let present =
-        ClockAnchor { offset_ns: clocks.offset_ns(host, period.until_ns), uncertainty_ns: clocks.uncertainty_ns(host) };
-    let anchor = period.anchor.filter(|&then| present.has_jumped_from(then)).unwrap_or(present);
-    Hole {
-        host,
-        why: match period.lapse {
-            Lapse::Paused => Why::Paused,
-            Lapse::Missing => Why::Missing,
-            Lapse::Dropped => Why::Lost,
-        },
-        from_ns: period.from_ns.saturating_sub(anchor.offset_ns).saturating_sub(anchor.uncertainty_ns),
-        until_ns: period.until_ns.saturating_sub(anchor.offset_ns).saturating_add(anchor.uncertainty_ns),
-    }
+fn restart(host: Name, stopped_ns: i64) -> Hole {
+    Hole { host, why: Why::Stopped, from_ns: stopped_ns, until_ns: stopped_ns.saturating_add(GIVEN_UP_AFTER_NS) }
 }

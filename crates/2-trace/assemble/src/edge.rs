@@ -92,7 +92,7 @@ impl<'a> LoneSpan<'a> {
         let survey = &self.fleet.coverage.survey;
         let unnamed_reported_ns = match self.peer {
             Peer::Unmonitored => return Some(Edge::Outside),
-            Peer::Proven(proven_ns) => survey.newcomers_reported_ns(proven_ns),
+            Peer::Proven(proven_ns) => survey.newcomers.reported_ns(proven_ns),
             Peer::Host(_) => None,
             Peer::Front | Peer::New | Peer::Foreign => Some(survey.all_reported_ns),
         };
@@ -107,11 +107,16 @@ impl<'a> LoneSpan<'a> {
             let is_learning = self.peer != Peer::Front || reported_ns == i64::MIN;
             return Some(Edge::Pending(behind_ns.min(if is_learning { RECHECK_NS } else { RECHECK_NS_MAX })));
         }
-        Some(if is_outside {
-            Edge::Outside
-        } else {
-            self.uncovered(can_wait).unwrap_or_else(|| self.covered(can_wait))
-        })
+        if is_outside {
+            return Some(Edge::Outside);
+        }
+        let edge = self.uncovered(can_wait).unwrap_or_else(|| self.covered(can_wait));
+        let is_premature = match edge {
+            Edge::Outside if self.owner.is_none() => self.peer == Peer::Front && self.fleet.has_stale_anchors(),
+            Edge::Outside | Edge::Broken(_) => self.fleet.may_have_stale_anchors(),
+            Edge::Pending(_) | Edge::Elsewhere => false,
+        };
+        Some(if is_premature { Edge::Pending(RECHECK_NS) } else { edge })
     }
 
     /// If some host that could hold the other side does not vouch for its time.
@@ -129,14 +134,16 @@ impl<'a> LoneSpan<'a> {
         let recheck = Edge::Pending(RECHECK_NS / 2);
         let unless_it_comes = |gap| Some(if can_wait { recheck } else { Edge::Broken(gap) });
         let (from_ns, until_ns) = self.period_ns();
-        let has_stopped = |&host: &Name| coverage.stopped_ns(host).is_some_and(|ns| ns < self.began_by_ns());
+        // A leap of cluster time moves this span's time, but not that of a host which has not been heard since.
+        let began_by_ns = self.began_by_ns().min(self.fragment_end_ns.saturating_add(MARGIN_NS));
+        let has_stopped = |&host: &Name| coverage.stopped_ns(host).is_some_and(|ns| ns < began_by_ns);
         if let Some(host) = self.owner.filter(has_stopped).filter(|_| !self.needs_no_callee()) {
             return unless_it_comes(Gap::AgentSilent(host));
         }
         if !self.is_indirect() {
             return None;
         }
-        let behind = |peer, why| self.find_hole(peer, why, from_ns, self.began_by_ns().saturating_add(MARGIN_NS));
+        let behind = |peer, why| self.find_hole(peer, why, from_ns, began_by_ns.saturating_add(MARGIN_NS));
         if let Some(hole) = behind(self.peer, Why::Behind).or_else(|| behind(self.peer, Why::GivenUp)) {
             let is_at_fault = !matches!(coverage.blame(hole.host), Gap::OutOfReach(_));
             return unless_it_comes(Gap::PeerUnproven(is_at_fault.then_some(hole.host)));
@@ -433,7 +440,7 @@ impl<'a> LoneSpan<'a> {
 
     fn is_proof_news(&self) -> bool {
         let Peer::Proven(proven_ns) = self.peer else { return true };
-        let has_newcomers = self.fleet.coverage.survey.newcomers_reported_ns(proven_ns).is_some();
+        let has_newcomers = self.fleet.coverage.survey.newcomers.reported_ns(proven_ns).is_some();
         has_newcomers || !self.fleet.routes.proven.is_fresh(self.span)
     }
 }

@@ -6,7 +6,6 @@ use reqpath_records::{KnownHost, MILLISECOND_NS, Name, SECOND_NS, Span};
 use crate::addresses::{Addresses, peer_of};
 use crate::coverage::{Coverage, FORGET_AFTER_NS, Hosts, Why};
 use crate::lost_calls::{LostCall, LostCalls};
-use crate::progress::Progress;
 use crate::renumbering::{End, Renumbering};
 use crate::roles::Roles;
 use crate::routes::{RouteKey, RouteLesson, Routes};
@@ -21,6 +20,7 @@ pub(crate) const MARGIN_NS: i64 = 250 * MILLISECOND_NS;
 pub(crate) const NOTICE_NS: i64 = 1250 * MILLISECOND_NS;
 /// More than this between two steps is a leap of cluster time. A smaller one takes no prompt agent past a deadline.
 const LEAP_NS_MIN: i64 = WAIT_NS / 2;
+const STALE_ANCHORS_NS_MAX: i64 = 30 * SECOND_NS;
 const TIDY_EVERY_NS: i64 = 30 * SECOND_NS;
 /// From each shard in each step. Only the first step after a start or a backlog has more.
 const ROUTE_LESSONS_MAX: usize = 4096;
@@ -34,6 +34,8 @@ pub(crate) struct Fleet {
     leapt_ns: i64,
     /// Long steps in a row are no leaps, and must not keep deadlines from passing.
     was_step_long: bool,
+    /// When a joined call last contradicted its hosts' anchors.
+    disputed_ns: i64,
     /// What alarms ring by. It keeps pace with the faster of the time and the horizon.
     pub alarm_ns: i64,
     /// See [`Assembler::await_backlogs`](crate::Assembler::await_backlogs).
@@ -65,6 +67,7 @@ pub(crate) struct Fleet {
 #[derive(Default)]
 pub(crate) struct Lessons {
     pub clocks: Vec<ClockSample>,
+    pub disputes_anchors: bool,
     pub routes: Vec<RouteLesson>,
     /// The services on the two sides of joined calls.
     pub services: Vec<[Name; 2]>,
@@ -82,6 +85,7 @@ impl Fleet {
             horizon_ns: never,
             leapt_ns: never,
             was_step_long: false,
+            disputed_ns: never,
             alarm_ns: 0,
             fronts_ns: Vec::new(),
             seated_ns: never,
@@ -119,6 +123,21 @@ impl Fleet {
         self.horizon_ns >= deadline_ns && self.now_ns >= self.leapt_ns.saturating_add(WAIT_NS)
     }
 
+    /// Since cluster time may have moved: by a leap, or in an outage, which a view follows.
+    fn steady_for_ns(&self) -> i64 {
+        let view_ns = self.view.filter(|&(number, _)| number > 0).map_or(i64::MIN, |(_, [time_ns, _])| time_ns);
+        self.now_ns.saturating_sub(view_ns.max(self.leapt_ns))
+    }
+
+    /// Some hosts' anchors still go by an earlier cluster time, so it cannot be told who has reported past whom.
+    pub fn has_stale_anchors(&self) -> bool {
+        self.now_ns < self.disputed_ns.saturating_add(WAIT_NS / 2) && self.steady_for_ns() < STALE_ANCHORS_NS_MAX
+    }
+
+    pub fn may_have_stale_anchors(&self) -> bool {
+        self.steady_for_ns() < WAIT_NS / 2 || self.has_stale_anchors()
+    }
+
     pub fn forget_progress(&mut self) {
         (self.is_settled, self.is_repaired) = (false, false);
         self.coverage.forget_progress();
@@ -129,15 +148,11 @@ impl Fleet {
         self.coverage.know(&host);
     }
 
-    pub fn hear(&mut self, progress: &mut Progress, is_own: bool) {
-        if let Some(anchor) = progress.anchor {
-            self.clocks.anchor(progress.host, anchor, self.now_ns);
-        }
-        self.coverage.hear(progress, is_own, &self.clocks);
-    }
-
     pub fn learn(&mut self, lessons: &mut Lessons) {
         lessons.clocks.drain(..).for_each(|sample| self.clocks.observe(sample));
+        if std::mem::take(&mut lessons.disputes_anchors) {
+            self.disputed_ns = self.now_ns;
+        }
         let stride = lessons.routes.len() / ROUTE_LESSONS_MAX + 1;
         lessons.routes.drain(..).step_by(stride).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
         lessons.services.drain(..).step_by(stride).for_each(|sides| self.services.learn(sides, self.now_ns));
@@ -165,7 +180,7 @@ impl Fleet {
             self.clocks.forget(name);
             self.roles.forget(name);
         }
-        self.addresses.tidy();
+        self.addresses.forget_before(self.horizon_ns.saturating_sub(FORGET_AFTER_NS));
         self.services.forget_before(self.horizon_ns.saturating_sub(FORGET_AFTER_NS));
         let is_silent = |name| self.coverage.stopped_ns(name).is_none() && self.coverage.is_silent_for(name, WAIT_NS);
         self.routes.tidy(self.horizon_ns, is_silent);

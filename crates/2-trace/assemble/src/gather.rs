@@ -14,7 +14,7 @@ use self::repair::Repairs;
 use crate::fleet::Fleet;
 use crate::habits::{Conduct, Habits};
 use crate::hush::Hushes;
-use crate::losses::{Doubt, Losses};
+use crate::losses::{Doubt, Losses, unseen_parent};
 use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Root, Spot, Standing, Verdict};
 use crate::post::Post;
 use crate::reasons::Gap;
@@ -122,15 +122,18 @@ fn take_sealed(kept: &mut Vec<(u64, u32)>, ordinals: impl Iterator<Item = u64>) 
 
 impl Gatherer {
     pub fn accept(&mut self, linked: &Linked, fleet: &Fleet, post: &mut Post) {
-        let HostProgress { host, watermark_ns, anchor, .. } = linked.progress;
-        let offset_ns = anchor.map_or_else(|| fleet.clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
-        let uncovered = fleet.coverage.uncovered(host);
-        let has_hush = self.hushes.hear(linked, &self.habits, fleet);
-        self.sharing.hear(linked);
-        // A span ends before it arrives, whatever its clock says.
-        let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
         // First, since a step that ends in a flush has some of them in its fragments too.
         post.stubs(linked.unfinished.iter().chain(&linked.still_unfinished), Standing::Open);
+        self.sharing.hear(linked);
+        if linked.fragments.is_empty() && !linked.progress.lulls.iter().any(|lull| lull.has_ended) {
+            return;
+        }
+        let HostProgress { host, watermark_ns, anchor, .. } = linked.progress;
+        let offset_ns = anchor.map_or_else(|| fleet.clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
+        let uncovered = fleet.coverage.lapses.of(host);
+        let has_hush = self.hushes.hear(linked, &self.habits, fleet);
+        // A span ends before it arrives, whatever its clock says.
+        let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
         let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
         let mut kept = self.kept.as_mut().map(|kept| kept.remove(&host).unwrap_or_default());
         for (index, fragment) in linked.fragments.iter().enumerate() {
@@ -146,6 +149,9 @@ impl Gatherer {
             let home = self.hold(fragment, intact, offset_ns, post);
             self.note(home, linked.is_undated.then(|| Gap::Late.into()), None);
             kept.iter_mut().for_each(|kept| kept.push((fragment.head().ordinal, home.serial)));
+            if let Fragment::Lone { call, why: Parentless::Background } = fragment {
+                self.note(home, unseen_parent(call, uncovered).filter(|_| !call.is_blind_mark()).map(Into::into), None);
+            }
             let Fragment::Request { request, calls, .. } = fragment else { continue };
             if linked.robbed.binary_search(&request.id).is_ok() {
                 self.note(home, Some(Gap::CallsMissing(host).into()), None);
@@ -366,8 +372,8 @@ impl Gatherer {
         }
     }
 
-    /// Makes roots of fragments that nothing will claim.
-    pub fn sweep(&mut self, horizon_ns: i64, post: &mut Post) {
+    /// Makes roots of fragments that nothing will claim, and forgets the hosts and processes that have gone.
+    pub fn sweep(&mut self, fleet @ &Fleet { horizon_ns, .. }: &Fleet, post: &mut Post) {
         if horizon_ns == i64::MIN || self.sweep_ns.is_some_and(|sweep_ns| horizon_ns < sweep_ns) {
             return;
         }
@@ -381,5 +387,8 @@ impl Gatherer {
                 self.advance(home, post);
             }
         }
+        self.hushes.keep_only(|host| fleet.coverage.has_heard(host));
+        let held_ns = self.shelf.first_swept_ns().unwrap_or(horizon_ns);
+        post.encoder.sweep(horizon_ns, held_ns.saturating_sub(UNCLAIMED_NS_MAX));
     }
 }

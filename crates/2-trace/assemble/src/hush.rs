@@ -158,6 +158,10 @@ impl Hushes {
         watches.values().flatten().any(|watch| watch.is_hush() || watch.is_on_probation)
     }
 
+    pub fn keep_only(&mut self, is_known: impl Fn(Name) -> bool) {
+        self.watches.retain(|&host, _| is_known(host));
+    }
+
     /// The lull in which a request may have made calls that it does not show, and the surprise at its making no more.
     fn doubt(&self, request: &Span, calls: usize, habits: &Habits) -> Option<(Lull, f32)> {
         let watches = self.watches.get(&request.instance.host())?.get(&request.instance)?.iter();

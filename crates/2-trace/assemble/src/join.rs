@@ -379,11 +379,13 @@ impl Joining<'_> {
         if sampled {
             lessons.services.push([pair.client, pair.server].map(|span| span.instance.service()));
             // Stubs that are sent again can come before their hosts' anchors, which alone show that a call is stale.
-            let is_sound = |sample: &ClockSample| {
-                sample.hosts.iter().all(|&host| self.fleet.coverage.has_heard(host))
-                    && !self.fleet.clocks.is_stale(sample, [pair.client, pair.server], self.fleet.now_ns)
-            };
-            lessons.clocks.extend(ClockSample::of(pair.client, pair.server).filter(is_sound));
+            let is_heard = |sample: &ClockSample| sample.hosts.iter().all(|&host| self.fleet.coverage.has_heard(host));
+            match ClockSample::of(pair.client, pair.server).filter(is_heard) {
+                Some(it) if self.fleet.clocks.is_stale(&it, [pair.client, pair.server], self.fleet.now_ns) => {
+                    lessons.disputes_anchors = true
+                }
+                sample => lessons.clocks.extend(sample),
+            }
         }
         // The callee needs its cause once more if its seat is lost before it is committed.
         let given_up = (!fits && pair.client.went_unanswered()).then_some(Stub { spot: None, ..*client.stub });

@@ -38,7 +38,7 @@ impl Doubt {
         let (start_ns, last_ns) = (request.start_ns, request.last_ns());
         for period in uncovered.iter().filter(|period| period.from_ns <= last_ns && start_ns <= period.until_ns) {
             match period.instance {
-                Some(instance) if instance == request.instance => return Some(Doubt::Final(Gap::AgentDropped(host))),
+                Some(instance) if instance == request.instance => return Some(Doubt::Final(Gap::CallsMissing(host))),
                 Some(_) => {}
                 None if period.lapse == Lapse::Paused
                     && period.is_declared
@@ -59,6 +59,13 @@ impl Doubt {
         }
         doubt
     }
+}
+
+/// For a call that seems to be background work, if its process had requests then that its agent could not see.
+pub(crate) fn unseen_parent(call: &Span, uncovered: &[Uncovered]) -> Option<Gap> {
+    let covers =
+        |it: &Uncovered| it.instance == Some(call.instance) && (it.from_ns..=it.until_ns).contains(&call.start_ns);
+    uncovered.iter().any(covers).then(|| Gap::ParentNotFound(call.instance.host()))
 }
 
 impl Losses {

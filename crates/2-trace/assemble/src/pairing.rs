@@ -57,8 +57,11 @@ impl<'a> Pair<'a> {
             methods_agree: self.client.method == self.server.method || self.client.opaque || self.server.opaque,
         };
         let has_key = self.client.facts.join_key.or(self.server.facts.join_key).is_some();
-        let is_likely =
-            evidence.methods_agree && apart_ns <= LOOSE_NS || evidence.server_end_agrees && evidence.times_agree;
+        // Earlier calls of the connection outweigh the clocks.
+        let leads_to = |one, other: &Span| fleet.routes.connected.get(one) == Some(other.instance.host());
+        let is_connected = || leads_to(self.client, self.server) || leads_to(self.server, self.client);
+        let is_likely = evidence.methods_agree && (apart_ns <= LOOSE_NS || is_connected())
+            || evidence.server_end_agrees && evidence.times_agree;
         (evidence.is_certain || is_likely && !has_key).then_some(evidence)
     }
 

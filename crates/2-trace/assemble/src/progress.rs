@@ -1,16 +1,19 @@
-//! What every seat is told of a host.
+//! What the other seats are told of one host, when its [cohort](crate::coverage::Watermarks) does not say it all.
 
 use reqpath_records::{ClockAnchor, HostProgress, Name, Uncovered};
+use serde::{Deserialize, Serialize};
 
-/// How far a host has reported is rounded down, to about a millisecond.
-pub(crate) const REPORTED_SHIFT: u32 = 20;
-
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Progress {
     pub host: Name,
     /// On the host's clock. Every span that began before it has sent a stub.
     pub reported_ns: i64,
     /// How far the host's linking trails that.
     pub unlinked_s: u32,
+    /// Since its seat heard this.
+    pub age_ns: i64,
+    /// The host goes by this one of its seat's cohorts from now on.
+    pub cohort: Option<u8>,
     /// As in [`HostProgress`], like the rest.
     pub anchor: Option<ClockAnchor>,
     pub last: bool,
@@ -20,8 +23,8 @@ pub(crate) struct Progress {
 
 impl Progress {
     pub fn of(progress: &HostProgress, unlinked_s: u32) -> Self {
-        let &HostProgress { host, linked_ns, anchor, last, is_declared, ref uncovered, .. } = progress;
-        let reported_ns = linked_ns >> REPORTED_SHIFT << REPORTED_SHIFT;
-        Progress { host, reported_ns, unlinked_s, anchor, last, is_declared, uncovered: uncovered.clone() }
+        let &HostProgress { host, linked_ns: reported_ns, anchor, last, is_declared, .. } = progress;
+        let uncovered = progress.uncovered.clone();
+        Progress { host, reported_ns, unlinked_s, age_ns: 0, cohort: None, anchor, last, is_declared, uncovered }
     }
 }

@@ -80,7 +80,7 @@ impl Shard {
             if is_last {
                 joining.examine_due();
                 gatherer.release_held(fleet, post);
-                gatherer.sweep(fleet.horizon_ns, post);
+                gatherer.sweep(fleet, post);
             }
             for tree in gatherer.gathered.drain(..) {
                 let first = sealed.len();

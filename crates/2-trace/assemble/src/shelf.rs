@@ -226,6 +226,11 @@ impl Shelf {
         serials
     }
 
+    /// The first sweep that saw any fragment which is still here.
+    pub fn first_swept_ns(&self) -> Option<i64> {
+        self.blocks.iter().filter_map(|block| block.swept_ns).min()
+    }
+
     #[inline]
     fn position(&self, serial: u32) -> usize {
         (serial / BLOCK_UNITS) as usize & (self.blocks.len() - 1)

@@ -7,7 +7,6 @@ pub(crate) mod envelope;
 mod glossary;
 pub(crate) mod letters;
 mod piece;
-mod progress;
 mod span;
 #[cfg(test)]
 mod tests;
@@ -17,9 +16,8 @@ use reqpath_records::wire::{Reader, Writer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::glossary::{Encoder, Glossaries, Glossary, Site};
+pub(crate) use self::glossary::{Encoder, Entry, Glossaries, Glossary, Site};
 pub(crate) use self::piece::{Piece, PieceParts, partners_in, read_delivery};
-pub(crate) use self::progress::Told;
 pub(crate) use self::span::{Core, read_spans, write_details};
 use crate::mail::{Beyond, Home, PARTNER};
 

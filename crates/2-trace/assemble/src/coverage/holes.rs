@@ -53,12 +53,17 @@ impl Hole {
 }
 
 impl Holes {
-    /// Holes must be added in order of start.
     pub(super) fn add(&mut self, hosts: Hosts, hole: Hole) {
         let holes = self.0.entry((hosts, hole.why)).or_default();
-        if holes.last().is_none_or(|last| last.until_ns < hole.until_ns) {
-            holes.push(hole);
+        let later = holes.partition_point(|it| it.from_ns <= hole.from_ns);
+        if holes[..later].last().is_none_or(|last| last.until_ns < hole.until_ns) {
+            let inside = holes[later..].partition_point(|it| it.until_ns <= hole.until_ns);
+            holes.splice(later..later + inside, [hole]);
         }
+    }
+
+    pub(super) fn retain(&mut self, is_kept: impl Fn(Why) -> bool) {
+        self.0.retain(|&(_, why), _| is_kept(why));
     }
 
     /// One that overlaps the period, if any does.
@@ -79,14 +84,14 @@ mod tests {
     #[test]
     fn the_index_finds_a_hole_exactly_when_a_scan_does() {
         let random = &mut SmallRng::seed_from_u64(1);
-        let (mut index, mut all, mut from_ns) = (Holes::default(), Vec::new(), 0);
+        let (mut index, mut all) = (Holes::default(), Vec::new());
         for _ in 0..200 {
-            from_ns += random.random_range(0..30);
+            let from_ns = random.random_range(0..3000);
             let until_ns = from_ns + random.random_range(0..40);
             all.push(Hole { host: "host".into(), why: Why::Lost, from_ns, until_ns });
             index.add(Hosts::All, all[all.len() - 1]);
         }
-        for from_ns in -10..from_ns + 50 {
+        for from_ns in -10..3050 {
             let until_ns = from_ns + random.random_range(0..5);
             let found = index.find(Hosts::All, Why::Lost, from_ns, until_ns);
             let is_there = all.iter().any(|hole| hole.overlaps(from_ns, until_ns));

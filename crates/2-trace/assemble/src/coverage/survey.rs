@@ -1,58 +1,118 @@
-//! Sums up all hosts' coverage a few times a second, so that no span has to look through the fleet.
+//! Sums up the coverage of all hosts several times a second, so that no span has to look through the fleet.
 
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
+use super::cohorts::{Newcomers, Watermarks};
 use super::holes::{Hole, Holes, Hosts, Why};
-use super::{Coverage, FORGET_AFTER_NS, GIVEN_UP_AFTER_NS, Host};
+use super::{Coverage, FORGET_AFTER_NS, GIVEN_UP_AFTER_NS, Host, restart};
 use crate::fleet::MARGIN_NS;
 use crate::roles::Roles;
 use crate::{Clocks, WAIT_NS};
 
-const SURVEY_EVERY_NS: i64 = 100 * MILLISECOND_NS;
+const SURVEY_EVERY_NS_MIN: i64 = 50 * MILLISECOND_NS;
+/// After an outage no host is in a cohort, and surveys must still take a small share of the time.
+const SURVEY_EVERY_NS_PER_HOST: i64 = 20_000;
+/// Lapses are indexed as they come, and anew after this, by what has been learned of their hosts.
+const REINDEX_EVERY_NS: i64 = 2 * SECOND_NS;
 const STEP_NS_MAX: i64 = 2 * SECOND_NS;
 /// While agents keep making their first contact, more are taken to be about to.
 const NEWCOMERS_NS: i64 = 2 * SECOND_NS;
+const CONTACT_ROUNDING_NS: i64 = (1 << 30) - 1;
 
 #[derive(Clone)]
 pub(crate) struct Survey {
     /// How far all hosts have reported in this view that are shipping, and near enough for a deadline to wait for.
     pub all_reported_ns: i64,
-    /// Recent first contacts in order, each with the same for the hosts that came then or later.
-    newcomers: Vec<(i64, i64)>,
+    pub newcomers: Newcomers,
     pub holes: Holes,
+    /// This seat's.
+    pub(super) watermarks: Watermarks,
     made_ns: i64,
-    horizon_ns: i64,
+    horizons_ns: [i64; 2],
+    /// When all lapses were last indexed, and from what time on.
+    indexed_ns: [i64; 2],
 }
 
 impl Survey {
     pub(super) fn new() -> Self {
-        let (newcomers, holes) = Default::default();
-        Survey { all_reported_ns: i64::MIN, newcomers, holes, made_ns: i64::MIN, horizon_ns: i64::MIN }
+        let ((newcomers, holes, watermarks), never) = (Default::default(), i64::MIN);
+        let (horizons_ns, indexed_ns) = ([never; 2], [never; 2]);
+        Survey { all_reported_ns: never, newcomers, holes, watermarks, made_ns: never, horizons_ns, indexed_ns }
     }
 
     pub(super) fn outdate(&mut self) {
-        (self.all_reported_ns, self.horizon_ns) = (i64::MIN, i64::MIN);
+        (self.all_reported_ns, self.horizons_ns) = (i64::MIN, [i64::MIN; 2]);
     }
+}
 
-    /// How far the hosts have reported that are new since this time.
-    pub fn newcomers_reported_ns(&self, after_ns: i64) -> Option<i64> {
-        let first = self.newcomers.partition_point(|&(contact_ns, _)| contact_ns <= after_ns);
-        self.newcomers.get(first).map(|&(_, reported_ns)| reported_ns)
+impl Host {
+    fn contact_ns(&self) -> i64 {
+        self.listing.map_or(i64::MIN, |listing| listing.contact_ns)
     }
 }
 
 impl Coverage {
-    /// `is_caught_up` says that no seat is still joining again what it took over, so a host that is not heard is quiet.
-    pub fn advance(&mut self, [now_ns, horizon_ns]: [i64; 2], is_caught_up: bool, clocks: &Clocks, roles: &Roles) {
-        (self.now_ns, self.horizon_ns) = (now_ns, horizon_ns);
+    /// The horizons are the one that deadlines run on, and this seat's own. `is_caught_up` says that no seat is still
+    /// joining again what it took over, so a host that is not heard is quiet.
+    pub fn advance(&mut self, horizons_ns: [i64; 2], is_caught_up: bool, clocks: &Clocks, roles: &Roles) {
+        let now_ns = self.now_ns;
+        self.horizon_ns = horizons_ns[0];
         let passed_ns = now_ns.saturating_sub(self.survey.made_ns);
-        if passed_ns < SURVEY_EVERY_NS && horizon_ns.saturating_sub(self.survey.horizon_ns) < MARGIN_NS {
+        let has_moved = |which: usize| horizons_ns[which].saturating_sub(self.survey.horizons_ns[which]) >= MARGIN_NS;
+        if passed_ns < SURVEY_EVERY_NS_MIN.max(SURVEY_EVERY_NS_PER_HOST * self.hosts.len() as i64)
+            && !(0..2).any(has_moved)
+        {
             return;
         }
         self.uptime_ns += passed_ns.clamp(0, STEP_NS_MAX);
-        let (mut all_reported_ns, mut newcomers) = (if is_caught_up { i64::MAX } else { i64::MIN }, Vec::new());
-        let (mut holes, mut oldest_ns) = (Vec::new(), horizon_ns);
-        for (&name, host) in self.hosts.iter().filter(|(_, host)| self.stop_ns(host).is_none()) {
+        (self.survey.made_ns, self.survey.horizons_ns) = (now_ns, horizons_ns);
+        if horizons_ns[1] > i64::MIN {
+            self.form_cohorts(horizons_ns[1]);
+        }
+        let holes = self.sum_up();
+        self.index(holes, clocks, roles);
+        if !is_caught_up {
+            self.survey.all_reported_ns = i64::MIN;
+        }
+    }
+
+    fn form_cohorts(&mut self, horizon_ns: i64) {
+        let horizon_ns = horizon_ns.max(self.horizon_ns);
+        let foremost_ns = self.hosts.values().filter(|host| host.is_own).map(|host| host.reached_ns).max();
+        let mut watermarks = Watermarks::default();
+        for (&name, host) in self.hosts.iter_mut().filter(|(_, host)| host.is_own) {
+            let is_plain =
+                host.contact_ns() <= self.horizon_ns.saturating_sub(NEWCOMERS_NS) && !self.backlogs.contains_key(&name);
+            let cohort = foremost_ns.filter(|_| is_plain).and_then(|ns| host.fitting_cohort(ns, horizon_ns));
+            if std::mem::replace(&mut host.cohort, cohort) != cohort {
+                self.news.hosts.push(host.restate(name, self.now_ns));
+            }
+            let Some((cohort, told)) = cohort.zip(host.told) else { continue };
+            let least_ns = watermarks.cohorts_ns[usize::from(cohort)].get_or_insert(i64::MAX);
+            *least_ns = told.reported_ns.min(*least_ns);
+            if host.contact_ns() > horizon_ns.saturating_sub(GIVEN_UP_AFTER_NS) {
+                // Rounded up, or agents that start together and so ship in turn would each be listed.
+                watermarks.newcomers.add(host.contact_ns() | CONTACT_ROUNDING_NS, told.reported_ns);
+            }
+        }
+        if watermarks != self.survey.watermarks {
+            (self.news.watermarks, self.survey.watermarks) = (Some(watermarks.clone()), watermarks);
+        }
+    }
+
+    /// Returns the holes that hosts have by being behind, silent or stopped.
+    fn sum_up(&mut self) -> Vec<Hole> {
+        let (now_ns, horizon_ns) = (self.now_ns, self.horizon_ns);
+        let (mut all_reported_ns, mut newcomers, mut holes) = (i64::MAX, Newcomers::default(), Vec::new());
+        for heard in self.watermarks.values() {
+            all_reported_ns = heard.watermarks.cohorts_ns.into_iter().flatten().fold(all_reported_ns, i64::min);
+            newcomers.merge(&heard.watermarks.newcomers);
+        }
+        for (&name, host) in &self.hosts {
+            if let Some(stopped_ns) = self.stop_ns(host) {
+                holes.push(restart(name, stopped_ns));
+                continue;
+            }
             let hole = |why, from_ns, until_ns| Hole { host: name, why, from_ns, until_ns };
             let (backlog, told_ns) = (self.backlogs.get(&name), host.told.map_or(i64::MIN, |told| told.reported_ns));
             if backlog.is_none() && self.is_given_up(host) {
@@ -62,12 +122,10 @@ impl Coverage {
             // What it reported in an earlier view may be in its backlog again.
             let reached_ns = if backlog.is_some() { told_ns.min(host.reached_ns) } else { host.reached_ns };
             holes.extend(backlog.map(|backlog| hole(Why::Awaited, told_ns, backlog.awaited_until_ns)));
-            if reached_ns < horizon_ns.saturating_sub(WAIT_NS / 2) {
+            if reached_ns < horizon_ns.saturating_sub(WAIT_NS / 2) && host.cohort.is_none() {
                 holes.push(hole(Why::Behind, reached_ns, i64::MAX));
-                oldest_ns = oldest_ns.min(reached_ns);
             }
-            let contact_ns = host.listing.map_or(i64::MIN, |listing| listing.contact_ns);
-            if (horizon_ns.saturating_sub(NEWCOMERS_NS) + 1..=now_ns).contains(&contact_ns) {
+            if (horizon_ns.saturating_sub(NEWCOMERS_NS) + 1..=now_ns).contains(&host.contact_ns()) {
                 all_reported_ns = i64::MIN;
             }
             if reached_ns < horizon_ns.saturating_sub(WAIT_NS) {
@@ -81,17 +139,12 @@ impl Coverage {
             let is_due = !self.is_quiet(host) && (host.heard_ns > i64::MIN || reached_ns < now_ns);
             let reported_ns = if host.told.is_some() || is_due { told_ns } else { reached_ns };
             all_reported_ns = all_reported_ns.min(reported_ns);
-            if contact_ns > horizon_ns.saturating_sub(GIVEN_UP_AFTER_NS) {
-                newcomers.push((contact_ns, reported_ns));
+            if host.contact_ns() > horizon_ns.saturating_sub(GIVEN_UP_AFTER_NS) {
+                newcomers.add(host.contact_ns(), reported_ns);
             }
         }
-        newcomers.sort_unstable();
-        (1..newcomers.len()).rev().for_each(|at| newcomers[at - 1].1 = newcomers[at - 1].1.min(newcomers[at].1));
-        let stale_ns = oldest_ns.saturating_sub(3 * WAIT_NS);
-        let uncovered = self.hosts.iter().flat_map(|(&name, host)| self.holes(name, host, stale_ns, clocks));
-        holes.extend(uncovered.filter(|hole| hole.until_ns > stale_ns));
-        let holes = self.index(holes, roles);
-        self.survey = Survey { all_reported_ns, newcomers, holes, made_ns: now_ns, horizon_ns };
+        (self.survey.all_reported_ns, self.survey.newcomers) = (all_reported_ns, newcomers);
+        holes
     }
 
     fn is_given_up(&self, host: &Host) -> bool {
@@ -108,11 +161,23 @@ impl Coverage {
         }
     }
 
-    fn index(&self, mut holes: Vec<Hole>, roles: &Roles) -> Holes {
+    fn index(&mut self, mut holes: Vec<Hole>, clocks: &Clocks, roles: &Roles) {
+        let behind_ns = holes.iter().filter(|hole| hole.why == Why::Behind).map(|hole| hole.from_ns);
+        let stale_ns = behind_ns.fold(self.horizon_ns, i64::min).saturating_sub(3 * WAIT_NS);
+        let (mut index, mut lapsed) =
+            (std::mem::take(&mut self.survey.holes), std::mem::take(&mut self.lapses.changed));
+        let [indexed_ns, indexed_from_ns] = self.survey.indexed_ns;
+        let is_fresh = self.now_ns.saturating_sub(indexed_ns) < REINDEX_EVERY_NS && indexed_from_ns <= stale_ns;
+        index.retain(|why| is_fresh && matches!(why, Why::Paused | Why::Missing | Why::Lost));
+        if !is_fresh {
+            (lapsed, self.survey.indexed_ns) = (self.lapses.hosts_since(stale_ns).collect(), [self.now_ns, stale_ns]);
+        }
+        holes.extend(lapsed.into_iter().flat_map(|host| self.lapses.holes(host, clocks)));
+        holes.retain(|hole| hole.until_ns > stale_ns || hole.why == Why::Awaited);
         holes.sort_unstable_by_key(|hole| (hole.from_ns, hole.until_ns, hole.why, hole.host));
-        let mut index = Holes::default();
         for hole in holes {
-            let (services, is_watched) = (roles.services(hole.host), self.hosts[&hole.host].is_watched());
+            let (services, is_watched) =
+                (roles.services(hole.host), self.host(hole.host).is_some_and(|it| it.is_watched()));
             let is_familiar = is_watched && !services.is_empty() && services.iter().all(|&it| roles.knows(it));
             let sets = [
                 (Hosts::All, true),
@@ -123,6 +188,6 @@ impl Coverage {
             let sets = sets.into_iter().filter_map(|(set, is_member)| is_member.then_some(set));
             sets.chain(services.iter().copied().map(Hosts::Running)).for_each(|set| index.add(set, hole));
         }
-        index
+        self.survey.holes = index;
     }
 }

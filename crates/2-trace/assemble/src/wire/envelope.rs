@@ -6,8 +6,7 @@
 //! - a kind of [letter](super::letters), with its length;
 //! - [extra bytes](super::span) on a span.
 //!
-//! Any other change needs a new [`FORMAT`], and a new level in the catalog. A seat must go on reading the old format,
-//! and writing it until the cluster has reached that level.
+//! Any other change needs a new [`FORMAT`] and a new level in the catalog, which keeps the seats on nodes of one level.
 
 use bytes::{BufMut, Bytes};
 use reqpath_records::wire::{Reader, Writer};
@@ -19,7 +18,7 @@ use crate::mail::LANES;
 const FORMAT: u8 = 2;
 const HEADER_BYTES_MAX: usize = 32;
 
-/// Hosts' [progress](super::progress).
+/// The [news](crate::coverage::News) of the sender's hosts.
 pub(crate) const PROGRESS: u64 = 0;
 /// Calls that the sender has found to be unrecorded: their hosts and cluster times.
 pub(crate) const MISSING_CALLS: u64 = 1;

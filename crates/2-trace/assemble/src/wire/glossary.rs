@@ -3,6 +3,7 @@
 use reqpath_records::{DecodeError, Instance, Kind, Name, Seat, Seats, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use slab::Slab;
 
 use super::Result;
 use super::span::{Base, ports};
@@ -22,27 +23,41 @@ pub(crate) struct Site {
     pub base: Base,
 }
 
-/// One shard's entries, by number.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Entry {
+    Site(u32, Site),
+    /// With the service that serves or calls it, and whether it was read.
+    Method(u32, Use, bool),
+}
+
+/// A service, its side and a method.
+type Use = (Name, Kind, Name);
+
+/// One shard's entries, by number. A number is given again once its entry has long been out of use.
+#[derive(Default)]
 pub(crate) struct Glossary {
     sites: Vec<Site>,
     methods: Vec<Name>,
-    /// For each service that serves or calls a method: one such site's number, and the method's if it was read.
-    uses: Vec<(u32, Option<u32>)>,
+}
+
+fn define<T: Copy>(values: &mut Vec<T>, number: u32, value: T) {
+    values.resize(values.len().max(number as usize + 1), value);
+    values[number as usize] = value;
 }
 
 impl Glossary {
-    pub fn is_empty(&self) -> bool {
-        self.sites.is_empty() && self.uses.is_empty()
-    }
-
-    pub fn extend(&mut self, news: Glossary, roles: &mut Roles) {
-        news.sites.iter().for_each(|site| roles.note_service(site.instance.host(), site.instance.service()));
-        self.sites.extend(news.sites);
-        self.methods.extend(news.methods);
-        for (site, method) in news.uses {
-            let Site { instance, kind, .. } = self.sites[site as usize];
-            roles.note_work(instance.service(), (kind, method.map(|method| self.methods[method as usize])));
+    pub fn extend(&mut self, news: Vec<Entry>, roles: &mut Roles) {
+        for entry in news {
+            match entry {
+                Entry::Site(number, site) => {
+                    define(&mut self.sites, number, site);
+                    roles.note_service(site.instance.host(), site.instance.service());
+                }
+                Entry::Method(number, (service, kind, method), is_read) => {
+                    define(&mut self.methods, number, method);
+                    roles.note_work(service, (kind, is_read.then_some(method)));
+                }
+            }
         }
     }
 
@@ -84,15 +99,34 @@ impl Glossaries {
     }
 }
 
+/// In place of a sweep's time.
+const JUST_USED: i64 = i64::MAX;
+
 #[derive(Default)]
 pub(crate) struct Encoder {
-    glossary: Glossary,
-    site_numbers: FxHashMap<(Instance, Kind), u32>,
-    method_numbers: FxHashMap<Name, u32>,
-    /// The same, by service and kind too.
-    used_methods: FxHashMap<(Name, Kind, Name), u32>,
-    /// How many of each list each seat has been told.
-    told: FxHashMap<Seat, [usize; 3]>,
+    sites: Slab<Site>,
+    methods: Slab<()>,
+    /// Each number is with the first sweep after its last use.
+    site_numbers: FxHashMap<(Instance, Kind), (u32, i64)>,
+    method_numbers: FxHashMap<Use, (u32, i64)>,
+    log: Log,
+    /// How many entries had been made when each seat was last told.
+    told: FxHashMap<Seat, u64>,
+}
+
+#[derive(Default)]
+struct Log {
+    /// Those in use, each after how many were made before it.
+    entries: Vec<(u64, Entry)>,
+    made: u64,
+}
+
+impl Log {
+    #[cold]
+    fn add(&mut self, entry: Entry) {
+        self.entries.push((self.made, entry));
+        self.made += 1;
+    }
 }
 
 impl Encoder {
@@ -102,43 +136,47 @@ impl Encoder {
 
     #[inline]
     pub(super) fn method_number(&mut self, span: &Span) -> u32 {
-        let known = self.used_methods.get(&(span.instance.service(), span.kind, span.method));
-        known.copied().unwrap_or_else(|| self.add_use(span))
-    }
-
-    #[cold]
-    fn add_use(&mut self, span: &Span) -> u32 {
-        let (site, method) = (self.site_of(span).0, span.method);
-        let number = *self.method_numbers.entry(method).or_insert_with(|| append(&mut self.glossary.methods, method));
-        self.used_methods.insert((span.instance.service(), span.kind, method), number);
-        self.glossary.uses.push((site, (!span.opaque).then_some(number)));
-        number
+        let key = (span.instance.service(), span.kind, span.method);
+        let (number, used_ns) = self.method_numbers.entry(key).or_insert_with(|| {
+            let number = self.methods.insert(()) as u32;
+            self.log.add(Entry::Method(number, key, !span.opaque));
+            (number, JUST_USED)
+        });
+        *used_ns = JUST_USED;
+        *number
     }
 
     #[inline]
     pub(super) fn site_of(&mut self, span: &Span) -> (u32, &Site) {
         let &Span { instance, kind, local, status, .. } = span;
-        let number = *self.site_numbers.entry((instance, kind)).or_insert_with(|| {
+        let (number, used_ns) = self.site_numbers.entry((instance, kind)).or_insert_with(|| {
             let (address, server_port, base) = (local.octets, ports(span)[1], Base::of(span));
-            append(&mut self.glossary.sites, Site { instance, kind, address, server_port, status, base })
+            let site = Site { instance, kind, address, server_port, status, base };
+            let number = self.sites.insert(site) as u32;
+            self.log.add(Entry::Site(number, site));
+            (number, JUST_USED)
         });
-        (number, &self.glossary.sites[number as usize])
+        *used_ns = JUST_USED;
+        (*number, &self.sites[*number as usize])
     }
 
     /// The entries that the seat has not been told yet.
-    pub fn news_for(&mut self, seat: Seat) -> Glossary {
-        let Glossary { sites, methods, uses } = &self.glossary;
-        let told = self.told.insert(seat, [sites.len(), methods.len(), uses.len()]).unwrap_or_default();
-        Glossary {
-            sites: sites[told[0]..].to_vec(),
-            methods: methods[told[1]..].to_vec(),
-            uses: uses[told[2]..].to_vec(),
-        }
+    pub fn news_for(&mut self, seat: Seat) -> Vec<Entry> {
+        let (told, entries) = (self.told.insert(seat, self.log.made).unwrap_or(0), &self.log.entries);
+        entries[entries.partition_point(|it| it.0 < told)..].iter().map(|it| it.1).collect()
     }
-}
 
-#[cold]
-fn append<T>(entries: &mut Vec<T>, entry: T) -> u32 {
-    entries.push(entry);
-    entries.len() as u32 - 1
+    /// Frees the numbers that no sweep has found used since `stale_ns`.
+    pub fn sweep(&mut self, now_ns: i64, stale_ns: i64) {
+        let is_stale = |(_, used_ns): &mut (u32, i64)| {
+            *used_ns = now_ns.min(*used_ns);
+            *used_ns < stale_ns
+        };
+        self.site_numbers.extract_if(|_, it| is_stale(it)).for_each(|(_, it)| _ = self.sites.remove(it.0 as usize));
+        self.method_numbers.extract_if(|_, it| is_stale(it)).for_each(|(_, it)| self.methods.remove(it.0 as usize));
+        self.log.entries.retain(|&(_, entry)| match entry {
+            Entry::Site(number, _) => self.sites.contains(number as usize),
+            Entry::Method(number, ..) => self.methods.contains(number as usize),
+        });
+    }
 }

@@ -74,7 +74,9 @@ impl Lane {
             Standing::Sealed => (OTHER, SEALED_STUB),
         };
         let Facts { real_peer, join_key, exchange, .. } = span.facts;
-        let exchange = exchange.filter(|&exchange| exchange != Exchange::Call);
+        // A stub lacks the sizes that tell whether a send has another side.
+        let exchange =
+            span.is_one_sided().then_some(Exchange::OneWay).or(exchange.filter(|&it| it == Exchange::Connect));
         if real_peer.is_some() || join_key.is_some() || exchange.is_some() {
             self.open_letter(OTHER, FACTS);
             Span { facts: Facts { real_peer, join_key, exchange, ..Facts::default() }, ..*span }

@@ -100,8 +100,7 @@ fn so_is_a_field_that_it_adds_to_a_span() {
 }
 
 #[test]
-#[should_panic(expected = "processes that ended a day ago")]
-fn known_issue_a_new_seat_is_not_told_the_names_of_long_gone_processes() {
+fn a_new_seat_is_not_told_the_names_of_long_gone_processes() {
     let accept = |assembler: &mut Assembler, numbers: std::ops::Range<u32>| {
         let (mut linked, why) = (Linked::empty("a".into()), reqpath_records::Parentless::Background);
         linked.fragments.extend(numbers.map(|number| {

@@ -210,10 +210,14 @@ fn a_declared_loss_behind_a_partly_monitored_address_marks_only_the_calls_of_the
 }
 
 #[test]
-fn a_loss_of_one_process_marks_its_requests_of_then_and_no_others() {
+fn a_loss_of_one_process_marks_its_requests_and_lone_calls_of_then_and_no_others() {
     let own = call(0, 1, 2, 0, 0)[0].instance;
-    for (instance, expected) in [(own, &["10021 10022 agent_dropped:h1"][..]), (Instance::named("h1", "a", "b"), &[])] {
-        assert_eq!(marked(&assemble_declaring(visits(|_| 1), 1, 10_021..10_022, Some(instance))), expected);
+    for (instance, expected) in [
+        (own, &["10021 10022 calls_missing:h1", "10024 parent_not_found:h1"][..]),
+        (Instance::named("h1", "a", "b"), &[]),
+    ] {
+        let fragments = [visits(|_| 1), vec![lone(call(5012, 1, 200, 10_021, 10_023)[0])]].concat();
+        assert_eq!(marked(&assemble_declaring(fragments, 1, 10_021..10_022, Some(instance))), expected);
     }
 }
 
@@ -388,4 +392,19 @@ fn a_silent_hosts_call_is_not_put_down_to_another_that_claims_its_address() {
 #[test]
 fn nor_is_that_of_one_that_is_silent_for_minutes() {
     assert_eq!(outline(&[call_from_a_shared_address(140, 1..160)]), ["3 agent_silent:h2 caller_missing:h2"]);
+}
+
+#[test]
+fn a_leap_of_cluster_time_makes_no_agent_late() {
+    let ([client, server], leap_ns) = (call(1, 1, 2, 4000, 4010), 3600 * SECOND_NS);
+    let mut inputs = shipped(vec![lone(client), request(server, &[])], |_| true);
+    hold_up(&mut inputs, 2, 3..7);
+    let (mut assembler, mut sealed) = (Assembler::new(1, 0), Vec::new());
+    for (true_ns, mut linked) in inputs {
+        let ahead_ns = if true_ns > START_NS + 5 * SECOND_NS { leap_ns } else { 0 };
+        linked.progress.anchor = Some(ClockAnchor { offset_ns: -ahead_ns, uncertainty_ns: 1 });
+        assembler.accept(&[&linked]);
+        sealed.extend(assembler.step(true_ns + ahead_ns, true_ns + ahead_ns).sealed);
+    }
+    assert_eq!(outline(&sealed), ["2 3"]);
 }

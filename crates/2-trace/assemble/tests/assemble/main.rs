@@ -2,6 +2,7 @@
 
 mod announced;
 mod cluster;
+mod cohorts;
 mod coverage;
 mod fleets;
 mod hostile;
