@@ -106,13 +106,13 @@ or **limit**, where two truths leave the same evidence.
 | 121 | A failed handshake gives no span | right | The client has a failed call with its reason. `a_failed_handshake_is_a_failed_call_with_its_reason` |
 | 122 | Errors in TLS keep the all-clear | open | |
 | 123 | A change of size passes for failure | open | |
-| 131 | False spans on old TLS connections; guessed owners | open | |
+| 131 | False spans on old TLS connections; guessed owners | limit; open | Even overlaps have a twin with the same records: [unread-traffic.md](unread-traffic.md) |
 | 132 | Tickets and certificates are misread | limit | Each has a twin with the same records: [unread-traffic.md](unread-traffic.md) |
 | 138 | Goodbyes are misread | right; says so | `a_databases_last_word_is_no_call_if_the_close_is_slow`. A connection's first request of two bytes leaves a mark, and later ones are calls: `requests_of_two_bytes_are_calls_once_one_has_proved_to_be_no_goodbye` |
 | N13 | An unanswered message starts the next call | right | `mysqls_close_of_a_statement_starts_no_call_inside_tls`, `any_other_message_that_gets_no_answer_is_learned_from_its_first_time` |
 | N14 | A heartbeat passes for a slow query | right | MongoDB is read. `mongodbs_heartbeat_is_no_call_and_a_tailing_cursor_waits` |
-| N15 | A frozen consumer or broker gets the all-clear | open | |
-| N16 | An expired certificate "refuses connections" | open | |
+| N15 | A frozen consumer or broker gets the all-clear | right | Deliveries and sends are spans, which stay open. `amqp_messages_are_open_until_they_are_settled`, `a_send_to_a_frozen_broker_stays_open_unless_it_asks_for_no_answer` |
+| N16 | An expired certificate "refuses connections" | right | The failed handshakes are calls. `a_failed_handshake_is_a_failed_call_with_its_reason` |
 | N17 | MongoDB turns into MySQL | right | A parser must prove itself. `a_chance_match_changes_no_protocol_for_good` |
 
 ## Parsers and names

@@ -27,3 +27,11 @@ that may be 50 MB long and partly missing, and wants three fields. This was deci
 
 The first Kafka parser forgot a fetch response's session id, and found no batch. Holding the watermark for a server's incomplete message hid a newer reason
 to hold it, since only the oldest was reported and that was too old to count; a seeded test of openings and endings found it.
+
+Reading one real recording from 131 different packets on, and comparing each reading with the whole one, found a worse fault. An early response to a produce
+request is a valid request header, with its topic as the client's id, so the broker was taken for the client and its "calls" failed. Made-up traffic had not shown it.
+
+## How it was checked
+
+`checks/backends.py` has two real clients for each protocol. Kafka's broker there is the one inside librdkafka, so Apache Kafka itself and its Java client are
+untried. The parsers were fuzzed for 6.5 million inputs, with no finding.

@@ -116,7 +116,9 @@ class Comparison:
         self.calls(port, "kafka", {"send orders 0 ok": 8, "process orders 0 None": 8})
         self.messages(port)
         replies = self.tshark(port, "kafka", "kafka.partition_id", "kafka.response_key==0")
-        return self.ends([span for span in self.at(port) if span["method"] == "send orders"], [at for at, _ in replies])
+        sends = [span for span in self.at(port) if span["method"] == "send orders"]
+        # The first four are librdkafka's, whose version may be too new for tshark.
+        return self.ends(sends[4:], [at for at, _ in replies[-4:]])
 
     def nats(self) -> str:
         wanted = {"send orders 0 ok": 4, "process orders 0 ok": 2, "process orders 0 None": 2}
@@ -125,16 +127,26 @@ class Comparison:
         return "tshark does not read it"
 
     def dns(self) -> str:
-        wanted = {"rates.shop.internal 0 ok": 2, "{id}.shop.internal 3 rejected": 2, "example.com 5 rejected": 2}
+        wanted = {"rates.shop.internal 0 ok": 4, "{id}.shop.internal 3 rejected": 4, "example.com 5 rejected": 4}
         self.calls(DNS, "dns", wanted)
-        return self.ends(
-            self.at(DNS), [at for at, _ in self.tshark(DNS, "dns", "dns.id", "dns.flags.response==1 && tcp")]
-        )
+        return self.ends(self.at(DNS), [at for at, _ in self.tshark(DNS, "dns", "dns.id", "dns.flags.response==1")])
 
     def fastcgi(self) -> str:
         self.calls(FASTCGI, "fastcgi", {"POST /orders/{id} 200 ok": 2, "POST /api/errors 500 error": 2})
         records = self.tshark(FASTCGI, "fcgi", "fcgi.type", f"tcp.srcport=={FASTCGI}")
         return self.ends(self.at(FASTCGI), [at for at, kind in records if kind == "3"])
+
+    def same_calls(self, live: "Comparison", kafka: int) -> None:
+        for port in (MONGODB, MEMCACHED, AMQP, NATS, DNS, FASTCGI, kafka):
+            ours, theirs = (
+                Counter((span["seq"], span["method"], span["status"]) for span in reading.at(port))
+                for reading in (self, live)
+            )
+            expect(theirs - ours, ours - theirs, "calls that the other lacks")
+        names = {
+            span["service"] for span in live.spans if span["local"].endswith((f":{AMQP}", f":{DNS}", f":{FASTCGI}"))
+        }
+        expect(names, {"rabbitmq", "dnsmasq", "php-fpm"}, "servers")
 
 
 def main() -> None:
@@ -144,9 +156,11 @@ def main() -> None:
     kafka = start_servers(host)
     command = ("tcpdump", "-Z", "root", "-B", 65536, "--nano", "-i", "lo", "-w", pcap)
     recorder: Process = host.start("tcpdump", *command).wait_to_say("listening on")
+    agent = host.start_agent(REQPATH, "--out", folder / "live.jsonl")
     talk(host, kafka)
     # tcpdump leaves out what came in its last second.
     time.sleep(2)
+    log = agent.stop()
     expect("\n0 packets dropped by kernel" in recorder.stop(), True, "a whole recording")
     run(REQPATH, "init", "localhost", "--dir", folder / "cluster", "--data", folder / "data")
     run(REQPATH, "agent", "--pcap", pcap, "--out", out, "--credentials", folder / "cluster/agent.credentials")
@@ -159,7 +173,8 @@ def main() -> None:
         "NATS": ours.nats,
         "DNS": ours.dns,
         "FastCGI": ours.fastcgi,
-        "privacy": lambda: expect("CANARY" in out.read_text().upper(), False, "a leak"),
+        "live capture": lambda: ours.same_calls(Comparison(pcap, read_spans(folder / "live.jsonl")), kafka),
+        "privacy": lambda: expect("CANARY" in (log + out.read_text()).upper(), False, "a leak"),
     })  # fmt: skip
 
 

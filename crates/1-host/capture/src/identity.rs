@@ -94,6 +94,11 @@ pub(crate) trait Identity {
         None
     }
 
+    /// For a datagram from the pair's client.
+    fn datagram_owners(&mut self, _pair: Pair) -> Owners {
+        Owners::default()
+    }
+
     /// The instances whose processes may have been given another name since the last time.
     fn take_renamed(&mut self) -> Vec<Instance> {
         Vec::new()

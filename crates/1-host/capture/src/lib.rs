@@ -14,12 +14,14 @@ mod identity;
 mod late_answer;
 #[cfg(target_os = "linux")]
 pub mod live;
+mod lookups;
 mod marks;
 mod observed;
 mod packet;
 mod reassembly;
 mod recent;
 mod rules;
+mod spans;
 mod stranded;
 mod tracker;
 mod tunnel;

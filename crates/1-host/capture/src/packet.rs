@@ -1,12 +1,13 @@
 //! From a captured frame to its TCP segment.
 
-use etherparse::{IpNumber, LaxIpSlice, TcpSlice};
+use etherparse::{IpNumber, LaxIpSlice, TcpSlice, UdpSlice};
 use reqpath_records::{Breakdown, Endpoint};
 
 use crate::tunnel;
 
 const IPV6_HEADER_BYTES: usize = 40;
 const ICMP_HEADER_BYTES: usize = 8;
+const UDP_HEADER_BYTES: u32 = 8;
 const NESTED_TUNNELS_MAX: usize = 3;
 const COOKED_V2_PACKET_TYPE: usize = 10;
 /// Linux's `PACKET_OUTGOING`.
@@ -81,6 +82,17 @@ impl Segment<'_> {
     }
 }
 
+pub(crate) struct Datagram<'a> {
+    pub source: Endpoint,
+    pub destination: Endpoint,
+    pub payload: &'a [u8],
+    /// Of its payload, with what the capture cut off.
+    pub wire_bytes: u32,
+    /// It is only quoted, by an error that says this.
+    pub rejection: Option<Breakdown>,
+    pub time_ns: i64,
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Skipped {
     NotTcp,
@@ -132,8 +144,35 @@ impl<'a> Packet<'a> {
         })
     }
 
-    /// The segment that this ICMP message quotes, if it says that it cannot be delivered (RFC 792, 1812 and 4443).
+    /// The UDP datagram to or from this port that it holds, also inside a tunnel or an ICMP error.
+    pub fn datagram(&self, port: u16) -> Option<Datagram<'a>> {
+        let (quoted, rejection) = self.rejected_packet().unzip();
+        let mut packet = quoted.unwrap_or(Packet { ..*self });
+        for _ in 0..=NESTED_TUNNELS_MAX {
+            let (ip, _) = LaxIpSlice::from_slice(packet.below_link()?.0).ok()?;
+            let (protocol, payload) = (ip.payload().ip_number, ip.payload().payload);
+            let udp = UdpSlice::from_slice_lax(payload).ok().filter(|_| protocol == IpNumber::UDP);
+            if let Some(udp) = udp.filter(|udp| [udp.source_port(), udp.destination_port()].contains(&port)) {
+                return Some(Datagram {
+                    source: Endpoint::new(ip.source_addr(), udp.source_port()),
+                    destination: Endpoint::new(ip.destination_addr(), udp.destination_port()),
+                    payload: udp.payload(),
+                    wire_bytes: u32::from(udp.length()).saturating_sub(UDP_HEADER_BYTES),
+                    rejection,
+                    time_ns: self.time_ns,
+                });
+            }
+            (packet.link, packet.bytes) = tunnel::inner(protocol, payload).ok()?;
+        }
+        None
+    }
+
     pub fn rejected_segment(&self) -> Option<(Segment<'a>, Breakdown)> {
+        self.rejected_packet().and_then(|(packet, breakdown)| Some((packet.segment().ok()?, breakdown)))
+    }
+
+    /// The packet that this ICMP message quotes, if it says that it cannot be delivered (RFC 792, 1812 and 4443).
+    fn rejected_packet(&self) -> Option<(Packet<'a>, Breakdown)> {
         let (ip_bytes, interface) = self.below_link()?;
         let (ip, _) = LaxIpSlice::from_slice(ip_bytes).ok()?;
         let breakdown = match (ip.payload().ip_number, ip.payload().payload) {
@@ -147,7 +186,7 @@ impl<'a> Packet<'a> {
             _ => return None,
         };
         let bytes = ip.payload().payload.get(ICMP_HEADER_BYTES..)?;
-        Some((Packet { link: Link::Raw, bytes, interface, ..*self }.segment().ok()?, breakdown))
+        Some((Packet { link: Link::Raw, bytes, interface, ..*self }, breakdown))
     }
 
     /// The IP packet, and the best that the frame tells of its interface.

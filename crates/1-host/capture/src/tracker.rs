@@ -7,7 +7,7 @@ mod routing;
 mod tests;
 
 use foldhash::{HashMap, HashSet};
-use reqpath_records::{Breakdown, Endpoint, Facts, Kind, MILLISECOND_NS, Span, SpanId};
+use reqpath_records::{Breakdown, Endpoint, Kind, MILLISECOND_NS, Span};
 use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX};
 
 use self::events::{CLOCK_ERROR_NS, FORESIGHT_NS};
@@ -17,10 +17,12 @@ use crate::copies::{Place, Sighting, Sightings};
 use crate::cutter::Cutter;
 use crate::doubts::Doubts;
 use crate::identity::{Identity, Owners};
+use crate::lookups::{DNS_PORT, Lookups};
 use crate::marks::Marks;
 use crate::observed::Observer;
 use crate::packet::{Packet, Segment, Skipped};
 use crate::recent::Recent;
+use crate::spans::span_of;
 use crate::stranded::Stranded;
 use crate::unsent::{ATTEMPTS_MAX, Unsent};
 use crate::{Options, Report};
@@ -59,6 +61,7 @@ pub(crate) struct Tracker<I> {
     sightings: Sightings,
     harvest: Harvest,
     marks: Marks,
+    lookups: Lookups,
     warned_servers: HashSet<Endpoint>,
     warnings_max: usize,
 }
@@ -121,6 +124,7 @@ impl<I: Identity> Tracker<I> {
                 missed_since_ns: None,
             },
             marks: Marks::default(),
+            lookups: Lookups::new(first_id),
             warned_servers: HashSet::default(),
             warnings_max: WARNED_SERVERS_MAX,
         }
@@ -153,6 +157,11 @@ impl<I: Identity> Tracker<I> {
                 }
                 if self.is_wanted(&segment) {
                     self.handle_segment(&segment);
+                }
+            }
+            Err(Skipped::NotTcp) if let Some(datagram) = packet.datagram(DNS_PORT) => {
+                if self.ports.is_empty() || self.ports.contains(&DNS_PORT) {
+                    self.lookups.handle(&datagram, &mut self.identity, &mut self.harvest.findings, &mut self.cutter);
                 }
             }
             Err(Skipped::NotTcp) => match packet.rejected_segment() {
@@ -292,9 +301,10 @@ impl<I: Identity> Tracker<I> {
             if connection.conversation.open_calls().next().is_some() {
                 events::join(connection, &mut self.observer, self.cutter.watermark_ns());
                 let owners = connection.owners_with_workers(&mut self.identity, false);
-                let calls = connection.conversation.open_calls();
-                let spans = calls.flat_map(|call| spans_of(call, connection, owners, self.first_id));
-                open.extend(spans.inspect(|span| events::place(span, connection, &mut self.observer)));
+                for call in connection.conversation.open_calls() {
+                    let spans = spans_of(call, connection, owners, self.first_id);
+                    open.extend(spans.inspect(|span| events::place(call, span, connection, &mut self.observer)));
+                }
             }
         }
         self.load = Load::default();
@@ -303,6 +313,7 @@ impl<I: Identity> Tracker<I> {
         self.first_packets.retain(|_, Sighting { place, .. }| {
             self.connections.get(&place.ends).is_some_and(|it| !it.copies.has_heard(place.sender.other()))
         });
+        self.lookups.tick(now_ns, &mut self.cutter, &mut open);
         self.marks.forget_old(now_ns);
         self.closed.forget_old(now_ns);
         self.rejected.forget_old(now_ns);
@@ -322,6 +333,7 @@ impl<I: Identity> Tracker<I> {
         self.follow_signals(now_ns + FORESIGHT_NS);
         let all: Vec<_> = self.connections.keys().copied().collect();
         all.into_iter().for_each(|ends| _ = self.remove(ends));
+        self.lookups.finish(&mut self.cutter);
         self.count_losses(now_ns + UNSENT_NS_MAX);
         self.annotate(i64::MAX, &mut []);
         self.cutter.finish(now_ns)
@@ -379,7 +391,7 @@ impl Collector<'_> {
         let owners = connection.owners_with_workers(self.identity, true);
         for call in self.findings.take_finished() {
             for span in spans_of(&call, connection, owners, self.first_id) {
-                events::place(&span, connection, self.observer);
+                events::place(&call, &span, connection, self.observer);
                 if span.kind == Kind::Client {
                     connection.late_answer.see_span(&span);
                     if owners.guesses_client {
@@ -395,29 +407,12 @@ impl Collector<'_> {
 fn spans_of(call: &Call, connection: &Connection, owners: Owners, first_id: u64) -> impl Iterator<Item = Span> + use<> {
     let client = connection.conversation.client();
     let worker = |kind| if kind == Kind::Client { owners.client_worker } else { owners.server_worker };
-    let id = |number: u64, kind| SpanId(first_id.wrapping_add(2 * number + u64::from(kind == Kind::Server)));
     let views = [Side::First, Side::Second].map(|side| connection.view(side));
     let real_peer = |side: Side| Some(views[side.other() as usize][0]).filter(|real| *real != views[side as usize][1]);
-    let span = |instance, kind, side: Side| Span {
-        id: id(call.number, call.kind_at(kind)),
-        ordinal: 0,
-        instance,
-        kind: call.kind_at(kind),
-        method: call.method,
-        start_ns: call.start_ns,
-        end_ns: call.end_ns.map(|end_ns| end_ns.max(call.start_ns)),
-        local: views[side as usize][0],
-        peer: views[side as usize][1],
-        seq: call.seq,
-        status: call.status,
-        error: call.error,
-        opaque: call.opaque,
-        req_bytes: call.req_bytes,
-        resp_bytes: call.resp_bytes,
-        thread: worker(kind),
-        end_thread: worker(kind),
-        shares: call.shares.filter(|_| kind == Kind::Client).map(|shared| id(shared.number, shared.kind)),
-        facts: Facts { real_peer: real_peer(side), ..call.facts() },
+    let span = |instance, kind, side: Side| {
+        let mut span = span_of(call, instance, kind, views[side as usize], first_id);
+        (span.thread, span.end_thread, span.facts.real_peer) = (worker(kind), worker(kind), real_peer(side));
+        span
     };
     let of_client = owners.client.filter(|_| call.for_client).map(|instance| span(instance, Kind::Client, client));
     let of_server =

@@ -13,6 +13,8 @@ pub struct Call {
     pub number: u64,
     pub method: Name,
     pub seq: u32,
+    /// Where its request begins. That is beyond `seq` if a message that got no answer came first.
+    pub request_seq: u32,
     pub start_ns: i64,
     pub end_ns: Option<i64>,
     pub status: u16,

@@ -96,6 +96,7 @@ impl Findings {
             number: self.begun,
             method,
             seq: at.seq,
+            request_seq: at.seq,
             start_ns: at.time_ns,
             end_ns: None,
             status: 0,

@@ -104,7 +104,8 @@ impl Turns {
                 Likeness::Request if !is_learned || part.bytes >= FULL_PACKET_BYTES => None,
                 _ => Some((ONE_WAY_WAIT_NS, Lapse::Forgotten)),
             };
-            let call = calls.begin(method, Position { seq: *self.turn_seq.get_or_insert(part.at.seq), ..part.at });
+            let call = calls.begin(method, part.at);
+            call.seq = *self.turn_seq.get_or_insert(call.seq);
             (call.opaque, call.lapse) = (true, lapse.map(|(wait_ns, lapse)| (part.at.time_ns + wait_ns, lapse)));
             self.plain_bytes = 0;
         }

@@ -15,10 +15,25 @@ const SYN: u8 = 0x02;
 const ACK: u8 = 0x10;
 
 /// A server's port, a request and its answer.
-const CALLS: [(u16, &[u8], &[u8]); 3] = [
+const CALLS: [(u16, &[u8], &[u8]); 10] = [
     (80, b"GET /doc?token=CANARY1 HTTP/1.1\r\nHost: a\r\n\r\n", b"HTTP/1.1 500 CANARY4\r\nContent-Length: 0\r\n\r\n"),
     (6379, b"*3\r\n$4\r\nAUTH\r\n$1\r\nu\r\n$7\r\nCANARY2\r\n", b"+OK\r\n"),
     (5432, b"Q\0\0\0\x27SELECT * FROM t WHERE a = 'CANARY3\0", b"C\0\0\0\x0dSELECT 0\0Z\0\0\0\x05I"),
+    (3306, b"\x24\0\0\0\x03UPDATE t SET a = \"CANARY5\" # CANARY", b"\x07\0\0\x01\0\0\0\x02\0\0\0"),
+    (11211, b"get CANARY6\r\n", b"VALUE CANARY6 0 6\r\nCANARY\r\nEND\r\n"),
+    (4222, b"PUB user.CANARY7 _INBOX.CANARY 6\r\nCANARY\r\n", b"MSG _INBOX.CANARY 1 6\r\nCANARY\r\n"),
+    (9092, b"\0\0\0\x15\0\x24\0\0\0\0\0\x01\0\x01a\0\0\0\x06CANARY", b"\0\0\0\x06\0\0\0\x01\0\0"),
+    (5672, b"AMQP\0\0\x09\x01\x01\0\0\0\0\0\x0a\0\x0a\0\x0bCANARY\xce", b"\x01\0\0\0\0\0\x04\0\x0a\0\x29\xce"),
+    (
+        53,
+        b"\0\x19\0\x07\x01\0\0\x01\0\0\0\0\0\0\x07CANARY8\0\0\x01\0\x01",
+        b"\0\x19\0\x07\x81\0\0\x01\0\0\0\0\0\0\x07CANARY8\0\0\x01\0\x01",
+    ),
+    (
+        27017,
+        b"\x2c\0\0\0\x01\0\0\0\0\0\0\0\xdd\x07\0\0\0\0\0\0\0\x17\0\0\0\x02find\0\x08\0\0\0CANARY9\0\0",
+        b"\x1a\0\0\0\x02\0\0\0\x01\0\0\0\xdd\x07\0\0\0\0\0\0\0\x05\0\0\0\0",
+    ),
 ];
 
 fn packet(server_port: u16, from_client: bool, [seq, ack]: [u32; 2], flags: u8, payload: &[u8]) -> Vec<u8> {

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use reqpath_records::{Endpoint, Instance, Name};
 
 use crate::Options;
-use crate::identity::{End, Identity, Owners};
+use crate::identity::{End, Identity, Owners, Pair};
 use crate::rules::Subject;
 
 /// Clients past this number share one instance, and so do servers past twice this number.
@@ -76,6 +76,10 @@ impl Identity for Addresses {
             server: self.instance(server.pair.server.ip()).filter(|_| opened),
             ..Owners::default()
         }
+    }
+
+    fn datagram_owners(&mut self, Pair { client, server, .. }: Pair) -> Owners {
+        Owners { client: self.instance(client.ip()), server: self.instance(server.ip()), ..Owners::default() }
     }
 
     fn listens(&mut self, endpoint: Endpoint) -> bool {

@@ -4,6 +4,8 @@
 use libc::{BPF_ABS, BPF_B, BPF_IND, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_LDX, BPF_MSH, BPF_RET, BPF_W};
 use socket2::SockFilter;
 
+use crate::lookups::DNS_PORT;
+
 /// As far as a jump reaches.
 pub(super) const INTERFACES_MAX: usize = u8::MAX as usize;
 
@@ -61,7 +63,28 @@ fn own_icmp() -> [SockFilter; 12] {
     ]
 }
 
-/// TCP, ICMP and ARP, without loopback's second copy of each packet.
+/// Keeps DNS over UDP.
+fn dns() -> [SockFilter; 14] {
+    let port = |offset| statement(BPF_LD | libc::BPF_H | BPF_IND, offset);
+    [
+        load_fact(libc::SKF_AD_PROTOCOL),
+        jump(BPF_JEQ, libc::ETH_P_IP as u32, 0, 3),
+        statement(BPF_LDX | BPF_B | BPF_MSH, 0),
+        load_byte(IPV4_PROTOCOL),
+        statement(BPF_JMP | libc::BPF_JA, 3),
+        jump(BPF_JEQ, libc::ETH_P_IPV6 as u32, 0, 8),
+        statement(BPF_LDX | libc::BPF_IMM, IPV6_HEADER_BYTES),
+        load_byte(IPV6_NEXT_HEADER),
+        jump(BPF_JEQ, libc::IPPROTO_UDP as u32, 0, 5),
+        port(0),
+        jump(BPF_JEQ, DNS_PORT.into(), 2, 0),
+        port(2),
+        jump(BPF_JEQ, DNS_PORT.into(), 0, 1),
+        KEEP,
+    ]
+}
+
+/// TCP, DNS, ICMP and ARP, without loopback's second copy of each packet.
 pub(super) fn tcp(interfaces: &[u32]) -> Vec<SockFilter> {
     let mut program = on_interfaces(interfaces);
     if !interfaces.is_empty() {
@@ -70,9 +93,13 @@ pub(super) fn tcp(interfaces: &[u32]) -> Vec<SockFilter> {
     program.extend([load_fact(libc::SKF_AD_PROTOCOL), jump(BPF_JEQ, libc::ETH_P_ARP as u32, 0, 1), KEEP]);
     program.extend([
         load_fact(libc::SKF_AD_HATYPE),
-        jump(BPF_JEQ, libc::ARPHRD_LOOPBACK as u32, 0, 2),
+        jump(BPF_JEQ, libc::ARPHRD_LOOPBACK as u32, 0, 3),
         load_fact(libc::SKF_AD_PKTTYPE),
-        jump(BPF_JEQ, libc::PACKET_OUTGOING as u32, 9, 0),
+        jump(BPF_JEQ, libc::PACKET_OUTGOING as u32, 0, 1),
+        DROP,
+    ]);
+    program.extend(dns());
+    program.extend([
         load_fact(libc::SKF_AD_PROTOCOL),
         jump(BPF_JEQ, libc::ETH_P_IP as u32, 0, 3),
         load_byte(IPV4_PROTOCOL),

@@ -20,6 +20,7 @@ mod polling;
 mod probing;
 mod processes;
 mod programs;
+mod resolvers;
 mod ring;
 mod runtimes;
 mod servers;

@@ -24,6 +24,7 @@ use super::clients::Clients;
 use super::clock::thread_time;
 use super::holders::{LOOK_UP_TIME, RESERVE};
 use super::programs::{Member, Program};
+use super::resolvers::Resolvers;
 use super::runtimes::Order;
 use super::servers::Servers;
 use super::sockets::Found;
@@ -58,6 +59,7 @@ pub(super) struct HostOwners {
     network: u32,
     /// If interfaces are named, their addresses.
     pub scope: Option<Vec<IpAddr>>,
+    resolvers: Resolvers,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,7 +73,7 @@ impl HostOwners {
         let (clients, (actors, servers)) = (Clients::new(&mut census), Default::default());
         let state = Arc::new(Mutex::new(State { actors, census, clients, servers, guessed_connections: 0 }));
         let network = std::fs::metadata("/proc/thread-self/ns/net")?.ino() as u32;
-        Ok(HostOwners { state, interfaces: HashMap::default(), network, scope: None })
+        Ok(HostOwners { state, interfaces: HashMap::default(), resolvers: Resolvers::default(), network, scope: None })
     }
 
     pub fn watch_newcomers(&self, newcomers: Newcomers, rules: Rules, orders: Sender<(u32, Order)>) -> io::Result<()> {
@@ -336,6 +338,10 @@ impl Identity for HostOwners {
 
     fn queue(&mut self, pair: Pair) -> Option<Queue> {
         self.state.lock().census.idle_look(pair.client)?.queue(pair.client, pair.server)
+    }
+
+    fn datagram_owners(&mut self, pair: Pair) -> Owners {
+        self.resolvers.owners(pair, &mut self.state.lock().census)
     }
 
     fn take_renamed(&mut self) -> Vec<Instance> {

@@ -1,7 +1,7 @@
 //! Where the probes' events meet the connections.
 
 use reqpath_records::{Exchange, Kind, MILLISECOND_NS, Span};
-use reqpath_wire::{Side, WATERMARK_LAG_NS};
+use reqpath_wire::{Call, Side, WATERMARK_LAG_NS};
 
 use super::Tracker;
 use crate::connection::Connection;
@@ -59,7 +59,7 @@ pub(super) fn join(connection: &mut Connection, observer: &mut Option<Observer>,
 }
 
 /// Tells the span's socket where its messages lie.
-pub(super) fn place(span: &Span, connection: &Connection, observer: &mut Option<Observer>) {
+pub(super) fn place(call: &Call, span: &Span, connection: &Connection, observer: &mut Option<Observer>) {
     let client = connection.conversation.client();
     let side = if span.kind == Kind::Client { client } else { client.other() };
     if let Some((observer, (socket, _))) = observer.as_mut().zip(connection.sockets[side as usize])
@@ -69,6 +69,7 @@ pub(super) fn place(span: &Span, connection: &Connection, observer: &mut Option<
         && let Some(messages) = observer.sockets.messages(socket)
     {
         let is_answered = span.end_ns.is_some() && span.resp_bytes > 0;
-        messages.place(span, connection.numbers().next[client.other() as usize].filter(|_| is_answered));
+        let span = Span { seq: call.request_seq, ..*span };
+        messages.place(&span, connection.numbers().next[client.other() as usize].filter(|_| is_answered));
     }
 }

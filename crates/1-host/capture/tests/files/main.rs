@@ -6,6 +6,7 @@ mod formats;
 mod http1;
 mod http2;
 mod limits;
+mod lookups;
 mod opaque;
 mod order;
 mod privacy;

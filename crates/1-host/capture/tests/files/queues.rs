@@ -130,6 +130,12 @@ fn a_kafka_batch_has_one_key_where_it_is_sent_and_where_it_is_fetched() {
 }
 
 #[test]
+fn a_kafka_response_does_not_pass_for_a_request() {
+    let response = kafka(&[b"\0\0\0\x07\0\0\0\x01\0\x04jobs\0\0\0\x01", &[0; 34]]);
+    assert_eq!(Recording::midway().answer(response).ask(produce(0)).read().calls(), ["send jobs 0 ok"; 2]);
+}
+
+#[test]
 fn a_send_to_a_frozen_broker_stays_open_unless_it_asks_for_no_answer() {
     assert_eq!(Recording::connected().ask(produce(1)).read().calls(), ["send jobs 0 endless"; 2]);
     assert_eq!(Recording::connected().ask(produce(0)).read().calls(), ["send jobs 0 ok"; 2]);

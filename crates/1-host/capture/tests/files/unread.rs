@@ -57,6 +57,8 @@ fn a_failed_handshake_is_a_failed_call_with_its_reason() {
     let mut without_certificate = tls13(&[]);
     without_certificate.ask(data(200)).answer(data(19)).send(SERVER, Flag::Reset, b"");
     assert_eq!(outcomes(&without_certificate), [(0, Some(Outcome::Rejected))]);
+    assert_eq!(outcomes(tls13(&[]).answer(data(19)).send(SERVER, Flag::Fin, b"").ask(data(200))).len(), 1);
+    assert_eq!(outcomes(tls13(&[]).answer(data(250)).send(CLIENT, Flag::Fin, b"")), [(0, None)]);
 }
 
 #[test]
@@ -95,4 +97,11 @@ fn requests_of_two_bytes_are_calls_once_one_has_proved_to_be_no_goodbye() {
     [100, 19, 100, 19, 19].into_iter().for_each(|bytes| _ = recording.ask(data(bytes)).answer(data(300)));
     recording.ask(data(19)).wait_ms(50).send(CLIENT, Flag::Fin, b"");
     assert_eq!((recording.read().calls().len(), is_marked(&recording)), (4, true));
+}
+
+#[test]
+fn leave_to_send_a_body_is_no_response_inside_tls() {
+    let mut recording = tls13(&["http/1.1"]);
+    (0..2).for_each(|_| _ = recording.ask(data(400)).answer(data(17 + 25)).ask(data(900)).answer(data(300)));
+    assert_eq!(recording.read().durations_ms(Kind::Client), [3, 3]);
 }

@@ -47,7 +47,8 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, out: &mut String
         // `user.created` is an event and `user_profile` one name, but `user.page` may be a person.
         let is_handle = follows_owner && spelling != Spelling::Host && !is_joined && !is_action(part);
         let is_value = is_handle || (is_scrap && is_joined);
-        let is_kept = !is_value && is_word(part, free.contains(&offset), follows_owner);
+        let is_kept =
+            !is_value && (is_word(part, free.contains(&offset), follows_owner) || is_numbered(part, spelling));
         let word = str::from_utf8(part).ok().filter(|_| is_kept && out.len() - start < BYTES_MAX);
         if word.is_some() || !follows_value {
             out.extend(offset.checked_sub(1).map(|before| char::from(text[before])));
@@ -78,16 +79,20 @@ fn is_action(part: &[u8]) -> bool {
 fn is_word(part: &[u8], is_free: bool, follows_owner: bool) -> bool {
     let part = part.strip_prefix(b"$").unwrap_or(part);
     let part = if part.iter().any(u8::is_ascii_lowercase) { part.to_vec() } else { part.to_ascii_lowercase() };
-    let digits = part.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
-    let stem = &part[..part.len() - digits];
-    let stem = stem.strip_suffix(b"V").unwrap_or(stem);
     match vocabulary::classify(&part) {
         Class::Action | Class::Common => true,
         Class::Unknown if is_free || listed(&part, INFRASTRUCTURE).is_some() => true,
         Class::Unknown => !follows_owner && (part.len() <= SHORT_WORD_BYTES || dictionary::holds(&part)),
-        // Such as `address1`, `t2` or `GetOrderV2`.
-        Class::Value => is_free && digits == 1 && !stem.is_empty() && vocabulary::classify(stem) <= Class::Common,
+        Class::Value => false,
     }
+}
+
+/// Such as `t2` or `db1`, and in code `address1` or `GetOrderV2`.
+fn is_numbered(part: &[u8], spelling: Spelling) -> bool {
+    let [stem @ .., b'0'..=b'9'] = part else { return false };
+    let is_short = (1..=SHORT_WORD_BYTES).contains(&stem.len()) && stem.iter().all(u8::is_ascii_lowercase);
+    let stem = stem.strip_suffix(b"V").unwrap_or(stem);
+    is_short || (spelling == Spelling::Code && !stem.is_empty() && vocabulary::classify(stem) <= Class::Common)
 }
 
 #[cfg(test)]
@@ -99,7 +104,7 @@ mod tests {
         let resources = "pgbench_accounts ORDER_ITEMS orders.created.v2 __consumer_offsets user_profiles \
             orders_2027_01=orders_{id} orders_alice=orders_{id} user.walrus.inbox=user.{id}.inbox \
             tenant_acme_orders=tenant_{id}_orders amq.gen-JzTY20BRgKO-a_HjmUJj0wLg=amq.{id} alice@example.com={id} \
-            jobs.0a1b2c3d-face-4abc-beef-444455556666.done=jobs.{id}.done Hunter2={id}";
+            jobs.0a1b2c3d-face-4abc-beef-444455556666.done=jobs.{id}.done hunter2={id} canary7={id} t1";
         let hosts = "api.stripe.com marrowgate marrowgate.prod.svc.cluster.local www.bbc.co.uk rates.shop.internal \
             alice.example.com={id}.example.com 10-0-0-7.pod.example.org={id}.pod.example.org \
             7.0.0.10.in-addr.arpa={id}.in-addr.arpa";

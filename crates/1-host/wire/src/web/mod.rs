@@ -15,17 +15,21 @@ use crate::calls::Calls;
 
 /// On one connection. A call beyond these has only what its headers say.
 const CALLS_MAX: usize = 1024;
-/// What a reader holds, roughly.
-const READER_BYTES: usize = 2048;
+/// What a reader holds besides, roughly.
+const READER_BYTES: usize = 512;
 
 enum Reader {
     Graphql(Graphql),
     Trailer(Trailer),
 }
 
-/// The readers of a connection's open calls, by the call's number.
 #[derive(Default)]
-pub(crate) struct Bodies(FxHashMap<u64, Reader>);
+pub(crate) struct Bodies {
+    /// Of a connection's open calls, by the call's number.
+    readers: FxHashMap<u64, Reader>,
+    /// The most that one of them has kept of a body.
+    kept_bytes: usize,
+}
 
 impl Bodies {
     /// For the newest call.
@@ -42,22 +46,22 @@ impl Bodies {
     }
 
     fn insert(&mut self, index: usize, reader: Reader, calls: &Calls) {
-        if self.0.len() >= calls.open.len() {
-            self.0.retain(|number, _| calls.open.binary_search_by_key(number, |call| call.number).is_ok());
+        if self.readers.len() >= calls.open.len() {
+            self.readers.retain(|number, _| calls.open.binary_search_by_key(number, |call| call.number).is_ok());
         }
-        if self.0.len() < CALLS_MAX {
-            self.0.insert(calls.open[index].number, reader);
+        if self.readers.len() < CALLS_MAX {
+            self.readers.insert(calls.open[index].number, reader);
         }
     }
 
     pub fn read(&mut self, index: usize, role: Role, bytes: &[u8], calls: &mut Calls) {
         calls.search_in(index, role, |scanner| scanner.body(bytes));
         let call = &mut calls.open[index];
-        match self.0.get_mut(&call.number) {
+        match self.readers.get_mut(&call.number) {
             Some(Reader::Graphql(reader)) => reader.read(role, bytes, call, &mut calls.findings.names),
             Some(Reader::Trailer(reader)) if role == Role::Server => {
                 call.has_streamed |= !bytes.is_empty();
-                reader.read(bytes);
+                self.kept_bytes = self.kept_bytes.max(reader.read(bytes));
             }
             _ => {}
         }
@@ -66,12 +70,12 @@ impl Bodies {
     /// The response is whole.
     pub fn conclude(&mut self, index: usize, calls: &mut Calls) {
         let call = &mut calls.open[index];
-        if let Some(Reader::Trailer(reader)) = self.0.remove(&call.number) {
+        if let Some(Reader::Trailer(reader)) = self.readers.remove(&call.number) {
             reader.code().into_iter().for_each(|code| grpc::set_code(call, code));
         }
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.0.len() * READER_BYTES
+        self.readers.len() * (READER_BYTES + self.kept_bytes)
     }
 }

@@ -51,11 +51,13 @@ impl Trailer {
         Trailer { framing, end: Vec::new() }
     }
 
-    pub fn read(&mut self, bytes: &[u8]) {
+    /// Says how much memory it now takes.
+    pub fn read(&mut self, bytes: &[u8]) -> usize {
         if self.end.len() + bytes.len() > 2 * FRAME_BYTES_MAX {
             self.end.drain(..self.end.len() - FRAME_BYTES_MAX.saturating_sub(bytes.len()));
         }
         self.end.extend_from_slice(&bytes[bytes.len().saturating_sub(2 * FRAME_BYTES_MAX)..]);
+        self.end.capacity()
     }
 
     pub fn code(self) -> Option<u16> {

@@ -50,6 +50,16 @@ fn request_header(bytes: &[u8]) -> Result<(u64, Fields<'_>, &[u8]), Step> {
     Ok((length, Fields { cursor, request: Request::new(key as u16, version as u16, correlation as u32) }, client_id))
 }
 
+/// Whether a produce request will be answered, and its number of topics.
+fn produce_start(fields: &mut Fields) -> Result<(bool, u64), Step> {
+    fields.skip_tags()?;
+    if fields.request.version >= 3 {
+        fields.string()?;
+    }
+    let (acks, _, topics) = (fields.number(2)?, fields.take(4)?, fields.count()?);
+    require(matches!(acks, 0 | 1 | 0xffff) && (1..1 << 16).contains(&topics)).map(|()| (acks != 0, topics))
+}
+
 fn judge(call: &mut Call, code: u16) {
     match code {
         0 => call.succeed(),
@@ -76,11 +86,7 @@ impl Kafka {
         let (length, mut fields, _) = request_header(head.bytes)?;
         let (request, mut is_answered, mut topics) = (fields.request, true, 0);
         if request.key == PRODUCE {
-            fields.skip_tags()?;
-            if request.version >= 3 {
-                fields.string()?;
-            }
-            (is_answered, _, topics) = (fields.number(2)? != 0, fields.take(4)?, fields.count()?);
+            (is_answered, topics) = produce_start(&mut fields)?;
         } else if request.key == FETCH && request.version < 15 {
             fields.skip_tags()?;
             // A consumer's replica id is -1.
@@ -156,11 +162,15 @@ impl Recognise for Kafka {
     const PROTOCOL: Protocol = Protocol::Kafka;
 
     fn recognise(sample: &Sample) -> Match {
-        let (length, fields, client_id) = match request_header(sample.bytes) {
+        let (length, mut fields, client_id) = match request_header(sample.bytes) {
             Ok(header) => header,
             Err(step) => return step.into(),
         };
-        let is_first = matches!(fields.request.key, API_VERSIONS) && length == sample.wire_bytes as u64;
+        // An early response to one begins just like a produce request, with its topic as the client's id.
+        if let Some(Err(step)) = (fields.request.key == PRODUCE).then(|| produce_start(&mut fields)) {
+            return step.into();
+        }
+        let is_first = fields.request.key == API_VERSIONS && length == sample.wire_bytes as u64;
         let is_known = fields.request.name != crate::names::UNKNOWN || HEARTBEATS.contains(&fields.request.key);
         Match::of((is_first || (is_known && !client_id.is_empty())).then_some(Role::Client))
     }

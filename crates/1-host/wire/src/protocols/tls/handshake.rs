@@ -3,7 +3,7 @@
 use reqpath_records::{Breakdown, Exchange, Outcome};
 
 use super::{ALERT, ALERT_BYTES, APPLICATION_DATA, HANDSHAKE, PADDING_BYTES, Phase, Tls};
-use crate::calls::{Calls, Handover, QUIET_NS};
+use crate::calls::{Calls, QUIET_NS};
 use crate::{Position, Role};
 
 const FATAL: u8 = 2;
@@ -27,7 +27,7 @@ impl Tls {
             && !self.has_said_goodbye
             && !self.may_be_leaving;
         let code = match *record {
-            _ if self.hello.is_none() => return false,
+            _ if self.hello.is_none() => return self.is_broken,
             [ALERT, _, _, 0, 2, FATAL, code] => code,
             _ if is_hidden && role == Role::Client && self.is_shaking_hands() => 0,
             // A response may be as short, so only a close that follows tells.
@@ -37,7 +37,7 @@ impl Tls {
             }
             [kind, ..] => {
                 let is_accepted = role == Role::Server && matches!(kind, HANDSHAKE | APPLICATION_DATA);
-                let is_over = is_accepted && !self.is_shaking_hands();
+                let is_over = is_accepted && self.has_asked;
                 self.hello.take_if(|_| is_over);
                 return false;
             }
@@ -48,7 +48,6 @@ impl Tls {
             Some((code.into(), if distrusts { Outcome::Distrusted } else { Outcome::Rejected })),
             calls,
         );
-        calls.handover = Some(Handover::Ignore);
         true
     }
 
@@ -59,15 +58,19 @@ impl Tls {
             Role::Server if self.is_refusal_likely && is_prompt => {
                 self.fail_handshake(Some((0, Outcome::Rejected)), calls)
             }
-            _ if !self.is_shaking_hands() || !self.server_has_spoken => {}
-            Role::Server => self.fail_handshake(Some((how.status(), how.outcome())), calls),
-            // It may distrust the server, or have found another connection.
-            Role::Client => self.fail_handshake(None, calls),
+            _ if !self.server_has_spoken => {}
+            Role::Server if self.is_shaking_hands() => self.fail_handshake(Some((how.status(), how.outcome())), calls),
+            // It may have found another connection. Or it distrusts the server, which Node.js decides only afterwards.
+            Role::Client if self.is_shaking_hands() || (is_prompt && !self.has_asked) => {
+                self.fail_handshake(None, calls)
+            }
+            _ => {}
         }
     }
 
     fn fail_handshake(&mut self, failure: Option<(u16, Outcome)>, calls: &mut Calls) {
         let Some(hello) = self.hello.take() else { return };
+        self.is_broken = true;
         calls.findings.is_handshake_broken |= failure.is_some();
         // The server's program never saw a request that was sent along.
         calls.take_back(|_| true);

@@ -45,6 +45,8 @@ const CBC_BLOCK_BYTES: usize = 16;
 
 /// MySQL's close of a prepared statement gets no answer.
 const STATEMENT_CLOSE_BYTES: usize = 9;
+/// That only asks for the rest of the request.
+const CONTINUE_BYTES: usize = "HTTP/1.1 100 Continue\r\n\r\n".len();
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Phase {
@@ -78,6 +80,8 @@ pub(crate) struct Tls {
     server_has_spoken: bool,
     /// All that the server has sent since the Finished has the size of an alert.
     is_refusal_likely: bool,
+    /// The handshake has failed, so whatever the client still sends is no call.
+    is_broken: bool,
     has_asked: bool,
     has_said_goodbye: bool,
     asks_in_two_bytes: bool,
@@ -127,6 +131,10 @@ fn is_second_request(first: &Call, length: usize, head: &Head) -> bool {
     is_alike && !first.is_hidden() && head.at.time_ns - first.start_ns > PARTS_APART_NS
 }
 
+fn is_unanswered(calls: &Calls) -> bool {
+    calls.open.front().is_some_and(|call| !call.is_settling())
+}
+
 impl Tls {
     /// Whether a client's record belongs to a request.
     fn client_record(&mut self, record: &[u8], body_bytes: usize, now_ns: i64) -> bool {
@@ -155,9 +163,8 @@ impl Tls {
 
     /// Whether a client's record is an alert, unless it may be the end of a request.
     fn is_goodbye(&self, body_bytes: usize, calls: &Calls) -> bool {
-        let is_between_calls = calls.open.front().is_none_or(Call::is_settling);
         let is_alert = body_bytes == ALERT_BYTES + if self.client_pads { PADDING_BYTES } else { 0 };
-        is_alert && is_between_calls && !self.asks_in_two_bytes
+        is_alert && !is_unanswered(calls) && !self.asks_in_two_bytes
     }
 
     /// Whether a server's record of an alert's size may end the passing response, as a body of `{}` does. An alert
@@ -167,14 +174,19 @@ impl Tls {
         !self.may_be_leaving && heard_ns.is_some_and(|heard_ns| calls.now_ns - heard_ns <= QUIET_NS)
     }
 
-    fn part(&self, length: usize, at: Position) -> Part {
-        let body_bytes = length - HEADER_BYTES;
-        let hides = |plain_bytes: usize| match body_bytes.wrapping_sub(plain_bytes) {
+    /// Whether a record of this size can hold just so many bytes.
+    fn hides(&self, body_bytes: usize, plain_bytes: usize) -> bool {
+        match body_bytes.wrapping_sub(plain_bytes) {
             OVERHEAD_BYTES => true,
             PADDED_OVERHEAD_BYTES => self.client_pads,
             GCM_OVERHEAD_BYTES => !self.is_tls13,
             _ => false,
-        };
+        }
+    }
+
+    fn part(&self, length: usize, at: Position) -> Part {
+        let body_bytes = length - HEADER_BYTES;
+        let hides = |plain_bytes| self.hides(body_bytes, plain_bytes);
         let likeness = match () {
             _ if hides(STATEMENT_CLOSE_BYTES) => Likeness::OneWay,
             _ if GOODBYE_BYTES.into_iter().any(hides) => Likeness::Goodbye,
@@ -310,6 +322,9 @@ impl Parser for Tls {
             // Nothing follows a goodbye.
             calls.open.front_mut().into_iter().for_each(|call| call.before_goodbye = None);
             let quiet_ns = match is_data {
+                true if self.alpn.offers_http1 && self.hides(body_bytes, CONTINUE_BYTES) && is_unanswered(calls) => {
+                    None
+                }
                 true => self.server_record(body_bytes, calls),
                 false => (record[0] == APPLICATION_DATA && self.may_be_short_body(calls)).then_some(QUIET_NS),
             };
