@@ -101,6 +101,9 @@ pub struct AgentStatus {
     #[schema(value_type = String)]
     pub host: Name,
     pub state: AgentState,
+    /// It is `stopped` by an operator's order, and has not been heard since.
+    #[serde(default)]
+    pub retired: bool,
     /// The node that links it.
     pub node: Option<u64>,
     pub heard_ns: i64,

@@ -47,6 +47,7 @@ impl Accounts {
             heard_ns: book.heard.time_ns,
             watermark_ns: book.reported_ns(),
             is_closed: book.account.is_closed(),
+            retired: book.account.retired,
             ledger: book.ledger(),
             gaps: book.account.gaps(),
             losses: book.losses.periods.clone(),

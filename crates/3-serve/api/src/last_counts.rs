@@ -53,7 +53,17 @@ mod tests {
 
     fn agent(host: &str, ledger: Ledger) -> AgentStatus {
         let (host, state) = (host.into(), AgentState::Prompt);
-        AgentStatus { host, state, node: None, heard_ns: 0, lag_ms: 0, ledger, gaps: Vec::new(), losses: Vec::new() }
+        AgentStatus {
+            host,
+            state,
+            retired: false,
+            node: None,
+            heard_ns: 0,
+            lag_ms: 0,
+            ledger,
+            gaps: Vec::new(),
+            losses: Vec::new(),
+        }
     }
 
     #[test]

@@ -32,7 +32,7 @@ pub struct Account {
     folded: StreamReport,
     refused: BTreeMap<Name, u64>,
     pub(crate) stored: u64,
-    pub(crate) retired: bool,
+    pub retired: bool,
     /// Only the first release counted these two here.
     pub(crate) sealed: u64,
     pub(crate) expired: u64,

@@ -24,6 +24,8 @@ pub struct HostAccount {
     pub heard_ns: i64,
     pub watermark_ns: i64,
     pub is_closed: bool,
+    #[serde(default)]
+    pub retired: bool,
     pub ledger: Ledger,
     pub gaps: Vec<CaptureGap>,
     pub losses: Vec<CaptureGap>,
@@ -88,7 +90,7 @@ impl DraftStatus {
     }
 
     fn agent_status(&self, account: HostAccount) -> AgentStatus {
-        let HostAccount { host, heard_ns, watermark_ns, is_closed, mut ledger, gaps, mut losses } = account;
+        let HostAccount { host, heard_ns, watermark_ns, is_closed, retired, mut ledger, gaps, mut losses } = account;
         let state = if is_closed {
             AgentState::Stopped
         } else if self.time_ns - heard_ns > SILENT_AFTER_NS {
@@ -107,7 +109,7 @@ impl DraftStatus {
         for CaptureGap { from_ns, until_ns } in &mut losses {
             (*from_ns, *until_ns) = (from_ns.saturating_sub(ahead_ns), until_ns.saturating_sub(ahead_ns));
         }
-        AgentStatus { host, state, node: node.map(|node| node.0), heard_ns, lag_ms, ledger, gaps, losses }
+        AgentStatus { host, state, retired, node: node.map(|node| node.0), heard_ns, lag_ms, ledger, gaps, losses }
     }
 }
 

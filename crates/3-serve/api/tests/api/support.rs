@@ -73,6 +73,7 @@ impl Health for Cluster {
         let agent = AgentStatus {
             host: "web-host".into(),
             state,
+            retired: false,
             node: None,
             heard_ns: NOW_NS,
             lag_ms,

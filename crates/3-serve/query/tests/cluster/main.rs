@@ -289,6 +289,7 @@ fn expiry_frees_the_disks_and_is_counted_for_each_host() {
             let host = HostAccount {
                 host: "host".into(),
                 heard_ns: 0,
+                retired: false,
                 watermark_ns: 0,
                 is_closed: true,
                 ledger,
