@@ -15,6 +15,8 @@
 | A new version of the spool's files | An agent that went back would refuse to start |
 | A trailer after each frame | **Chosen.** Earlier releases pass over it as over damage |
 
+With the real programs, one spool passed through four killed agents, old and new in turn, in both orders and to an old and a new cluster. Each run stored 1,600 of 1,600 spans.
+
 ## Time (rows 102, 104, 105)
 
 **Problem.** Batches that were cut before any answer were dated from a table in memory, which a restart lost. The cluster then guessed.
@@ -28,6 +30,14 @@ agent takes the first, bounded by the next boot's start. A flag for such guesses
 
 The owner's rule for a watermark from the future had a special case for earlier starts. Now none of them counts. And books that are rebuilt after a lost
 checkpoint took a repeat that was 30 s old for a first contact, and so showed its agent as prompt; they now wait for a watermark.
+
+Two faults of cluster time turned up on the way.
+
+- **Nodes stayed 3.8 s apart** after a power loss with the clocks set back, and 20 traces that were 12 s late passed as complete (seed 5 of the shortened outage). Printing each
+  answer's time showed it. A follower that learns the outage's length from agents relied on the leader taking its floor, and the second fix of
+  [K70](bugs/K70-one-fast-clock-moves-cluster-time.md) had ended that. Running nodes now take a floor that agents have just raised, and still no other.
+- **Every agent showed as an hour late** for half a second after cluster time leapt an hour. Ageing by the catalog's uptime would call an agent prompt after an outage, and
+  shifting old watermarks by the leap misjudges one that is late by about as much. So the status waits until 1.5 s after a leap, when agents have shipped by the new time. With 0.9 s one agent in ten still showed as late, probably after push-back.
 
 ## Reverts and copies (rows 82, 83)
 
@@ -54,3 +64,17 @@ same agent and the same cluster.
 
 Each synced frame now carries the number of spans begun, at no extra sync, so calls that were open at the last sync are counted. **The rest is a limit:** the
 test has 0 and 1,000 later spans leave the same disk. They lie in a declared gap.
+
+## Kills (N34)
+
+The guess was right: an agent read its spool and the host's processes before it opened its ring, and calls until then were in a gap but in no count. It now opens the ring first.
+The script allows 100 ms from each start. These are the spans beyond that, in six runs at a time on 8 cores of a machine whose load was 120 to 140 on 32:
+
+| Program | Priority | Spans over the allowance |
+| --- | --- | --- |
+| `f070e7d` | raised | 344, 494, 582, 608, 866, 950 |
+| New | raised | 0, 0, 0, 0, 0, 4 |
+| New | usual | 0, 0, 0, 24, 270, 532 |
+
+What is left is the start of a process and the kernel's setting up of the ring, which took 28 ms in one trace. A plain socket could bridge the second, but the kernel switches
+its timestamps on only some time later, so that was not built.

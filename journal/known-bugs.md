@@ -26,10 +26,10 @@ or **limit**, where two truths leave the same evidence.
 | 81 | A power loss or lost spool is not counted | limit | Counted up to the last sync; later spans leave no evidence, and lie in a gap. [Agents' runs](agent-runs.md) |
 | 82 | A reverted agent loses spans uncounted | said | `they_are_shown_as_unverified_if_the_agent_restarts_before_that_answer`. With a restore too it is a limit |
 | 83 | Stored spans are counted as lost | said | They are still in the sum, as `unverified_repeats` and no longer as missing: `copies_with_lost_answers_…` |
-| 95 | A prompt agent is called silent | open | The status is right (`a_repeat_after_a_lost_checkpoint_…`). The reason beside a reused address is not |
+| 95 | A prompt agent is called silent | right | `a_repeat_after_a_lost_checkpoint_…` for the status. With declared coverage, seeds 401,837 and 1,700,367 are plain tests |
 | 104 | A late agent shows as prompt | right | `a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come`, and every batch now has an anchor |
 | 105 | A new host's first spans are misdated | right | `one_answer_dates_what_every_run_of_its_boot_has_cut` |
-| N34 | Kills of an agent leave spans uncounted | open | |
+| N34 | Kills of an agent leave spans uncounted | open | The ring opens first. On a starved machine 4 of 12 runs still fail, against 6 of 6; it needs a quiet one. [Figures](agent-runs.md#kills-n34) |
 
 ## Completeness
 

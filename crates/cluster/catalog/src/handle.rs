@@ -12,6 +12,9 @@ use tokio::sync::watch;
 use crate::{Command, Controller, DraftStatus, LEVEL, Rejection, Reply, State};
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(50);
+/// After cluster time leaps, every agent seems that late until it has had an answer and shipped its next batch,
+/// which is pushed back until linking has leapt too.
+const LEAP_SETTLES_IN: Duration = Duration::from_millis(1500);
 /// Linking this far behind is close to making traces late.
 const BEHIND_NS: i64 = 2 * SECOND_NS;
 
@@ -64,6 +67,12 @@ impl Catalog {
 
     pub async fn draft_status(&self) -> Result<DraftStatus, Unavailable> {
         self.replica.barrier().await?;
+        // A leap may begin on this node, and reach the others during the first wait.
+        for _ in 0..2 {
+            let Some(leapt_at) = self.time_leapt_at().filter(|at| at.elapsed() < LEAP_SETTLES_IN) else { break };
+            tokio::time::sleep_until(leapt_at + LEAP_SETTLES_IN).await;
+            self.replica.barrier().await?;
+        }
         let (members, leader, ahead_ns) = (self.members(), self.leader(), self.ahead_ns());
         Ok(self.read(|state| state.draft_status(&members, leader, ahead_ns)))
     }

@@ -50,6 +50,11 @@ struct Readings {
     /// Readings from before this may show the clocks as they were before they were set.
     ahead_since: Option<Instant>,
     latest_ns: i64,
+    /// Cluster time as it was last read, and when a reading last showed it to have leapt ahead.
+    cluster: Option<i64>,
+    leapt_at: Option<Instant>,
+    /// When this node last heard from outside the cluster that its time had fallen short.
+    corrected_ns: Option<i64>,
 }
 
 /// The least that cluster time can be, going by the entries applied here and on the nodes that were asked.
@@ -88,6 +93,9 @@ impl Clock {
         let (mut readings, elapsed_ns) = (self.readings.lock(), self.elapsed_ns());
         let median = readings.median.unwrap_or_else(|| own_ns() - elapsed_ns);
         let cluster = readings.cluster_time(median);
+        if readings.cluster.replace(cluster).is_some_and(|before| cluster.saturating_sub(before) > SECOND_NS) {
+            readings.leapt_at = Some(Instant::now());
+        }
         let now_ns = cluster + elapsed_ns;
         if !(now_ns..now_ns + SECOND_NS).contains(&readings.latest_ns) {
             readings.latest_ns = now_ns;
@@ -109,7 +117,19 @@ impl Clock {
 
     /// Unlike [`note_floor`](Self::note_floor), it does not say that the outage was no longer.
     pub fn note_reached(&self, time_ns: i64) {
-        self.readings.lock().raise_floor(time_ns, self.elapsed_ns(), false);
+        let (mut readings, elapsed_ns) = (self.readings.lock(), self.elapsed_ns());
+        readings.raise_floor(time_ns, elapsed_ns, false);
+        readings.corrected_ns = Some(elapsed_ns);
+    }
+
+    /// Whether the floor is news to running nodes. They take no other, since a fast clock would drag them along.
+    pub fn is_floor_news(&self) -> bool {
+        self.readings.lock().corrected_ns > Some(self.elapsed_ns() - READING_LIFE_NS)
+    }
+
+    /// As of the last [`now`](Self::now).
+    pub fn leapt_at(&self) -> Option<Instant> {
+        self.readings.lock().leapt_at
     }
 
     pub fn note_applied(&self, applied: Applied) {
@@ -117,6 +137,8 @@ impl Clock {
         readings.raise_floor(applied.time_ns, self.elapsed_ns(), readings.median.is_some());
         readings.floor.take_if(|_| applied.index == 0);
         if std::mem::replace(&mut readings.ahead_ns, applied.ahead_ns) != applied.ahead_ns {
+            // A leap that began on this node has reached the others only now.
+            readings.leapt_at = readings.corrected_ns.map(|_| Instant::now()).or(readings.leapt_at);
             // The leader may have seen the clocks change before we have.
             readings.median = readings.median.and(readings.floor).map(|floor| floor.origin_ns - applied.ahead_ns);
             (readings.by_node, readings.hearsay, readings.ahead_since) = (BTreeMap::new(), None, Some(Instant::now()));

@@ -128,6 +128,8 @@ pub(crate) struct Standing {
     pub wall_ns: i64,
     pub median_ns: Option<i64>,
     pub time_floor_ns: Option<i64>,
+    #[serde(default)]
+    pub is_floor_news: bool,
     pub asker_is_removed: bool,
     pub history: Option<History>,
     /// It reaches a leader and a majority of the voters.

@@ -209,6 +209,12 @@ impl<S: State> Replica<S> {
         self.node.now_ns()
     }
 
+    /// When cluster time last leapt ahead of this machine's monotonic clock.
+    pub fn time_leapt_at(&self) -> Option<tokio::time::Instant> {
+        self.now_ns();
+        self.node.machine.clock().leapt_at()
+    }
+
     /// Makes cluster time run on from here, if it has fallen short. The leader follows within a second.
     pub fn note_time_reached(&self, time_ns: i64) {
         self.node.machine.clock().note_reached(time_ns);

@@ -112,7 +112,9 @@ impl Node {
                         self.note_zone(member.id, standing.zone.clone());
                         survey.round_trips.insert(member.id, round_trip.end - round_trip.start);
                         self.machine.clock().sample(member.id, standing.wall_ns, standing.median_ns, round_trip);
-                        if let Some(floor_ns) = standing.time_floor_ns.filter(|_| !self.has_recovered()) {
+                        if let Some(floor_ns) =
+                            standing.time_floor_ns.filter(|_| standing.is_floor_news || !self.has_recovered())
+                        {
                             self.machine.clock().note_floor(floor_ns);
                         }
                     }
@@ -170,6 +172,7 @@ impl Node {
             wall_ns: self.platform.machine.wall_ns(),
             median_ns: self.machine.clock().median_ns(),
             time_floor_ns: self.machine.clock().floor_ns(),
+            is_floor_news: self.machine.clock().is_floor_news(),
             asker_is_removed,
             history: with_history.then(|| History { lineage: is_leader.then(|| self.lineage()), ..self.history() }),
             has_quorum: self.check_quorum().is_ok(),

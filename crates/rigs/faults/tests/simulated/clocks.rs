@@ -153,6 +153,23 @@ fn agents_tell_how_long_a_power_loss_was_and_later_traces_are_complete() {
 }
 
 #[test]
+fn what_agents_tell_a_follower_of_the_time_reaches_every_node() {
+    survive_with(&prompt(48, &[]), async |rig| {
+        sleep(WARM).await;
+        let catalogs = Vec::from_iter(rig.cluster.in_service().iter().map(|server| server.catalog().unwrap()));
+        let follower = catalogs.iter().find(|catalog| catalog.leader() != Some(catalog.id())).unwrap();
+        follower.note_time_reached(follower.now_ns() + 20 * SECOND_NS);
+        sleep(2 * SECOND).await;
+        let aheads_ns = Vec::from_iter(catalogs.iter().map(|catalog| catalog.now_ns() - rig.world.now_ns()));
+        ensure!(
+            aheads_ns.iter().all(|ns| (ns - 20 * SECOND_NS).abs() < SECOND_NS / 4),
+            "nodes are {aheads_ns:?} ahead"
+        );
+        Ok(())
+    });
+}
+
+#[test]
 fn the_promises_hold_when_a_shortened_outage_meets_any_other_faults() {
     let outlasts_a_restart =
         |it: &Scenario| it.strikes.iter().all(|it| !matches!(it.fault, Fault::Lost | Fault::LostAndReplaced));
