@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use reqpath_api::text::{count, counted, duration};
 use reqpath_records::MILLISECOND_NS;
-use reqpath_records::status::{AgentState, Ledger, RetentionStatus, Status};
+use reqpath_records::status::{AgentState, Ledger, NodeState, RetentionStatus, Status};
 use tabwriter::TabWriter;
 
 use crate::remote::Remote;
@@ -24,7 +24,8 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let status = args.remote.client()?.partial_status().await?;
+    let mut status = args.remote.client()?.partial_status().await?;
+    excuse_idle_release(&mut status);
     let mut out = TabWriter::new(std::io::stdout().lock());
     if args.json {
         writeln!(out, "{}", serde_json::to_string(&status)?)?;
@@ -35,6 +36,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         write_ledger(&mut out, &status.ledger)?;
     }
     Ok(out.flush()?)
+}
+
+/// During an upgrade only one release has seats. A node of the earlier one takes the rest for benched, and whoever waits
+/// for `working` would wait for ever.
+fn excuse_idle_release(status: &mut Status) {
+    let working = Vec::from_iter(status.nodes.iter().filter(|it| it.state == NodeState::Working).map(|it| it.level));
+    for node in &mut status.nodes {
+        if node.state == NodeState::Benched && !working.is_empty() && !working.contains(&node.level) {
+            node.state = NodeState::Working;
+        }
+    }
 }
 
 fn lag(milliseconds: u64) -> String {

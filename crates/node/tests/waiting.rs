@@ -29,7 +29,14 @@ fn a_node_that_waits_for_its_store_leads_the_others() {
         let (process, catalog) = catalogs[0].clone();
         assert!(catalog.check_own_store().unwrap_err().contains("[blobs.s3] names a/"));
         assert!(catalog.read(|state| state.settings.has_third_level()));
-        let join = Join { node: NodeId(2), incarnation: 0, address: "b".into(), url: "b".into(), cores: 1 };
+        let join = Join {
+            node: NodeId(2),
+            incarnation: 0,
+            address: "b".into(),
+            url: "b".into(),
+            cores: 1,
+            level: reqpath_catalog::LEVEL,
+        };
         let proposer = catalog.clone();
         process.spawn(async move { proposer.propose(Command::Join(join)).await }).await.unwrap().unwrap();
         sleep(Duration::from_millis(200)).await;

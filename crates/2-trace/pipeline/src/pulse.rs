@@ -79,7 +79,10 @@ pub(crate) async fn run(context: Arc<Context>, address: String, url: String) {
         if matches!(outcome, Err(ProposeError::Rejected(Rejection::UnknownNode))) {
             let (address, url, cores) = (address.clone(), url.clone(), context.cores() as u32);
             // If this fails, the next pulse is turned away too.
-            let _ = context.catalog.propose(Command::Join(Join { node, incarnation, address, url, cores })).await;
+            let _ = context
+                .catalog
+                .join(Join { node, incarnation, address, url, cores, level: reqpath_catalog::LEVEL })
+                .await;
         }
         let _ = tokio::time::timeout(PULSE_INTERVAL, context.pulse_now.notified()).await;
     }

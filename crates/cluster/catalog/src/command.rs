@@ -90,6 +90,9 @@ pub struct Join {
     pub address: String,
     pub url: String,
     pub cores: u32,
+    /// Of its release. One before level 3 does not say, and the node's profile may still be that of its last run.
+    #[serde(default)]
+    pub level: u32,
 }
 
 /// A node's sign of life.

@@ -9,7 +9,7 @@ use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
 use tokio::sync::watch;
 
-use crate::{Command, Controller, DraftStatus, LEVEL, Rejection, Reply, State};
+use crate::{Command, Controller, DraftStatus, Join, LEVEL, Rejection, Reply, State};
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(50);
 /// After cluster time leaps, every agent seems that late until it has had an answer and shipped its next batch,
@@ -44,25 +44,37 @@ impl Catalog {
         Ok(self.replica.propose(command).await??)
     }
 
+    /// Joining lifts a node's bar, and a leader of the earlier release would seat it at once. So a new bar goes with it.
+    pub async fn join(&self, join: Join) -> Result<Reply, ProposeError> {
+        let bar = self.read(|state| state.bar_for_newcomer(join.node));
+        let barring = async { self.propose(Command::Decide(bar?)).await.ok() };
+        tokio::join!(biased; self.propose(Command::Join(join)), barring).0
+    }
+
     /// Runs the controller while this node leads, and commits its decisions.
     pub async fn keep_control(self) {
-        let mut controller = Controller::default();
+        let (mut controller, mut applied) = (Controller::default(), self.applied());
         loop {
-            tokio::time::sleep(CONTROL_INTERVAL).await;
-            let leader = self.leader();
-            let decision = self.read(|state| {
-                if leader == Some(self.id()) {
-                    return controller.decide(state);
-                }
+            // Such a leader would seat a node of either release at its next look, so the bar must come sooner.
+            match self.is_led_by_earlier_release() {
+                true => drop(applied.changed().await),
+                false => tokio::time::sleep(CONTROL_INTERVAL).await,
+            }
+            let decision = if self.leader() == Some(self.id()) {
+                self.read(|state| controller.decide(state))
+            } else {
                 controller = Controller::default();
-                state.settings.profile(leader?).filter(|profile| profile.level < LEVEL)?;
-                Controller::keep_releases_apart(state)
-            });
+                self.is_led_by_earlier_release().then(|| self.read(Controller::keep_releases_apart)).flatten()
+            };
             if let Some(decision) = decision {
                 // If it fails, the next look finds the same need.
                 let _ = self.propose(Command::Decide(decision)).await;
             }
         }
+    }
+
+    fn is_led_by_earlier_release(&self) -> bool {
+        self.leader().is_some_and(|leader| self.read(|state| state.level_of(leader)) < LEVEL)
     }
 
     pub async fn draft_status(&self) -> Result<DraftStatus, Unavailable> {

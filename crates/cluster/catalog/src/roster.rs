@@ -75,6 +75,9 @@ pub struct Node {
     pub(crate) cannot_reach: Vec<NodeId>,
     pub(crate) complaining_since_ns: Option<i64>,
     pub(crate) bar: Bar,
+    /// As it joined. The earlier release's snapshots would lose it, so none holds it, and no command may depend on it.
+    #[serde(skip)]
+    pub(crate) level: Option<u32>,
 }
 
 /// A time in which a node that made trouble gets no seat.
@@ -183,7 +186,7 @@ impl Roster {
             (node.bar.until_ns, node.cannot_reach, node.complaining_since_ns) = Default::default();
         }
         (node.incarnation, node.address, node.url) = (join.incarnation, join.address, join.url);
-        (node.cores, node.pulsed_ns) = (join.cores.max(1), now.uptime_ns);
+        (node.cores, node.pulsed_ns, node.level) = (join.cores.max(1), now.uptime_ns, Some(join.level));
     }
 
     pub(crate) fn pulse(&mut self, pulse: Pulse, now: Moment) -> Result<(), Rejection> {

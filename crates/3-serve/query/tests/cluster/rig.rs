@@ -47,8 +47,14 @@ async fn start_node(platform: Platform, address: String, retention: Retention, s
     let catalog = Catalog::new(Replica::start(platform.clone(), config).await);
     let on_volume = Platform { disk: Arc::new(Volume(platform.disk.clone(), shape)), ..platform.clone() };
     let blobs = Blobs::start(on_volume, Arc::new(catalog.clone()), BlobsConfig::default()).await.unwrap();
-    let join =
-        Join { node: catalog.id(), incarnation: platform.machine.random(), address, url: String::new(), cores: 1 };
+    let join = Join {
+        node: catalog.id(),
+        incarnation: platform.machine.random(),
+        address,
+        url: String::new(),
+        cores: 1,
+        level: reqpath_catalog::LEVEL,
+    };
     while catalog.propose(Command::Join(join.clone())).await.is_err() {
         sleep(PULSE_INTERVAL).await;
     }

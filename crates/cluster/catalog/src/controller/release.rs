@@ -7,24 +7,38 @@ use std::collections::BTreeMap;
 use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
 
-use crate::{Bar, State};
+use crate::{Bar, Decision, LEVEL, State};
 
 /// If no node of this release is left to renew the bars, the others wait this long for their seats.
 const BAR_NS: i64 = 6 * SECOND_NS;
 
 impl State {
+    pub(crate) fn level_of(&self, id: NodeId) -> u32 {
+        let as_joined = self.roster.nodes().get(&id).and_then(|node| node.level);
+        as_joined.or(self.settings.profile(id).map(|profile| profile.level)).unwrap_or(0).max(self.settings.level())
+    }
+
+    /// For a node of this release that joins while the earlier one has the seats.
+    pub(crate) fn bar_for_newcomer(&self, id: NodeId) -> Option<Decision> {
+        self.roster.workers().find(|(_, worker)| worker.node != id && self.level_of(worker.node) < LEVEL)?;
+        Some(Decision { number: self.roster.decisions, barred: Some((id, self.fresh_bar())), ..Decision::default() })
+    }
+
+    fn fresh_bar(&self) -> Bar {
+        Bar { until_ns: self.now.uptime_ns + BAR_NS, length_ns: 0 }
+    }
+
     /// The live nodes that get no seat for their release.
     pub(crate) fn of_idle_release(&self) -> Vec<NodeId> {
         let live = || self.roster.nodes().iter().filter(|(_, node)| node.is_alive(self.now));
-        let level = |id: NodeId| self.settings.profile(id).map_or(self.settings.level(), |profile| profile.level);
         let mut weights = BTreeMap::<u32, (u32, u32)>::new();
         for (&id, node) in live() {
-            let (cores, seats) = weights.entry(level(id)).or_default();
+            let (cores, seats) = weights.entry(self.level_of(id)).or_default();
             *cores += if node.draining { 0 } else { node.cores };
             *seats += u32::from(self.roster.seat_of(id, node.incarnation).is_some());
         }
         let working = weights.into_iter().max_by_key(|&(_, weight)| weight).map(|(level, _)| level);
-        live().map(|(&id, _)| id).filter(|&id| Some(level(id)) != working).collect()
+        live().map(|(&id, _)| id).filter(|&id| Some(self.level_of(id)) != working).collect()
     }
 }
 
@@ -33,5 +47,5 @@ impl State {
 pub(super) fn next_bar(state: &State, idle: &[NodeId]) -> Option<(NodeId, Bar)> {
     let now_ns = state.now.uptime_ns;
     let id = idle.iter().find(|id| state.roster.nodes()[id].bar.until_ns < now_ns + BAR_NS / 2)?;
-    Some((*id, Bar { until_ns: now_ns + BAR_NS, length_ns: 0 }))
+    Some((*id, state.fresh_bar()))
 }

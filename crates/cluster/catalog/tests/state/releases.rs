@@ -6,6 +6,7 @@ use crate::rig::Rig;
 const NODES: [u64; 4] = [1, 2, 3, 4];
 
 fn set_level(rig: &mut Rig, node: u64, level: u32) {
+    rig.join_at_level(node, 1, level);
     let profile = Profile { level, ..Profile::default() };
     rig.apply(Command::Settings(SettingsCommand::Introduce(NodeId(node), profile))).unwrap();
 }
@@ -40,4 +41,13 @@ fn under_an_earlier_leader_the_other_release_is_barred_before_it_is_unseated() {
         rig.apply(Command::Decide(decision)).unwrap();
     }
     assert_eq!((steps, rig.workers()), (vec![(Some(4), 0), (None, 1)], vec![1, 2, 3]));
+}
+
+#[test]
+fn a_node_that_goes_back_gets_no_seat_by_the_profile_of_its_last_run() {
+    let mut rig = Rig::with_nodes(4);
+    NODES.into_iter().for_each(|node| set_level(&mut rig, node, LEVEL));
+    rig.join_at_level(1, 2, 0);
+    while rig.decide().is_some() {}
+    assert_eq!(rig.workers(), [2, 3, 4]);
 }

@@ -31,7 +31,12 @@ impl Rig {
     }
 
     pub fn join(&mut self, node: u64, incarnation: u64) {
-        let join = Join { node: NodeId(node), incarnation, address: node.to_string(), url: node.to_string(), cores: 1 };
+        self.join_at_level(node, incarnation, reqpath_catalog::LEVEL);
+    }
+
+    pub fn join_at_level(&mut self, node: u64, incarnation: u64, level: u32) {
+        let join =
+            Join { node: NodeId(node), incarnation, address: node.to_string(), url: node.to_string(), cores: 1, level };
         self.apply(Command::Join(join)).unwrap();
     }
 
