@@ -6,7 +6,7 @@ use crate::rig::Rig;
 const NODES: [u64; 4] = [1, 2, 3, 4];
 
 fn set_level(rig: &mut Rig, node: u64, level: u32) {
-    rig.join_at_level(node, 1, level);
+    rig.join_at_level(node, 0, level);
     let profile = Profile { level, ..Profile::default() };
     rig.apply(Command::Settings(SettingsCommand::Introduce(NodeId(node), profile))).unwrap();
 }
