@@ -27,6 +27,12 @@ pub(crate) struct Evidence {
     methods_agree: bool,
 }
 
+/// An agent that is older, or has no room for another name, gives only the first words, as in `SELECT`.
+fn names_agree(client: &Span, server: &Span) -> bool {
+    let words = |span: &Span| span.method.as_str().split(' ');
+    client.method == server.method || words(client).zip(words(server)).all(|(one, other)| one == other)
+}
+
 impl<'a> Pair<'a> {
     /// From its two sides in either order.
     pub fn of(one: &'a Span, other: &'a Span) -> Self {
@@ -54,7 +60,7 @@ impl<'a> Pair<'a> {
             is_certain: self.is_certain(),
             server_end_agrees: talks_to(self.client, self.server),
             times_agree: apart_ns <= TIGHT_NS,
-            methods_agree: self.client.method == self.server.method || self.client.opaque || self.server.opaque,
+            methods_agree: names_agree(self.client, self.server) || self.client.opaque || self.server.opaque,
         };
         let has_key = self.client.facts.join_key.or(self.server.facts.join_key).is_some();
         // Earlier calls of the connection outweigh the clocks.

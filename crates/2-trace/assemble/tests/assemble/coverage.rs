@@ -408,3 +408,13 @@ fn a_leap_of_cluster_time_makes_no_agent_late() {
     }
     assert_eq!(outline(&sealed), ["2 3"]);
 }
+
+#[test]
+fn a_call_through_a_nat_is_joined_though_one_side_has_only_its_verb() {
+    for (served, traces) in [("SELECT", 1), ("SELECT carts", 2)] {
+        let [client, server] = behind_nat(call(1, 1, 2, 1000, 1010));
+        let client = Span { method: "SELECT orders".into(), peer: "10.96.0.7:5432".parse().unwrap(), ..client };
+        let fragments = vec![lone(client), request(Span { method: served.into(), ..server }, &[])];
+        assert_eq!(assemble_inputs(shipped(fragments, |_| true)).len(), traces, "{served}");
+    }
+}
