@@ -377,7 +377,7 @@ impl Connection {
                 let (ack, time_ns) = (segment.ack.unwrap_or(0), segment.time_ns);
                 let crossed = self.directions[to].is_beyond(ack);
                 let (bytes, missing) = (segment.payload, segment.missing);
-                let chunk = Chunk { bytes, missing, seen: true, seq, ack, crossed, time_ns, ..Chunk::default() };
+                let chunk = Chunk { bytes, missing, seen: true, seq, ack, crossed, time_ns };
                 self.directions[from]
                     .push(chunk, &mut deliverer(&mut self.conversation, sender, &mut self.read_ns, harvest));
             }

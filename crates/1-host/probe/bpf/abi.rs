@@ -17,7 +17,7 @@ pub enum Action {
     End,
     /// A part of a write that no captured packet may show. Up to `len` bytes follow the event.
     Payload,
-    /// `task` has given the socket's next call to another task to write.
+    /// `task` has given the socket's next message to another task to write, or that of the stream `seq`.
     HandOver,
     /// `parent` has made `task`.
     Spawn,
@@ -87,10 +87,17 @@ pub struct Layout {
     pub goroutine_thread: u64,
     pub thread_goroutine: u64,
     pub http_connection: u64,
+    /// In gRPC's transports, for a client and for a server, and in its streams.
+    pub grpc_connections: [u64; 2],
+    pub grpc_stream_id: u64,
+    /// A stream begins with a pointer to the part that has the id.
+    pub is_grpc_stream_indirect: u64,
     /// Where the Go program's file is mapped, from and to.
     pub image: [u64; 2],
-    /// The address of `context` in the `PyThreadState` of the main thread.
+    /// The main thread's `PyThreadState`, and the offsets of `context` and `native_thread_id` in one.
+    pub python_state: u64,
     pub python_context: u64,
+    pub python_thread_id: u64,
     /// Only its connecting and closing is reported.
     pub is_muted: u64,
 }

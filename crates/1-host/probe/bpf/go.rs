@@ -1,7 +1,7 @@
-//! Go: the running goroutine, who made it, and which one an HTTP call is made for.
+//! Go: the running goroutine, who made it, and which one a message is written for.
 
 use crate::abi::{Action, Event, Layout, Runtime};
-use crate::kernel::read_user;
+use crate::kernel::{Context, read_user};
 use crate::watch::{Task, emit, layout_of};
 use crate::{machine, program, sockets};
 
@@ -30,22 +30,50 @@ program! {
     }
 }
 
+/// `connection` is the address of a `net.Conn`.
+#[inline(always)]
+unsafe fn hand_over(task: Task, layout: &Layout, connection: u64, stream: u32) -> Option<()> {
+    let event = &mut Event::default();
+    task.begin(event, Action::HandOver)?;
+    // An interface is a table in the program's image and a value. TLS and other wrappers begin with the interface that
+    // they wrap, and a plain connection with its `netFD`.
+    let mut value: [u64; 2] = read_user(connection);
+    for _ in 0..WRAPPERS_MAX {
+        if value[0].wrapping_sub(layout.image[0]) >= layout.image[1] - layout.image[0] {
+            break;
+        }
+        value = read_user(value[1]);
+    }
+    (event.socket, event.seq) = (sockets::inode(task.socket(read_user(value[0] + DESCRIPTOR))?)?, stream);
+    emit(event)
+}
+
+/// For a method of a transport that is given a stream.
+#[inline(always)]
+unsafe fn hand_over_stream(task: Task, registers: Context, side: usize) -> Option<()> {
+    let layout = layout_of(task.thread()?.pid)?;
+    let transport: u64 = registers.register(machine::GO_ARGUMENTS[0]);
+    let stream: u64 = registers.register(machine::GO_ARGUMENTS[1]);
+    let stream = if layout.is_grpc_stream_indirect == 0 { stream } else { read_user(stream) };
+    hand_over(task, layout, transport + layout.grpc_connections[side], read_user(stream + layout.grpc_stream_id))
+}
+
 program! {
     /// On `(*persistConn).roundTrip`, whose request another goroutine writes.
     "uprobe" fn go_round_trip(task, registers) {
-        let event = &mut Event::default();
-        task.begin(event, Action::HandOver)?;
-        let layout = layout_of(event.pid)?;
-        // An interface is a table in the program's image and a value. TLS and other wrappers begin with the interface
-        // that they wrap, and a plain connection with its `netFD`.
-        let mut value: [u64; 2] = read_user(registers.register::<u64>(machine::GO_ARGUMENTS[0]) + layout.http_connection);
-        for _ in 0..WRAPPERS_MAX {
-            if value[0].wrapping_sub(layout.image[0]) >= layout.image[1] - layout.image[0] {
-                break;
-            }
-            value = read_user(value[1]);
-        }
-        event.socket = sockets::inode(task.socket(read_user(value[0] + DESCRIPTOR))?)?;
-        emit(event)
+        let layout = layout_of(task.thread()?.pid)?;
+        hand_over(task, layout, registers.register::<u64>(machine::GO_ARGUMENTS[0]) + layout.http_connection, 0)
+    }
+}
+
+program! {
+    "uprobe" fn go_grpc_call(task, registers) {
+        hand_over_stream(task, registers, 0)
+    }
+}
+
+program! {
+    "uprobe" fn go_grpc_response(task, registers) {
+        hand_over_stream(task, registers, 1)
     }
 }

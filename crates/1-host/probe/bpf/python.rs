@@ -2,17 +2,41 @@
 
 use crate::abi::{Action, Event, Layout, Runtime};
 use crate::kernel::read_user;
-use crate::watch::emit;
+use crate::watch::{Task, Thread, emit};
 use crate::{machine, program};
 
+const THREADS_MAX: u32 = 128;
+/// A thread that runs no Python has no state, and must not pay for the search each time.
+const SEARCH_PERIOD_NS: i64 = 1_000_000_000;
+
 #[inline(always)]
-pub unsafe fn name_task(layout: &Layout, event: &mut Event) {
-    if layout.python_context != 0 {
-        event.runtime = Runtime::Python;
-        if event.thread == event.pid {
-            event.task = read_user(layout.python_context);
+pub unsafe fn name_task(task: Task, thread: &mut Thread, layout: &Layout, event: &mut Event) -> Option<()> {
+    (layout.python_state != 0).then_some(())?;
+    event.runtime = Runtime::Python;
+    let is_main = event.thread == event.pid;
+    let state = if is_main { layout.python_state } else { own_state(task, thread, layout, event.time_ns)? };
+    event.task = read_user(state + layout.python_context);
+    Some(())
+}
+
+/// Each state begins with the next newer one.
+#[inline(always)]
+unsafe fn own_state(task: Task, thread: &mut Thread, layout: &Layout, now_ns: i64) -> Option<u64> {
+    (layout.python_thread_id != 0).then_some(())?;
+    let id = task.own_id();
+    if read_user::<u32>(thread.python_state + layout.python_thread_id) == id {
+        return Some(thread.python_state);
+    }
+    (now_ns - thread.sought_ns > SEARCH_PERIOD_NS).then_some(())?;
+    (thread.python_state, thread.sought_ns) = (layout.python_state, now_ns);
+    for _ in 0..THREADS_MAX {
+        thread.python_state = read_user(thread.python_state);
+        (thread.python_state != 0).then_some(())?;
+        if read_user::<u32>(thread.python_state + layout.python_thread_id) == id {
+            return Some(thread.python_state);
         }
     }
+    None
 }
 
 program! {

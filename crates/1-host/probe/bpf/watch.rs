@@ -35,7 +35,10 @@ pub struct Thread {
     pub dialled_ns: i64,
     /// When it began its latest system call that writes.
     pub writing_since_ns: i64,
-    pid: u32,
+    /// Its `PyThreadState`, and when that was last sought.
+    pub python_state: u64,
+    pub sought_ns: i64,
+    pub pid: u32,
     id: u32,
     pub round: u32,
     /// A packet of its current write waits for a neighbour's hardware address.
@@ -86,6 +89,13 @@ impl Task {
         THREADS.get_or_insert(self.key(), Thread { pid, id, ..core::mem::zeroed() })
     }
 
+    /// As its own pid namespace has it.
+    #[inline(always)]
+    pub unsafe fn own_id(self) -> u32 {
+        let pid: u64 = read(self.address, Pid);
+        read(pid + 16 * u64::from(read::<u32>(pid, PidLevel)), PidNumbers)
+    }
+
     /// As they were when it entered the kernel.
     #[inline(always)]
     pub unsafe fn registers(self) -> Context {
@@ -120,7 +130,7 @@ impl Task {
         if let Some(layout) = LAYOUTS.get(thread.pid) {
             (layout.is_muted == 0 || !matches!(action, Action::Read | Action::Write)).then_some(())?;
             go::name_task(self, layout, event);
-            python::name_task(layout, event);
+            python::name_task(self, thread, layout, event);
         }
         Some(())
     }

@@ -50,7 +50,8 @@ def observed_parents(spans: list[Span]) -> dict[str, str]:
     requests = {
         key: span["id"] for span in spans if span["kind"] == "server" for key in (span["id"], span.get("observed"))
     }
-    return {span["id"]: requests[span["observed"]] for span in spans if span.get("observed", "") in requests}
+    firsts = {span["id"]: span.get("observed", span["id"]) for span in spans}
+    return {call: requests[first] for call, first in firsts.items() if first in requests}
 
 
 def start_cluster(folder: Path) -> Process:
@@ -72,7 +73,7 @@ def main() -> None:
     parser.add_argument("runtime", choices=COMMANDS)
     parser.add_argument("load", choices=["paced", "saturated"], help="a slow callee, or a fast one and one core")
     parser.add_argument("shapes", type=lambda text: text.split(","), help="of which each request draws one")
-    parser.add_argument("--seconds", type=float, default=8)
+    parser.add_argument("--seconds", type=float, default=4)
     parser.add_argument("--warm-up", type=float, default=2, help="seconds with a few users, which are not scored")
     parser.add_argument("--right", type=float, default=0, help="the percentage of links that must be right")
     parser.add_argument("--cluster", action="store_true", help="link in a live cluster")

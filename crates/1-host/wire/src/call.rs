@@ -33,9 +33,6 @@ pub struct Call {
     pub for_server: bool,
     /// For the client's span.
     pub shares: Option<Shared>,
-    /// The threads that sent the first packets of its request and its response, or zero. TCP may hold later ones back.
-    pub asking_thread: u32,
-    pub answering_thread: u32,
     pub(crate) searched: Searched,
     /// The protocol's own mark, such as a stream id.
     pub(crate) tag: u64,
@@ -129,8 +126,9 @@ impl Call {
         *total = total.saturating_add(u32::try_from(bytes).unwrap_or(u32::MAX));
     }
 
-    pub(crate) fn hear_from(&mut self, thread: u32) {
-        self.answering_thread = if self.answering_thread == 0 { thread } else { self.answering_thread };
+    /// Its id in HTTP/2, and otherwise zero.
+    pub fn stream(&self) -> u32 {
+        if matches!(self.protocol, Protocol::Http2 | Protocol::Grpc) { self.tag as u32 } else { 0 }
     }
 
     pub(crate) fn set_http_status(&mut self, status: u16) {

@@ -39,8 +39,6 @@ pub(crate) struct Calls<'a> {
     pub ends: [Endpoint; 2],
     pub owners: [Option<Instance>; 2],
     pub now_ns: i64,
-    /// The chunk's thread, under its sender's role.
-    pub threads: [u32; 2],
     /// The chunk's acknowledgement number, if requests may have been missed.
     pub doubted_ack: Option<u32>,
     /// Unseen requests may be ahead in the line, so a response may be for an earlier request than it seems.
@@ -67,8 +65,7 @@ impl Calls<'_> {
             // Most connections never have a second call open.
             self.open.reserve_exact(1);
         }
-        let asking_thread = self.threads[Role::Client as usize];
-        self.open.push_back_mut(Call { asking_thread, protocol: self.protocol, ..self.findings.new_call(method, at) })
+        self.open.push_back_mut(Call { protocol: self.protocol, ..self.findings.new_call(method, at) })
     }
 
     /// `cut` says that the target may go on beyond what is in view. `header` looks one up by its name in lower case.
@@ -181,11 +178,10 @@ impl Calls<'_> {
     }
 
     pub fn finish(&mut self, index: usize) {
-        let Some(mut call) = self.open.remove(index) else { return };
+        let Some(call) = self.open.remove(index) else { return };
         if let Some(ticket) = call.ticket {
             self.findings.names.routes.trials.conclude(ticket, call.status, self.now_ns);
         }
-        call.hear_from(self.threads[Role::Server as usize]);
         self.finished = self.finished.saturating_add(1);
         self.findings.finished.push(Call { end_ns: Some(self.now_ns), ..call });
     }

@@ -112,8 +112,6 @@ impl Findings {
             for_client: true,
             for_server: true,
             shares: None,
-            asking_thread: 0,
-            answering_thread: 0,
             searched: Searched::default(),
             tag: 0,
             stage: Stage::Asked,

@@ -72,8 +72,6 @@ pub struct Chunk<'a> {
     /// It was sent before its sender had received all that the other end had sent.
     pub crossed: bool,
     pub time_ns: i64,
-    /// The thread that sent it, or zero.
-    pub thread: u32,
 }
 
 impl Chunk<'_> {

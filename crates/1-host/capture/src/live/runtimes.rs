@@ -15,10 +15,13 @@ use crate::observed::Relay;
 
 /// How soon a process that has ended, or begun another program, is let go.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+/// In a second. Each costs its process about a microsecond.
+const SPAWNS_MAX: u32 = 150_000;
 
 pub(super) enum Order {
     Follow { has_event_loop: bool },
     Mute,
+    Release,
 }
 
 #[derive(Clone, Default)]
@@ -42,11 +45,14 @@ impl Runtimes {
     }
 
     /// Says why its runtime cannot be followed, once that is known.
-    pub fn follow(&self, &Relay { pid, has_event_loop, .. }: &Relay) -> Option<String> {
+    pub fn follow(&self, &Relay { pid, has_event_loop, spawns, .. }: &Relay) -> Option<String> {
         let mut states = self.states.lock();
         if states.get(&pid).is_none_or(|state| has_event_loop && !state.has_event_loop) {
             states.insert(pid, State { has_event_loop, hindrance: None });
             drop(self.orders.send((pid, Order::Follow { has_event_loop })));
+        }
+        if spawns > SPAWNS_MAX {
+            drop(self.orders.send((pid, Order::Release)));
         }
         states[&pid].hindrance.clone()
     }
@@ -79,8 +85,13 @@ fn serve(orders: &Receiver<(u32, Order)>, probes: &Mutex<Probes>, states: &Mutex
 }
 
 fn obey(pid: u32, order: Order, probes: &Mutex<Probes>) -> Result<(), String> {
-    let Order::Follow { has_event_loop } = order else {
-        return probes.lock().mute(pid).map_err(|cause| format!("turning the probes off {cause}"));
+    let has_event_loop = match order {
+        Order::Follow { has_event_loop } => has_event_loop,
+        Order::Mute => return probes.lock().mute(pid).map_err(|cause| format!("turning the probes off {cause}")),
+        Order::Release => {
+            let _uprobes = probes.lock().forget(pid);
+            return Err("following so many tasks would slow it".into());
+        }
     };
     match Runtime::of(pid) {
         // Python's threads need no uprobe.

@@ -20,6 +20,8 @@ pub(crate) struct Message {
     pub method: Name,
     /// Of a request's first byte, or a response's last.
     pub seq: u32,
+    /// In HTTP/2, and otherwise zero.
+    pub stream: u32,
 }
 
 /// Those of one socket that no event has passed yet, each kind in order.
@@ -38,8 +40,8 @@ fn is_before(seq: u32, other: u32) -> bool {
 
 impl Messages {
     /// A span may be placed while it is open, and again once its response has ended before `response_end`.
-    pub fn place(&mut self, span: &Span, response_end: Option<u32>) {
-        let request = Message { id: span.id, instance: span.instance, method: span.method, seq: span.seq };
+    pub fn place(&mut self, span: &Span, stream: u32, response_end: Option<u32>) {
+        let request = Message { id: span.id, instance: span.instance, method: span.method, seq: span.seq, stream };
         self.kind = Some(span.kind);
         let index = self.requests.partition_point(|earlier| is_before(earlier.seq, span.seq));
         let is_new = self.latest.is_none_or(|latest| is_before(latest.seq, span.seq))
@@ -106,7 +108,7 @@ impl Notes {
     }
 
     pub fn link(&mut self, id: SpanId, link: Link) {
-        self.0.get_mut(id).into_iter().for_each(|note| note.link = Some(link));
+        self.0.get_mut(id).into_iter().for_each(|note| _ = note.link.get_or_insert(link));
     }
 
     pub fn apply(&mut self, span: &mut Span) {
@@ -116,7 +118,7 @@ impl Notes {
         let lag_us = |at_ns: i64, wire_ns: i64| i32::try_from((at_ns - wire_ns) / 1000).ok().filter(|_| at_ns != 0);
         span.facts.start_lag_us = lag_us(request_ns, span.start_ns);
         span.facts.end_lag_us = span.end_ns.and_then(|end_ns| lag_us(response_ns, end_ns));
-        (span.facts.observed, span.facts.observed_by) = link.unzip();
+        (span.facts.observed, span.facts.observed_by) = link.filter(|(first, _)| *first != span.id).unzip();
         // The other of the two goes on naming the worker.
         if writer != 0 {
             *if span.kind == Kind::Client { &mut span.thread } else { &mut span.end_thread } = writer;

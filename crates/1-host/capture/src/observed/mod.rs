@@ -95,7 +95,7 @@ impl Observer {
             }
         }
         self.sockets.forget_retired();
-        self.parents.forget_idle(until_ns);
+        self.parents.pause(until_ns, &mut |id, link| self.notes.link(id, link));
     }
 
     pub fn annotate(&mut self, span: &mut Span) {
@@ -117,6 +117,8 @@ pub(crate) struct Relay {
     pub pid: u32,
     pub instance: Instance,
     pub rule: Option<Rule>,
-    /// Its first thread makes calls from an event loop.
+    /// In its first thread.
     pub has_event_loop: bool,
+    /// The tasks that it has made within a second.
+    pub spawns: u32,
 }

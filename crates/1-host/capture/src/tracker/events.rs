@@ -70,6 +70,10 @@ pub(super) fn place(call: &Call, span: &Span, connection: &Connection, observer:
     {
         let is_answered = span.end_ns.is_some() && span.resp_bytes > 0;
         let span = Span { seq: call.request_seq, ..*span };
-        messages.place(&span, connection.numbers().next[client.other() as usize].filter(|_| is_answered));
+        messages.place(
+            &span,
+            call.stream(),
+            connection.numbers().next[client.other() as usize].filter(|_| is_answered),
+        );
     }
 }

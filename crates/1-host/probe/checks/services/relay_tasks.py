@@ -10,10 +10,12 @@ import asyncpg
 import fastapi
 import grpc
 import redis.asyncio as redis
+import urllib3
 import uvicorn
 from aiohttp import web
 from shapes import CALLEE, NAP, mark, nap_seconds, steps
 
+BLOCKING = urllib3.HTTPConnectionPool(CALLEE, 9000, maxsize=50)
 CACHE = redis.Redis(connection_pool=redis.BlockingConnectionPool(host=CALLEE, max_connections=50, timeout=None))
 
 
@@ -41,6 +43,8 @@ async def take(step: str, request: str, limit: int = 0) -> None:
         await CACHE.get(mark(request))
     elif step == "database":
         await (await database()).execute(f"SELECT '{mark(request)}'")
+    elif step == "blocking":
+        await asyncio.to_thread(lambda: BLOCKING.request("GET", "/stock", headers={"X-Mark": mark(request)}))
     elif step == "channel":
         await prices()(mark(request).encode())
     else:

@@ -16,6 +16,7 @@ STEPS = {
     "waits": ["users", NAP, "orders", NAP, "prices"],
     "cache": ["cache", "users", "cache", "orders"],
     "database": ["database", "users", "database", "orders"],
+    "blocking": ["users", "blocking", "orders"],
     "channel": ["channel", "channel"],
 }
 

@@ -6,6 +6,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"math"
@@ -13,9 +14,11 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -35,15 +38,15 @@ func answer(line net.Conn, medianMs float64) {
 }
 
 // One request after another, until the end or a failure.
-func use(shapes []string, end time.Time, served *atomic.Int64) error {
+func use(shapes []string, run context.Context, served *atomic.Int64) error {
 	time.Sleep(time.Duration(rand.Intn(1e9)))
 	line, err := net.Dial("tcp", "198.18.0.2:8000")
 	if err != nil {
 		return err
 	}
 	defer line.Close()
-	line.SetDeadline(end.Add(time.Minute))
-	for reader := bufio.NewReader(line); time.Now().Before(end); served.Add(1) {
+	for reader := bufio.NewReader(line); run.Err() == nil; served.Add(1) {
+		line.SetDeadline(time.Now().Add(2 * time.Minute))
 		shape := shapes[rand.Intn(len(shapes))]
 		fmt.Fprintf(line, "GET /%s HTTP/1.1\r\nHost: relay\r\nX-Mark: mk%016x\r\n\r\n", shape, rand.Uint64())
 		response, err := http.ReadResponse(reader, nil)
@@ -71,12 +74,14 @@ func main() {
 	}
 	var served, failed atomic.Int64
 	var users sync.WaitGroup
-	end := time.Now().Add(time.Duration(number(3) * 1e9))
+	run, stop := context.WithTimeout(context.Background(), time.Duration(number(3)*1e9))
+	defer stop()
+	run, _ = signal.NotifyContext(run, syscall.SIGTERM)
 	for user := 0.0; user < number(2); user++ {
 		users.Add(1)
 		go func() {
 			defer users.Done()
-			if err := use(os.Args[4:], end, &served); err != nil && failed.Add(1) == 1 {
+			if err := use(os.Args[4:], run, &served); err != nil && failed.Add(1) == 1 {
 				fmt.Println(err)
 			}
 		}()

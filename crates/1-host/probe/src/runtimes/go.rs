@@ -10,6 +10,12 @@ use crate::Error;
 use crate::abi::Layout;
 
 const ROUND_TRIP: &str = "net/http.(*persistConn).roundTrip";
+const GRPC_PACKAGE: &str = "google.golang.org/grpc/internal/transport";
+/// A program, its method since gRPC 1.69 and before, and a field that only that transport has.
+const GRPC_SIDES: [(&str, [&str; 2], &str); 2] = [
+    ("go_grpc_call", ["(*http2Client).write", "(*http2Client).Write"], "nextID"),
+    ("go_grpc_response", ["(*http2Server).writeStatus", "(*http2Server).WriteStatus"], "maxStreamID"),
+];
 /// How `runtime.pcHeader` begins since Go 1.20, and in 1.18.
 const TABLE_MAGICS: [&[u8]; 2] = [b"\xf1\xff\xff\xff\0\0", b"\xf0\xff\xff\xff\0\0"];
 /// Offsets in `runtime.moduledata`, which begins with the header's address.
@@ -51,9 +57,25 @@ fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
     let mut uprobes = vec![("go_spawn", file_offset(elf, spawn)?)];
     if let Some(entry) = function(elf, module, ROUND_TRIP) {
         layout.http_connection = offsets(elf, ["writeErrCh", "conn"])?[1] / scale;
-        uprobes.push(("go_round_trip", file_offset(elf, entry)? + cheap_place(bytes_at(elf, entry)?)?));
+        uprobes.push(("go_round_trip", entry_site(elf, entry)?));
     }
+    uprobes.extend((0..GRPC_SIDES.len()).filter_map(|side| grpc_uprobe(elf, module, scale, side, &mut layout)));
     Some(Plan { pid: process.pid as u32, layout, file: image.path.clone(), uprobes })
+}
+
+/// Its calls are left to timing if it is not found.
+fn grpc_uprobe(elf: &Elf, module: u64, scale: u64, side: usize, layout: &mut Layout) -> Option<(&'static str, u64)> {
+    let (program, methods, own_field) = GRPC_SIDES[side];
+    let entry = methods.iter().find_map(|method| function(elf, module, &format!("{GRPC_PACKAGE}.{method}")))?;
+    layout.grpc_connections[side] = offsets(elf, [own_field, "conn", "loopy"])?[1] / scale;
+    layout.grpc_stream_id = offsets(elf, ["recvCompress", "id"])?[1] / scale;
+    layout.is_grpc_stream_indirect =
+        matches!(offsets(elf, ["headerChanClosed", "Stream", "ct"]), Some([_, 0, 8])).into();
+    Some((program, entry_site(elf, entry)?))
+}
+
+fn entry_site(elf: &Elf, entry: u64) -> Option<u64> {
+    Some(file_offset(elf, entry)? + cheap_place(bytes_at(elf, entry)?)?)
 }
 
 /// Where a short function calls another. The kernel emulates a call too.
@@ -94,6 +116,8 @@ fn cheap_place(code: &[u8]) -> Option<u64> {
         // lea r12, [rsp - frame]; cmp r12, [r14 + 16]; jbe
         [0x4c, 0x8d, 0xa4, 0x24, _, _, _, _, 0x4d, 0x3b, 0x66, 0x10, 0x0f, 0x86, ..] => Some(12),
         [0x4c, 0x8d, 0x64, 0x24, _, 0x4d, 0x3b, 0x66, 0x10, 0x0f, 0x86, ..] => Some(9),
+        // cmp rsp, [r14 + 16]; jbe
+        [0x49, 0x3b, 0x66, 0x10, 0x0f, 0x86, ..] => Some(4),
         _ => None,
     }
 }

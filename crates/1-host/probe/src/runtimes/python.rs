@@ -21,6 +21,7 @@ const INTERPRETER: u64 = 16;
 /// How far into `_PyRuntime` its interpreter is sought, and into that its threads.
 const RUNTIME_WORDS: u64 = 256;
 const INTERPRETER_WORDS: u64 = 1024;
+const STATE_WORDS: usize = 26;
 const THREADS_MAX: usize = 10_000;
 
 pub(super) fn inspect(process: &Process) -> Option<Result<Plan, Error>> {
@@ -56,10 +57,23 @@ fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
     let state = main_thread(process, image.mapped(elf, symbol(elf, "_PyRuntime")?)?)?;
     Some(Plan {
         pid: process.pid as u32,
-        layout: Layout { python_context: state + context, ..Layout::default() },
+        layout: Layout {
+            python_state: state,
+            python_context: *context,
+            python_thread_id: thread_id_offset(process, state).unwrap_or(0),
+            ..Layout::default()
+        },
         file: image.path.clone(),
         uprobes: vec![("python_copy_context", file_offset(elf, symbol(elf, "PyContext_CopyCurrent")?)?)],
     })
+}
+
+/// Since 3.11, a state has its thread's `pthread_t` and then its id.
+fn thread_id_offset(process: &Process, main_thread: u64) -> Option<u64> {
+    let (pid, mut state) = (*process.status().ok()?.nspid?.last()? as u64, [[0; 8]; STATE_WORDS]);
+    process.mem().ok()?.read_exact_at(state.as_flattened_mut(), main_thread).ok()?;
+    let index = state.map(u64::from_ne_bytes).windows(2).position(|pair| pair[0] > 1 << 22 && pair[1] == pid)?;
+    Some(8 * (index as u64 + 1))
 }
 
 /// The lists of interpreters and threads move between releases, but only a thread's state points back at its holder.

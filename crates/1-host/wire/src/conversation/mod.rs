@@ -248,7 +248,7 @@ impl Conversation {
             {
                 self.adopt(reader, speaker, Some(Role::Client), findings);
             }
-            self.read(speaker, &Chunk { thread: 0, ..earlier_chunk }, findings);
+            self.read(speaker, &earlier_chunk, findings);
             return self.feed(from, chunk, findings);
         }
         let joined = if earlier.is_empty() { Vec::new() } else { [&earlier, chunk.bytes].concat() };
@@ -309,7 +309,6 @@ impl Conversation {
         calls.owners[Role::Server as usize].take_if(|_| self.server_left);
         (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
         calls.may_be_shifted = self.may_be_shifted;
-        calls.threads[role as usize] = chunk.thread;
         let mut rest: &[u8] = &[];
         match &mut self.state {
             State::Sniffing { unknown, .. } if !self.unreadable => {
@@ -327,7 +326,6 @@ impl Conversation {
         (self.at_start, self.may_be_shifted) = (false, calls.may_be_shifted);
         if let Some(call) = calls.answering().filter(|_| role == Role::Server) {
             call.heard_ns = chunk.time_ns;
-            call.hear_from(chunk.thread);
         }
         if self.opening.is_none() && calls.open.is_empty() {
             self.opening = calls.opening.map(Opening::Awaited);
@@ -443,7 +441,6 @@ fn calls_at<'a>(
         ends: [Endpoint { octets: [0; 16], port: 0 }; 2],
         owners: [None; 2],
         now_ns,
-        threads: [0; 2],
         doubted_ack: None,
         may_be_shifted: false,
         crossed: false,

@@ -9,7 +9,8 @@ use std::rc::Rc;
 use reqpath_probe::{Action, Event};
 use reqpath_records::Rule;
 
-use super::{Follow, Input, KEPT, Output, Work};
+use super::ledger::{Ledger, Work};
+use super::{Act, Follow, KEPT, Message};
 use crate::recent::Recent;
 
 /// A callback that keeps making its successor would grow the tree for good.
@@ -50,6 +51,14 @@ impl Ancestry {
     fn task(&mut self, id: u64) -> Option<&Rc<Task>> {
         (id != 0).then(|| &*self.0.get_or_insert_with(id, Rc::default))
     }
+
+    fn respond(&mut self, event: &Event) -> Option<Work> {
+        let (task, own) = (self.task(event.task)?, Answers::Socket(event.socket));
+        for task in task.lineage() {
+            task.answers.update(|answers| if [Answers::None, own].contains(&answers) { own } else { Answers::Several });
+        }
+        task.branch()?.work.take()
+    }
 }
 
 impl Follow for Ancestry {
@@ -57,25 +66,18 @@ impl Follow for Ancestry {
         Rule::Context
     }
 
-    fn read(&mut self, _: &Event, _: &[Input]) {}
-
-    fn write(&mut self, event: &Event, output: Output) -> Option<Work> {
-        let task = self.task(event.task)?;
-        if output != Output::Response {
-            return task.branch()?.work.get();
+    fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {
+        for message in messages {
+            if act == Act::Respond {
+                ledger.respond(message, self.respond(event));
+            } else if act == Act::Call
+                && let Some(branch) = self.task(event.task).and_then(|task| task.branch())
+            {
+                let work = branch.work.get().unwrap_or(Work::begun_by(message, event.time_ns));
+                branch.work.set(Some(work));
+                ledger.call(message, work);
+            }
         }
-        for task in task.lineage() {
-            let own = Answers::Socket(event.socket);
-            task.answers.update(|answers| if [Answers::None, own].contains(&answers) { own } else { Answers::Several });
-        }
-        task.branch()?.work.take()
-    }
-
-    fn begin(&mut self, event: &Event, work: Work) -> bool {
-        self.task(event.task).and_then(|task| task.branch()).map(|branch| branch.work.set(Some(work))).is_some()
-    }
-
-    fn note(&mut self, event: &Event) {
         if event.action == Action::Spawn {
             let task = match self.task(event.parent).cloned() {
                 Some(maker) if maker.depth >= DEPTH_MAX => maker,

@@ -2,7 +2,7 @@
 
 use reqpath_records::Name;
 
-use super::Work;
+use super::ledger::Work;
 use crate::recent::Recent;
 
 /// A rule that errs once in ten passes this many in a row one time in eight, and then fails within a few more.

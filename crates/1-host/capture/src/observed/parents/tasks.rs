@@ -1,25 +1,36 @@
-//! A task works for the request that it has read, or for that of the task that made it. That holds for Go's `net/http`,
-//! and for a Python server that makes a request's task as it reads the request, as uvicorn does.
+//! A task works for the request that it has read, or for that of the task that made it. That holds for Go's `net/http`
+//! and gRPC, and for a Python server that makes a request's task as it reads the request, as uvicorn does.
+
+use std::collections::VecDeque;
 
 use reqpath_probe::{Action, Event};
-use reqpath_records::{Rule, SpanId};
+use reqpath_records::Rule;
 
-use super::{Follow, Input, KEPT, Output, Work};
+use super::ledger::{Ledger, Work};
+use super::{Act, Follow, KEPT, Message};
 use crate::recent::Recent;
 
 pub(super) struct Tasks {
     rule: Rule,
-    works: Recent<u64, Option<Work>, KEPT>,
-    /// The requests that have no response yet. A task may outlive its own, and go on to work for others.
-    open: Recent<SpanId, (), KEPT>,
+    works: Recent<u64, Work, KEPT>,
+    /// The requests that a task has read together, and will make a task for in turn.
+    dealt: Recent<u64, VecDeque<Work>, 1024>,
     /// By socket, the work of the task that has handed its next call over.
     handed_over: Recent<u32, Option<Work>, KEPT>,
+    /// By socket and stream, whichever of the two has come first.
+    streams: Recent<[u32; 2], Half, KEPT>,
     just_read: Option<JustRead>,
+}
+
+enum Half {
+    Owned(Option<Work>),
+    Written(Message),
 }
 
 /// A request that the loop has read, and has not gone on from. The read itself may run in no task.
 struct JustRead {
     work: Work,
+    thread: u32,
     round: u32,
     /// The task that it is parsed in.
     parser: Option<u64>,
@@ -27,12 +38,64 @@ struct JustRead {
 
 impl Tasks {
     pub fn new(rule: Rule) -> Self {
-        let (works, open, handed_over) = Default::default();
-        Tasks { rule, works, open, handed_over, just_read: None }
+        let (works, dealt, handed_over, streams) = Default::default();
+        Tasks { rule, works, dealt, handed_over, streams, just_read: None }
     }
 
-    fn work_of(&mut self, event: &Event) -> Option<Work> {
-        self.works.get_mut(event.task)?.filter(|work| self.open.get(work.first).is_some())
+    /// A task may outlive its request, and go on to work for others.
+    fn work_of(&mut self, task: u64, ledger: &Ledger) -> Option<Work> {
+        self.works.get_mut(task).copied().filter(|work| ledger.is_open(work))
+    }
+
+    fn assign(&mut self, task: u64, work: Option<Work>) {
+        match work.filter(|_| task != 0) {
+            Some(work) => self.works.insert(task, work),
+            None => _ = self.works.remove(task),
+        }
+    }
+
+    fn take(&mut self, event: &Event, requests: &[Message]) {
+        let only = requests.first().filter(|_| requests.len() == 1).map(Work::of_request);
+        if self.rule == Rule::Context {
+            self.just_read = only.map(|work| JustRead { work, thread: event.thread, round: event.round, parser: None });
+        } else {
+            self.assign(event.task, only);
+            match only {
+                Some(_) => drop(self.dealt.remove(event.task)),
+                None => self.dealt.insert(event.task, requests.iter().map(Work::of_request).collect()),
+            }
+        }
+    }
+
+    /// A socket's own writer works for nobody, whoever made it.
+    fn write(&mut self, event: &Event, message: &Message, ledger: &Ledger) -> Option<Work> {
+        if let Some(Half::Owned(work)) = self.streams.remove([event.socket, message.stream]) {
+            return work;
+        }
+        let handed_over = self.handed_over.get_mut(event.socket).map(Option::take);
+        handed_over.unwrap_or_else(|| self.work_of(event.task, ledger))
+    }
+
+    fn spawn(&mut self, event: &Event, ledger: &Ledger) {
+        let has_gone_on = |read: &mut JustRead| {
+            read.thread == event.thread
+                && (read.round != event.round || *read.parser.get_or_insert(event.parent) != event.parent)
+        };
+        self.just_read.take_if(has_gone_on);
+        let read = self.just_read.as_ref().filter(|read| read.thread == event.thread).map(|read| read.work);
+        let work = read.or_else(|| self.dealt.get_mut(event.parent)?.pop_front());
+        let work = work.or_else(|| self.work_of(event.parent, ledger));
+        self.assign(event.task, work);
+    }
+
+    fn hand_over(&mut self, event: &Event, ledger: &mut Ledger) {
+        let (work, stream) = (self.work_of(event.task, ledger), [event.socket, event.seq]);
+        self.handed_over.insert(event.socket, work.filter(|_| event.seq == 0));
+        match self.streams.remove(stream) {
+            Some(Half::Written(call)) => work.into_iter().for_each(|work| ledger.call(&call, work)),
+            _ if event.seq != 0 => self.streams.insert(stream, Half::Owned(work)),
+            _ => {}
+        }
     }
 }
 
@@ -41,40 +104,24 @@ impl Follow for Tasks {
         self.rule
     }
 
-    fn read(&mut self, event: &Event, inputs: &[Input]) {
-        self.just_read = None;
-        if let [Input { work: Some(work), is_request: true, .. }, others @ ..] = inputs {
-            // Nothing shows when it goes on from the first of several.
-            let work = Some(*work).filter(|_| others.is_empty());
-            work.into_iter().for_each(|work| self.open.insert(work.first, ()));
-            if self.rule == Rule::Context {
-                self.just_read = work.map(|work| JustRead { work, round: event.round, parser: None });
-            } else if event.task != 0 {
-                self.works.insert(event.task, work);
+    fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {
+        match event.action {
+            Action::Spawn => return self.spawn(event, ledger),
+            Action::HandOver => return self.hand_over(event, ledger),
+            _ => _ = self.just_read.take_if(|read| read.thread == event.thread),
+        }
+        if act == Act::TakeRequests {
+            self.take(event, messages);
+        }
+        for message in messages.iter().filter(|_| event.action == Action::Write) {
+            match (act, self.write(event, message, ledger)) {
+                (Act::Respond, work) => ledger.respond(message, work),
+                (_, Some(work)) => ledger.call(message, work),
+                _ if message.stream != 0 => {
+                    self.streams.insert([event.socket, message.stream], Half::Written(*message))
+                }
+                _ => {}
             }
-        }
-    }
-
-    fn write(&mut self, event: &Event, output: Output) -> Option<Work> {
-        self.just_read = None;
-        // The socket's own writer works for nobody, whoever made it.
-        let handed_over = self.handed_over.get_mut(event.socket).map(Option::take);
-        let work = handed_over.unwrap_or_else(|| self.work_of(event))?;
-        if output == Output::Response {
-            self.open.remove(work.first);
-        }
-        Some(work)
-    }
-
-    fn note(&mut self, event: &Event) {
-        if event.action == Action::HandOver {
-            let work = self.work_of(event);
-            self.handed_over.insert(event.socket, work);
-        } else if event.action == Action::Spawn {
-            self.just_read
-                .take_if(|read| read.round != event.round || *read.parser.get_or_insert(event.parent) != event.parent);
-            let of_maker = || *self.works.get(event.parent)?;
-            self.works.insert(event.task, self.just_read.as_ref().map(|read| read.work).or_else(of_maker));
         }
     }
 }

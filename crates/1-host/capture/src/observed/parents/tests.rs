@@ -1,5 +1,7 @@
 use std::collections::BTreeMap;
 
+use reqpath_records::Name;
+
 use super::*;
 
 /// One process's doings. A request's id is a multiple of ten, and its calls have the next ones.
@@ -16,10 +18,16 @@ impl Story {
     }
 
     fn act(&mut self, action: Action, act: Act, id: u64) -> &mut Self {
-        self.now = Event { action, socket: id as u32, time_ns: self.now.time_ns + 1000, ..self.now };
-        let (instance, method) = (Instance::named("host", "web", "web-1"), Name::new(&format!("step {}", id % 10)));
-        let message = Message { id: SpanId(id), instance, method, seq: 0 };
-        self.parents.handle(&self.now, act, &[message], &mut |from, (to, _)| _ = self.links.insert(from.0, to.0));
+        self.act_together(action, act, id as u32, &[id])
+    }
+
+    fn act_together(&mut self, action: Action, act: Act, socket: u32, ids: &[u64]) -> &mut Self {
+        self.now = Event { action, socket, time_ns: self.now.time_ns + 1000, ..self.now };
+        let instance = Instance::named("host", "web", "web-1");
+        let method = |id: u64| Name::new(&format!("step {}", id % 10));
+        let message = |&id: &u64| Message { id: SpanId(id), instance, method: method(id), seq: 0, stream: 0 };
+        let link = &mut |from: SpanId, (to, _): Link| _ = self.links.entry(from.0).or_insert(to.0);
+        self.parents.handle(&self.now, act, &Vec::from_iter(ids.iter().map(message)), link);
         self
     }
 
@@ -60,7 +68,8 @@ impl Story {
             (base, self.links) = (self.now.time_ns as u64, BTreeMap::new());
             tell(self, base + 10, base + 20);
         }
-        self.links.iter().map(|(from, to)| [from - base, to - base]).collect()
+        self.parents.pause(self.now.time_ns, &mut |from, (to, _)| _ = self.links.entry(from.0).or_insert(to.0));
+        self.links.range(base..).filter(|(from, to)| from != to).map(|(from, to)| [from - base, to - base]).collect()
     }
 }
 
@@ -73,7 +82,7 @@ fn interleave(story: &mut Story, a: u64, b: u64) {
 fn a_loop_calls_for_what_it_read_last_once_that_has_proved_true() {
     let mut story = Story::of(Runtime::Unknown);
     assert!(story.repeat(5, interleave).is_empty());
-    assert_eq!(story.repeat(20, interleave), [[11, 10], [21, 20]]);
+    assert_eq!(story.repeat(40, interleave), [[11, 10], [21, 20]]);
 }
 
 #[test]
@@ -94,6 +103,26 @@ fn a_response_claims_the_call_that_a_timer_made() {
         story.round().write(b + 2).write(a + 2).round().read(a + 2).write(a).read(b + 2).write(b);
     });
     assert_eq!(links, [[10, 12], [11, 10], [20, 22], [21, 20]]);
+}
+
+#[test]
+fn calls_that_are_written_together_go_in_order_to_the_inputs_that_make_such_calls() {
+    let links = Story::of(Runtime::Unknown).repeat(200, |story, a, b| {
+        story.round().read(a).write(a + 1);
+        story.round().read(b).write(b + 1).read(a + 1).act_together(Action::Write, Act::Call, 7, &[a + 2]);
+        story.round().read(b + 1).read(a + 2).act_together(Action::Write, Act::Call, 7, &[b + 2, a + 3]);
+        story.round().act_together(Action::Read, Act::TakeReplies { are_whole: true }, 7, &[b + 2, a + 3]).write(a);
+        story.act_together(Action::Write, Act::Call, 7, &[b + 3]).round().read(b + 3).write(b);
+    });
+    assert_eq!(links, [[11, 10], [12, 10], [13, 10], [21, 20], [22, 20], [23, 20]]);
+}
+
+#[test]
+fn a_thread_that_is_handed_requests_calls_for_the_next_that_it_answers() {
+    let links = Story::of(Runtime::Unknown).repeat(20, |story, a, b| {
+        story.thread(1).read(a).read(b).thread(3).write(b + 1).thread(2).write(a + 1).write(a).thread(3).write(b);
+    });
+    assert_eq!(links, [[10, 11], [20, 21]]);
 }
 
 #[test]

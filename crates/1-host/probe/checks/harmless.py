@@ -1,0 +1,84 @@
+"""Checks that uprobes go only where they may, leave with their agent, and fail no request on the way."""
+
+import random
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from common import REQPATH, expect, read_spans, run_all
+from harness import sandbox
+from harness.sandbox import Process, wait_for
+from relays import Lab, served
+
+KILLS, AT_ONCE = 100, 4
+
+
+def has_uprobes(relay: Process) -> bool:
+    """Whether its code differs from its file's."""
+    with open(f"/proc/{relay.child.pid}/mem", "rb") as memory:
+        for words in map(str.split, Path(f"/proc/{relay.child.pid}/maps").read_text().splitlines()):
+            if words[1] == "r-xp" and Path(words[-1]).name.startswith(("relay", "python", "libpython")):
+                start, end = (int(address, 16) for address in words[0].split("-"))
+                memory.seek(start)
+                if not Path(words[-1]).read_bytes().startswith(memory.read(end - start), int(words[2], 16)):
+                    return True
+    return False
+
+
+def a_process_outside_the_namespace_is_left_alone(lab: Lab, relay: Process) -> None:
+    agent = lab.callee.start_agent(REQPATH, "--out", lab.folder / "spans.jsonl")
+    time.sleep(2)
+    expect(has_uprobes(relay), False, "uprobes")
+    agent.stop()
+    expect({span["service"] for span in read_spans(lab.folder / "spans.jsonl")}, {"world"}, "services")
+
+
+def a_rule_turns_probes_off(lab: Lab, relay: Process) -> None:
+    (rules := lab.folder / "rules.toml").write_text("[[service]]\nname = 'shy'\nport = 8000\nprobes = false\n")
+    agent = lab.relay.start_agent(REQPATH, "--out", lab.folder / "spans.jsonl", "--rules", rules)
+    time.sleep(3)
+    expect(has_uprobes(relay), False, "uprobes")
+    agent.stop()
+    spans = read_spans(lab.folder / "spans.jsonl")
+    found = {(span["service"], "start_lag_us" in span) for span in spans[len(spans) // 2 :]}
+    expect(found, {("shy", False)}, "services, and whether their spans had events")
+
+
+def agents_come_and_go(lab: Lab, relay: Process) -> str:
+    def live_and_die(number: int) -> bool:
+        agent = lab.relay.start_agent(REQPATH, "--out", lab.folder / f"{number}.jsonl", log=f"agent-{number}")
+        time.sleep(random.Random(number).uniform(0, 1))
+        had_uprobes = has_uprobes(relay)
+        agent.child.kill()
+        agent.child.wait()
+        return had_uprobes
+
+    # In waves, so that the uprobes come and go too.
+    with ThreadPoolExecutor(AT_ONCE) as pool:
+        waves = [range(first, first + AT_ONCE) for first in range(0, KILLS, AT_ONCE)]
+        probed = sum(sum(pool.map(live_and_die, wave)) for wave in waves)
+    expect(probed >= KILLS / 4, True, f"{probed} agents died with uprobes in place")
+    wait_for("the uprobes to go", lambda: not has_uprobes(relay), 10)
+    return f"{probed} of {KILLS} died with uprobes in place"
+
+
+def no_request_has_failed(users: Process) -> str:
+    users.child.terminate()
+    return f"{served(users)} served"
+
+
+def main() -> None:
+    sandbox.enter()
+    lab = Lab(sandbox.make_folder())
+    relay, users = lab.start(sys.argv[1], [], 20), lab.start_users(10, 3600, ["chain"])
+    run_all({
+        "another namespace": lambda: a_process_outside_the_namespace_is_left_alone(lab, relay),
+        "a rule": lambda: a_rule_turns_probes_off(lab, relay),
+        "starts and kills": lambda: agents_come_and_go(lab, relay),
+        "requests": lambda: no_request_has_failed(users),
+    })  # fmt: skip
+
+
+if __name__ == "__main__":
+    main()
