@@ -16,6 +16,7 @@ use crate::habits::{Conduct, Habits};
 use crate::hush::Hushes;
 use crate::losses::{Doubt, Losses, unseen_parent};
 use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Root, Spot, Standing, Verdict};
+use crate::parentless::ParentlessCalls;
 use crate::post::Post;
 use crate::reasons::Gap;
 use crate::shelf::{Answer, Held, Label, Marks, Shelf};
@@ -46,6 +47,7 @@ pub(crate) struct Gatherer {
     pub habits: Habits,
     pub losses: Losses,
     pub hushes: Hushes,
+    parentless: ParentlessCalls,
     sharing: Sharing,
     sweep_ns: Option<i64>,
     /// In a cluster, fragments stay until a receipt covers them: by host, their heads' ordinals and serial numbers.
@@ -132,6 +134,7 @@ impl Gatherer {
         let offset_ns = anchor.map_or_else(|| fleet.clocks.offset_ns(host, watermark_ns), |anchor| anchor.offset_ns);
         let uncovered = fleet.coverage.lapses.of(host);
         let has_hush = self.hushes.hear(linked, &self.habits, fleet);
+        self.parentless.hear(linked, fleet.now_ns);
         // A span ends before it arrives, whatever its clock says.
         let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
         let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
@@ -220,7 +223,8 @@ impl Gatherer {
         // A request has no link to be inferred, so its confidence travels in that place, with any call of another trace that it awaited.
         let (head, inference, calls) = match fragment {
             &Fragment::Request { ref request, ref calls, confidence } => {
-                let confidence = confidence * intact;
+                let confidence =
+                    intact * confidence.min(self.parentless.chance_of_none(request, calls.len(), &self.habits));
                 let shared = self.sharing.explain(request, calls).map(|awaited| awaited.as_runner_up(request.id));
                 let inference = || Inference { confidence, runners_up: shared.into_iter().collect() };
                 (request, (confidence < 1.0 || shared.is_some()).then(inference), &calls[..])
@@ -387,6 +391,7 @@ impl Gatherer {
                 self.advance(home, post);
             }
         }
+        self.parentless.sweep(fleet.now_ns);
         self.hushes.keep_only(|host| fleet.coverage.has_heard(host));
         let held_ns = self.shelf.first_swept_ns().unwrap_or(horizon_ns);
         post.encoder.sweep(horizon_ns, held_ns.saturating_sub(UNCLAIMED_NS_MAX));

@@ -26,6 +26,7 @@ mod losses;
 mod lost_calls;
 mod mail;
 mod pairing;
+mod parentless;
 mod placement;
 mod post;
 mod progress;

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use reqpath_assemble::Assembler;
 use reqpath_records::{
-    ClockAnchor, Endpoint, FormerClock, Fragment, HostProgress, Instance, KnownHost, Linked, MILLISECOND_NS, SECOND_NS,
-    Span, SpanId, Trace, Uncovered,
+    ClockAnchor, Endpoint, FormerClock, Fragment, HostProgress, Instance, KnownHost, Linked, MILLISECOND_NS,
+    Parentless, SECOND_NS, Span, SpanId, Trace, Uncovered,
 };
 
 use crate::cluster::Cluster;
@@ -416,5 +416,22 @@ fn a_call_through_a_nat_is_joined_though_one_side_has_only_its_verb() {
         let client = Span { method: "SELECT orders".into(), peer: "10.96.0.7:5432".parse().unwrap(), ..client };
         let fragments = vec![lone(client), request(Span { method: served.into(), ..server }, &[])];
         assert_eq!(assemble_inputs(shipped(fragments, |_| true)).len(), traces, "{served}");
+    }
+}
+
+#[test]
+fn a_request_that_is_short_of_a_call_is_not_sure_if_one_was_let_go_while_it_was_open() {
+    for why in [Parentless::NotFound, Parentless::NotRecorded] {
+        let [let_go, kept] = [9001, 9002].map(|number| call(number, 1, 200, 2001, 2002)[0]);
+        let long = |number, from_ms, calls: &[Span]| request(call(number, 250, 1, from_ms, 11_000)[1], calls);
+        let more = [
+            Fragment::Lone { call: let_go, why },
+            long(9003, 2000, &[]),
+            long(9004, 2000, &[kept]),
+            long(9005, 3000, &[]),
+        ];
+        let traces = assemble([visits(|_| 1), more.into()].concat());
+        let [short, whole, later] = [18_007, 18_009, 18_011].map(|id| trace_of(&traces, id).confidence.unwrap());
+        assert!(short < 0.5 && whole == 1.0 && later == 1.0, "{short}, {whole}, {later}");
     }
 }
