@@ -155,6 +155,18 @@ impl<'a> Scorer<'a> {
         Tally { spans, ..self.mark_all(from_ns, |said| said.stored) }
     }
 
+    /// Of the traces with a call that a recorded server answered, and has no record of. All behind that call is missing too.
+    fn roots_that_lack_a_callee(&self) -> FxHashSet<usize> {
+        let Key { spans, parents, roots, .. } = self.key;
+        let requests = || spans.iter().zip(parents).filter(|(span, _)| span.kind == Kind::Server);
+        let served: FxHashSet<Endpoint> = requests().map(|(span, _)| span.local).collect();
+        let joined: FxHashSet<usize> = requests().filter_map(|(_, &call)| call).collect();
+        let answered = spans.iter().enumerate().filter(|(_, it)| it.kind == Kind::Client && it.error == Some(false));
+        let lacking =
+            answered.filter(|(place, it)| !it.is_one_sided() && served.contains(&it.peer) && !joined.contains(place));
+        lacking.map(|(place, _)| roots[place]).collect()
+    }
+
     fn mark_all(mut self, from_ns: i64, is_sampled: fn(Said) -> bool) -> Tally {
         let mut marks = Marks { invaded: std::mem::take(&mut self.invaded), ..Marks::default() };
         let scored = (0..self.said.len()).filter(|&place| self.key.spans[place].start_ns >= from_ns);
@@ -173,10 +185,10 @@ impl<'a> Scorer<'a> {
         marks.whole.retain(|&root, _| is_sampled(self.said[root]));
         self.mark_failures(&mut marks);
         let is_exact = |root: &usize| marks.whole.get(root) != Some(&false) && !marks.invaded.contains(root);
-        let mut trace_claims = Claims::default();
+        let (mut trace_claims, lacking) = (Claims::default(), self.roots_that_lack_a_callee());
         for root in scored.filter(|&place| self.key.roots[place] == place) {
             if let Some(confidence) = self.said[root].trace_confidence {
-                trace_claims.add(confidence, is_exact(&root));
+                trace_claims.add(confidence, is_exact(&root) && !lacking.contains(&root));
             }
         }
         marks.totals.insert("traces marked complete", self.complete);

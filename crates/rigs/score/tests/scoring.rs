@@ -135,6 +135,18 @@ fn a_trace_that_holds_a_foreign_call_is_whole_but_not_exact() {
 }
 
 #[test]
+fn a_trace_that_is_sure_without_a_callee_that_answered_is_overrated() {
+    let mut traces = right_answer();
+    traces[1]["confidence"] = 1.into();
+    assert_eq!(score(traces.clone()).trace_calibration_error_percent, Some(0.0));
+    let dir = files(&SPANS, &traces);
+    let spans = dir.path().join("spans.jsonl");
+    std::fs::write(&spans, std::fs::read_to_string(&spans).unwrap().replace("10.0.0.2:2", "10.0.0.1:1")).unwrap();
+    let report = score_files(dir.path(), &dir.path().join("traces.jsonl"), 0.0).unwrap();
+    assert_eq!(report.trace_calibration_error_percent, Some(100.0));
+}
+
+#[test]
 fn shares_that_are_scored_apart_add_up_to_the_whole() {
     let mut sum = Tally::default();
     for share in [&SPANS[..3], &SPANS[3..]] {
