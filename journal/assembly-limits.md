@@ -1,5 +1,7 @@
 # The wrong answers that remain in assembly
 
+This is the state of `f070e7d`. [Declared coverage](coverage.md) supersedes it.
+
 A trace must be final in 10 s and never change, and 99% of prompt agents' requests must be complete. Where two worlds give a cluster the same input until
 the deadline, one whole and one damaged, it is wrong in one of them. Most limits in [docs/assembly.md](../docs/internals/assembly.md#limits) are such pairs. The others have a fix that
 was not built, and say so. Each test is expected to fail, and its name begins with `known_issue_`.

@@ -26,7 +26,7 @@ or **limit**, where two truths leave the same evidence.
 | 81 | A power loss or lost spool is not counted | limit | Counted up to the last sync; later spans leave no evidence, and lie in a gap. [Agents' runs](agent-runs.md) |
 | 82 | A reverted agent loses spans uncounted | said | `they_are_shown_as_unverified_if_the_agent_restarts_before_that_answer`. With a restore too it is a limit |
 | 83 | Stored spans are counted as lost | said | They are still in the sum, as `unverified_repeats` and no longer as missing: `copies_with_lost_answers_…` |
-| 95 | A prompt agent is called silent | right | `a_repeat_after_a_lost_checkpoint_…` for the status. With declared coverage, seeds 401,837 and 1,700,367 are plain tests |
+| 95 | A prompt agent is called silent | right | The status: `a_repeat_after_a_lost_checkpoint_…`. The reasons had [two other causes](seed-sweeps.md#the-nine) |
 | 104 | A late agent shows as prompt | right | `a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come`, and every batch now has an anchor |
 | 105 | A new host's first spans are misdated | right | `one_answer_dates_what_every_run_of_its_boot_has_cut` |
 | N34 | Kills of an agent leave spans uncounted | open | The ring opens first. On a starved machine 4 of 12 runs still fail, against 6 of 6; it needs a quiet one. [Figures](agent-runs.md#kills-n34) |
@@ -35,18 +35,18 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 92 | Uncounted and unusual losses pass as complete | open | |
-| 94 | Restarts leave a sure request without a call | open | |
-| 96 | A call after a restart passes for background work | open | |
-| 97 | A silent host passes as unmonitored | open | |
-| 98 | Whole traces are marked | open | |
-| 99 | A reason names an agent that died later | open | |
-| 100 | `caller_missing` denies a call through a NAT | open | |
-| 101 | Two hosts claim one address | open | |
-| 106 | A clock is set back within a file | open | |
-| Seeds | Nine of 5,000 seeds fail | open | |
-| N2 | A stalled connection parts traces | open | |
-| N6 | A trace behind a silent agent is rated exact | open | |
+| 92 | Uncounted and unusual losses pass as complete | limit | A declared loss lowers the confidence (`a_request_in_a_lossy_batch_is_as_sure_as_…`). [Unnoticed losses and hosts before their first contact](coverage.md#two-truths-with-the-same-evidence) leave no evidence |
+| 94 | Restarts leave a sure request without a call | open | Right where the call left first (`a_request_that_is_short_of_a_call_is_not_sure_…`). A matcher can still [overrate a request whose open rival vanishes later](seed-sweeps.md#the-nine) |
+| 96 | A call after a restart passes for background work | right | A declared run shows the briefest restart, and its aftermath lasts as long as such calls are known to be delayed. `restarts.rs` in `link` |
+| 97 | A silent host passes as unmonitored | right | `a_silent_host_that_is_put_behind_a_proven_address_is_not_missed`, `a_host_that_is_silent_for_minutes_is_not_missed_behind_a_virtual_ip`. A silent host that takes up new work is [a limit](coverage.md#two-truths-with-the-same-evidence) |
+| 98 | Whole traces are marked | said | Such a trace says that it is unknown, at half its confidence, and declared ranges spare it. Right for a new virtual IP (`the_first_calls_to_a_partly_monitored_address_are_complete`) |
+| 99 | A reason names an agent that died later | right | Checkpoints keep how far each host came. `a_new_process_does_not_doubt_a_host_that_died_later_than_the_call` |
+| 100 | `caller_missing` denies a call through a NAT | said | It says `peer_unproven`. `a_call_through_a_nat_before_its_hosts_first_contact_is_not_denied` |
+| 101 | Two hosts claim one address | right | `nor_is_that_of_one_that_is_silent_for_minutes`. After an hour of silence a host is forgotten |
+| 106 | A clock is set back within a file | said | Right for an excursion (`a_clock_that_is_far_off_for_some_seconds_spoils_no_others`). Repeated seconds with no other side [cannot be sorted](coverage.md#two-truths-with-the-same-evidence), and are marked |
+| Seeds | Nine of 5,000 seeds fail | open | [Traced](seed-sweeps.md#the-nine). One cause is left, under 94 |
+| N2 | A stalled connection parts traces | right | A view judges nothing until every seat has sent its stubs again. `moves.rs` in `assemble` stalls a link |
+| N6 | A trace behind a silent agent is rated exact | right | `a_trace_is_in_doubt_where_a_side_is_unknown_and_surely_not_exact_where_one_is_missing` |
 
 ## Waiting
 

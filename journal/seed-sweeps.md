@@ -11,7 +11,8 @@ The aim was 5,000 on one version of the code, with no failure. The last sweep ha
 | `f654eb2` | 43 from 620,000 | 194 from 3,300,000 | 48 from 10,001,000 | 3,300,018, 3,300,050, 3,300,106, 3,300,138 and 10,001,015 |
 | `5ea3ba6` | 30 from 100,000 | 400 from 1,100,000 | 200 from 10,100,000 | 10,100,011 and 10,100,093 |
 | `94fd5bf` | 300 from 200,000, and 700 from 300,000 | 300 from 1,200,000, 700 from 1,300,000 and 248 from 1,400,000 | 100 from 10,200,000, and 200 from 10,300,000 | 1,200,039, 1,300,575, 10,300,040, 10,300,089 and 10,300,136 |
-| `e7ad635` | 2,300 from 400,000 | 2,300 from 1,700,000 | 400 from 10,400,000 | The nine [below](#open) |
+| `e7ad635` | 2,300 from 400,000 | 2,300 from 1,700,000 | 400 from 10,400,000 | The nine [below](#the-nine) |
+| Declared coverage, under the strict judge | 44 from 700,000 | 100 from 2,000,000, and 53 from 5,000,000 | 30 from 10,000,016 | None |
 
 | Seed | Cause | State |
 | --- | --- | --- |
@@ -33,15 +34,20 @@ The aim was 5,000 on one version of the code, with no failure. The last sweep ha
 | 10,300,040 and 10,300,136 | [The ordeal's](bugs/ordeals-that-expected-too-much.md) | Mended |
 | 1,500,024 | [A call went to a request that vanished, just before a hand-over](bugs/call-given-to-a-vanished-request.md#across-a-hand-over) | Mended |
 
-Seeds that strike nodes print untrue reasons, and do not fail by them. 620,023 and 3,300,169 were such. About 2% of the runs on `94fd5bf` printed one. [The commonest causes](bugs/untrue-reasons-after-node-faults.md) are mended.
+Until `f070e7d`, seeds that struck nodes printed untrue reasons, and did not fail by them. 620,023 and 3,300,169 were such. About 2% of the runs on `94fd5bf` printed one. [The commonest causes](bugs/untrue-reasons-after-node-faults.md) are mended.
 
-## Open
+## The nine
 
-None of these was traced to its cause, and no fix was tried. All nine also fail before the fixes for short cuts. None lost, doubled or changed a span. Another 40 lines of that sweep printed an untrue reason.
+A seed replays only on its own code, so they were traced on `f070e7d` and `e7ad635`, with the agents' restarts and the marked traces printed. The first guesses went by the faults that
+each seed had drawn, and most were wrong: only one needed its agent's restart, and neither the reused address nor the emptied spool mattered.
 
-| Seeds | What the checker found | Expected to fail |
+| Seeds | Cause | Now |
 | --- | --- | --- |
-| 1,700,076, 1,700,462, 1,701,732, 1,701,762 and 1,701,816 | One to six times, a complete and sure request lacks a call that the matcher let go. All five restart an agent repeatedly | `known_issue_no_request_is_sure_without_its_call_beside_an_agents_restart` |
-| 401,837 and 1,700,367 | One trace calls a prompt agent silent, beside an emptied spool or a reused address | `known_issue_no_prompt_agent_is_called_silent_beside_a_reused_address` |
-| 1,701,265 | One status shows an agent that is behind as prompt, after restarts and a cut | `known_issue_an_agent_that_restarts_in_a_cut_is_not_shown_as_prompt` |
-| 10,400,372 | After an override on a lossy network, a running node says that it was removed, and the audit never gets its status. The ordeal may expect too much | `known_issue_an_override_on_a_lossy_network_leaves_every_running_node_serving` |
+| 1,700,076, 1,701,732, 1,701,762 and 1,701,816 | Among 45 open requests of 22 s, the matcher let a request's first call go as `parent_not_found`. It doubted only the requests that left at that moment, so the true parent was rated over 0.99 when it left. In two of them that host never restarted often | Assembly remembers such calls, and doubts a request around one that is short of a call. `a_request_that_is_short_of_a_call_is_not_sure_if_one_was_let_go_while_it_was_open` |
+| 1,700,462 | A request answered 175 µs after its call, and left at 0.989 because an open rival had outbid it. The rival then vanished in a restart | **Open.** The request is final before the rival's loss is known, so only its matcher can rate it lower |
+| 1,700,367 | An agent died with a long request open, whose early call its linker still held. The callee stopped waiting once that host was silent, and blamed it for a call that it had shipped | A side that has ended is waited for. `a_callee_waits_for_a_call_that_a_dead_agents_linker_still_holds` |
+| 401,837 | A call through a NAT had no callee, and a replica's agent stopped just after it. The margin around that stop covered the call | `a_replica_whose_agent_stopped_just_after_a_call_is_not_blamed_for_it` |
+| 1,701,265 | The status had the host's watermark 3 s beyond any that it had sent, at the time of its last shipment. That is what a watermark from the future was cut down to. Which anchor put it there was not traced | `a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come` |
+| 10,400,372 | An override on a lossy network took a running node for dead | `a_running_node_that_an_override_takes_for_dead_joins_again_by_itself` |
+
+The seeds stay as plain tests. `coverage.rs` in the fault tests aims the same faults at every host in turn, so that no change of scheduling moves them out of reach.
