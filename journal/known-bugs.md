@@ -104,8 +104,8 @@ or **limit**, where two truths leave the same evidence.
 | 114 | A request is sure without its unread call | open | |
 | 115 | Whole traces are unsure beside unread calls | open | |
 | 121 | A failed handshake gives no span | right | The client has a failed call with its reason. `a_failed_handshake_is_a_failed_call_with_its_reason` |
-| 122 | Errors in TLS keep the all-clear | open | |
-| 123 | A change of size passes for failure | open | |
+| 122 | Errors in TLS keep the all-clear | said | Calls that an unread service leaves out withhold the all-clear. `hidden_errors_of_a_usual_size_get_no_all_clear`, `a_rare_routes_errors_behind_tls_get_no_all_clear`. An error with the usual size, time and calls is a limit |
+| 123 | A change of size passes for failure | said | Sizes alone withhold the all-clear and accuse nobody. `a_new_field_behind_tls_accuses_nobody` |
 | 131 | False spans on old TLS connections; guessed owners | limit; open | Even overlaps have a twin with the same records: [unread-traffic.md](unread-traffic.md) |
 | 132 | Tickets and certificates are misread | limit | Each has a twin with the same records: [unread-traffic.md](unread-traffic.md) |
 | 138 | Goodbyes are misread | right; says so | `a_databases_last_word_is_no_call_if_the_close_is_slow`. A connection's first request of two bytes leaves a mark, and later ones are calls: `requests_of_two_bytes_are_calls_once_one_has_proved_to_be_no_goodbye` |
@@ -133,19 +133,19 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 119 | A caller's own errors are charged to its callee | open | |
-| 120 | A machine that is short of CPU | open | |
-| 124 | Stalls keep the all-clear | open | |
-| 125 | One caller's bad queries name the database | open | |
-| 126 | A new job's heavy queries name the database | open | |
-| 127 | A scanner withholds the all-clear | open | |
-| 128 | A healthy mixed route is called slow | open | |
-| 129 | A store's lost files are charged to its caller | open | |
-| N25 | A slow statement is charged to the network | open | |
-| N26 | A healthy worker is named for PHP's failures | open | |
-| N27 | Failures are put on an unharmed cache | open | |
-| N28 | Pages disagree or mislead | open | |
-| N29 | Jaeger's v3 routes and exports | open | |
+| 119 | A caller's own errors are charged to its callee | said | A breaker leaves the same records, so the verdict hedges and names both. `errors_before_the_call_to_a_callee_that_fails_often_have_both_as_rivals`; [one-verdict.md](one-verdict.md) |
+| 120 | A machine that is short of CPU | said | Hedged whenever most other services slow down at all. `a_process_that_starves_while_others_hardly_slow_is_not_named_surely`. If they do not, only a host's own wait for cores could tell, and agents do not report it |
+| 124 | Stalls keep the all-clear | right | Pauses are counted from their traces. `two_separate_stalls_get_no_all_clear` |
+| 125 | One caller's bad queries name the database | limit | A lost table leaves the same records; the verdict hedges and names both. `a_database_that_fails_one_caller_alone_has_it_as_a_rival` |
+| 126 | A new job's heavy queries name the database | said | Nobody is accused, and the headline names the new route. `a_new_entrys_heavy_queries_name_nobody_unless_it_takes_anothers_users` |
+| 127 | A scanner withholds the all-clear | limit | An expired certificate leaves the same records; the headline gives both. `a_scanner_that_began_before_a_dip_accuses_nobody_and_is_allowed_for` |
+| 128 | A healthy mixed route is called slow | said | `a_short_history_does_not_make_a_route_with_cache_misses_slow` |
+| 129 | A store's lost files are charged to its caller | said | While other requests survive the same rejection, the confidence is halved. `a_few_lost_files_among_many_harmless_rejections_do_not_name_the_caller` |
+| N25 | A slow statement is charged to the network | right | `a_statement_that_takes_as_long_as_a_retransmission_is_the_databases` |
+| N26 | A healthy worker is named for PHP's failures | right | Blame no longer leaps to a service that no request is seen to reach. `a_proxy_is_not_sure_to_be_at_fault_for_what_it_passes_on_unseen` |
+| N27 | Failures are put on an unharmed cache | right | `a_callee_of_other_routes_does_not_explain_a_routes_own_errors`, `usual_errors_stay_with_a_service_whose_database_slows_down`. Not yet run again at full size |
+| N28 | Pages disagree or mislead | right | `agreement.test.js`, and additions to `health`, `large` and `trace.test.js` |
+| N29 | Jaeger's v3 routes and exports | right | `v3_warns_of_an_incomplete_trace_and_refuses_what_it_would_ignore`. `shares` is not stored, and the reference now says so |
 
 ## Checks
 

@@ -101,7 +101,7 @@ async fn once_started(State(front): State<Arc<Front>>, request: Request) -> Resp
     match front.started() {
         Ok((_, routes)) => routes.clone().oneshot(request).await.into_response(),
         Err((_, cause)) if request.uri().path().starts_with("/api/v1/") => Problem::unavailable(cause).into_response(),
-        Err(waiting) => waiting.into_response(),
+        Err(waiting) => reqpath_api::ui().fallback(async || waiting).oneshot(request).await.into_response(),
     }
 }
 

@@ -10,6 +10,7 @@ const STRIDE: u64 = 13;
 /// Less than this may be calls that were linked wrongly.
 const CALLS_MIN: f32 = 3.0;
 const SHARE_MIN: f32 = 0.05;
+const MOST_SHARE: f32 = 0.8;
 /// It takes this many answers to know their sizes.
 const SIZES_MIN: f32 = 12.0;
 const REQUESTS_REMEMBERED: f32 = 256.0;
@@ -87,6 +88,14 @@ impl Custom {
     /// Whether they go well with this rejection.
     pub fn expects(&self, request: &Span, call: &Span) -> bool {
         self.has(request, Feature::Answer(call.method, call.status))
+    }
+
+    /// Whether most of them get this rejection, so that it sets no failed request apart.
+    pub fn mostly_gets(&self, request: &Span, call: &Span) -> bool {
+        let answer = Feature::Answer(call.method, call.status);
+        self.counts
+            .get(&operation(request))
+            .is_some_and(|it| it.calls.get(&answer) >= Some(&(MOST_SHARE * it.requests)))
     }
 
     /// Whether the call went well on its face, but none of about its answer's size is known from such requests.

@@ -36,6 +36,7 @@ struct Pace {
     gaps: f32,
     gap_mean: f32,
     survived_in_a_row: u32,
+    failed_in_a_row: u32,
     /// As it was when requests last kept surviving.
     usual_gap: Option<f32>,
     /// A long mean of `gap_mean` while requests kept surviving. A few survivors in an incident barely move it.
@@ -70,6 +71,13 @@ impl Rejections {
         pace.is_some_and(|pace| pace.usual_gap.is_some_and(|usual| usual <= RISEN_FACTOR * pace.gap_mean))
     }
 
+    /// Whether it used to be harmless, and some requests still survive it. Those that fail on it may have met another sort.
+    pub fn is_still_survived(&self, request: &Span, call: &Span) -> bool {
+        self.paces
+            .get(&key(request, call))
+            .is_some_and(|pace| pace.usual_gap.is_some() && pace.failed_in_a_row <= SURVIVED_MIN)
+    }
+
     /// Whether it comes clearly more often than while it was harmless. The added ones may then be of another sort.
     pub fn has_risen(&self, request: &Span, call: &Span) -> bool {
         self.paces.get(&key(request, call)).is_some_and(|pace| pace.harmless_gap_mean > DOUBTED_FACTOR * pace.gap_mean)
@@ -92,6 +100,7 @@ impl Pace {
         self.gap_mean += ((trace - self.last_trace) as f32 - self.gap_mean) / self.gaps;
         self.last_trace = trace;
         self.survived_in_a_row = if request.failed() { 0 } else { self.survived_in_a_row.saturating_add(1) };
+        self.failed_in_a_row = if request.failed() { self.failed_in_a_row.saturating_add(1) } else { 0 };
         if self.survived_in_a_row >= SURVIVED_MIN {
             self.harmless_gaps = (self.harmless_gaps + 1.0).min(HARMLESS_GAPS_REMEMBERED);
             self.harmless_gap_mean += (self.gap_mean - self.harmless_gap_mean) / self.harmless_gaps;

@@ -122,8 +122,13 @@ impl Walker {
                     "bad_gateway"
                 }
                 Err("own_error") => {
-                    let has_risen = |call| self.experience.rejections.has_risen(span, tree.span(call));
-                    let is_rejected = matches!(odd, Some((_, "rejected"))) || tree.last_calls(at).any(has_risen);
+                    let Experience { rejections, custom, .. } = &self.experience;
+                    let may_differ = |call| {
+                        rejections.has_risen(span, call)
+                            || rejections.is_still_survived(span, call) && !custom.mostly_gets(span, call)
+                    };
+                    let is_rejected = matches!(odd, Some((_, "rejected")))
+                        || tree.last_calls(at).any(|call| may_differ(tree.span(call)));
                     let rival = if awaited.is_some() || is_rejected { AFTER_HIDDEN } else { 1.0 };
                     confidence *= rival * self.experience.note_own_error(span);
                     "own_error"

@@ -38,6 +38,11 @@ pub fn router_without_cluster(traces: Arc<dyn Traces>) -> Router {
     routes(Sources::new(traces, None))
 }
 
+/// Only the UI's files, for a node that cannot answer yet. Its pages then say why, and try again.
+pub fn ui() -> Router {
+    assets::routes()
+}
+
 fn routes(sources: Sources) -> Router {
     let sources = Arc::new(sources);
     Router::new()

@@ -118,6 +118,8 @@ pub(crate) async fn in_time<T>(answer: impl Future<Output = Result<T, String>>) 
 #[derive(Clone, Default)]
 pub(crate) struct Pulse {
     pub now_ns: i64,
+    /// There are agents, and all are stopped or silent.
+    pub has_only_absent_agents: bool,
     late_by_ms: Vec<u64>,
     silent_for_ms: Vec<u64>,
     /// When a host's agent captured nothing, and when one was stopped or silent and not yet taken to be retired.
@@ -177,7 +179,8 @@ impl Pulse {
         };
         let now_ms = status.now_ns / MILLISECOND_NS;
         let gone = status.agents.iter().filter(|it| matches!(it.state, AgentState::Stopped | AgentState::Silent));
-        let absences = gone.map(|agent| {
+        let has_only_absent_agents = gone.clone().count() == status.agents.len().max(1);
+        let absences = gone.filter(|agent| !agent.retired).map(|agent| {
             let since_ms = now_ms - agent.lag_ms as i64;
             (agent.host, agent.state, Period { since_ms, until_ms: now_ms.min(since_ms + RETIRED_AFTER_MS) })
         });
@@ -188,6 +191,7 @@ impl Pulse {
             gaps: periods(|agent| &agent.gaps),
             losses: periods(|agent| &agent.losses),
             absences: absences.collect(),
+            has_only_absent_agents,
             now_ns: status.now_ns,
             late_by_ms: lags_ms(AgentState::Late),
             silent_for_ms: lags_ms(AgentState::Silent),

@@ -1,264 +1,251 @@
-//! How a flow of spans differs between a symptom's hot steps and its calm ones.
+//! The one test of change.
+//!
+//! Every question has the same form: is there more of some amount for each unit of exposure than there was? Failures for each
+//! request, calls for each second and time for each span are such measures. The test is the likelihood ratio of two Poisson
+//! rates, so a short or lucky baseline proves little. Time comes in lumps, and is counted in those: one long pause is one event.
 
-use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS};
+use reqpath_store::figures::Durations;
 
-use crate::flow::Flow;
-use crate::steps::Contrast;
-use crate::{Durations, Evidence, Figures, Steps, Trouble, is_probe, is_web};
+use crate::scale::*;
+use crate::{Steps, Timeline};
 
-/// A difference counts at this many standard deviations. It is high because many flows each have their chance.
-pub(crate) const DEVIATIONS: f64 = 4.0;
-/// Few spans say little of their spread, so it is taken to be at least this share of their mean.
-const SPREAD_SHARE_MIN: f64 = 0.5;
-const STALL_NS: f64 = 4.0 * SECOND_NS as f64;
-/// With nothing to compare with, trouble counts if it has hit this share of spans.
-const PLAIN_SHARE_MIN: f64 = 0.5;
-/// A count has risen at this many times the earlier rate, if chance cannot explain it.
-const RISEN_FACTOR: f64 = 2.0;
-/// A size of answer is new if it has become this many times as common, among enough earlier answers.
-const NEW_SIZE_FACTOR: f64 = 4.0;
-const SIZES_MIN: f64 = 12.0;
-/// An entry passes its requests on if it makes this many calls for each.
-const PASSED_ON_MIN: f64 = 0.8;
-const SLOWER_FACTOR: f64 = 2.0;
-const SLOWER_NS_MIN: f64 = 50.0 * MILLISECOND_NS as f64;
-const SLOWER_SPANS_MIN: f64 = 5.0;
-
-pub(crate) const BROKEN: [Trouble; 7] = {
-    use Trouble::*;
-    [Error, Throttled, Refused, Unreachable, Dropped, GaveUp, NoEnd]
-};
-
-pub(crate) struct Change<'a> {
-    pub flow: &'a Flow,
-    pub contrast: Contrast,
-    pub now: Figures,
-    /// The calm steps, less any in which this flow had another trouble.
-    pub usual_steps: Steps,
-    pub usual: Figures,
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Sample {
+    pub amount: f64,
+    pub exposure: f64,
+    /// If the amount is time: the spans that it is taken from.
+    pub spans: Durations,
 }
 
-/// The time that the hot steps' spans took beyond what is usual for their methods.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Delay {
-    pub added_ns: f64,
-    pub usual_ns: f64,
-    /// The method with the largest part.
-    pub method: Option<Name>,
+/// One sample for each step.
+pub(crate) struct Measure(Vec<Sample>);
+
+/// When something showed, and the baseline that it is held against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Contrast {
+    pub hot: Steps,
+    pub calm: Steps,
 }
 
-impl Delay {
+/// A measure in the two parts of a contrast.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Change {
+    pub now: Sample,
+    pub usual: Sample,
+}
+
+impl Sample {
+    pub fn count(amount: f64, exposure: f64) -> Self {
+        Sample { amount: amount.max(0.0), exposure, spans: Durations::default() }
+    }
+
+    pub fn rate(&self) -> f64 {
+        if self.exposure > 0.0 { self.amount / self.exposure } else { 0.0 }
+    }
+
+    /// The size of one event. Few spans say little of their spread, so it is at least that of half their mean.
+    fn lump(&self) -> f64 {
+        let mean_ns = self.spans.mean_ns().max(1.0);
+        (self.spans.variance() / mean_ns).max(self.rate().min(mean_ns) / 4.0).max(1.0)
+    }
+}
+
+impl Change {
+    /// What there would be now at the usual rate.
+    pub fn expected(&self) -> f64 {
+        self.now.exposure * self.usual.rate()
+    }
+
+    /// Zero if there is no baseline.
+    pub fn excess(&self) -> f64 {
+        if self.usual.exposure > 0.0 { self.now.amount - self.expected() } else { 0.0 }
+    }
+
     pub fn factor(&self) -> f64 {
-        1.0 + self.added_ns / self.usual_ns.max(1.0)
-    }
-}
-
-/// By how many standard deviations a mean has risen by this much.
-pub(crate) fn deviations(rise_ns: f64, mean_ns: f64, now: &Durations, usual: &Durations) -> f64 {
-    let variance = now.variance().max(usual.variance()).max((SPREAD_SHARE_MIN * mean_ns).powi(2));
-    rise_ns / (variance / now.count.max(1.0) + usual.variance() / usual.count.max(1.0)).sqrt().max(1.0)
-}
-
-/// Whether the spans that went well take so much longer that users would notice, and chance cannot explain it.
-pub(crate) fn is_far_slower(now: &Figures, usual: &Figures) -> bool {
-    let ((count, mean_ns), (usual_count, usual_ns)) = (now.served(), usual.served());
-    count.min(usual_count) >= SLOWER_SPANS_MIN
-        && mean_ns >= (SLOWER_FACTOR * usual_ns).max(usual_ns + SLOWER_NS_MIN)
-        && deviations(mean_ns - usual_ns, usual_ns, &now.durations, &usual.durations) >= DEVIATIONS
-}
-
-/// Whether a count is too far above what was expected to be chance.
-pub(crate) fn is_beyond(count: f64, expected: f64) -> bool {
-    count >= 2.0 * expected + DEVIATIONS * expected.sqrt()
-}
-
-/// The earlier count is a matter of chance too. If nothing changed, each event of both times fell into the later one
-/// with a probability that only their sizes, in seconds or spans, decide.
-pub(crate) fn is_a_rise([seen, earlier]: [f64; 2], [size, earlier_size]: [f64; 2], deviations: f64) -> bool {
-    let (both, chance) = (seen + earlier, size / (size + earlier_size));
-    seen / size > earlier / earlier_size * RISEN_FACTOR
-        && seen > both * chance + deviations * (both * chance * (1.0 - chance)).sqrt()
-}
-
-fn lower_third(values: impl Iterator<Item = f64>) -> f64 {
-    let mut values: Vec<f64> = values.collect();
-    values.sort_by(f64::total_cmp);
-    values.get(values.len() / 3).copied().unwrap_or(0.0)
-}
-
-impl<'a> Change<'a> {
-    pub fn new(flow: &'a Flow, contrast: Contrast) -> Self {
-        let active = contrast.calm.filter(|step| flow.steps[step].spans > 0.0);
-        let mean_ns = |step: usize| flow.steps[step].durations.mean_ns();
-        let broken = |step: usize| flow.steps[step].troubled(&BROKEN).spans;
-        let typical_ns = lower_third(active.iter().map(mean_ns));
-        let broken_share = lower_third(contrast.calm.iter().map(|step| broken(step) / flow.steps[step].spans.max(1.0)));
-        let usual_steps = active.filter(|step| {
-            mean_ns(step) <= 3.0 * typical_ns && !is_beyond(broken(step), 1.0 + broken_share * flow.steps[step].spans)
-        });
-        Change { flow, contrast, now: flow.over(contrast.hot), usual_steps, usual: flow.over(usual_steps) }
+        if self.excess() == 0.0 { 1.0 } else { self.now.amount / self.expected() }
     }
 
-    /// The spans with these troubles beyond their usual share, if chance cannot explain them.
-    pub fn excess(&self, kinds: &[Trouble]) -> f64 {
-        let now = &self.now;
-        let count = now.troubled(kinds).spans;
-        if self.contrast.calm.is_empty() {
-            return if count >= PLAIN_SHARE_MIN * now.spans { count } else { 0.0 };
+    /// How far the change is beyond chance. A fall is negative.
+    pub fn deviations(&self) -> f64 {
+        let Change { now, usual } = self;
+        if now.exposure <= 0.0 || usual.exposure <= 0.0 {
+            return 0.0;
         }
-        let expected = now.spans * self.usual.troubled(kinds).spans / self.usual.spans.max(1.0);
-        let has_risen = is_beyond(count, expected) || expected > DEVIATIONS.powi(2) && count > 1.5 * expected;
-        if has_risen { count - expected } else { 0.0 }
+        let rate = (now.amount + usual.amount) / (now.exposure + usual.exposure);
+        let surprise = |it: &Sample| if it.amount > 0.0 { it.amount * (it.rate() / rate).ln() } else { 0.0 };
+        let deviance = 2.0 * (surprise(now) + surprise(usual)) / now.lump().max(usual.lump());
+        deviance.max(0.0).sqrt().copysign(self.excess())
     }
 
-    /// Whether these troubles have risen by more than a small or lucky sample of usual spans can explain.
-    pub fn has_surely_risen(&self, kinds: &[Trouble]) -> bool {
-        let both = [&self.now, &self.usual];
-        is_a_rise(both.map(|it| it.troubled(kinds).spans), both.map(|it| it.spans), DEVIATIONS)
+    pub fn rose(&self, factor: f64, deviations: f64) -> bool {
+        self.factor() >= factor && self.deviations() >= deviations
     }
 
-    /// The same with the steps that led up to the hot ones, since spans are filed by when their request began.
-    pub fn since_onset(&self) -> Change<'a> {
-        let hot = self.contrast.since_onset();
-        let earlier = Some(self.usual_steps - hot).filter(|steps| !steps.is_empty());
-        let hot = if earlier.is_some() { hot } else { hot - self.usual_steps };
-        let usual_steps = earlier.unwrap_or(self.usual_steps);
-        let (now, usual) = (self.flow.over(hot), self.flow.over(usual_steps));
-        Change { flow: self.flow, contrast: Contrast { hot, ..self.contrast }, now, usual_steps, usual }
+    /// Whether it has lost this share.
+    pub fn fell(&self, share: f64, deviations: f64) -> bool {
+        self.factor() <= 1.0 - share && self.deviations() <= -deviations
     }
 
-    /// Like the delay, whether or not it may be chance.
-    pub fn rise_ns(&self) -> f64 {
-        let known = self.durations().filter(|(_, _, usual)| usual.count > 0.0);
-        known.map(|(_, now, usual)| now.ns - now.count * usual.mean_ns()).sum()
+    /// The excess, where a change at just this time is suspected already. What never happened before needs no more proof.
+    pub fn gain(&self) -> f64 {
+        if self.is_unprecedented() || self.rose(RISEN, HINT) { self.excess() } else { 0.0 }
     }
 
-    /// Each method's, now and usually.
-    fn durations(&self) -> impl Iterator<Item = (Name, Durations, Durations)> {
-        self.flow.series.iter().filter(|series| !series.is_patient).map(|series| {
-            let sum = |steps: Steps| Figures::sum(steps.iter().map(|step| &series.steps[step])).durations;
-            (series.method, sum(self.contrast.hot), sum(self.usual_steps))
+    /// For time: a few lumps, each far longer than any before, as when a lock holds every connection of a small pool.
+    pub fn is_unprecedented(&self) -> bool {
+        let lump = self.now.lump();
+        self.usual.amount == 0.0
+            || lump * TENTH > self.usual.lump() && self.excess() >= MOST * FEW * lump && self.factor() >= FAR
+    }
+
+    /// The same for what is missing.
+    pub fn loss(&self) -> f64 {
+        if self.fell(SLIGHT, LIKELY) { -self.excess() } else { 0.0 }
+    }
+}
+
+impl FromIterator<Sample> for Measure {
+    fn from_iter<I: IntoIterator<Item = Sample>>(samples: I) -> Self {
+        Measure(Vec::from_iter(samples))
+    }
+}
+
+impl Measure {
+    pub fn of(amounts: &[f64], exposures: &[f64]) -> Self {
+        amounts.iter().zip(exposures).map(|(&amount, &exposure)| Sample::count(amount, exposure)).collect()
+    }
+
+    pub fn at(&self, step: usize) -> Sample {
+        self.0.get(step).copied().unwrap_or_default()
+    }
+
+    pub fn over(&self, steps: Steps) -> Sample {
+        steps.iter().map(|step| self.at(step)).fold(Sample::default(), |mut sum, more| {
+            sum.spans += more.spans;
+            Sample { amount: sum.amount + more.amount, exposure: sum.exposure + more.exposure, ..sum }
         })
     }
 
-    /// Methods whose change may be chance count as unchanged.
-    pub fn delay(&self) -> Delay {
-        let (mut delay, mut largest_ns) = (Delay::default(), 0.0);
-        for (method, now, usual) in self.durations() {
-            let rise_ns = now.mean_ns() - usual.mean_ns();
-            delay.usual_ns += now.count * usual.mean_ns();
-            // A few spans that hold every connection for seconds are no chance, however they widen the spread.
-            let is_stalled = rise_ns * now.count >= STALL_NS
-                && rise_ns >= 3.0 * usual.mean_ns()
-                && rise_ns * now.count.sqrt() >= DEVIATIONS.powi(2) * usual.variance().sqrt();
-            if usual.count > 0.0 && (is_stalled || deviations(rise_ns, now.mean_ns(), &now, &usual) >= DEVIATIONS) {
-                delay.added_ns += rise_ns * now.count;
-                if rise_ns * now.count > largest_ns {
-                    (largest_ns, delay.method) = (rise_ns * now.count, Some(method));
-                }
+    pub fn change(&self, Contrast { hot, calm }: Contrast) -> Change {
+        Change { now: self.over(hot), usual: self.over(calm) }
+    }
+
+    /// The same without those calm steps in which this measure was high, as in a cold start or an earlier incident.
+    pub fn rise(&self, contrast: Contrast) -> Change {
+        self.change(Contrast { calm: contrast.calm - self.high(contrast.calm, contrast.calm, DOUBLED), ..contrast })
+    }
+
+    /// Those of some steps that stand above the baseline. That grows from the lowest of `sound`, since trouble may fill the rest.
+    pub fn high(&self, steps: Steps, sound: Steps, factor: f64) -> Steps {
+        let (sound, mut high) = (sound.filter(|step| self.at(step).exposure > 0.0), Steps::default());
+        if steps.iter().all(|step| self.at(step).amount == 0.0) {
+            return high;
+        }
+        let mut lowest = Vec::from_iter(sound.iter());
+        lowest.sort_by(|&a, &b| self.at(a).rate().total_cmp(&self.at(b).rate()));
+        let mut wanted = (TENTH * self.over(sound).exposure).max(MANY);
+        let is_needed = |&step: &usize| (wanted > 0.0, wanted -= self.at(step).exposure).0;
+        let mut calm: Steps = lowest.into_iter().take_while(is_needed).collect();
+        for _ in 0..sound.len() {
+            let usual = self.over(calm);
+            high = steps.filter(|step| {
+                let change = Change { now: self.at(step), usual };
+                // A few very long spans prove nothing, but are not usual either.
+                change.rose(factor, LIKELY) || change.now.spans.count > 0.0 && change.factor() >= FAR * factor
+            });
+            if std::mem::replace(&mut calm, sound - high) == calm {
+                break;
             }
         }
-        delay
+        high
     }
 
-    /// The usual steps' spans of some methods.
-    pub fn usual_of(&self, is_wanted: fn(Name) -> bool) -> f64 {
-        let wanted = self.flow.series.iter().filter(|series| is_wanted(series.method));
-        wanted.flat_map(|series| self.usual_steps.iter().map(|step| series.steps[step].spans)).sum()
+    /// When in the period it was clearly higher by this factor, if it was.
+    pub fn spell(&self, timeline: &Timeline, factor: f64) -> Option<Contrast> {
+        self.spell_without(Steps::default(), timeline, factor)
     }
 
-    /// The spans to be expected in the hot steps, if they kept in proportion to something else.
-    pub fn expected(&self, per_step: &[f64]) -> f64 {
-        self.usual.spans * self.contrast.hot.sum(per_step) / self.usual_steps.sum(per_step).max(1e-9)
+    /// The same, with some steps that are no baseline. Hours ago the load was another, so against those it takes more.
+    pub fn spell_without(&self, unsound: Steps, timeline: &Timeline, factor: f64) -> Option<Contrast> {
+        let older = timeline.recent().before(timeline.all().last()?);
+        [(older, factor), (timeline.distant, DOUBLED * factor)].into_iter().find_map(|(baseline, factor)| {
+            let steps = (timeline.recent() | baseline).filter(|step| self.at(step).exposure > 0.0);
+            let sound = Some((steps & baseline) - unsound).filter(|sound| !sound.is_empty())?;
+            let high = self.high(steps, sound, factor);
+            let usual = steps - unsound - high;
+            // What began high and came down was warming up.
+            let period = (steps & timeline.period).after(usual.first()?);
+            let ends = period.iter().map(|onset| period - period.before(onset)).chain([Steps::default()]);
+            let contrasts = ends.filter_map(|end| Contrast::around(end | high & period, usual, timeline));
+            let changes = contrasts.map(|it| (it, self.change(it))).filter(|(_, change)| change.rose(factor, CLEAR));
+            let (Contrast { hot, calm }, change) = largest(changes, |(_, change)| change.deviations())?;
+            // The lowest steps flatter the past. Earlier ones that are nearer to them than to the hot ones are its usual range.
+            let range = change.usual.rate() * change.factor().sqrt().min(FAR);
+            let calm =
+                calm | (steps - unsound).before(hot.first()?.saturating_sub(1)).filter(|it| self.at(it).rate() < range);
+            Some(Contrast { hot, calm }).filter(|&contrast| self.change(contrast).rose(factor, CLEAR))
+        })
+    }
+}
+
+impl Contrast {
+    /// The newest step holds only the spans that were quick, so it is no baseline.
+    fn around(hot: Steps, usual: Steps, timeline: &Timeline) -> Option<Self> {
+        let later = usual
+            .before(timeline.all().last()?)
+            .filter(|step| step > 0 && !hot.holds(step - 1) && !hot.holds(step + 1))
+            - hot;
+        Some(Contrast { hot, calm: usual.before(hot.first()?) | later })
     }
 
-    /// How many fewer spans than expected went well, if that is clear.
-    pub fn lost(&self, per_step: &[f64]) -> f64 {
-        let expected = self.expected(per_step);
-        let lost = expected - (self.now.spans - self.now.troubled(&BROKEN).spans);
-        if lost >= DEVIATIONS * expected.sqrt() { lost } else { 0.0 }
+    /// With the steps that led up to the hot ones, and the last calm one, since spans are filed by when their request began.
+    pub fn since_onset(self) -> Contrast {
+        let first = self.hot.first().unwrap_or(0);
+        let lead_up: Steps = (self.calm.before(first).last().unwrap_or(first)..first).collect();
+        let calm = Some(self.calm - lead_up).filter(|calm| !calm.is_empty()).unwrap_or(self.calm);
+        Contrast { hot: (self.hot | lead_up) - calm, calm }
+    }
+}
+
+pub(crate) fn largest<T>(items: impl IntoIterator<Item = T>, size: impl Fn(&T) -> f64) -> Option<T> {
+    items.into_iter().map(|item| (size(&item), item)).max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, item)| item)
+}
+
+pub(crate) fn quantile(values: impl IntoIterator<Item = f64>, share: f64) -> Option<f64> {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    values.get((values.len() as f64 * share) as usize).copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// 24 steps of 400 requests, of which the last eight are the period.
+    fn spell(random: &mut StdRng, chance: impl Fn(usize) -> f64) -> Option<Contrast> {
+        let failed = (0..24).map(|step| (0..400).filter(|_| random.random_bool(chance(step))).count() as f64);
+        let timeline = Timeline { seconds: vec![10.0; 24], period: (16..24).collect(), ..Timeline::default() };
+        Measure::of(&Vec::from_iter(failed), &[400.0; 24]).spell(&timeline, DOUBLED)
     }
 
-    /// How many fewer spans than expected there are at all, if that is clear.
-    pub fn missing(&self, per_step: &[f64]) -> f64 {
-        let expected = self.expected(per_step);
-        Some(expected - self.now.spans).filter(|&missing| missing >= expected.sqrt()).unwrap_or(0.0)
+    #[test]
+    fn chance_seldom_makes_a_spell() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for chance in [0.001, 0.004, 0.02, 0.3] {
+            let alarms = (0..500).filter(|_| spell(random, |_| chance).is_some()).count();
+            assert!(alarms <= 2, "{alarms} at {chance}");
+        }
     }
 
-    /// Whether this many odd spans have taken the place of usual ones, and have not come on top of them.
-    pub fn are_displaced_by(&self, odd: f64, expected: f64) -> bool {
-        let missing = expected - (self.now.spans - odd);
-        missing >= (0.7 * odd).max(3.0 * expected.sqrt())
-    }
-
-    /// Whether calls were given up, and most no later than some of their own method usually end.
-    pub fn gave_up_early(&self) -> bool {
-        let early = self.flow.series.iter().filter_map(|series| {
-            let gave_up = series.over(self.contrast.hot).troubled(&[Trouble::GaveUp]);
-            let usual = series.over(self.usual_steps).without_given_up();
-            (gave_up.ns <= gave_up.spans * (usual.mean_ns() + 2.0 * usual.variance().sqrt())).then_some(gave_up.spans)
-        });
-        2.0 * early.sum::<f64>() > self.now.troubled(&[Trouble::GaveUp]).spans
-    }
-
-    /// The hidden answers whose size used to be rare. `None` if too few sizes are known.
-    pub fn new_sizes(&self) -> Option<f64> {
-        self.new_by_size().map(|new| new.iter().sum())
-    }
-
-    /// Whether half of them have about one size, as an error page has.
-    fn has_one_new_size(&self) -> bool {
-        let new = self.new_by_size().unwrap_or_default();
-        let all: f64 = new.iter().sum();
-        new.len() < 2 || new.windows(2).any(|pair| 2.0 * (pair[0] + pair[1]) >= all)
-    }
-
-    /// The hidden answers of a new size, if that is about one, and not next to a size that has lost as many, as when a number
-    /// gains a digit.
-    pub fn error_like_answers(&self) -> Option<f64> {
-        let new = self.new_by_size()?;
-        let [now, usual] = [&self.now, &self.usual].map(|figures| {
-            let all: f64 = figures.hidden.iter().sum();
-            move |class: usize| figures.hidden.get(class).map_or(0.0, |count| count / all)
-        });
-        let lost = |class: usize| (usual(class) - now(class)).max(0.0);
-        // `new` begins with class 1.
-        let leaps = (1..).zip(new).filter(|&(class, _)| lost(class - 1) + lost(class + 1) < 0.5 * now(class));
-        self.has_one_new_size().then(|| leaps.map(|(_, count)| count).sum())
-    }
-
-    fn new_by_size(&self) -> Option<Vec<f64>> {
-        let [now, usual] = [&self.now, &self.usual].map(|figures| figures.hidden.iter().skip(1).sum::<f64>());
-        let usual_at = |class: usize| self.usual.hidden.get(class).copied().unwrap_or(0.0);
-        let new = self.now.hidden.iter().enumerate().skip(1).map(|(class, &count)| {
-            let expected = (usual_at(class) + 0.5) * now / usual;
-            if count >= NEW_SIZE_FACTOR * expected && is_beyond(count, expected + 0.5) { count - expected } else { 0.0 }
-        });
-        (usual >= SIZES_MIN).then(|| new.collect())
-    }
-
-    /// The hidden answers of an entry that may be its own errors, and how many answers were expected. Those of many sizes are no
-    /// error page, if it passes its requests on as ever to where their answers can be read. It has begun to compress them, say.
-    pub fn odd_answers(&self, evidence: &Evidence, service: Name) -> Option<(f64, f64)> {
-        let (count, expected) = (self.new_sizes()?, self.expected(&evidence.timeline.seconds));
-        let calls = evidence.edges_from(service).iter().flat_map(|edge| &edge.flow.series);
-        let read = calls.filter(|call| is_web(call.method) && !is_probe(call.method));
-        let each = |steps, all: &Figures| read.clone().map(|it| it.over(steps).served().0).sum::<f64>() / all.spans;
-        let is_repacked = || {
-            let (now, usual) = (each(self.contrast.hot, &self.now), each(self.usual_steps, &self.usual));
-            !self.has_one_new_size() && usual >= PASSED_ON_MIN && (usual - now) * self.now.spans < 0.25 * count
-        };
-        (self.are_displaced_by(count, expected) && !is_repacked()).then_some((count, expected))
-    }
-
-    /// The method with the most of these troubles, or else the busiest. A connect is not one.
-    pub fn worst_method(&self, kinds: &[Trouble]) -> Option<Name> {
-        let count = |steps: &[Figures]| {
-            let troubled = self.contrast.hot.iter().map(|step| steps[step].troubled(kinds).spans).sum::<f64>();
-            (troubled as u64, steps.iter().map(|figures| figures.spans).sum::<f64>() as u64)
-        };
-        let rank = |method: Name| (method.as_str() != "connect", !is_probe(method));
-        let worst = self.flow.series.iter().max_by_key(|it| (rank(it.method), it.stuck() as u64, count(&it.steps)));
-        worst.map(|series| series.method)
+    #[test]
+    fn a_spell_is_found_whether_it_is_faint_over_or_older_than_the_period() {
+        let random = &mut StdRng::seed_from_u64(2);
+        for (steps, chance) in [(18..24, 0.01), (18..20, 0.2), (4..24, 0.2)] {
+            let found = spell(random, |step| if steps.contains(&step) { chance } else { 0.001 }).unwrap();
+            let truth = Steps::from_iter(steps);
+            assert!((found.hot - truth).len() <= 1 && (found.calm & truth).len() <= 1, "{found:?}");
+        }
     }
 }

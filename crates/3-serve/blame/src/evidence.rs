@@ -1,43 +1,16 @@
-//! A period's figures as a graph of services. Both ends of each call are known exactly, so none of it depends on
+//! A period's figures as a graph of services. Both ends of each call are known exactly, so little of it depends on
 //! which request a call was linked to.
 
-use std::collections::BTreeMap;
-use std::fmt;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reqpath_records::{Endpoint, Kind, Name, Stuck};
-use rustc_hash::FxHashSet;
+use reqpath_store::Rollup;
+use reqpath_store::figures::{Beyond, Sheet, Site};
 
-use crate::directory::Directory;
-use crate::flow::{Flow, Series};
-use crate::purpose::{is_probe, is_web};
-use crate::strays::strays;
-use crate::{Beyond, Figures, Sheet, Site, Steps};
-
-/// An entry gets at least this many requests from outside for each one from a monitored service.
-const OUTSIDE_SHARE_MIN: f64 = 0.01;
-
-/// Who can be blamed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub enum Party {
-    Service(Name),
-    /// No service was ever seen to answer there.
-    Address(Endpoint),
-    /// Some callee of this service, of which not even the address was kept.
-    CalleeOf(Name),
-}
-
-/// The steps of time that evidence is kept by.
-#[derive(Clone, Debug, Default)]
-pub struct Timeline {
-    /// How much of each step is stored.
-    pub seconds: Vec<f64>,
-    /// Those that were asked about.
-    pub period: Steps,
-    /// Samples from long before, which come first.
-    pub distant: Steps,
-    /// How often one host's capture may have broken off while spans of the period were open.
-    pub restarts: usize,
-}
+use crate::flow::{Flow, Series, Track};
+use crate::purpose::{is_connect, is_probe, is_web};
+use crate::scale::*;
+use crate::{Directory, Party, Timeline};
 
 pub(crate) struct Edge {
     pub caller: Name,
@@ -47,52 +20,35 @@ pub(crate) struct Edge {
     pub marks: Flow,
     /// Where calls went that were not joined, with their numbers in each step.
     pub addresses: BTreeMap<Endpoint, Vec<f64>>,
+    /// A sample of its calls, by the method of the request that made them.
+    pub parents: BTreeMap<Name, f64>,
 }
 
+/// All lists of numbers are by step.
+#[derive(Default)]
 pub struct Evidence {
-    pub(crate) timeline: Timeline,
+    pub timeline: Timeline,
+    pub requests: Vec<f64>,
+    /// Failed requests, by the site and the reason of their first failure.
+    pub(crate) failures: BTreeMap<(Site, Name), Vec<f64>>,
     pub(crate) served: BTreeMap<Name, Flow>,
     /// Sorted by caller and callee.
     pub(crate) edges: Vec<Edge>,
-    /// By service: the signs, in each step, that its host has refused connections to it.
-    pub(crate) refusals: BTreeMap<Name, Flow>,
+    /// By service: the signs that its host has refused connections on a port that it serves.
+    pub(crate) refusals: BTreeMap<Name, Vec<f64>>,
     /// The same for connections that failed in their handshake. Those may be a scanner's, or a client's fault.
-    pub(crate) handshakes: BTreeMap<Name, Flow>,
-    /// How many of both, in each step, were on ports where the service has no requests.
-    pub(crate) strays: BTreeMap<Name, Vec<f64>>,
+    pub(crate) handshakes: BTreeMap<Name, Vec<f64>>,
+    /// The services that are sent requests which give no span.
+    pub(crate) unread: BTreeSet<Name>,
     /// Whether it is known what is open now.
     pub(crate) is_live: bool,
     /// Indexes into `edges`.
     inbound: BTreeMap<Party, Vec<usize>>,
-    pub directory: Directory,
+    directory: Directory,
     fronts: Vec<Name>,
 }
 
-impl fmt::Display for Party {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Party::Service(service) => service.fmt(f),
-            Party::Address(address) => address.fmt(f),
-            Party::CalleeOf(caller) => write!(f, "a callee of {caller}"),
-        }
-    }
-}
-
-impl Timeline {
-    /// Those for which anything is stored.
-    pub(crate) fn all(&self) -> Steps {
-        (0..self.seconds.len()).filter(|&step| self.seconds[step] > 0.0).collect()
-    }
-
-    pub(crate) fn recent(&self) -> Steps {
-        self.all() - self.distant
-    }
-
-    /// Each distant step by itself, since an incident may reach back to some of them.
-    pub(crate) fn distant_samples(&self) -> impl Iterator<Item = Steps> {
-        (self.distant & self.all()).iter().map(|step| Steps::from_iter([step]))
-    }
-}
+type Edges = BTreeMap<(Name, Party), Edge>;
 
 impl Edge {
     pub fn is_unreadable(&self) -> bool {
@@ -100,74 +56,80 @@ impl Edge {
     }
 }
 
+pub(crate) fn add_to(sums: &mut [f64], more: impl IntoIterator<Item = f64>) {
+    sums.iter_mut().zip(more).for_each(|(sum, more)| *sum += more);
+}
+
 impl Evidence {
-    /// The sheets follow each other on the timeline, each with its number of steps. `stuck` is by service, and `None`
-    /// unless the period reaches the present.
-    pub fn new(timeline: Timeline, sheets: &[(&Sheet, usize)], stuck: Option<&[(Name, Stuck)]>) -> Self {
-        let (mut directory, length) = (Directory::default(), timeline.seconds.len());
-        sheets.iter().for_each(|(sheet, _)| directory.learn(sheet));
-        let (mut served, mut edges) = (BTreeMap::<Name, Flow>::new(), BTreeMap::new());
-        let (mut refusals, mut handshakes, mut first_step) = (BTreeMap::new(), BTreeMap::new(), 0);
-        for &(sheet, sheet_steps) in sheets {
-            for (site, steps) in &sheet.sites {
-                if site.is_unreadable() {
-                    if site.kind == Kind::Client {
-                        edge_of(&mut edges, &directory, site, length).marks.add(site, first_step, steps, length);
-                    }
-                    continue;
-                }
-                if site.kind == Kind::Server {
-                    let flows = match site.method.as_str() {
-                        "handshake" => &mut handshakes,
-                        "connect" => &mut refusals,
-                        _ => &mut served,
-                    };
-                    flows.entry(site.service).or_default().add(site, first_step, steps, length);
-                    continue;
-                }
-                let edge = edge_of(&mut edges, &directory, site, length);
-                edge.flow.add(site, first_step, steps, length);
-                if let Some(address) = site.address() {
-                    let calls = edge.addresses.entry(address).or_insert_with(|| vec![0.0; length]);
-                    calls[first_step..].iter_mut().zip(steps).for_each(|(calls, more)| *calls += more.spans);
-                }
-            }
-            first_step += sheet_steps;
-        }
-        let recent = sheets.iter().max_by_key(|(_, steps)| steps).map(|&(sheet, _)| sheet);
-        let flows = served.values_mut().chain(edges.values_mut().map(|edge| &mut edge.flow));
-        flows.flat_map(|flow| &mut flow.series).for_each(|series| series.find_patience(&timeline));
-        for (service, stuck @ Stuck { kind, method, peer, .. }) in stuck.into_iter().flatten() {
-            let site = Site {
-                service: *service,
-                method: *method,
-                kind: *kind,
-                beyond: peer.map_or(Beyond::Nothing, Beyond::MissingAt),
+    /// The roll-ups follow each other on the timeline. `stuck` is by service, and `None` unless the period reaches the present.
+    pub fn new(timeline: Timeline, rollups: &[Rollup], stuck: Option<&[(Name, Stuck)]>) -> Self {
+        let mut evidence = Evidence { timeline, is_live: stuck.is_some(), ..Evidence::default() };
+        rollups.iter().for_each(|rollup| evidence.directory.learn(&rollup.sheet));
+        let (mut edges, length) = (Edges::new(), evidence.timeline.seconds.len());
+        rollups.iter().for_each(|rollup| evidence.append(rollup, &mut edges));
+        for &(service, ref stuck @ Stuck { kind, method, peer, .. }) in stuck.into_iter().flatten() {
+            let site = Site { service, method, kind, beyond: peer.map_or(Beyond::Nothing, Beyond::MissingAt) };
+            let flow = match kind {
+                Kind::Server => evidence.served.entry(service).or_default(),
+                Kind::Client => &mut evidence.edge_among(&mut edges, &site).flow,
             };
-            match kind {
-                Kind::Server => served.entry(*service).or_default().note_stuck(stuck, &timeline),
-                Kind::Client => edge_of(&mut edges, &directory, &site, length).flow.note_stuck(stuck, &timeline),
+            flow.series_mut(method, length).overdue.push(stuck.into());
+        }
+        evidence.edges = edges.into_values().collect();
+        let Evidence { served, edges, inbound, timeline, .. } = &mut evidence;
+        edges.iter().enumerate().for_each(|(at, edge)| inbound.entry(edge.callee).or_default().push(at));
+        for series in served.values_mut().chain(edges.iter_mut().map(|it| &mut it.flow)).flat_map(|it| &mut it.series) {
+            series.find_patience(timeline);
+            series.keep_overdue(timeline);
+        }
+        let recent = rollups.iter().max_by_key(|rollup| rollup.steps.len());
+        evidence.fronts = recent.map_or_else(Vec::new, |rollup| evidence.find_fronts(&rollup.sheet));
+        evidence
+    }
+
+    fn append(&mut self, Rollup { sheet, steps, failures, .. }: &Rollup, edges: &mut Edges) {
+        let (first, length) = (self.requests.len(), self.timeline.seconds.len());
+        let add = |sums: &mut Vec<f64>, more: &mut dyn Iterator<Item = f64>| {
+            sums.resize(length, 0.0);
+            add_to(&mut sums[first..], more);
+        };
+        self.requests.extend(steps.iter().map(|step| step.requests.count as f64));
+        for it in failures {
+            add(self.failures.entry((it.site, it.reason)).or_default(), &mut it.steps.iter().copied());
+        }
+        for (site, steps) in &sheet.sites {
+            let mut counts = steps.iter().map(|figures| figures.spans);
+            match site.kind {
+                Kind::Server if site.is_unreadable() => _ = self.unread.insert(site.service),
+                Kind::Server if site.is_failed_connection() => {
+                    let served = self.directory.failed_on_served_ports(sheet, site.service, steps.len());
+                    let marks = if is_connect(site.method) { &mut self.refusals } else { &mut self.handshakes };
+                    add(marks.entry(site.service).or_default(), &mut counts.zip(served).map(|(all, it)| all.min(it)));
+                }
+                Kind::Server => self.served.entry(site.service).or_default().add(site, first, steps, length),
+                Kind::Client if site.is_unreadable() => {
+                    self.edge_among(edges, site).marks.add(site, first, steps, length)
+                }
+                Kind::Client => {
+                    let edge = self.edge_among(edges, site);
+                    edge.flow.add(site, first, steps, length);
+                    site.address().into_iter().for_each(|it| add(edge.addresses.entry(it).or_default(), &mut counts));
+                }
             }
         }
-        let flows = served.values_mut().chain(edges.values_mut().map(|edge| &mut edge.flow));
-        flows.flat_map(|flow| &mut flow.series).for_each(|series| series.weigh_doubtful(&timeline));
-        let edges: Vec<Edge> = edges.into_values().collect();
-        let mut inbound = BTreeMap::<_, Vec<_>>::new();
-        edges.iter().enumerate().for_each(|(at, edge)| inbound.entry(edge.callee).or_default().push(at));
-        let mut evidence = Evidence {
-            timeline,
-            served,
-            edges,
-            inbound,
-            refusals,
-            handshakes,
-            strays: strays(sheets, length),
-            is_live: stuck.is_some(),
-            directory,
-            fronts: Vec::new(),
-        };
-        evidence.fronts = recent.map_or_else(Vec::new, |sheet| evidence.find_fronts(sheet));
-        evidence
+        for &(request, calls) in &sheet.reaches {
+            if let Some(edge) = edges.get_mut(&(request.service, self.party(&Site { kind: Kind::Client, ..request }))) {
+                *edge.parents.entry(request.method).or_default() += calls as f64;
+            }
+        }
+    }
+
+    fn edge_among<'a>(&self, edges: &'a mut Edges, site: &Site) -> &'a mut Edge {
+        let (caller, callee) = (site.service, self.party(site));
+        edges.entry((caller, callee)).or_insert_with(|| {
+            let (flow, marks, addresses, parents) = Default::default();
+            Edge { caller, callee, flow, marks, addresses, parents }
+        })
     }
 
     /// The services whose own requests cannot be read and come from outside, so that their calls stand in for those.
@@ -177,51 +139,44 @@ impl Evidence {
 
     fn find_fronts(&self, sheet: &Sheet) -> Vec<Name> {
         let is_front = |&&(service, relays_web): &&(Name, bool)| {
-            let is_marked = sheet
-                .sites
-                .iter()
-                .any(|(it, _)| it.service == service && it.kind == Kind::Server && it.is_unreadable());
-            let mut served = self.served.get(&service).into_iter().flat_map(|flow| &flow.series);
-            let is_inner = self.edges_to(Party::Service(service)).any(Edge::is_unreadable);
-            !is_inner && (is_marked || relays_web && served.all(|series| is_probe(series.method)))
+            let is_mark = |site: &Site| site.service == service && site.kind == Kind::Server && site.is_unreadable();
+            let is_idle = self.served.get(&service).is_none_or(|flow| flow.work().next().is_none());
+            !self.edges_to(Party::Service(service)).any(Edge::is_unreadable)
+                && (sheet.sites.iter().any(|(site, _)| is_mark(site)) || relays_web && is_idle)
         };
         sheet.relays.iter().filter(is_front).map(|&(service, _)| service).collect()
     }
 
+    pub(crate) fn methods(&self) -> impl Iterator<Item = (Name, &Flow, &Series)> {
+        self.served.iter().flat_map(|(&service, flow)| flow.series.iter().map(move |series| (service, flow, series)))
+    }
+
     /// The methods that users call from outside, whoever else calls them too.
     pub(crate) fn entries(&self) -> impl Iterator<Item = (Name, &Flow, &Series)> {
-        self.served.iter().flat_map(move |(&service, flow)| {
-            let entries = flow.series.iter().filter(move |series| self.is_entry(service, series));
-            entries.map(move |series| (service, flow, series))
-        })
+        self.methods().filter(|&(service, _, series)| self.is_entry(service, series))
     }
 
     pub(crate) fn is_entry(&self, service: Name, series: &Series) -> bool {
-        let in_requests = |steps: &[Figures]| steps.iter().map(|figures| figures.in_requests).sum::<f64>();
-        let inner = self.edges_to(Party::Service(service)).filter(|edge| !self.fronts.contains(&edge.caller));
-        let (mut calls, mut all_calls) = (0.0, 0.0);
-        for called in inner.flat_map(|edge| &edge.flow.series) {
-            all_calls += in_requests(&called.steps);
-            calls += if called.method == series.method { in_requests(&called.steps) } else { 0.0 };
-        }
-        let mut from_fronts = self.edges_to(Party::Service(service)).filter(|edge| self.fronts.contains(&edge.caller));
-        let has_method = |edge: &Edge| edge.flow.series.iter().any(|called| called.method == series.method);
+        let edges = |of_fronts| {
+            self.edges_to(Party::Service(service)).filter(move |edge| self.fronts.contains(&edge.caller) == of_fronts)
+        };
+        let in_requests = |track: &Track| track.total(|it| it.in_requests);
+        let is_outside = |served: &Track, calls: f64| in_requests(served) > (1.0 + RARE) * calls;
+        let calls = edges(false).filter_map(|edge| edge.flow.method(series.method)).map(|it| in_requests(it));
         // The two sides of a call may name its method differently, so the service's sums must agree.
-        let is_outside = |served: f64, calls: f64| served > (1.0 + OUTSIDE_SHARE_MIN) * calls;
-        is_outside(in_requests(&series.steps), calls)
-            && (is_outside(in_requests(&self.served[&service].steps), all_calls) || from_fronts.any(has_method))
+        is_outside(series, calls.sum())
+            && (is_outside(&self.served[&service], edges(false).map(|edge| in_requests(&edge.flow)).sum())
+                || edges(true).any(|edge| edge.flow.method(series.method).is_some()))
     }
 
     pub(crate) fn has_entries(&self, service: Name) -> bool {
         self.served.get(&service).is_some_and(|flow| flow.series.iter().any(|series| self.is_entry(service, series)))
     }
 
-    /// Whether its answers are the first on a request's way that can be read.
-    pub(crate) fn is_first_readable(&self, service: Name) -> bool {
-        let is_read =
-            |caller| self.served.get(&caller).is_some_and(|flow| flow.series.iter().any(|it| is_web(it.method)));
-        let is_entry = |caller| self.edges_to(Party::Service(caller)).next().is_none();
-        self.edges_to(Party::Service(service)).all(|edge| !is_read(edge.caller) && is_entry(edge.caller))
+    /// Whether it serves HTTP or gRPC that can be read, beyond health checks.
+    pub(crate) fn is_read(&self, service: Name) -> bool {
+        let mut series = self.served.get(&service).into_iter().flat_map(|flow| &flow.series);
+        series.any(|it| is_web(it.method) && !is_probe(it.method))
     }
 
     /// The service itself for a request, and the callee for a call.
@@ -234,29 +189,27 @@ impl Evidence {
         &self.edges[from..][..self.edges[from..].partition_point(|edge| edge.caller == caller)]
     }
 
-    pub(crate) fn edges_to(&self, callee: Party) -> impl Iterator<Item = &Edge> {
+    pub(crate) fn edges_of(&self, caller: Party) -> &[Edge] {
+        caller.service().map_or(&[], |service| self.edges_from(service))
+    }
+
+    pub(crate) fn edges_to(&self, callee: Party) -> impl Iterator<Item = &Edge> + Clone {
         self.inbound.get(&callee).into_iter().flatten().map(|&at| &self.edges[at])
     }
 
-    /// The services that make calls, though none of their requests is seen and nothing is known to call them.
-    pub(crate) fn headless(&self) -> impl Iterator<Item = Name> {
-        let callers = self.edges.chunk_by(|edge, next| edge.caller == next.caller).map(|edges| edges[0].caller);
-        callers.filter(|&it| !self.served.contains_key(&it) && !self.inbound.contains_key(&Party::Service(it)))
+    /// The other edges from an edge's caller.
+    pub(crate) fn siblings<'a>(&'a self, edge: &'a Edge) -> impl Iterator<Item = &'a Edge> {
+        self.edges_from(edge.caller).iter().filter(|other| other.callee != edge.callee)
     }
 
-    /// Whether many of its requests come from callers that have no agent.
-    pub(crate) fn has_unseen_callers(&self, service: Name, steps: Steps) -> bool {
-        let calls: f64 = self.edges_to(Party::Service(service)).map(|edge| edge.flow.over(steps).spans).sum();
-        self.served.get(&service).is_some_and(|flow| flow.over(steps).spans > 1.1 * calls + 10.0)
+    /// The other edges to an edge's callee.
+    pub(crate) fn other_callers<'a>(&'a self, edge: &'a Edge) -> impl Iterator<Item = &'a Edge> {
+        self.edges_to(edge.callee).filter(|other| other.caller != edge.caller)
     }
 
-    /// Whether calls lead from one service to another, in any number of hops.
-    pub(crate) fn reaches(&self, from: Name, to: Name) -> bool {
-        let (mut seen, mut waiting) = (FxHashSet::from_iter([to]), vec![to]);
-        while let Some(callee) = waiting.pop() {
-            waiting.extend(self.edges_to(Party::Service(callee)).map(|edge| edge.caller).filter(|&it| seen.insert(it)));
-        }
-        seen.contains(&from)
+    /// A service, and all from which calls lead to it in any number of hops.
+    pub(crate) fn upstream(&self, service: Name) -> BTreeSet<Name> {
+        closure([service], |callee| self.edges_to(Party::Service(callee)).map(|edge| edge.caller))
     }
 
     pub(crate) fn edge(&self, caller: Name, callee: Party) -> Option<&Edge> {
@@ -264,24 +217,23 @@ impl Evidence {
     }
 
     pub(crate) fn series(&self, service: Name, method: Name) -> Option<&Series> {
-        self.served.get(&service)?.series.iter().find(|series| series.method == method)
+        self.served.get(&service)?.method(method)
     }
 
     pub(crate) fn served_by(&self, party: Party) -> Option<&Flow> {
-        let Party::Service(service) = party else { return None };
-        self.served.get(&service)
+        self.served.get(&party.service()?)
     }
 }
 
-fn edge_of<'a>(
-    edges: &'a mut BTreeMap<(Name, Party), Edge>,
-    directory: &Directory,
-    site: &Site,
-    length: usize,
-) -> &'a mut Edge {
-    let (caller, callee) = (site.service, directory.party(site));
-    edges.entry((caller, callee)).or_insert_with(|| {
-        let flow = Flow { series: Vec::new(), steps: vec![Figures::default(); length] };
-        Edge { caller, callee, flow, marks: Flow::default(), addresses: BTreeMap::new() }
-    })
+/// Some services, and all that can be reached from them.
+pub(crate) fn closure<Next: IntoIterator<Item = Name>>(
+    first: impl IntoIterator<Item = Name>,
+    next: impl Fn(Name) -> Next,
+) -> BTreeSet<Name> {
+    let mut seen = BTreeSet::from_iter(first);
+    let mut waiting = Vec::from_iter(seen.iter().copied());
+    while let Some(service) = waiting.pop() {
+        waiting.extend(next(service).into_iter().filter(|&it| seen.insert(it)));
+    }
+    seen
 }

@@ -1,6 +1,6 @@
 //! What a method's or a service's name says of its purpose.
 
-use reqpath_records::Name;
+use reqpath_records::{Exchange, Name};
 use reqpath_store::figures::is_among;
 pub use reqpath_store::figures::{is_probe, is_web};
 
@@ -44,6 +44,20 @@ const PROXIES: [&str; 8] = ["apache2", "caddy", "envoy", "haproxy", "httpd", "ng
 /// By the name that an agent gives it, such as `nginx` or `cart-envoy`.
 pub(crate) fn is_proxy(service: Name) -> bool {
     service.as_str().split('-').any(|word| is_among(word, &PROXIES))
+}
+
+/// An attempt to connect, which roll-ups keep under this name.
+pub(crate) fn is_connect(method: Name) -> bool {
+    method.as_str() == Exchange::Connect.word()
+}
+
+pub(crate) fn is_handshake(method: Name) -> bool {
+    method.as_str() == Exchange::Handshake.word()
+}
+
+/// The queue of a method such as `send orders` or `process orders`.
+pub(crate) fn topic(method: Name, exchange: Exchange) -> Option<&'static str> {
+    method.as_str().strip_prefix(exchange.word())?.strip_prefix(' ')
 }
 
 /// A read of a queue, which lasts until there is work.

@@ -1,20 +1,24 @@
-//! Sets of a chart's steps, and the two that every comparison needs.
+//! The steps of time, and sets of them.
 
 use std::ops::{BitAnd, BitOr, Sub};
 
-/// Steps with at least this share of the worst one's rate are troubled, and those with at most that share are calm.
-const HOT_SHARE_MIN: f64 = 0.3;
-const CALM_SHARE_MAX: f64 = 0.1;
+use crate::change::Contrast;
 
 /// At most 64, the oldest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Steps(u64);
 
-/// When a symptom showed, and when it did not.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Contrast {
-    pub hot: Steps,
-    pub calm: Steps,
+/// The steps of time that evidence is kept by.
+#[derive(Clone, Debug, Default)]
+pub struct Timeline {
+    /// How much of each step is stored.
+    pub seconds: Vec<f64>,
+    /// Those that were asked about.
+    pub period: Steps,
+    /// Samples from long before, which come first.
+    pub distant: Steps,
+    /// How often one host's capture may have broken off while spans of the period were open.
+    pub restarts: usize,
 }
 
 impl Steps {
@@ -46,6 +50,14 @@ impl Steps {
         self.iter().filter(|&step| keep(step)).collect()
     }
 
+    pub fn before(self, step: usize) -> Steps {
+        self.filter(|it| it < step)
+    }
+
+    pub fn after(self, step: usize) -> Steps {
+        self.filter(|it| it > step)
+    }
+
     pub(crate) fn has_neighbours(self) -> bool {
         self.0 & self.0 >> 1 != 0
     }
@@ -59,19 +71,33 @@ impl Steps {
     }
 }
 
-impl Contrast {
-    /// By a symptom's rate in each step. Only steps of the period can be hot.
-    pub fn of(rate: impl Fn(usize) -> f64, period: Steps, all: Steps) -> Self {
-        let worst = period.iter().map(&rate).fold(0.0, f64::max);
-        let hot = period.filter(|step| rate(step) >= HOT_SHARE_MIN * worst);
-        Contrast { hot, calm: (all - hot).filter(|step| rate(step) <= CALM_SHARE_MAX * worst) }
+impl Timeline {
+    /// Those for which anything is stored.
+    pub(crate) fn all(&self) -> Steps {
+        (0..self.seconds.len()).filter(|&step| self.seconds[step] > 0.0).collect()
     }
 
-    /// The hot steps and those that led up to them, back to the last calm one.
-    pub fn since_onset(self) -> Steps {
-        let first = self.hot.first().unwrap_or(0);
-        let onset = self.calm.iter().rfind(|&step| step < first).unwrap_or(0);
-        self.hot | (onset..first).collect()
+    pub(crate) fn recent(&self) -> Steps {
+        self.all() - self.distant
+    }
+
+    /// In seconds, and at least one.
+    pub fn length(&self, steps: Steps) -> f64 {
+        steps.sum(&self.seconds).max(1.0)
+    }
+
+    /// Each distant step by itself, since an incident may reach back to some of them.
+    pub(crate) fn distant_samples(&self) -> impl Iterator<Item = Steps> {
+        (self.distant & self.all()).iter().map(|step| Steps::from_iter([step]))
+    }
+
+    /// The period and each end of it of some length, against each distant sample and against the steps before.
+    pub(crate) fn ends(&self, seconds_min: f64) -> impl Iterator<Item = Contrast> {
+        let ends = self.period.iter().map(|onset| (onset, self.period - self.period.before(onset)));
+        ends.filter(move |&(_, end)| end == self.period || self.length(end) >= seconds_min).flat_map(|(onset, hot)| {
+            let baselines = self.distant_samples().chain([self.recent().before(onset)]);
+            baselines.filter(|calm| !calm.is_empty()).map(move |calm| Contrast { hot, calm })
+        })
     }
 }
 

@@ -30,7 +30,7 @@ def expected(traces: Iterable[dict[str, Any]]) -> list[Row]:
     return sorted(
         (
             (trace["trace_id"], span["id"], span["parent"] or ""),
-            (span["service"], span["instance"], span["host"], span["method"], span["kind"]),
+            (span["service"], "{host}/{instance}".format(**span), span["host"], span["method"], span["kind"]),
             (span["start_ns"], span["end_ns"] or span["start_ns"], span["error"] is True),
             ("confidence" in span, span["id"] == trace["first_failure"]),
         )

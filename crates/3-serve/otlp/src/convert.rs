@@ -4,11 +4,11 @@
 //! and causes are attributes and not links, since a link needs the id of the other trace, which is not known here.
 
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
-use opentelemetry_proto::tonic::common::v1::{AnyValue, InstrumentationScope, KeyValue};
+use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, InstrumentationScope, KeyValue};
 use opentelemetry_proto::tonic::resource::v1::Resource;
 use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
 use opentelemetry_proto::tonic::trace::v1::{self as otlp, ResourceSpans, ScopeSpans};
-use reqpath_records::{Instance, Kind, PlacedSpan, Span, SpanId, Trace};
+use reqpath_records::{Facts, Instance, Kind, PlacedSpan, Span, SpanId, Trace};
 use rustc_hash::FxHashMap;
 
 use crate::conventions;
@@ -37,10 +37,15 @@ pub fn resource_spans<'a>(spans: impl IntoIterator<Item = (&'a Trace, usize)>) -
     resources.collect()
 }
 
+/// Instances are numbered on each host, and OpenTelemetry needs an id that is unique within the service.
+pub fn instance_id(instance: Instance) -> String {
+    format!("{}/{}", instance.host(), instance.name())
+}
+
 pub fn resource_attributes(instance: Instance) -> Vec<KeyValue> {
     vec![
         text("service.name", instance.service()),
-        text("service.instance.id", instance.name()),
+        text("service.instance.id", instance_id(instance)),
         text("host.name", instance.host()),
     ]
 }
@@ -55,6 +60,7 @@ pub fn span(trace: &Trace, index: usize) -> otlp::Span {
     let id_bytes = |placed: &PlacedSpan| span_id(placed.span.id).0.to_be_bytes().to_vec();
     let mut attributes = Vec::with_capacity(16);
     add_call(&mut attributes, &placed.span);
+    add_facts(&mut attributes, &placed.span.facts);
     add_placement(&mut attributes, placed);
     add_verdicts(&mut attributes, trace, index);
     otlp::Span {
@@ -81,6 +87,22 @@ fn add_call(attributes: &mut Vec<KeyValue>, span: &Span) {
     let server = if span.kind == Kind::Server { span.local } else { span.peer };
     attributes.extend([text("server.address", server.ip()), integer("server.port", server.port)]);
     conventions::add_protocol(attributes, span);
+}
+
+/// Those for which OpenTelemetry has no convention.
+fn add_facts(attributes: &mut Vec<KeyValue>, facts: &Facts) {
+    let known = [
+        facts.protocol.map(|it| text("reqpath.protocol", it.word())),
+        facts.exchange.map(|it| text("reqpath.exchange", it.word())),
+        facts.outcome.map(|it| text("reqpath.outcome", it.word())),
+        facts.observed_by.map(|it| text("reqpath.observed_by", it.word())),
+        facts.real_peer.map(|it| text("reqpath.real_peer", it)),
+        facts.start_lag_us.map(|it| integer("reqpath.start_lag_us", it)),
+        facts.end_lag_us.map(|it| integer("reqpath.end_lag_us", it)),
+        facts.message_key.map(|it| text("reqpath.message_key", it)),
+        list("reqpath.ids", facts.ids.iter().map(|id| id.to_string())),
+    ];
+    attributes.extend(known.into_iter().flatten());
 }
 
 fn add_placement(attributes: &mut Vec<KeyValue>, placed: &PlacedSpan) {
@@ -125,6 +147,11 @@ pub(crate) fn text(key: &str, value: impl ToString) -> KeyValue {
 
 pub(crate) fn integer(key: &str, value: impl Into<i64>) -> KeyValue {
     attribute(key, Value::IntValue(value.into()))
+}
+
+pub fn texts(key: &str, items: Vec<String>) -> KeyValue {
+    let values = items.into_iter().map(|item| AnyValue { value: Some(Value::StringValue(item)) }).collect();
+    attribute(key, Value::ArrayValue(ArrayValue { values }))
 }
 
 fn list(key: &str, items: impl Iterator<Item = String>) -> Option<KeyValue> {

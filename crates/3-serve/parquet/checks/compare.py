@@ -12,6 +12,8 @@ import duckdb
 Row = dict[str, Any]
 SAME_NAME = ["host", "service", "instance", "kind", "method", "start_ns", "end_ns", "raw_start_ns", "raw_end_ns"]
 SAME_NAME += ["seq", "status", "error", "req_bytes", "resp_bytes", "thread", "end_thread", "confidence"]
+SAME_NAME += ["protocol", "exchange", "outcome", "observed_by", "statement", "real_peer"]
+SAME_NAME += ["start_lag_us", "end_lag_us", "message_key"]
 OF_FAILURE = ["first_failure_reason", "first_failure_confidence"]
 
 
@@ -29,6 +31,7 @@ def rows_of(trace: Row) -> Iterator[Row]:
             row |= {f"{side}_address": address.strip("[]"), f"{side}_port": int(port)}
         yield row | {
             "span_id": span["id"],
+            "ids": span.get("ids", []),
             "parent_id": span["parent"],
             "runner_up_ids": [other["parent"] for other in others],
             "runner_up_confidences": [other["confidence"] for other in others],

@@ -6,13 +6,16 @@ use std::sync::Arc;
 use arrow_array::builder::{ListBuilder, StringBuilder};
 use arrow_array::types::Float32Type;
 use arrow_array::{
-    ArrayRef, BooleanArray, Float32Array, Int64Array, ListArray, RecordBatch, StringArray, UInt16Array, UInt32Array,
+    ArrayRef, BooleanArray, Float32Array, Int32Array, Int64Array, ListArray, RecordBatch, StringArray, UInt16Array,
+    UInt32Array,
 };
 use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
-use reqpath_records::{FirstFailure, Kind, Name, PlacedSpan, Reason, RunnerUp, Trace};
+use reqpath_records::{
+    Exchange, Facts, FirstFailure, Kind, Name, Outcome, PlacedSpan, Protocol, Reason, Rule, RunnerUp, Trace,
+};
 use reqpath_store::critical_path_ns;
 
 pub use parquet::errors::ParquetError;
@@ -74,7 +77,11 @@ fn rows_of(trace: &Trace) -> impl Iterator<Item = Row<'_>> {
 
 fn batch(traces: &[Trace]) -> Result<RecordBatch, ParquetError> {
     let rows: Vec<Row> = traces.iter().flat_map(rows_of).collect();
-    let columns = link_columns(&rows).into_iter().chain(span_columns(&rows)).chain(trace_columns(&rows));
+    let columns = link_columns(&rows)
+        .into_iter()
+        .chain(span_columns(&rows))
+        .chain(trace_columns(&rows))
+        .chain(fact_columns(&rows));
     Ok(RecordBatch::try_from_iter_with_nullable(columns.map(|(name, values)| (name, values, true)))?)
 }
 
@@ -129,6 +136,23 @@ fn span_columns(rows: &[Row]) -> Vec<Column> {
         ("resp_bytes", known(|row| row.placed.span.resp_bytes)),
         ("thread", known(|row| row.placed.span.thread)),
         ("end_thread", known(|row| row.placed.span.end_thread)),
+    ]
+}
+
+fn fact_columns(rows: &[Row]) -> Vec<Column> {
+    let words =
+        |word: fn(&Facts) -> Option<&'static str>| column::<StringArray, _>(rows, |row| word(&row.placed.span.facts));
+    vec![
+        ("protocol", words(|facts| facts.protocol.map(Protocol::word))),
+        ("exchange", words(|facts| facts.exchange.map(Exchange::word))),
+        ("outcome", words(|facts| facts.outcome.map(Outcome::word))),
+        ("observed_by", words(|facts| facts.observed_by.map(Rule::word))),
+        ("statement", names(rows, |row| row.placed.span.facts.statement)),
+        ("real_peer", texts(rows, |row| row.placed.span.facts.real_peer)),
+        ("start_lag_us", column::<Int32Array, _>(rows, |row| row.placed.span.facts.start_lag_us)),
+        ("end_lag_us", column::<Int32Array, _>(rows, |row| row.placed.span.facts.end_lag_us)),
+        ("message_key", texts(rows, |row| row.placed.span.facts.message_key)),
+        ("ids", lists(rows, |row| row.placed.span.facts.ids.iter().map(|id| id.to_string()).collect())),
     ]
 }
 

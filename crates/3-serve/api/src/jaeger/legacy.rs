@@ -7,7 +7,6 @@ use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use reqpath_assemble::explain_reason;
 use reqpath_blame::Directory;
 use reqpath_otlp::proto::common::v1::KeyValue;
 use reqpath_otlp::proto::common::v1::any_value::Value as Attribute;
@@ -95,9 +94,10 @@ async fn edges(sources: &Sources, parameters: Parameters) -> Result<(Vec<Value>,
     };
     let (rollup, mut directory) = (sources.traces.rollup(&query).await?.whole()?, Directory::default());
     directory.learn(&rollup.sheet);
-    let edges = rollup.calls.edges(|call| directory.callee(call)).into_iter();
-    let edges = edges
-        .filter_map(|edge| Some(json!({ "parent": edge.caller, "child": edge.callee?, "callCount": edge.load.count })));
+    let edges = rollup.calls.by(|call| (call.service, directory.party(call).service())).into_iter();
+    let edges = edges.filter_map(|((caller, callee), load)| {
+        Some(json!({ "parent": caller, "child": callee?, "callCount": load.count }))
+    });
     let period = Period::around(query.from_ns, until_ns);
     let mut partial_because = pulse.coverage(period, Some(&rollup), &Unread::default()).partial_because;
     partial_because.extend(sources.removals(now_ns).of_rollups(period));
@@ -211,7 +211,6 @@ impl JaegerSpan {
         tags.extend(placed.span.failed().then(|| Tag { key: "error".into(), value: TagValue::Bool(true) }));
         // Both ends are rounded, and not the duration, so that a child stays inside its parent.
         let [start_us, end_us] = [otlp.start_time_unix_nano, otlp.end_time_unix_nano].map(|ns| ns / 1000);
-        let missing = trace.reasons.iter().filter(|_| index == 0);
         JaegerSpan {
             ids: ids(index),
             operation_name: placed.span.method,
@@ -225,7 +224,7 @@ impl JaegerSpan {
             tags,
             logs: [],
             process_id: process_id(placed.span.instance),
-            warnings: missing.map(|reason| format!("This trace is incomplete. {}", explain_reason(*reason))).collect(),
+            warnings: if index == 0 { super::warnings(trace) } else { Vec::new() },
         }
     }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::response::{IntoResponse, Response};
+use reqpath_assemble::explain_reason;
 use reqpath_records::{Trace, TraceId};
 
 use crate::problem::Problem;
@@ -25,6 +26,11 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
 /// Jaeger's clients drop an id's leading zeros.
 fn trace_id(text: &str) -> Result<TraceId, Problem> {
     format!("{text:0>32}").parse().map_err(|_| Problem::invalid(format!("{text:?} is not a trace id")))
+}
+
+/// What Jaeger shows on the root of an incomplete trace.
+fn warnings(trace: &Trace) -> Vec<String> {
+    trace.reasons.iter().map(|&reason| format!("This trace is incomplete. {}", explain_reason(reason))).collect()
 }
 
 /// Jaeger's formats have no place for a warning beside the traces, so it goes in a header.
@@ -51,5 +57,12 @@ async fn search(
     if ids.len() < found.traces.len() {
         partial_because.push(format!("the answer was cut at {SEARCH_SPANS_MAX} spans"));
     }
-    Ok((sources.traces.traces(&ids).await?, partial_because))
+    let mut traces = sources.traces.traces(&ids).await?;
+    if let Some(id) = parameters.instance_id()? {
+        traces.retain(|trace| trace.spans.iter().any(|placed| reqpath_otlp::instance_id(placed.span.instance) == id));
+        if found.next.is_some() && traces.len() < ids.len() {
+            partial_because.push("only the newest traces of instances of that name were searched".into());
+        }
+    }
+    Ok((traces, partial_because))
 }

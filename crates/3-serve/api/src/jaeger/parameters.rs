@@ -12,6 +12,10 @@ use crate::Length;
 use crate::problem::Problem;
 use crate::v1::Selection;
 
+const INSTANCE_ID: &str = "service.instance.id";
+/// Passing over these would give traces that do not match, or the same page for ever.
+const UNSUPPORTED: [&str; 3] = ["filter", "orderby", "pagination"];
+
 /// Names are held in lower case, with no `query.` and no underscores. An empty value counts as not given.
 #[derive(Deserialize)]
 #[serde(from = "Vec<(String, String)>")]
@@ -41,6 +45,11 @@ impl Parameters {
 
     /// In Jaeger a limit or a greatest duration of zero is none.
     pub fn selection(&self) -> Result<Selection, Problem> {
+        if let Some((name, _)) = self.0.iter().find(|(name, _)| UNSUPPORTED.iter().any(|it| name.starts_with(it))) {
+            return Err(Problem::invalid(format!(
+                "{name:?} is not supported; narrow by attributes, times and a search depth"
+            )));
+        }
         let limit = self.get::<usize>(&["limit", "searchdepth", "numtraces"])?;
         let mut selection = Selection {
             since: self.get(&["start", "starttimemin"])?,
@@ -56,6 +65,15 @@ impl Parameters {
             narrow(&mut selection, &tag, value)?;
         }
         Ok(selection)
+    }
+
+    /// A `service.instance.id` that is asked for, if it names a host, which the index does not know.
+    pub fn instance_id(&self) -> Result<Option<String>, Problem> {
+        Ok(self
+            .tags()?
+            .into_iter()
+            .find(|(tag, value)| tag == INSTANCE_ID && value.contains('/'))
+            .map(|(_, value)| value))
     }
 
     fn tags(&self) -> Result<Vec<(String, String)>, Problem> {
@@ -83,7 +101,8 @@ fn narrow(selection: &mut Selection, tag: &str, value: String) -> Result<(), Pro
         "error" => selection.failed = Some(parse(tag, &value)?),
         "complete" => selection.complete = Some(parse(tag, &value)?),
         "client" => selection.client = Some(parse(tag, &value)?),
-        "instance" | "service.instance.id" => selection.instance = Some(value),
+        "instance" => selection.instance = Some(value),
+        INSTANCE_ID => selection.instance = Some(value.split_once('/').map_or(&*value, |(_, name)| name).into()),
         "failure_service" => selection.failure_service = Some(value),
         "failure_method" => selection.failure_method = Some(value),
         _ => {

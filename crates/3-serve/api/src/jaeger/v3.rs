@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use reqpath_otlp::proto::trace::v1::TracesData;
-use reqpath_otlp::{resource_spans, spans_of};
+use reqpath_otlp::{resource_spans, spans_of, texts};
 use reqpath_records::{Name, Trace};
 use serde_json::{Value, json};
 
@@ -84,7 +84,16 @@ async fn trace(State(sources): Shared, Path(id): Path<String>) -> Answer<Respons
 /// Jaeger UI's schema allows neither an empty parent nor a null status. Captured text cannot match here, since its
 /// quotes are escaped.
 fn otlp(traces: &[Trace]) -> Response {
-    let result = BTreeMap::from([("result", TracesData { resource_spans: resource_spans(spans_of(traces)) })]);
+    let mut resource_spans = resource_spans(spans_of(traces));
+    let incomplete = BTreeMap::from_iter(
+        traces.iter().filter(|it| !it.is_complete()).map(|it| (it.id.0.to_be_bytes().to_vec(), it)),
+    );
+    let spans = resource_spans.iter_mut().flat_map(|it| &mut it.scope_spans).flat_map(|it| &mut it.spans);
+    for root in spans.filter(|span| span.parent_span_id.is_empty()) {
+        root.attributes
+            .extend(incomplete.get(&root.trace_id).map(|trace| texts("@jaeger@warnings", super::warnings(trace))));
+    }
+    let result = BTreeMap::from([("result", TracesData { resource_spans })]);
     let text = serde_json::to_string(&result).expect("traces serialize");
     let text = text.replace(r#""parentSpanId":"","#, "").replace(r#""status":null"#, r#""status":{}"#);
     ([(CONTENT_TYPE, "application/json")], text).into_response()

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use reqpath_blame::{Accusation, Blame, Expense, Failed, Fault, Party};
+use reqpath_blame::{Expense, Fault, Part, Party};
 use reqpath_records::{Kind, MILLISECOND_NS, Name, TraceId};
+use reqpath_store::figures::{Accusation, Site};
 use reqpath_store::{Rollup, Step};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -91,11 +92,6 @@ impl Tally {
         }
     }
 
-    pub fn failed(&self) -> Failed<'_> {
-        let requests = self.requests.steps[0].requests.count as f64;
-        Failed { accusations: &self.requests.failures, requests, seconds: self.seconds }
-    }
-
     pub fn most_failed_first(&self, roots: &[reqpath_store::Entry]) -> Vec<Entry> {
         let mut entries: Vec<_> = (roots.iter())
             .map(|entry| Entry { place: entry.operation.into(), traffic: Traffic::of(entry.requests, self.seconds) })
@@ -105,16 +101,16 @@ impl Tally {
     }
 }
 
-type Key = (reqpath_blame::Site, Name);
+type Key = (Site, Name);
 
 fn by_key(rollup: &Rollup) -> FxHashMap<Key, &Accusation> {
     rollup.failures.iter().map(|it| ((it.site, it.reason), it)).collect()
 }
 
-/// `blames` has one for each of the period's accusations.
+/// `blames` has the parts of each of the period's accusations.
 pub(super) fn failure_groups(
     now: &Tally,
-    blames: &[Blame],
+    blames: &[Vec<Part>],
     before: Option<&Tally>,
     chart: &Rollup,
     inquest: &Inquest,
@@ -122,14 +118,11 @@ pub(super) fn failure_groups(
     let weight: f64 = now.requests.failures.iter().map(|accusation| accusation.weight).sum();
     let (earlier, charted) = (before.map(|before| (by_key(&before.requests), before.seconds)), by_key(chart));
     let mut groups = BTreeMap::new();
-    let parts = now.requests.failures.iter().zip(blames).flat_map(|(accusation, blame)| {
-        blame.parts().enumerate().map(move |(number, part)| (accusation, blame, number > 0, part))
-    });
-    for (accusation, blame, is_earlier, (culprit, share)) in parts {
-        let onset = blame.earlier.as_ref().and_then(|earlier| inquest.last_of(earlier.steps));
-        let is_its = |time_ms: i64| is_earlier == onset.is_some_and(|before| time_ms < before.until_ms);
-        // Examples are the newest.
-        let examples = if is_earlier { &Vec::new() } else { &accusation.examples };
+    let parts =
+        now.requests.failures.iter().zip(blames).flat_map(|(it, parts)| parts.iter().map(move |part| (it, part)));
+    for (accusation, part @ Part { culprit, share, .. }) in parts.filter(|(_, part)| part.share > 0.0) {
+        // Most of the traces are the largest part's.
+        let examples = if *share >= 0.5 { &accusation.examples } else { &Vec::new() };
         let (key, named) = ((accusation.site, accusation.reason), Place::from(accusation.site));
         let group = groups.entry((culprit.party, culprit.method)).or_insert_with(|| FailureGroup {
             place: Place::of_culprit(culprit),
@@ -147,21 +140,19 @@ pub(super) fn failure_groups(
             examples: examples.clone(),
         });
         // A trace that names the place itself is a clearer example than one that only leads there.
-        if named == group.place && !is_earlier {
+        if named == group.place && !examples.is_empty() {
             group.examples.clone_from(examples);
         }
         group.requests += share * accusation.requests;
         group.named_requests += if group.named == named { share * accusation.requests } else { 0.0 };
         group.share += share * accusation.weight / weight.max(1e-9);
         group.per_second = group.requests / now.seconds;
-        if let (Some(per_second), Some((earlier, seconds))) = (&mut group.baseline_per_second, &earlier)
-            && is_its(i64::MIN)
-        {
-            *per_second += earlier.get(&key).map_or(0.0, |earlier| earlier.requests / seconds);
+        if let (Some(per_second), Some((earlier, seconds))) = (&mut group.baseline_per_second, &earlier) {
+            *per_second += earlier.get(&key).map_or(0.0, |earlier| part.earlier_share * earlier.requests / seconds);
         }
         let steps = charted.get(&key).into_iter().flat_map(|charted| &charted.steps);
         for (step, (sum, more)) in (0..).zip(group.steps.iter_mut().zip(steps)) {
-            *sum += if is_its((chart.from_ns + step * chart.step_ns) / MILLISECOND_NS) { *more } else { 0.0 };
+            *sum += more * part.steps[inquest.step_at((chart.from_ns + step * chart.step_ns) / MILLISECOND_NS)];
         }
     }
     let mut groups: Vec<_> = groups.into_values().collect();

@@ -7,6 +7,7 @@ use reqpath_records::{Trace, TraceId};
 use reqpath_store::{Filter, Search, critical_path_ns};
 
 use super::inquest::{Inquest, Scope};
+use super::related::Related;
 use crate::Period;
 use crate::problem::Problem;
 use crate::sources::Sources;
@@ -26,8 +27,8 @@ pub(super) async fn slow_example(
     let slowed = verdict.expenses.iter().filter_map(|expense| Some((expense, expense.slowdown.as_ref()?)));
     let largest =
         slowed.filter(|(_, it)| it.culprit.party == culprit).max_by(|a, b| a.0.added_ns.total_cmp(&b.0.added_ns));
-    let Some((expense, &Slowdown { hot, usual_ns, rise_ns, .. })) = largest else { return Ok(None) };
-    for step in inquest.each_of(hot).rev().filter_map(|step| step.overlap(period)).take(STEPS_TRIED) {
+    let Some((expense, slowdown @ &Slowdown { usual_ns, rise_ns, .. })) = largest else { return Ok(None) };
+    for step in inquest.each_of(slowdown.hot()).rev().filter_map(|step| step.overlap(period)).take(STEPS_TRIED) {
         let filter = Filter {
             from_ns: Some(step.since_ns()),
             until_ns: Some(step.until_ns()),
@@ -38,7 +39,9 @@ pub(super) async fn slow_example(
             duration_ns_min: Some((usual_ns + 0.9 * rise_ns) as i64),
             ..Filter::default()
         };
-        let found = sources.slowest(Search { filter, limit: CANDIDATES, after: None }, &scope.unread).await?;
+        let found = sources
+            .slowest(Search { filter, limit: CANDIDATES, after: None }, &Related::default(), &scope.unread)
+            .await?;
         let ids: Vec<_> = found.traces.iter().filter(|trace| !trace.caused).map(|trace| trace.id).collect();
         // Traces too large to fetch together are no reason to fail the overview.
         let traces = sources.traces.traces(&ids).await.unwrap_or_default();

@@ -1,6 +1,6 @@
 //! The one sentence that an overview comes to: the model's verdict in words, or why there is none.
 
-use reqpath_blame::{Charge, Fault, Sign, Symptom, Unusual, Verdict};
+use reqpath_blame::{Evidence, Fault, Harm, Sign, Steps, Symptom, Unusual, Verdict};
 use reqpath_records::{MILLISECOND_NS, TraceId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -19,8 +19,10 @@ const SILENCED_SHARE_MAX: f64 = 0.05;
 /// Or if no request has come for this long, when this many were to be expected.
 const QUIET_MS_MIN: i64 = 15_000;
 const MISSED_REQUESTS_MIN: f64 = 20.0;
+/// It takes this share of the traffic to show that a trouble has eased.
+const SHOWING_SHARE_MIN: f64 = 0.1;
 /// Or if many places together add this share to the average request, or the median has doubled and grown by this much.
-const ADDED_SHARE_MAX: f64 = 0.35;
+const ADDED_SHARE_MAX: f64 = 0.3;
 const MEDIAN_RISE_NS_MIN: i64 = 20 * MILLISECOND_NS;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -87,15 +89,15 @@ fn sentences(parts: impl IntoIterator<Item = Option<String>>) -> String {
 fn describe(Unusual { entry, sign }: Unusual) -> String {
     let to = entry.map_or(String::new(), |(service, method)| format!(" to {service} {method}"));
     match sign {
-        Sign::Failing { share } => format!("{} of the requests{to} fail", percent(share)),
-        Sign::TurnedDown { share } => format!("{} of the requests{to} are turned down", percent(share)),
-        Sign::Redirected { share } => format!("{} of the requests{to} are redirected, which is new", percent(share)),
-        Sign::NoLongerRedirected { share } => {
+        Sign::Failing(share) => format!("{} of the requests{to} fail", percent(share)),
+        Sign::TurnedDown(share) => format!("{} of the requests{to} are turned down", percent(share)),
+        Sign::Redirected(share) => format!("{} of the requests{to} are redirected, which is new", percent(share)),
+        Sign::NoLongerRedirected(share) => {
             format!("{} of the requests{to} are not redirected, which is new", percent(share))
         }
-        Sign::Diverted { share } => format!("Requests{to} have risen to {} of that service's", percent(share)),
-        Sign::NewSizes { share } => format!("{} of the requests{to} get answers of a new size", percent(share)),
-        Sign::Open { requests } => {
+        Sign::Diverted(share) => format!("Requests{to} have risen to {} of that service's", percent(share)),
+        Sign::NewSizes(share) => format!("{} of the requests{to} get answers of a new size", percent(share)),
+        Sign::Open(requests) => {
             format!("{}{to} have been open for unusually long", counted(requests as u64, "request"))
         }
         Sign::Slower { mean_ns, usual_ns } => {
@@ -109,7 +111,18 @@ fn describe(Unusual { entry, sign }: Unusual) -> String {
              though those connections may be a scanner's or a health check's",
             percent(share_left)
         ),
-        Sign::Fewer { share_left } => {
+        Sign::NewAndHeavy => format!("Requests{to} are new and take much time, though the others are as quick as ever"),
+        Sign::SkipsCalls { service, callee, share } => {
+            format!("{service}, whose answers cannot be read, leaves out {} of its calls to {callee}", percent(share))
+        }
+        Sign::Idle { service, share_left } => format!(
+            "The work that {service} does outside requests has fallen to {} of its usual rate",
+            percent(share_left)
+        ),
+        Sign::BackgroundFails { service, callee, share } => {
+            format!("{} of the calls that {service} makes to {callee} outside requests fail", percent(share))
+        }
+        Sign::Fewer(share_left) => {
             format!("Requests{to} have fallen to {} of their usual rate", percent(share_left))
         }
     }
@@ -117,15 +130,23 @@ fn describe(Unusual { entry, sign }: Unusual) -> String {
 
 impl Grounds<'_> {
     pub fn finding(&self) -> Finding {
-        self.verdict.headline.as_ref().map_or_else(|| self.nobody(), |charge| self.accuse(charge))
+        self.verdict.headline.as_ref().map_or_else(|| self.nobody(), |harm| self.accuse(harm))
     }
 
-    fn accuse(&self, charge @ Charge { culprit, .. }: &Charge) -> Finding {
+    fn accuse(&self, harm @ Harm { culprit, .. }: &Harm) -> Finding {
         let (place, conduct, sure) = (Place::of_culprit(culprit), wording::conduct(culprit), culprit.is_sure());
-        let is_its = |other: &Place| other.service == place.service;
-        let groups = || self.failures.iter().filter(|group| is_its(&group.place));
-        let requests = counted(charge.amount.round() as u64, "request");
-        let (claim, figures) = match charge.symptom {
+        let service = place.service.clone();
+        let groups = || self.failures.iter().filter(|group| group.place.service == service);
+        let slowdowns = || self.slowdowns.iter().filter(|slowdown| slowdown.place.service == service);
+        // The figures and the method are those of the culprit's rows in the tables.
+        let row = match harm.symptom {
+            Symptom::Failures => groups().next().map(|group| &group.place),
+            Symptom::Slowness => slowdowns().next().map(|slowdown| &slowdown.place),
+            _ => None,
+        };
+        let place = row.cloned().unwrap_or(place);
+        let requests = counted(harm.amount.round() as u64, "request");
+        let (claim, figures) = match harm.symptom {
             Symptom::Failures => {
                 let share = groups().map(|group| group.share).sum::<f64>().min(1.0);
                 let before = groups().map(|group| group.baseline_per_second).sum::<Option<f64>>();
@@ -134,27 +155,43 @@ impl Grounds<'_> {
                 let per_second = rate(groups().map(|group| group.per_second).sum());
                 (
                     format!("{} where {} of {failed} began", if sure { "is" } else { "may be" }, percent(share)),
-                    Some(format!("Most often in {}: {per_second} over this period{before}.", place.method)),
+                    Some(format!(
+                        "That is {per_second} over this period{before}, and the largest part is in {}.",
+                        place.method
+                    )),
                 )
             }
             Symptom::Slowness => {
-                let slowdowns = || self.slowdowns.iter().filter(|slowdown| is_its(&slowdown.place));
                 let added = duration(slowdowns().map(|slowdown| slowdown.added_ns).sum());
                 let share = percent(slowdowns().map(|slowdown| slowdown.share).sum::<f64>().min(1.0));
                 (
                     format!("{} {added} to the average request", if sure { "adds" } else { "may add" }),
-                    Some(format!("That is {share} of all added time, most of it in {}.", place.method)),
+                    Some(format!("That is {share} of all added time, and the largest part is in {}.", place.method)),
                 )
             }
             Symptom::Hanging => (
                 format!("{} {requests} open", if sure { "holds" } else { "may hold" }),
                 Some(format!("Most wait for {}. They are in no trace until they end.", place.method)),
             ),
-            Symptom::OddAnswers => (
-                format!("may be why {requests} got a new sort of answer"),
-                Some(
-                    "Those answers cannot be read, but have sizes that used to be rare, and replace usual ones.".into(),
+            Symptom::Backlog => (
+                format!(
+                    "{} why about {} not been processed",
+                    if sure { "is" } else { "may be" },
+                    counted(harm.amount as u64, "message") + " have"
                 ),
+                Some("They are still sent, but their consumer has all but stopped.".into()),
+            ),
+            Symptom::FailedCalls => (
+                format!(
+                    "{} why {} did not succeed",
+                    if sure { "is" } else { "may be" },
+                    counted(harm.amount as u64, "call")
+                ),
+                Some(sentences([
+                    (!self.verdict.has_late_failures && self.now.requests.calls > 0)
+                        .then(|| "Users' requests still succeed.".into()),
+                    self.harmless(),
+                ])),
             ),
             Symptom::Outage => (format!("has missed about {requests}"), None),
             Symptom::Rejections => (
@@ -163,24 +200,20 @@ impl Grounds<'_> {
             ),
         };
         let is_plain = matches!(
-            (charge.symptom, culprit.fault),
-            (Symptom::Failures, Fault::Errors) | (Symptom::Slowness, Fault::Slow)
+            (harm.symptom, culprit.fault),
+            (Symptom::Failures | Symptom::FailedCalls, Fault::Errors) | (Symptom::Slowness, Fault::Slow)
         );
         let conduct = if is_plain { String::new() } else { format!(": it {conduct}") };
         let through: Vec<String> = culprit.through.iter().map(ToString::to_string).collect();
         let unsaid = culprit.doubts().map(wording::doubt);
         let hedge = wording::hedge(culprit);
         let unsaid: Vec<_> = unsaid.filter(|doubt| !hedge.contains(doubt)).take(3).collect();
-        let ended = self.inquest.last_of(charge.hot).map(|last| self.period.until_ms - last.until_ms);
+
         let detail = sentences([
             figures,
             (!through.is_empty()).then(|| format!("It shows as trouble in {}.", through.join(", then "))),
             (!unsaid.is_empty()).then(|| format!("Note that {}.", unsaid.join("; "))),
-            // A pause is no end, as between the crashes of a loop, and nor is a fall from a peak.
-            ended.filter(|&ms| ms >= QUIET_MS_MIN).map(|ms| {
-                let state = if charge.hot.has_gaps() { "comes and goes, and has" } else { "has" };
-                format!("It {state} eased or paused for the period's last {}.", duration(ms * MILLISECOND_NS))
-            }),
+            self.easing(harm.hot()),
             self.verdict
                 .besides
                 .as_ref()
@@ -189,7 +222,11 @@ impl Grounds<'_> {
         ]);
         let rivals = culprit.doubts().filter(|_| !sure).filter_map(|doubt| doubt.rival());
         Finding {
-            mood: if charge.symptom == Symptom::Slowness { Mood::Slow } else { Mood::Failing },
+            mood: if harm.symptom == Symptom::Slowness && !self.verdict.has_new_failures {
+                Mood::Slow
+            } else {
+                Mood::Failing
+            },
             headline: format!("{claim}{conduct}{hedge}"),
             detail,
             sure,
@@ -200,9 +237,31 @@ impl Grounds<'_> {
             rivals: rivals.map(|rival| rival.to_string()).collect(),
             example: groups()
                 .find_map(|group| group.examples.first().copied())
-                .filter(|_| charge.symptom == Symptom::Failures),
+                .filter(|_| harm.symptom == Symptom::Failures),
             place: Some(place),
         }
+    }
+
+    /// A pause is no end, as between the crashes of a loop, and nor is a fall from a peak. It takes requests to show either.
+    fn easing(&self, hot: Steps) -> Option<String> {
+        let Evidence { timeline, requests, .. } = self.inquest.case().requests;
+        let since_ms =
+            Some(self.period.until_ms - self.inquest.last_of(hot)?.until_ms).filter(|&ms| ms >= QUIET_MS_MIN)?;
+        let rate = |steps: Steps| steps.sum(requests) / timeline.length(steps);
+        let (time, later) = (duration(since_ms * MILLISECOND_NS), timeline.period.after(hot.last()?));
+        let state = if hot.has_gaps() { "comes and goes, and has" } else { "has" };
+        Some(match since_ms - self.quiet_ms >= QUIET_MS_MIN && rate(later) >= SHOWING_SHARE_MIN * rate(hot) {
+            true => format!("It {state} eased or paused for the period's last {time}."),
+            false => format!("Too little has been seen in the last {time} to tell whether it goes on."),
+        })
+    }
+
+    fn harmless(&self) -> Option<String> {
+        let (caller, callee, share) = self.verdict.harmless?;
+        Some(format!(
+            "{} of the calls from {caller} to {callee} fail, with no harm to requests that can be seen.",
+            percent(share)
+        ))
     }
 
     fn quiet(&self) -> Option<String> {
@@ -231,7 +290,8 @@ impl Grounds<'_> {
             _ if before.is_none_or(|before| 3 * before.calls < REQUESTS_MIN) => {
                 "Too few earlier requests to tell whether these are slow"
             }
-            _ if self.verdict.added_share >= ADDED_SHARE_MAX
+            _ if self.verdict.is_slower
+                || self.verdict.added_share >= ADDED_SHARE_MAX
                 || medians_ns.is_some_and(|(now, before)| now >= 2 * before && now - before >= MEDIAN_RISE_NS_MIN) =>
             {
                 "Requests take longer than before, but no service is clearly at fault"
@@ -258,15 +318,10 @@ impl Grounds<'_> {
             (hidden_requests > 0).then(|| {
                 format!("The answers to {} cannot be read, so those are judged by their calls.", count(hidden_requests))
             }),
-            self.verdict.harmless.map(|(caller, callee, share)| {
-                format!(
-                    "{} of the calls from {caller} to {callee} fail, with no harm to requests that can be seen.",
-                    percent(share)
-                )
-            }),
-            self.verdict.slight.as_ref().map(|slight| match self.verdict.added_share >= ADDED_SHARE_MAX {
-                true => format!("{} has the largest part in the added time.", slight.culprit.party),
-                false => format!("{} is a little slower than it was.", slight.culprit.party),
+            self.harmless(),
+            self.verdict.slight.map(|slight| match self.verdict.added_share >= ADDED_SHARE_MAX {
+                true => format!("{slight} has the largest part in the added time."),
+                false => format!("{slight} is a little slower than it was."),
             }),
             (loose_calls_failed > 0).then(|| {
                 format!("Outside requests, {} of {} failed.", count(loose_calls_failed), counted(loose_calls, "call"))

@@ -138,6 +138,11 @@ pub struct Clock {
     responses((status = OK, body = Vec<Clock>), (status = "default", body = Problem)))]
 pub(super) async fn clocks(State(sources): Shared, _: Query<Nothing>) -> Answer<Vec<Clock>> {
     let mut reports = in_time(sources.health()?.clocks()).await?;
+    if reports.is_empty() && sources.pulse().await?.has_only_absent_agents {
+        return Err(Problem::unavailable(
+            "the hosts' clocks are unknown, since no agent has reported since the nodes started",
+        ));
+    }
     reports.sort_by_key(|report| std::cmp::Reverse(report.offset_ns.unsigned_abs()));
     let clocks = reports.into_iter().map(|report| Clock {
         host: report.host.to_string(),

@@ -1,9 +1,7 @@
 //! Gathers what the model of blame needs to judge a period: its steps, those before it, and what is open now.
 
-use std::collections::BTreeMap;
-
 use futures::future::{OptionFuture, try_join_all};
-use reqpath_blame::{Accusation, Culprit, Evidence, Site, Steps, Timeline};
+use reqpath_blame::{Case, Evidence, Steps, Timeline};
 use reqpath_records::{MILLISECOND_NS, Name};
 use reqpath_store::{OPERATION_GRAIN_NS, Rollup, RollupQuery};
 
@@ -38,10 +36,7 @@ pub(super) struct Inquest {
     narrowed: Option<Evidence>,
     /// Whether the period reaches the present, but the linkers did not say what is open.
     pub lacks_open_requests: bool,
-    /// Of the requests that were asked about, like `request_counts`.
-    pub history: Vec<Accusation>,
-    pub request_counts: Vec<f64>,
-    pub timeline: Timeline,
+
     steps: Vec<Period>,
 }
 
@@ -105,19 +100,6 @@ fn timeline(steps: &[Period], distant: usize, period: Period, stored: Period) ->
     }
 }
 
-fn history(rollups: &[Rollup], steps: usize) -> Vec<Accusation> {
-    let (mut history, mut first_step) = (BTreeMap::new(), 0);
-    for rollup in rollups {
-        for more in &rollup.failures {
-            let all = history.entry((more.site, more.reason));
-            let all = all.or_insert_with(|| Accusation { steps: vec![0.0; steps], ..more.clone() });
-            all.steps[first_step..][..more.steps.len()].copy_from_slice(&more.steps);
-        }
-        first_step += rollup.steps.len();
-    }
-    history.into_values().collect()
-}
-
 impl Inquest {
     /// Also sets the scope's fronts. They seldom change, so the last ones are tried first.
     pub async fn hold(
@@ -138,10 +120,7 @@ impl Inquest {
         let steps: Vec<Period> = rollups.iter().flat_map(steps_of).collect();
         let distant = rollups[..samples].iter().map(|rollup| rollup.steps.len()).sum();
         let timeline = Timeline { restarts: pulse.restarts(period), ..timeline(&steps, distant, period, stored) };
-        let evidence = |rollups: &[Rollup], stuck| {
-            let sheets: Vec<_> = rollups.iter().map(|rollup| (&rollup.sheet, rollup.steps.len())).collect();
-            Evidence::new(timeline.clone(), &sheets, stuck)
-        };
+        let evidence = |rollups: &[Rollup], stuck| Evidence::new(timeline.clone(), rollups, stuck);
         let mut fleet = evidence(&rollups, stuck.as_deref());
         let fronts: Vec<String> = fleet.fronts().iter().map(Name::to_string).collect();
         if fronts != scope.fronts {
@@ -154,18 +133,16 @@ impl Inquest {
             rollups = scope.rollups(sources, &queries).await?;
             narrowed = Some(evidence(&rollups, stuck.as_deref()));
         }
-        let request_counts = rollups.iter().flat_map(|it| &it.steps).map(|step| step.requests.count as f64).collect();
-        let history = history(&rollups, steps.len());
-        Ok(Inquest { fleet, narrowed, lacks_open_requests, history, request_counts, timeline, steps })
+        Ok(Inquest { fleet, narrowed, lacks_open_requests, steps })
     }
 
-    pub fn requests(&self) -> &Evidence {
-        self.narrowed.as_ref().unwrap_or(&self.fleet)
+    pub fn case(&self) -> Case<'_> {
+        Case { requests: self.narrowed.as_ref().unwrap_or(&self.fleet), fleet: &self.fleet }
     }
 
-    pub fn culprit(&self, site: &Site, reason: Name) -> Culprit {
-        let known = self.history.iter().find(|it| it.site == *site && it.reason == reason);
-        self.fleet.culprit(site, reason, known.map_or(&[], |it| &it.steps))
+    /// The step that holds a time, or else the nearest.
+    pub fn step_at(&self, time_ms: i64) -> usize {
+        self.steps.partition_point(|step| step.until_ms <= time_ms).min(self.steps.len() - 1)
     }
 
     pub fn last_of(&self, steps: Steps) -> Option<Period> {

@@ -1,11 +1,12 @@
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::extract::State;
 use reqpath_blame::Party;
-use reqpath_records::Name;
-use reqpath_store::{Edge, OPERATION_GRAIN_NS, Rollup};
-use rustc_hash::{FxHashMap, FxHashSet};
+
+use reqpath_store::{OPERATION_GRAIN_NS, Rollup};
+
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -15,6 +16,10 @@ use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
 use crate::problem::{Answer, Problem, Query};
 use crate::sources::Shared;
 use crate::{Moment, Period};
+
+/// A few calls always lie across the edge of a period, or are lost.
+const UNREPORTED_CALLS_MAX: f64 = 5.0;
+const REPORTED_SHARE_MIN: f64 = 0.8;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -38,17 +43,31 @@ pub struct ServiceMap {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MapService {
+    /// Or the address of a peer with no agent.
     pub name: String,
     /// The requests that it served.
     pub traffic: Traffic,
-    /// Failed requests whose failure began in it, or in a call from it to a peer that was not observed.
+    /// The calls to it, as their callers saw them.
+    pub called: Traffic,
+    pub seen: Seen,
+    /// Failed requests whose failure began in it, as in the overview.
     pub first_failures: u64,
+}
+
+/// How much of a service's work its own agents reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Seen {
+    Reported,
+    /// It answered clearly more calls than it reported, so `traffic` says little.
+    AgentSilent,
+    NoAgent,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MapEdge {
     pub caller: String,
-    /// Null for all the caller's peers that were not observed, such as databases.
+    /// One of `services`. Null for the rest of a caller's peers with no agent, if those are too many to keep apart.
     pub callee: Option<String>,
     /// As the caller saw it.
     pub traffic: Traffic,
@@ -65,40 +84,51 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
     let inquest = Inquest::hold(&sources, &mut scope, period, stored, &pulse).await?;
     let rollup = scope.rollup(&sources, whole(period, true)).await?;
     let seconds = seconds_covered(&rollup, stored);
-    let edges = rollup.calls.edges(|call| inquest.fleet.directory.callee(call));
-    let services = services(&rollup, &edges, &inquest, seconds);
-    let edges = edges.iter().map(|edge| MapEdge {
-        caller: edge.caller.to_string(),
-        callee: edge.callee.map(|callee| callee.to_string()),
-        traffic: Traffic::of(edge.load, seconds),
+    let services = services(&rollup, &inquest, seconds);
+    let edges = rollup.calls.by(|call| (call.service, inquest.fleet.party(call)));
+    let edges = edges.into_iter().map(|((caller, callee), load)| MapEdge {
+        caller: caller.to_string(),
+        callee: (!matches!(callee, Party::CalleeOf(_))).then(|| callee.to_string()),
+        traffic: Traffic::of(load, seconds),
     });
     let mut coverage = pulse.coverage(asked, Some(&rollup), &scope.unread);
     coverage.partial_because.extend(sources.removals(pulse.now_ns).of_rollups(asked));
     Ok(Json(ServiceMap { period, services, edges: edges.collect(), coverage }))
 }
 
-fn services(rollup: &Rollup, edges: &[Edge], inquest: &Inquest, seconds: f64) -> Vec<MapService> {
-    let mut first_failures = FxHashMap::<Name, f64>::default();
-    for (accusation, blame) in rollup.failures.iter().zip(inquest.fleet.attribute(&rollup.failures, &inquest.history)) {
-        for (culprit, share) in blame.parts() {
-            let service = match culprit.party {
-                Party::Service(service) | Party::CalleeOf(service) => service,
-                Party::Address(_) => culprit.through.last().copied().unwrap_or(accusation.site.service),
+fn services(rollup: &Rollup, inquest: &Inquest, seconds: f64) -> Vec<MapService> {
+    let mut first_failures = BTreeMap::<Party, f64>::new();
+    for (accusation, parts) in rollup.failures.iter().zip(inquest.case().blame(&rollup.failures)) {
+        for part in parts {
+            let party = if let Party::CalleeOf(caller) = part.culprit.party {
+                Party::Service(caller)
+            } else {
+                part.culprit.party
             };
-            *first_failures.entry(service).or_default() += accusation.requests * share;
+            *first_failures.entry(party).or_default() += accusation.requests * part.share;
         }
     }
-    let served: FxHashMap<_, _> = rollup.services.iter().map(|load| (load.service, load.load)).collect();
-    let in_edges = edges.iter().flat_map(|edge| edge.callee.into_iter().chain([edge.caller]));
-    let names: FxHashSet<Name> = served.keys().copied().chain(in_edges).chain(first_failures.keys().copied()).collect();
-    let mut services: Vec<_> = (names.into_iter())
-        .map(|name| MapService {
-            name: name.to_string(),
-            traffic: Traffic::of(served.get(&name).copied().unwrap_or_default(), seconds),
-            first_failures: first_failures.get(&name).map_or(0, |requests| requests.round() as u64),
-        })
-        .collect();
-    services
-        .sort_by_cached_key(|service| (Reverse((service.first_failures, service.traffic.calls)), service.name.clone()));
+    let served = BTreeMap::from_iter(rollup.services.iter().map(|it| (Party::Service(it.service), it.load)));
+    let (called, callers) =
+        (rollup.calls.by(|call| inquest.fleet.party(call)), rollup.calls.by(|call| Party::Service(call.service)));
+    let parties =
+        BTreeSet::from_iter(served.keys().chain(called.keys()).chain(callers.keys()).chain(first_failures.keys()));
+    let service = |party: &Party| {
+        let [served, called] = [&served, &called].map(|loads| loads.get(party).copied().unwrap_or_default());
+        let answered = called.count.saturating_sub(called.failed) as f64;
+        let seen = match party {
+            Party::Service(_) if served.count as f64 >= REPORTED_SHARE_MIN * answered - UNREPORTED_CALLS_MAX => {
+                Seen::Reported
+            }
+            Party::Service(_) => Seen::AgentSilent,
+            Party::Address(_) => Seen::NoAgent,
+            Party::CalleeOf(_) => return None,
+        };
+        let [traffic, called] = [served, called].map(|load| Traffic::of(load, seconds));
+        let first_failures = first_failures.get(party).map_or(0, |requests| requests.round() as u64);
+        Some(MapService { name: party.to_string(), traffic, called, seen, first_failures })
+    };
+    let mut services = Vec::from_iter(parties.into_iter().filter_map(service));
+    services.sort_by_key(|it| Reverse((it.first_failures, it.traffic.calls.max(it.called.calls))));
     services
 }

@@ -13,6 +13,7 @@ mod map;
 mod names;
 mod overview;
 mod recurrence;
+mod related;
 mod search;
 mod selection;
 mod tally;

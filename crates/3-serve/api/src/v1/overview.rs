@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use futures::future::OptionFuture;
-use reqpath_blame::{Case, Culprit, Symptom};
+use reqpath_blame::{Doubt, Symptom};
 use reqpath_records::{Kind, MILLISECOND_NS};
 use reqpath_store::{Filter, REQUEST_GRAIN_NS, Rollup, RollupQuery, Search};
 use serde::{Deserialize, Serialize};
@@ -124,28 +124,19 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         ),
     )?;
     let before = before.filter(|before| before.requests.steps[0].requests.count > 0);
-    let case = Case {
-        requests: inquest.requests(),
-        fleet: &inquest.fleet,
-        history: &inquest.history,
-        request_counts: &inquest.request_counts,
-        period: now.failed(),
-        baseline: before.as_ref().map(Tally::failed),
-    };
-    let mut verdict = case.decide();
+    let case = inquest.case();
+    let mut verdict = case.decide(&now.requests.failures, now.requests.steps[0].requests.count as f64);
     verdict.unusual = verdict.unusual.or(recurring(&sources, &scope, &inquest, &verdict.stalls).await?);
     if scope.unread.cause().is_some() {
-        let named = verdict.headline.iter_mut().map(|charge| &mut charge.culprit);
-        named
-            .chain(verdict.blames.iter_mut().map(|blame| &mut blame.culprit))
-            .for_each(Culprit::doubt_for_lack_of_traces);
+        let named = verdict.headline.iter_mut().map(|harm| &mut harm.culprit);
+        let listed = verdict.blames.iter_mut().flatten().map(|part| &mut part.culprit);
+        named.chain(listed).for_each(|culprit| culprit.doubt(Doubt::OutOfReach));
     }
-
     let totals = now.totals();
     let baseline =
         baseline_period.zip(before.as_ref()).map(|(period, before)| Baseline { period, totals: before.totals() });
     let mut failures = failure_groups(&now, &verdict.blames, before.as_ref(), &chart, &inquest);
-    let mut slowdowns = slowdowns(&verdict.expenses, inquest.timeline.period.sum(&inquest.request_counts));
+    let mut slowdowns = slowdowns(&verdict.expenses, case.requests.timeline.period.sum(&case.requests.requests));
     let removals = sources.removals(pulse.now_ns).of_rollups(asked);
     let counts = &now.requests.steps[0];
     let grounds = Grounds {
@@ -164,8 +155,8 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         blind_spot: pulse.blind_spot(asked),
     };
     let mut finding = grounds.finding();
-    if let Some(charge) = verdict.headline.as_ref().filter(|charge| charge.symptom == Symptom::Slowness) {
-        finding.example = slow_example(&sources, &scope, period, &inquest, &verdict, charge.culprit.party).await?;
+    if let Some(harm) = verdict.headline.as_ref().filter(|harm| harm.symptom == Symptom::Slowness) {
+        finding.example = slow_example(&sources, &scope, period, &inquest, &verdict, harm.culprit.party).await?;
     }
     let is_dead_end = totals.requests.calls == 0 && scope.is_narrowed();
     let reached_from =

@@ -1,10 +1,8 @@
 //! Whether stalls are more than one pause of a process. One step can hold many pauses, so their traces are looked up.
 
-use std::collections::BTreeMap;
-
 use futures::future::try_join_all;
 use reqpath_blame::{Stalls, Unusual};
-use reqpath_records::SECOND_NS;
+
 use reqpath_store::{Filter, Search};
 
 use super::inquest::{Inquest, Scope};
@@ -12,10 +10,7 @@ use crate::Period;
 use crate::problem::Problem;
 use crate::sources::Sources;
 
-/// Stalls recur if this many began this far apart, which is longer than a pause and the queue that it leaves. Of those
-/// that take a second, fewer will do.
-const TIMES_AND_GAP_NS: (usize, i64) = (3, 5 * SECOND_NS);
-const LONG_TIMES_AND_GAP_NS: (usize, i64) = (2, 10 * SECOND_NS);
+const TRACES_MAX: usize = 500;
 /// One pause may hit every route, and the busiest show best whether it came again.
 const CANDIDATES_MAX: usize = 12;
 
@@ -26,15 +21,7 @@ pub(super) async fn recurring(
     inquest: &Inquest,
     all: &[Stalls],
 ) -> Result<Option<Unusual>, Problem> {
-    if let Some(stalls) = all.iter().find(|stalls| stalls.are_spread) {
-        return Ok(Some(stalls.unusual()));
-    }
-    let mut widest = BTreeMap::new();
-    for stalls in all {
-        let known = widest.entry((stalls.service, stalls.method, stalls.from_ns as i64)).or_insert(stalls);
-        *known = if stalls.requests > known.requests { stalls } else { known };
-    }
-    let mut candidates: Vec<&Stalls> = widest.into_values().collect();
+    let mut candidates = Vec::from_iter(all);
     candidates.sort_by(|a, b| b.requests.total_cmp(&a.requests).then(b.from_ns.total_cmp(&a.from_ns)));
     candidates.truncate(CANDIDATES_MAX);
     let recur = try_join_all(candidates.iter().map(|stalls| recur(sources, scope, inquest, stalls))).await?;
@@ -53,17 +40,10 @@ async fn recur(sources: &Sources, scope: &Scope, inquest: &Inquest, stalls: &Sta
         true => Filter { service, method, entry_service, entry_method, ..Filter::default() },
         false => Filter { entry_service: service, entry_method: method, ..Filter::default() },
     };
-    let slow = Filter { from_ns: Some(period.since_ns()), duration_ns_min: Some(stalls.from_ns as i64), ..place };
-    let mut until_ns = period.until_ns();
-    let (times, gap_ns) = if stalls.from_ns >= SECOND_NS as f64 { LONG_TIMES_AND_GAP_NS } else { TIMES_AND_GAP_NS };
-    for _ in 0..times {
-        if until_ns <= period.since_ns() {
-            return Ok(false);
-        }
-        let search = Search { filter: Filter { until_ns: Some(until_ns), ..slow.clone() }, limit: 1, after: None };
-        let found = sources.traces.search(&search).await?.noting(&scope.unread);
-        let Some(newest) = found.traces.first() else { return Ok(false) };
-        until_ns = newest.start_ns - gap_ns;
-    }
-    Ok(true)
+    let (from_ns, until_ns) = (Some(period.since_ns()), Some(period.until_ns()));
+    let filter = Filter { from_ns, until_ns, duration_ns_min: Some(stalls.from_ns as i64), ..place };
+    let found = sources.traces.search(&Search { filter, limit: TRACES_MAX, after: None }).await?.noting(&scope.unread);
+    let times_ns =
+        found.traces.iter().filter_map(|it| Some([it.start_ns, it.start_ns.saturating_add(it.duration_ns?)]));
+    Ok(found.next.is_some() || stalls.recur(times_ns.collect()))
 }

@@ -9,6 +9,7 @@ use reqpath_store::{Filter, Partial, SEARCH_LIMIT_MAX, Search, SearchAnswer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::related::Related;
 use super::tally::whole;
 use super::{Coverage, Order, Place, Selection};
 use crate::problem::{Answer, Problem, Query};
@@ -102,12 +103,17 @@ impl Sources {
             limit: selection.limit.unwrap_or(USUAL_LIMIT),
             after: selection.cursor()?,
         };
-        let answer = match selection.order {
-            Some(Order::Slowest) => self.slowest(search, unread).await?,
-            Some(Order::Newest) | None => self.traces.search(&search).await?.noting(unread),
+        let related = match selection.related {
+            Some(true) => Related::of(self, &filter, period, &pulse, unread).await?,
+            _ => Related::default(),
         };
-        // Only an empty answer about the past is worth the cost of asking who was silent then.
-        let is_puzzling = answer.traces.is_empty() && !pulse.is_present(period) && selection.until.is_some();
+        let answer = match selection.order {
+            Some(Order::Slowest) => self.slowest(search, &related, unread).await?,
+            Some(Order::Newest) | None => related.search(self, &search, unread).await?,
+        };
+        // Asking who was silent in the past is worth its cost only for an empty answer, or one with calls that lack a side.
+        let may_lack = answer.traces.is_empty() || related.has_calls();
+        let is_puzzling = may_lack && !pulse.is_present(period) && selection.until.is_some();
         let rollup =
             OptionFuture::from(is_puzzling.then_some(async { self.traces.rollup(&whole(period, false)).await.ok() }));
         let rollup = rollup.await.flatten().map(|rollup| rollup.noting(unread));
@@ -126,6 +132,7 @@ impl Sources {
     pub(super) async fn slowest(
         &self,
         Search { filter, limit, after }: Search,
+        related: &Related,
         unread: &Unread,
     ) -> Result<SearchAnswer, Problem> {
         if after.is_some() || !(1..=SEARCH_LIMIT_MAX).contains(&limit) {
@@ -135,7 +142,7 @@ impl Sources {
         }
         let (mut search, mut slowest) = (Search { filter, limit: SEARCH_LIMIT_MAX, after }, SearchAnswer::default());
         for _ in 0..SLOWEST_PAGES_MAX {
-            let page = self.traces.search(&search).await?.noting(unread);
+            let page = related.search(self, &search, unread).await?;
             slowest.traces.extend(page.traces);
             slowest.traces.sort_by_key(|trace| Reverse(trace.duration_ns));
             slowest.traces.truncate(limit);

@@ -58,6 +58,10 @@ pub struct Selection {
     /// Is complete, or is not
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub complete: Option<bool>,
+    /// For a search: `service` and `failure_service` also find the requests whose call to it is in another trace or has no
+    /// other side, and the failures that the overview puts there. Either may then be an address
+    #[arg(skip)]
+    pub related: Option<bool>,
     /// The size of a page: traces for a search (100, at most 2,000), spans for an export (50,000, at most 200,000)
     #[arg(skip)]
     pub limit: Option<usize>,

@@ -1,7 +1,8 @@
 //! What the views that add up many traces have in common.
 
-use reqpath_blame::{Culprit, Party, Site};
+use reqpath_blame::{Culprit, Party};
 use reqpath_records::{Kind, SECOND_NS};
+use reqpath_store::figures::Site;
 use reqpath_store::{Load, Operation, Rollup, RollupQuery};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

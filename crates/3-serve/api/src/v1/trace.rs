@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use axum::Json;
 use axum::extract::State;
-use reqpath_blame::{Culprit, Party, Site};
+use reqpath_blame::{Culprit, Doubt, Party};
 use reqpath_records::{Inference, Kind, SpanId, Trace, TraceId, TraceLine};
 use reqpath_store::Operation;
+use reqpath_store::figures::Site;
 use rustc_hash::FxHashSet;
 
 use super::inquest::{Inquest, Scope};
@@ -66,9 +67,9 @@ impl Sources {
         let moment = Period::around(start_ns, start_ns.saturating_add(1));
         let mut scope = Scope::default();
         let inquest = Inquest::hold(self, &mut scope, moment, stored, &pulse).await.ok()?;
-        let mut culprit = inquest.culprit(&site, failure.reason);
+        let mut culprit = inquest.case().culprit(&site, failure.reason);
         if scope.unread.cause().is_some() {
-            culprit.doubt_for_lack_of_traces();
+            culprit.doubt(Doubt::OutOfReach);
         }
         Some((site, inquest.fleet.party(&site), culprit))
     }

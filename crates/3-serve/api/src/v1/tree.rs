@@ -140,6 +140,10 @@ pub struct SpanView {
     pub unobserved_beyond: bool,
     /// Its protocol could not be read.
     pub opaque: bool,
+    /// As the agent read it, such as `http1` or `postgresql`.
+    pub protocol: Option<String>,
+    /// A query's text, without its literals and comments.
+    pub statement: Option<String>,
     /// Zero if unknown.
     pub req_bytes: u32,
     pub resp_bytes: u32,
@@ -166,8 +170,9 @@ impl TraceView {
             .map(|&((part, span), parent)| SpanView::of(&family[part].spans[span], part, parent, origin_ns))
             .collect();
         let asked = &family[0];
-        for (span, times_ns) in critical_stretches(asked) {
-            spans[index_of[&(0, span)]].critical.push(times_ns.map(|time_ns| time_ns.saturating_sub(origin_ns)));
+        let (awaited, indexes) = awaited(family, &order, index_of[&(0, 0)]);
+        for (span, times_ns) in critical_stretches(&awaited) {
+            spans[indexes[span]].critical.push(times_ns.map(|time_ns| time_ns.saturating_sub(origin_ns)));
         }
         let first_failure = asked.first_failure.map(|failure| FailureView {
             span: index_of[&(0, failure.span as usize)],
@@ -224,6 +229,24 @@ fn reading_order(family: &[Trace]) -> Vec<(At, Option<usize>)> {
         order.push((at, parent));
     }
     order
+}
+
+/// The asked trace with the parts that it waited for, each cut off where its parent gave up, and each span's place in `order`.
+/// A call that outlived a request which went well was not waited for.
+fn awaited(family: &[Trace], order: &[(At, Option<usize>)], root: usize) -> (Trace, Vec<usize>) {
+    let (mut spans, mut indexes) = (vec![family[0].root().clone()], vec![root]);
+    for (index, &((part, span), parent)) in order.iter().enumerate().skip(root + 1) {
+        let Some(parent) = parent.and_then(|parent| indexes.binary_search(&parent).ok()) else { continue };
+        let (placed, above) = (&family[part].spans[span], &spans[parent]);
+        let is_left_behind = span == 0 && placed.span.kind == Kind::Client && Trouble::of(&above.span).is_none();
+        if part == 0 || !is_left_behind && placed.start_ns < above.last_ns() {
+            let end_ns =
+                if part == 0 { placed.end_ns } else { Some(placed.end_ns.unwrap_or(i64::MAX).min(above.last_ns())) };
+            spans.push(PlacedSpan { parent: Some(parent as u32), end_ns, ..placed.clone() });
+            indexes.push(index);
+        }
+    }
+    (Trace { spans, reasons: Vec::new(), ..family[0] }, indexes)
 }
 
 /// When each span of the critical path had no child on that path running.
@@ -295,6 +318,8 @@ impl SpanView {
             error: span.error,
             unobserved_beyond: placed.unobserved_beyond,
             opaque: span.opaque,
+            protocol: span.facts.protocol.map(|it| it.word().into()),
+            statement: span.facts.statement.map(|it| it.to_string()),
             req_bytes: span.req_bytes,
             resp_bytes: span.resp_bytes,
         }

@@ -11,6 +11,7 @@ pub(super) fn fault(fault: Fault) -> (&'static str, &'static str) {
         Fault::Refuses => ("refuses", "refuses connections"),
         Fault::Unreachable => ("unreachable", "cannot be reached"),
         Fault::Drops => ("drops", "drops connections"),
+        Fault::Handshakes => ("handshakes", "fails its TLS handshakes, as with a bad certificate"),
         Fault::Gone => ("gone", "has stopped serving"),
         Fault::Hangs => ("hangs", "does not answer in time"),
         Fault::Slow => ("slow", "is slow"),
@@ -23,35 +24,21 @@ pub(super) fn fault(fault: Fault) -> (&'static str, &'static str) {
 /// A clause in which "it" is the culprit.
 pub(super) fn doubt(doubt: Doubt) -> String {
     match doubt {
-        Doubt::Unreadable(callee) => format!("its calls to {callee} cannot be read"),
-        Doubt::Hidden(callee) => format!("the answers that it gets from {callee} cannot be read"),
-        Doubt::JudgedBySize => "its answers cannot be read, and are judged by their sizes".into(),
-        Doubt::OddSizes(caller) => format!("its answers only have an unusual size, and {caller} may mishandle them"),
-        Doubt::Sampled => "the calls to it cannot be read, and are judged by a sample of their timing".into(),
-        Doubt::Gateway => "its answers blame an upstream whose calls were not seen to fail".into(),
-        Doubt::Unconnected(service) => {
-            format!("it is only taken to lie behind {service}, whose own requests are not seen")
-        }
-        Doubt::MaybeBehind(service) => format!("{service}, whose own requests are not seen, may lie behind it"),
-        Doubt::Upstream(proxy) => format!("it is only taken to lie behind {proxy}, as by a Unix socket"),
-        Doubt::UnseenUpstream => "it may pass those requests on unseen, as by a Unix socket".into(),
+        Doubt::Unread(callee) => format!("the answers that it gets from {callee} cannot be read"),
+        Doubt::Indirect => "its answers are judged only by their sizes and times".into(),
         Doubt::Unreported => "its agent has not reported most of its requests".into(),
         Doubt::Unobserved => "no agent shows what lies behind it".into(),
         Doubt::Proxied(proxy) => format!("it is only taken to lie behind {proxy}, which has no agent"),
-        Doubt::AlsoSlow(callee) => format!("{callee}, which it calls, is slower too"),
-        Doubt::AlsoFailing(callee) => format!("some of its calls to {callee} have begun to fail too"),
-        Doubt::Uncalled(callee) => format!("its calls to {callee} have stopped"),
-        Doubt::Uncompared(callee) => format!("nothing earlier shows whether {callee}, which it waits for, is slow"),
+        Doubt::UnseenUpstream => "it may pass those requests on in a way that no agent saw".into(),
+        Doubt::Callee(callee, Fault::Gone) => format!("its calls to {callee} have stopped"),
+        Doubt::Callee(callee, how) => format!("{callee}, which it calls, {} too", fault(how).1),
         Doubt::OtherEnd(other) => format!("{other}, at the other end of those calls, may be at fault"),
-        Doubt::OutOfReach => "some traces that might point elsewhere are out of reach".into(),
+        Doubt::Users => "its users, or their links, may be at fault".into(),
+        Doubt::Shared(other) => format!("others have much of the trouble too, above all {other}"),
+        Doubt::InCompany => "most other services are slower too, as on a machine that is short of CPU".into(),
         Doubt::Unchanged => "it fails no more of its calls than it did before".into(),
-        Doubt::UsersLeft => "the users went away sooner than such requests usually end".into(),
-        Doubt::NewEntry => "that time is spent for a new route, whose work may be meant to be heavy".into(),
-        Doubt::SlowUsers => "it may only be waiting for users on slow links".into(),
-        Doubt::UnsureLinks => "the links of its calls are unsure".into(),
-        Doubt::BadRequests => "the requests themselves may be wrong".into(),
-        Doubt::InCompany => "several other services are slower too, as on a machine that is short of CPU".into(),
-        Doubt::Shared(other) => format!("{other} has about as large a part"),
+        Doubt::ShortHistory => "only a few seconds show what is usual".into(),
+        Doubt::OutOfReach => "some traces that might point elsewhere are out of reach".into(),
     }
 }
 
@@ -64,7 +51,7 @@ pub(super) fn conduct(culprit: &Culprit) -> String {
 
 /// What must be said with a culprit's name: the doubt that makes it unsure, or else any blindness.
 pub(super) fn hedge(culprit: &Culprit) -> String {
-    let is_blindness = |doubt: &Doubt| !matches!(doubt, Doubt::OtherEnd(_) | Doubt::Uncalled(_));
+    let is_blindness = |doubt: &Doubt| !matches!(doubt, Doubt::OtherEnd(_));
     match culprit.is_sure() {
         true => culprit.doubts().find(is_blindness).map(|it| format!(", though {}", doubt(it))),
         false => culprit.doubts().next().map(|it| format!(", but {}", doubt(it))),

@@ -332,7 +332,8 @@ async fn stalls_that_recur_within_one_step_get_no_all_clear() {
     fn left_ms(tick: i64, every: i64) -> i64 {
         100 * (10 - tick % every).max(0)
     }
-    assert!(orders(|tick| if tick >= 9_640 { left_ms(tick, 80) } else { 0 }).await.contains("GET /orders took over"));
+    let paused = orders(|tick| if tick >= 9_640 { left_ms(tick, 80) } else { 0 }).await;
+    assert_eq!(paused, "web slow");
     assert_ne!(orders(|tick| if (9_400..9_800).contains(&tick) && tick % 80 == 0 { 1_200 } else { 0 }).await, "Calm");
     // They are usual, or one pause, short or long.
     assert_eq!(orders(|tick| left_ms(tick, 80)).await, "Calm");
@@ -354,9 +355,9 @@ async fn three_separate_stalls_get_no_all_clear_unless_there_were_such_before() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "two stalls pass for chance")]
-async fn known_issue_two_separate_stalls_get_no_all_clear() {
+async fn two_separate_stalls_get_no_all_clear() {
     assert!(stalling_at(&[9_750, 9_900]).await != "Calm", "two stalls pass for chance");
+    assert_ne!(stalling_at(&[9_810, 9_840, 9_870, 9_900]).await, "Calm");
 }
 
 #[tokio::test]
@@ -427,8 +428,7 @@ async fn new_sizes_that_are_passed_up_through_tls_get_no_all_clear() {
 
 /// Such records are also those of orders that need no storing.
 #[tokio::test]
-#[should_panic(expected = "hidden errors of a usual size go unseen")]
-async fn known_issue_hidden_errors_of_a_usual_size_get_no_all_clear() {
+async fn hidden_errors_of_a_usual_size_get_no_all_clear() {
     let traces = incident(|broken, tick| {
         let insert = (!broken || tick % 3 != 0).then(|| hop("database", "INSERT", 1));
         let calls = [hop("stock", "GET /items", 1)].into_iter().chain(insert);
@@ -493,10 +493,9 @@ async fn failed_handshakes_explain_a_dip_only_if_they_share_its_port_and_time() 
 
 /// Users who drain away behind an expired certificate leave the same records.
 #[tokio::test]
-#[should_panic(expected = "a scanner passes for users who are shut out")]
-async fn known_issue_a_scanner_that_began_before_a_dip_keeps_the_all_clear() {
+async fn a_scanner_that_began_before_a_dip_accuses_nobody_and_is_allowed_for() {
     let verdict = handshakes_and_dip(8_800..END, |_| 80, ONSET..END).await;
-    assert_eq!(verdict, "Calm", "a scanner passes for users who are shut out");
+    assert!(verdict.ends_with("those connections may be a scanner's or a health check's"), "{verdict}");
 }
 
 #[tokio::test]
@@ -576,22 +575,20 @@ fn harmless_exports() -> [Vec<Trace>; 2] {
     [export.clone(), hop("job", "GET /run", 1).calling([export])].map(|heavy| a_new_entry_begins(heavy, false))
 }
 
-async fn assert_hedged_for_a_new_route(traces: &[Trace]) {
-    let finding = overview(traces, Cluster::default()).await.finding;
-    assert_eq!(crate::blame::outline(&finding), "database slow?");
-    let wording = "that time is spent for a new route, whose work may be meant to be heavy";
-    assert!(finding.headline.contains(wording), "{}", finding.headline);
+async fn assert_told_of_a_new_route(traces: &[Trace]) {
+    let verdict = verdict(traces).await;
+    assert!(verdict.ends_with("are new and take much time, though the others are as quick as ever"), "{verdict}");
 }
 
 #[tokio::test]
-async fn a_new_jobs_few_calls_to_a_busy_inner_service_name_nobody_surely() {
-    assert_hedged_for_a_new_route(&a_new_job_calls_a_busy_inner_service()).await;
+async fn a_new_jobs_few_calls_to_a_busy_inner_service_name_nobody() {
+    assert_told_of_a_new_route(&a_new_job_calls_a_busy_inner_service()).await;
 }
 
 #[tokio::test]
-async fn a_new_entrys_heavy_queries_name_nobody_surely_unless_it_takes_anothers_users() {
+async fn a_new_entrys_heavy_queries_name_nobody_unless_it_takes_anothers_users() {
     for traces in harmless_exports() {
-        assert_hedged_for_a_new_route(&traces).await;
+        assert_told_of_a_new_route(&traces).await;
     }
     let crowded = incident(|broken, tick| {
         let export = (broken && tick % 5 == 0).then(|| querying("GET /export", 1_500));
@@ -612,18 +609,7 @@ async fn a_tenth_of_users_who_move_to_a_slow_route_in_growing_traffic_get_no_all
         (0..users)
             .map(move |it| if has_moved(it) { querying("GET /items", 1_500) } else { querying("GET /products", 3) })
     });
-    assert_hedged_for_a_new_route(&traces).await;
-}
-
-/// The users of the test above leave the same records.
-#[tokio::test]
-#[should_panic(expected = "a harmless job names the database")]
-async fn known_issue_a_new_jobs_heavy_queries_keep_the_all_clear() {
-    let mut verdicts = vec![verdict(&a_new_job_calls_a_busy_inner_service()).await];
-    for traces in harmless_exports() {
-        verdicts.push(verdict(&traces).await);
-    }
-    assert_eq!(verdicts, ["Calm"; 3], "a harmless job names the database");
+    assert_told_of_a_new_route(&traces).await;
 }
 
 /// A sound cluster with a changed status. If that has no agents, its linkers do not answer either.
@@ -741,4 +727,11 @@ async fn old_gaps_retired_hosts_and_slight_lateness_are_calm() {
     ] {
         assert_eq!(outline(&traces, health).await, "Calm");
     }
+}
+
+#[tokio::test]
+async fn clocks_that_no_agent_has_told_of_are_unknown_and_not_none() {
+    let stopped = Arc::new(Amended(|it| absent(it, AgentState::Stopped, 60)));
+    let server = Server::of(reqpath_api::router(Arc::new(MemoryTraces::new([])), stopped)).await;
+    assert!(server.json("/api/v1/clocks", 503).await["error"].as_str().unwrap().contains("unknown"));
 }

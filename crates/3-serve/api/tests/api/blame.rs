@@ -74,7 +74,7 @@ async fn behind_a_hidden_answer_of_the_usual_size_the_next_callees_sizes_are_ask
 async fn nothing_readable_gives_no_all_clear() {
     assert_eq!(verdict(|_, _| [hop("app", "", 5).hidden(300).calling([database(1)])]).await, "Unknown");
     let odd = |broken, tick| [hop("app", "", 5).hidden(if broken && tick % 2 == 0 { 90 } else { 300 })];
-    assert_eq!(verdict(odd).await, "app errors?");
+    assert_eq!(verdict(odd).await, "Unknown");
 }
 
 #[tokio::test]
@@ -180,6 +180,18 @@ async fn a_queue_is_blamed_on_what_it_waits_for() {
 }
 
 #[tokio::test]
+async fn a_long_queue_is_blamed_on_a_pool_that_takes_little_of_its_time() {
+    let scene = |broken, _| {
+        let query = || database(if broken { 100 } else { 10 });
+        [
+            web([cart(if broken { 9_000 } else { 2 }).calling([hop("cache", "GET", 1), query()])]),
+            hop("admin", "GET /", 1).calling([query()]),
+        ]
+    };
+    assert_eq!(verdict(scene).await, "database slow");
+}
+
+#[tokio::test]
 async fn a_stalling_callers_bursts_do_not_accuse_its_callees() {
     let scene = |cart_ms| {
         move |broken: bool, _| {
@@ -188,7 +200,7 @@ async fn a_stalling_callers_bursts_do_not_accuse_its_callees() {
             [hop("web", "GET /", ms(2, 4000)).calling(calls)]
         }
     };
-    assert_eq!(verdict(scene(130)).await, "web slow");
+    assert_eq!(verdict(scene(130)).await, "web slow?");
     assert_eq!(verdict(scene(450)).await, "web slow?");
 }
 
@@ -202,7 +214,8 @@ async fn the_worst_of_many_that_slow_down_together_is_not_sure_to_be_at_fault() 
     };
     assert_eq!(verdict(scene(4, 3)).await, "Unknown");
     assert_eq!(verdict(scene(25, 8)).await, "web slow?");
-    assert_eq!(verdict(scene(25, 2)).await, "web slow");
+    assert_eq!(verdict(scene(25, 2)).await, "web slow?");
+    assert_eq!(verdict(scene(25, 1)).await, "web slow");
 }
 
 #[tokio::test]
@@ -253,7 +266,8 @@ async fn a_proxy_is_not_sure_to_be_at_fault_for_what_it_passes_on_unseen() {
             requests.into_iter().chain(app_calls.then(|| database(1).called_by("app")))
         }
     };
-    assert_eq!(verdict(scene(true)).await, "app errors?");
+    // No failing request is seen to reach the app, which may as well be a queue's worker.
+    assert_eq!(verdict(scene(true)).await, "nginx errors?");
     assert_eq!(verdict(scene(false)).await, "nginx errors?");
 }
 
@@ -398,7 +412,7 @@ async fn an_error_that_requests_get_past_is_no_cause() {
     let traces = incident(scene);
     assert!(traces.iter().filter_map(|trace| trace.first_failure).all(|failure| failure.span == 0));
     assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), "web errors");
-    assert_eq!(verdict(|broken, _| [web([cart(1).failing_if(broken), database(1)])]).await, "Calm");
+    assert_eq!(verdict(|broken, tick| [web([cart(1).failing_if(broken && tick % 2 == 0), database(1)])]).await, "Calm");
 }
 
 #[tokio::test]

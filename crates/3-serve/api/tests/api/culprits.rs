@@ -114,6 +114,15 @@ async fn a_callee_that_is_cut_short_by_a_lowered_timeout_is_not_named() {
 }
 
 #[tokio::test]
+async fn calls_that_all_end_unanswered_after_their_usual_time_were_not_cut_short() {
+    let scene = |cut_ms| {
+        move |broken, _| [web([if broken { database(cut_ms).status(0) } else { database(20) }]).failing_if(broken)]
+    };
+    assert!(verdict(scene(19)).await.starts_with("database"));
+    assert!(verdict(scene(5)).await.starts_with("web impatient"));
+}
+
+#[tokio::test]
 async fn a_spent_deadline_or_an_open_breaker_leads_to_the_slower_callee() {
     let deadline = |broken, _| match broken {
         true => [web([hop("auth", "GET /session", 235), cart(65).timed_out()]).status(500)],
@@ -193,6 +202,7 @@ async fn calls_that_were_open_all_along_explain_nothing() {
     }
 }
 
+/// Bad queries leave the same records as a table that is lost.
 #[tokio::test]
 async fn a_database_that_fails_one_caller_alone_has_it_as_a_rival() {
     let scene = |for_all: bool| {
@@ -253,7 +263,7 @@ async fn failure_rows(traces: &[Trace]) -> Vec<(String, f64, bool)> {
 #[tokio::test]
 async fn a_callee_that_breaks_later_is_not_charged_with_its_callers_earlier_errors() {
     // After the onset, the caller's own errors go on as they were, or also come from calls that it no longer makes.
-    for (has_breaker, rows) in [(false, [300.0, 15.0]), (true, [605.0, 10.0])] {
+    for (has_breaker, rows) in [(false, [300.0, 15.0]), (true, [600.0, 12.0])] {
         let traces = play(400..1000, |tick| {
             let is_broken = tick >= 9_100 && tick % 3 == 0;
             let is_cut = has_breaker && tick >= 9_100 && tick % 3 == 1;
@@ -261,7 +271,11 @@ async fn a_callee_that_breaks_later_is_not_charged_with_its_callers_earlier_erro
             [web((!is_cut).then(|| database(1).failing_if(is_broken))).failing_if(fails)]
         });
         let found = failure_rows(&traces).await;
-        assert_eq!(Vec::from_iter(found.iter().map(|it| (&it.0[..], it.2))), [("database", false), ("web", true)]);
+        assert_eq!(
+            Vec::from_iter(found.iter().map(|it| (&it.0[..], it.2))),
+            [("database", false), ("web", true)],
+            "{found:?}"
+        );
         assert!(found.iter().zip(rows).all(|(found, requests)| (found.1 - requests).abs() <= 5.0), "{found:?}");
     }
 }
@@ -288,28 +302,18 @@ async fn errors_before_the_call_to_a_callee_that_fails_too_seldom_for_a_breaker_
 
 /// Such records are also those of a circuit breaker.
 #[tokio::test]
-#[should_panic(expected = "two troubles are taken for one")]
-async fn known_issue_errors_before_the_call_to_a_callee_that_fails_often_are_the_services_own() {
+async fn errors_before_the_call_to_a_callee_that_fails_often_have_both_as_rivals() {
     let traces = incident(|broken, tick| {
         let (own, passed_on) = (broken && tick % 5 == 0, broken && tick % 5 >= 3);
         [web((!own).then(|| cart(5).failing_if(passed_on))).failing_if(own || passed_on)]
     });
-    assert!(failure_rows(&traces).await.len() == 2, "two troubles are taken for one");
-}
-
-/// Such records are also those of a table that is lost.
-#[tokio::test]
-#[should_panic(expected = "the database is named")]
-async fn known_issue_one_callers_bad_queries_name_that_caller() {
-    let other = || hop("admin", "GET /", 1).calling([database(1)]);
-    let scene = |broken, _| [web([database(1).failing_if(broken)]).failing_if(broken), other()];
-    assert!(verdict(scene).await.starts_with("web"), "the database is named");
+    let finding = finding_in(&traces, Cluster::default()).await;
+    assert_eq!((outline(&finding), finding.rivals), ("cart errors?".into(), vec!["web".into()]));
 }
 
 /// Such records are also those of a service that burns CPU.
 #[tokio::test]
-#[should_panic(expected = "the busiest process is named surely")]
-async fn known_issue_a_process_that_starves_while_others_hardly_slow_is_not_named_surely() {
+async fn a_process_that_starves_while_others_hardly_slow_is_not_named_surely() {
     let scene = |broken, _| match broken {
         true => [hop("web", "GET /", 600).calling([cart(8), database(2)])],
         false => [hop("web", "GET /", 10).calling([cart(5), database(1)])],
@@ -319,7 +323,7 @@ async fn known_issue_a_process_that_starves_while_others_hardly_slow_is_not_name
 
 /// Answers that must be sent again are late as the callee's agent sees them too.
 #[tokio::test]
-async fn packet_loss_at_a_caller_names_the_caller() {
+async fn stalls_that_may_be_packet_loss_have_the_caller_as_a_rival() {
     let scene = |stall_ms, has_other_caller: bool| {
         move |broken, tick| {
             let get = |ms| hop("cache", "GET", ms);
@@ -327,7 +331,7 @@ async fn packet_loss_at_a_caller_names_the_caller() {
             other.into_iter().chain([web([get(if broken && tick % 8 == 0 { stall_ms } else { 1 })])])
         }
     };
-    assert_eq!(verdict(scene(200, true)).await, "web network?");
+    assert_eq!(verdict(scene(200, true)).await, "cache slow?");
     assert_eq!(verdict(scene(200, false)).await, "cache slow?");
     // These stalls are no retransmission's.
     assert_eq!(verdict(scene(2_000, true)).await, "cache slow?");
@@ -376,25 +380,32 @@ async fn failures_that_keep_following_answers_of_a_new_size_point_at_their_sende
 }
 
 /// Half the requests fail with no call, as when one of two instances has a bad certificate.
-fn failed_handshakes(has_agent: bool) -> Vec<Trace> {
+fn failed_handshakes() -> Vec<Trace> {
     incident(|broken, tick| {
         let (fails, call) = (broken && tick % 2 == 0, cart(5).hidden(300));
-        let mark = (fails && has_agent && tick % 10 == 0).then(|| cart(0).failed_handshake());
-        let call = if has_agent { call } else { call.without_callee() };
+        let mark = (fails && tick % 10 == 0).then(|| cart(0).failed_handshake());
+
         mark.into_iter().chain([web((!fails).then_some(call)).failing_if(fails)])
     })
 }
 
 #[tokio::test]
 async fn calls_that_are_missing_lead_to_a_callee_whose_handshakes_fail() {
-    assert_eq!(verdict_on(&failed_handshakes(true)).await, "cart drops?");
+    assert_eq!(verdict_on(&failed_handshakes()).await, "cart drops?");
 }
 
-/// Such records are also those of a service that fails before it calls.
+/// The callee also refuses a few connections, as it restarts with the bad certificate.
 #[tokio::test]
-#[should_panic(expected = "the caller is named surely")]
-async fn known_issue_handshakes_that_fail_with_an_unmonitored_callee_do_not_name_the_caller_surely() {
-    assert!(verdict_on(&failed_handshakes(false)).await != "web errors", "the caller is named surely");
+async fn a_callers_failed_handshakes_name_the_callee_though_it_has_no_agent() {
+    let traces = incident(|broken, tick| {
+        let call = match broken && tick % 2 == 0 {
+            true if tick < ONSET + 10 => cart(0).refused(),
+            true => hop("cart", "handshake", 1).exchange("handshake").timed_out().sized(7),
+            false => return [web([cart(5).hidden(300).without_callee()])],
+        };
+        [web([call]).status(500)]
+    });
+    assert_eq!(verdict_on(&traces).await, format!("{} handshakes", address_of("cart")));
 }
 
 /// 16 is gRPC's UNAUTHENTICATED.

@@ -27,7 +27,7 @@ async fn a_frozen_route_with_slow_cache_misses_is_named() {
 
 #[tokio::test]
 async fn one_long_request_does_not_excuse_far_more_open_ones_than_a_slow_route_has() {
-    assert_eq!(with_cache_misses(4, 15, 130).await, "Unknown");
+    assert_eq!(with_cache_misses(4, 15, 130).await, "web hangs");
     assert_eq!(with_cache_misses(4, 0, 12).await, "Calm");
 }
 
@@ -64,8 +64,7 @@ fn a_rejection_that_is_as_common_as_ever_leaves_the_caller_sure() {
 }
 
 #[test]
-#[should_panic(expected = "surely names the caller")]
-fn known_issue_a_few_lost_files_among_many_harmless_rejections_do_not_name_the_caller() {
+fn a_few_lost_files_among_many_harmless_rejections_do_not_name_the_caller() {
     assert!(share_that_surely_names_the_caller(&with_lost_files(20, 3)) < 0.1, "it surely names the caller");
 }
 
@@ -88,16 +87,14 @@ async fn sizes_alone_make_no_sure_failure() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "is accused")]
-async fn known_issue_a_new_field_behind_tls_accuses_nobody() {
+async fn a_new_field_behind_tls_accuses_nobody() {
     let verdict = with_a_new_field().await;
     assert!(["Calm", "Unknown"].contains(&verdict.as_str()), "a healthy release is accused: {verdict}");
 }
 
 /// A quarter of a rare route's requests fail before their query, with an answer of a size of its own.
 #[tokio::test]
-#[should_panic(expected = "has the all-clear")]
-async fn known_issue_a_rare_routes_errors_behind_tls_get_no_all_clear() {
+async fn a_rare_routes_errors_behind_tls_get_no_all_clear() {
     let traces = play(400..1000, |tick| {
         let through_web = |bytes: u32, callee| {
             hop("edge", "", 1).hidden(bytes + 70).calling([hop("web", "", 1).hidden(bytes + 40).calling([callee])])
@@ -114,8 +111,7 @@ async fn known_issue_a_rare_routes_errors_behind_tls_get_no_all_clear() {
 
 /// Of every seven requests one takes 3 s. Among the first few seconds', none did.
 #[tokio::test]
-#[should_panic(expected = "is surely slow")]
-async fn known_issue_a_short_history_does_not_make_a_route_with_cache_misses_slow() {
+async fn a_short_history_does_not_make_a_route_with_cache_misses_slow() {
     for since in [938, 948, 958, 968] {
         let traces = play(since..1000, |tick| {
             let ms = if tick >= (since + 2) * 10 && tick < 9_970 { 3_000 } else { 10 };

@@ -94,3 +94,21 @@ async fn each_generation_has_its_own_errors() {
     let refusal = server.json(r#"/api/traces?tags={"user":"7"}"#, 400).await;
     assert!(refusal["errors"][0]["msg"].as_str().unwrap().contains("cannot be searched"));
 }
+
+#[tokio::test]
+async fn v3_warns_of_an_incomplete_trace_and_refuses_what_it_would_ignore() {
+    let mut traces = crate::support::traffic(990..991, |_, usual| usual);
+    traces[0].reasons.push("agent_silent:cart-host".into());
+    let server = Server::with(&traces, Cluster::default()).await;
+    let text = async |at: usize| server.json(&format!("/api/v3/traces/{}", traces[at].id), 200).await.to_string();
+    let (incomplete, whole) = (text(0).await, text(1).await);
+    assert!(incomplete.matches("@jaeger@warnings").count() == 1 && incomplete.contains("This trace is incomplete."));
+    assert!(!whole.contains("@jaeger@warnings") && whole.contains("cart-host/cart-1"));
+    for parameter in ["query.filter=junk", "query.orderBy=duration", "query.pagination.page_size=2"] {
+        server.json(&format!("/api/v3/traces?query.service_name=web&{parameter}"), 400).await;
+    }
+    for (id, count) in [("cart-host/cart-1", 10), ("other-host/cart-1", 0)] {
+        let found = server.json(&format!("/api/traces?tag=service.instance.id:{id}"), 200).await;
+        assert_eq!(found["data"].as_array().unwrap().len(), count);
+    }
+}

@@ -23,6 +23,7 @@ pub struct Hop {
     /// It begins together with the call before it.
     is_parallel: bool,
     port: u16,
+    exchange: Option<&'static str>,
 }
 
 pub fn hop(service: &'static str, method: &'static str, own_ms: i64) -> Hop {
@@ -38,6 +39,7 @@ pub fn hop(service: &'static str, method: &'static str, own_ms: i64) -> Hop {
         calls: Vec::new(),
         is_parallel: false,
         port: 80,
+        exchange: None,
     }
 }
 
@@ -73,6 +75,10 @@ impl Hop {
     /// Its agent's sign that a connection to it failed before any request.
     pub fn failed_handshake(self) -> Self {
         Hop { method: "handshake", own_ms: 0, ..self.hidden(0).status(Breakdown::Closed.status()) }
+    }
+
+    pub fn exchange(self, word: &'static str) -> Self {
+        Hop { exchange: Some(word), ..self }
     }
 
     pub fn on_port(self, port: u16) -> Self {
@@ -113,6 +119,7 @@ impl Hop {
                 "start_ns": start_ns, "status": self.status, "opaque": self.is_hidden,
                 "error": (!self.is_hidden).then_some(self.status == 0 || self.status >= 500),
                 "resp_bytes": self.bytes,
+                "exchange": self.exchange,
             }));
         };
         let arrived_ns = start_ns + self.transit_ms * MILLISECOND_NS;

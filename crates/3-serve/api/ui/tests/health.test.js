@@ -1,10 +1,13 @@
 // The health page, over a made-up cluster's answers. The demo's test shows it a real one.
 
 import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { arrive, open, see } from "./support/browser.js";
 import { asTrace, Recording } from "./support/recording.js";
-import { view, writeLines } from "./support/reqpath.js";
+import { run, scratch, start, view, writeLines } from "./support/reqpath.js";
 
 const trace = asTrace(new Recording().record({ service: "web", method: "GET /" }));
 const server = await view(writeLines("one.jsonl", [trace]));
@@ -99,4 +102,47 @@ test("a service's name finds its instances and their agents, in any case and aft
   await arrive(page, /find=Cart$/);
   const listed = (/** @type {string} */ name) => page.getByRole("table", { name }).getByRole("link").allInnerTexts();
   assert.deepEqual([await listed("Instances"), await listed("Agents")], [["cart-1"], ["h2"]]);
+});
+
+test("hosts whose counts are out of reach are counted and named", async (t) => {
+  const cluster = healthyCluster();
+  cluster.status.unaccounted_hosts = ["h3", "h4"];
+  const page = await openHealth(t, cluster);
+  await page.route("**/api/v1/instances", (request) => request.fulfill({ status: 503, json: { error: "no answer" } }));
+  await page.reload();
+  for (const text of ["2 hosts whose counts are out of reach", "2 of 4", "h3, h4", "Not known just now."])
+    await see(page, text);
+});
+
+test("while a stopped agent makes answers partial, health is not green, and a clock that nobody knows is unknown", async (t) => {
+  const cluster = healthyCluster();
+  Object.assign(cluster.status.agents[0], { state: "stopped", lag_ms: 60_000 });
+  const page = await openHealth(t, cluster);
+  await page.locator(".verdict.warn", { hasText: "1 host not captured since its agent stopped" }).waitFor();
+  await page.getByRole("table", { name: "Agents" }).getByText("unknown").first().waitFor();
+});
+
+test("a node that is still starting serves the pages, which say why it cannot answer", {
+  timeout: 60_000,
+}, async (t) => {
+  const [folder, url] = [join(scratch, "cluster"), "http://127.0.0.1:27702"];
+  run("init", "127.0.0.1:27701,127.0.0.1:27702,127.0.0.1:27703", "--dir", folder);
+  const file = join(folder, "node-2.toml");
+  writeFileSync(
+    file,
+    readFileSync(file, "utf8")
+      .replace(/^credentials.*/m, "")
+      .replaceAll("https:", "http:"),
+  );
+  t.after(start("node", "--config", file).stop);
+  while (!t.signal.aborted && !(await fetch(url).catch(() => false))) await sleep(100);
+  await see(await open(t, url), "This node cannot answer just now");
+});
+
+test("a retired host is not said to have stopped cleanly", async (t) => {
+  const cluster = healthyCluster();
+  Object.assign(cluster.status.agents[0], { state: "stopped", retired: true, lag_ms: 60_000 });
+  const page = await openHealth(t, cluster);
+  assert.match(await page.locator(".verdict.good").innerText(), /reporting\. 1 host retired\.$/);
+  await page.getByRole("table", { name: "Agents" }).getByText("retired").waitFor();
 });

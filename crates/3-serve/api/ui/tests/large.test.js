@@ -82,3 +82,22 @@ test("among 10,000 spans, one step leads past a harmless 404 to the deep 500, wi
   await page.keyboard.press("e");
   assert.match(await selectedCall(page), /flags GET \/flag 404/);
 });
+
+test("a call is found by its name among 20,000", async (t) => {
+  const page = await openTrace(t, "wide");
+  await page.getByLabel("Find a call").fill("Audit post");
+  await see(page, "1 found");
+  await page.keyboard.press("Enter");
+  assert.match(await selectedCall(page), /audit POST \/last/);
+});
+
+test("the selected call is never the last row in sight while more follow", async (t) => {
+  const page = await openTrace(t, "wide");
+  await selectedCall(page);
+  await page.keyboard.press("PageDown");
+  const [tree, row] = [
+    await page.getByRole("tree").boundingBox(),
+    await page.getByRole("treeitem", { selected: true }).boundingBox(),
+  ];
+  assert.ok(tree && row && row.y + 3 * row.height < tree.y + tree.height);
+});

@@ -177,3 +177,27 @@ test("a wrong or unknown id says so", async (t) => {
   await see(await open(t, `${server.url}/#/trace/nonsense`), "is not an id of 32 hex digits");
   await see(await open(t, `${server.url}/#/trace/${"f".repeat(32)}`), "it may have expired");
 });
+
+test("the time that a timed-out service spent waiting is its callee's", async (t) => {
+  const [entry, call, middle, onward, last] = recording.record({
+    service: "web",
+    method: "GET /",
+    status: 504,
+    calls: [lookUp],
+  });
+  const lasting = (/** @type {bigint} */ ns) => (/** @type {Record<string, any>} */ span) => ({
+    ...span,
+    end_ns: span.end_ns + ns,
+  });
+  const request = asTrace([entry, { ...call, status: 0, error: true }].map(lasting(2n * LATER_NS)));
+  const rest = asTrace([{ ...middle, parent: null }, onward, last].map(lasting(5n * LATER_NS)), {
+    caused_by: call.id,
+    caused_at: { host: call.host, service: call.service, instance: call.instance },
+  });
+  const own = await view(writeLines("nested.jsonl", [request, rest]));
+  t.after(own.stop);
+  const page = await open(t, `${own.url}/#/trace/${request.trace_id}?span=${call.id}`);
+  await see(page, "40 µs of its own");
+  await page.keyboard.press("j");
+  await see(page, "2 s of its own");
+});

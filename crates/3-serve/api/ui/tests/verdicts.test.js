@@ -1,34 +1,14 @@
 // The headline names what is wrong, and is green only with the data for it.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
-import { after, test } from "node:test";
+import { test } from "node:test";
 import { alter, open, see } from "./support/browser.js";
-import { run, scratch, viewSimulated } from "./support/reqpath.js";
-
-/** When simulated time begins. */
-const START_S = 1_799_150_000;
-
-/** The shop, with fewer users and another incident. @param {number} usersPerS @param {string} incident @param {string[]} options */
-async function shopWith(usersPerS, incident, ...options) {
-  const workload = run("sim", "shop", "--print")
-    .replace(/^users_per_s = .*/m, `users_per_s = ${usersPerS}`)
-    .replace(/^\[incident\]\n(.+\n)+/m, incident && `[incident]\n${incident}\n`);
-  const path = join(scratch, "shop.toml");
-  writeFileSync(path, workload);
-  const server = await viewSimulated(path, ...options);
-  after(server.stop);
-  return server.url;
-}
+import { during, shopWith } from "./support/shop.js";
 
 const slowed = (/** @type {string} */ service) => `effects = [{ service = "${service}", waits = 10 }]`;
 const spells = await shopWith(15, `during_s = [15, 35]\nevery_s = 60\n${slowed("fraud")}`, "--seconds", "220");
 const quiet = await shopWith(1, `during_s = [120, 240]\n${slowed("shipping")}`, "--seconds", "240");
 const blinded = await shopWith(15, "", "--seed", "18", "--seconds", "90", "--dead-agents", "1");
-
-/** @param {number} fromS @param {number} toS */
-const during = (fromS, toS) => `since=${START_S + fromS}&until=${START_S + toS}`;
 
 test("a slowdown is named in its first spell and its fourth, with a request that shows it", async (t) => {
   for (const period of [during(0, 60), during(160, 220)]) {
@@ -77,7 +57,7 @@ test("a guess looks like one and names its rivals, even if no request was finish
   await page.locator(".verdict.bad.unsure", { hasText: "cause not certain" }).waitFor();
   await see(page, "It may also be cart.");
   await page.getByRole("link", { name: "Show on the map" }).click();
-  await see(page, "Around cart");
+  await page.waitForURL(/map.*service=10.0.0.9%3A5432/);
 });
 
 test("unreadable answers are not counted as successes", async (t) => {

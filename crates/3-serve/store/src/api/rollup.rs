@@ -22,7 +22,7 @@ pub struct RollupQuery {
     /// Only traces whose root has this service and this method.
     pub entry_service: Option<String>,
     pub entry_method: Option<String>,
-    /// Also fill `sheet`, `services` and `edges`, at [`OPERATION_GRAIN_NS`] instead of [`REQUEST_GRAIN_NS`].
+    /// Also fill `sheet`, `services` and `calls`, at [`OPERATION_GRAIN_NS`] instead of [`REQUEST_GRAIN_NS`].
     pub operations: bool,
     /// Leave `entries` empty and `loose` short, which makes many steps much cheaper.
     pub without_entries: bool,
@@ -84,13 +84,5 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServiceLoad {
     pub service: Name,
-    pub load: Load,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Edge {
-    pub caller: Name,
-    /// `None` gathers the caller's calls to peers with no agent, such as databases.
-    pub callee: Option<Name>,
     pub load: Load,
 }

@@ -81,6 +81,11 @@ pub struct SearchCursor {
 }
 
 impl SearchCursor {
+    /// The page after it holds the traces that are older than this one.
+    pub fn at(trace: &TraceSummary) -> Self {
+        SearchCursor { start_ns: trace.start_ns, id: trace.id }
+    }
+
     pub(super) fn text(&self) -> String {
         format!("{}.{}", self.start_ns, self.id)
     }

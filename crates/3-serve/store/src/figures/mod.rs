@@ -106,6 +106,8 @@ pub struct Sheet {
     pub failed_connections: Vec<(Listener, Vec<f64>)>,
     /// The services that made calls for no request that was seen, each with whether any was HTTP or gRPC.
     pub relays: Vec<(Name, bool)>,
+    /// A sample of calls, each as the site of the request that made it with the call's `beyond`.
+    pub reaches: Vec<(Site, u64)>,
 }
 
 /// Zero where the size is not known.
@@ -188,6 +190,11 @@ impl Figures {
         let mut sum = Troubled::default();
         self.troubles.iter().filter(|(kind, _)| kinds.contains(kind)).for_each(|&(_, more)| sum += more);
         sum
+    }
+
+    /// How many went well.
+    pub fn well(&self) -> f64 {
+        (self.spans - self.troubles.iter().map(|(_, it)| it.spans).sum::<f64>()).max(0.0)
     }
 
     /// The number and the mean duration of those that went well.

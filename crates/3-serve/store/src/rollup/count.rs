@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use crate::figures::{Answer, Beyond, Listener, Site, size_class};
-use reqpath_records::{Endpoint, Kind, Name, PlacedSpan, Reason, Trace, Trouble};
+use reqpath_records::{Endpoint, Exchange, Kind, Name, PlacedSpan, Reason, Trace, Trouble};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::tally::microseconds;
@@ -14,8 +14,11 @@ use crate::format::doubt_per_mille;
 
 /// A crawler calls endless addresses, so a segment keeps only this many of each service's.
 const ADDRESSES_MAX: usize = 32;
-/// Who listens where is learned from a segment's first traces, and then from one in this many.
-const LISTENER_STRIDE: u64 = 32;
+/// Who listens where, and which requests call whom, is learned from a segment's first traces, and then from one in 16.
+const FIRST_TRACES: u64 = 32;
+const SAMPLE_BITS: u32 = 4;
+/// A less sure link may show a call that such requests never make.
+const SAMPLED_CONFIDENCE_MIN: f32 = 0.9;
 const LISTENERS_MAX: usize = 192;
 
 #[derive(Clone, Default)]
@@ -26,10 +29,18 @@ pub(super) struct Scratch {
     traces: u64,
 }
 
+impl Scratch {
+    /// Steps of the golden ratio keep time with no round of requests.
+    fn is_sampled(&self) -> bool {
+        self.traces <= FIRST_TRACES || self.traces.wrapping_mul(0x9e37_79b9_7f4a_7c15).leading_zeros() >= SAMPLE_BITS
+    }
+}
+
 impl Origin {
     fn of(trace: &Trace, sites: &[Site]) -> Self {
         match (trace.root().span.kind, trace.caused_by) {
             (Kind::Server, Some(cause)) => Origin::AbandonedBy(cause.instance.service()),
+            (Kind::Server, None) if trace.root().span.facts.exchange == Some(Exchange::Process) => Origin::Loose,
             (Kind::Server, None) if !lacks_caller(trace, sites) => Origin::Request,
             _ => Origin::Loose,
         }
@@ -68,6 +79,9 @@ impl Cells {
         }
         let origin = Origin::of(trace, &self.scratch.sites);
         self.add_spans(trace, Group::new(Detail::Operations, summary, origin));
+        if self.scratch.is_sampled() {
+            self.add_reaches(trace, summary);
+        }
 
         let facts = self.groups.entry(Group::new(Detail::Requests, summary, origin)).or_default();
         facts.entry(Fact::Traces).or_default().count_one(summary.failure.is_some(), summary.duration_ns);
@@ -92,6 +106,9 @@ impl Cells {
         for ((placed, site), &own_ns) in trace.spans.iter().zip(sites).zip(walker.own_ns(trace)) {
             let (span, duration_ns) =
                 (&placed.span, placed.end_ns.map(|end_ns| end_ns.saturating_sub(placed.start_ns)));
+            // A wait lasts until there is work, which says nothing of its callee's speed.
+            let is_wait = span.facts.exchange == Some(Exchange::Wait);
+            let (duration_ns, own_ns) = if is_wait { (None, 0) } else { (duration_ns, own_ns) };
             let tally = match facts.get_mut(&Fact::Spans(*site)) {
                 Some(tally) => tally,
                 None => {
@@ -116,10 +133,22 @@ impl Cells {
         }
     }
 
+    fn add_reaches(&mut self, trace: &Trace, summary: &TraceSummary) {
+        let (sites, group) = (&self.scratch.sites, Group::for_all(Detail::Operations, summary));
+        for (placed, call) in trace.spans.iter().zip(sites).filter(|(_, site)| site.kind == Kind::Client) {
+            if let (Some(parent), Some(link)) = (placed.parent, &placed.inference)
+                && link.confidence >= SAMPLED_CONFIDENCE_MIN
+            {
+                let fact = Fact::Reaches(Site { beyond: call.beyond, ..sites[parent as usize] });
+                self.groups.entry(group).or_default().entry(fact).or_default().count += 1;
+            }
+        }
+    }
+
     fn add_listeners(&mut self, trace: &Trace, summary: &TraceSummary) {
         self.scratch.traces += 1;
         let root = &trace.root().span;
-        let is_sampled = self.scratch.traces <= LISTENER_STRIDE || self.scratch.traces.is_multiple_of(LISTENER_STRIDE);
+        let is_sampled = self.scratch.is_sampled();
         // These roots may be all that tells who is behind a call.
         let has_failed = Site::alone(trace.root()).is_failed_connection();
         let is_mark = has_failed || root.is_blind_mark();

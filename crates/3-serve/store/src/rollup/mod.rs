@@ -56,8 +56,8 @@ enum Fact {
     Traces,
     Incomplete,
     Failure(Site, Name),
-    /// Only in older segments.
-    Slowest(Site),
+    /// A request's site, with what lies beyond one of its calls. Older segments have other sites here, which are passed over.
+    Reaches(Site),
     Spans(Site),
     /// The amount is the calls whose request was seen to succeed.
     Trouble(Site, Trouble),
@@ -102,10 +102,8 @@ impl Group {
         Group { detail, second, entry: Some(summary.entry), origin }
     }
 
-    /// An abandoned callee's entry names the call that it belongs to, so it stays.
     fn for_any_entry(self, lists_entries: bool) -> Self {
-        let is_needed =
-            matches!(self.origin, Origin::AbandonedBy(_)) || (lists_entries && self.detail == Detail::Requests);
+        let is_needed = lists_entries && self.detail == Detail::Requests;
         Group { entry: self.entry.filter(|_| is_needed), ..self }
     }
 

@@ -19,8 +19,7 @@ pub(super) struct Sums {
     /// By site and reason: all of them, and the count in each step.
     failures: BTreeMap<(Site, Name), (Tally, Vec<f64>)>,
     sites: FxHashMap<Site, Vec<(Tally, Figures)>>,
-    /// By caller and method, how often each service was seen to answer.
-    callees: BTreeMap<[Name; 2], BTreeMap<Name, u64>>,
+    reaches: BTreeMap<Site, u64>,
     listeners: BTreeMap<Listener, u64>,
     failed_connections: BTreeMap<Listener, Vec<f64>>,
     relays: BTreeMap<Name, bool>,
@@ -53,11 +52,11 @@ impl Sums {
                     answers.get_mut(sort).into_iter().for_each(|sum| *sum += count);
                 }
             }
-            Fact::HiddenRequests | Fact::Answers(_) | Fact::Failure(..) | Fact::Slowest(_) => {}
+            Fact::Reaches(site) if site.kind == Kind::Server && site.beyond != Beyond::Nothing => {
+                *self.reaches.entry(site).or_default() += tally.count;
+            }
+            Fact::HiddenRequests | Fact::Answers(_) | Fact::Failure(..) | Fact::Reaches(_) => {}
             Fact::Spans(site) => {
-                if let Beyond::Service(callee) = site.beyond {
-                    self.add_callee([site.service, site.method], callee, tally.count);
-                }
                 let (all, figures) = self.site(site, step);
                 all.merge(tally);
                 if is_request {
@@ -95,14 +94,8 @@ impl Sums {
             *self.relays.entry(service).or_default() |= is_web;
         }
         let Some(entry) = group.entry else { return };
-        if let Origin::AbandonedBy(caller) = group.origin {
-            self.add_callee([caller, entry.method], entry.service, tally.count);
-        }
-        if is_request { &mut self.entries } else { &mut self.loose }.entry(entry).or_default().merge(tally);
-    }
 
-    fn add_callee(&mut self, call: [Name; 2], callee: Name, calls: u64) {
-        *self.callees.entry(call).or_default().entry(callee).or_default() += calls;
+        if is_request { &mut self.entries } else { &mut self.loose }.entry(entry).or_default().merge(tally);
     }
 
     fn site(&mut self, site: Site, step: usize) -> &mut (Tally, Figures) {
@@ -142,9 +135,10 @@ impl Sums {
                 listeners: Vec::from_iter(self.listeners),
                 failed_connections: Vec::from_iter(self.failed_connections),
                 relays: Vec::from_iter(self.relays),
+                reaches: Vec::from_iter(self.reaches),
             },
             services,
-            calls: Calls { sites: calls, callees: self.callees },
+            calls: Calls(calls),
             partial,
         }
     }

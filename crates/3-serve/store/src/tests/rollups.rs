@@ -63,7 +63,7 @@ fn check_graph(rollup: &Rollup, traces: &[&Trace]) {
     let service = &rollup.services[1];
     assert_load(service.load, served.filter(|(placed, _)| placed.span.instance.service() == service.service));
     let calls = spans.filter(|(placed, _)| placed.span.kind == Kind::Client).count();
-    assert_eq!(rollup.calls.edges(|_| None).iter().map(|edge| edge.load.count).sum::<u64>(), calls as u64);
+    assert_eq!(rollup.calls.by(|_| ())[&()].count, calls as u64);
 }
 
 fn count_by<Key: Ord>(counts: impl Iterator<Item = (Key, f64)>) -> BTreeMap<Key, f64> {
@@ -90,7 +90,7 @@ pub fn lasting_part(rollup: Rollup) -> impl PartialEq + std::fmt::Debug {
     let step = |step| (failures_in(&rollup, step), figures.map(|figure| figures_in(&rollup, step, figure)));
     let steps: Vec<_> = (0..rollup.steps.len()).map(step).collect();
     let counts: Vec<_> = rollup.steps.iter().map(|step| (step.requests, step.traces, step.incomplete)).collect();
-    (steps, counts, rollup.entries, rollup.loose, rollup.services, rollup.calls.edges(|_| None))
+    (steps, counts, rollup.entries, rollup.loose, rollup.services, rollup.calls.by(|site| (site.service, site.method)))
 }
 
 #[test]

@@ -7,24 +7,29 @@ const whole = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
  * @param {number} value
  * @param {[number, string][]} units From the largest down.
  */
-function inUnits(value, units) {
+function inUnits(value, units, digits = threeDigits) {
   const [size, unit] = units.find(([size]) => Math.abs(value) >= size * 0.9995) ?? units[units.length - 1];
-  return `${threeDigits.format(value / size)} ${unit}`;
+  return `${digits.format(value / size)} ${unit}`;
 }
+
+/** @type {[number, string][]} */
+const TIME_UNITS = [
+  [3600e9, "h"],
+  [60e9, "min"],
+  [1e9, "s"],
+  [1e6, "ms"],
+  [1e3, "µs"],
+  [1, "ns"],
+];
 
 /** @param {number | null | undefined} ns */
 export function duration(ns) {
   if (ns == null) return "–";
-  if (ns === 0) return "0";
-  return inUnits(ns, [
-    [3600e9, "h"],
-    [60e9, "min"],
-    [1e9, "s"],
-    [1e6, "ms"],
-    [1e3, "µs"],
-    [1, "ns"],
-  ]);
+  return ns === 0 ? "0" : inUnits(ns, TIME_UNITS);
 }
+
+/** Quantiles are known only within 12%. @param {number | null | undefined} ns */
+export const quantile = (ns) => (ns ? `≈${inUnits(ns, TIME_UNITS, twoDigits)}` : duration(ns));
 
 /** @param {number} ns */
 export const signedDuration = (ns) => (ns > 0 ? "+" : "") + duration(ns);

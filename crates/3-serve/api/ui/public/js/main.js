@@ -1,6 +1,6 @@
 // Draws the view that the address names, and keeps it fresh.
 
-import { currentAddress, go, linkTo } from "./address.js";
+import { currentAddress, go, linkTo, remember } from "./address.js";
 import { ApiError } from "./api.js";
 import { byId, h, isTyping } from "./dom.js";
 import { sayCatchingUp, sayLive, sayNothing, sayStale, sayStill } from "./freshness.js";
@@ -11,13 +11,13 @@ import { searchView } from "./search/view.js";
 import { main, reasonToPause, show, showAgain, showInPlace } from "./stage.js";
 import { runnerUpView, traceView } from "./trace/view.js";
 import { card, empty } from "./widgets/blocks.js";
-import { isOver, periodPicker } from "./widgets/period.js";
+import { inWholeSteps, isOver, periodPicker } from "./widgets/period.js";
 
 /** @typedef {(address: import("./address.js").Address) => Promise<HTMLElement>} View */
-/** @type {Map<string, { title: string, view: View, defaultSince?: string, refreshes?: boolean }>} */
+/** @type {Map<string, { title: string, view: View, defaultSince?: string, refreshes?: boolean, addsUp?: boolean }>} */
 const SECTIONS = new Map([
-  ["", { title: "Overview", view: overviewView, defaultSince: "5m", refreshes: true }],
-  ["map", { title: "Map", view: mapView, defaultSince: "5m", refreshes: true }],
+  ["", { title: "Overview", view: overviewView, defaultSince: "5m", refreshes: true, addsUp: true }],
+  ["map", { title: "Map", view: mapView, defaultSince: "5m", refreshes: true, addsUp: true }],
   ["search", { title: "Search", view: searchView, defaultSince: "15m" }],
   ["health", { title: "Health", view: healthView, refreshes: true }],
   ["trace", { title: "Trace", view: traceView }],
@@ -43,6 +43,8 @@ let timer = 0;
 let isPaused = false;
 
 function navigate() {
+  const widened = SECTIONS.get(currentAddress().section)?.addsUp && inWholeSteps(currentAddress().query);
+  if (widened) remember(widened);
   const { section, query } = currentAddress();
   const { title = "Not found", defaultSince } = SECTIONS.get(section) ?? {};
   document.title = `${title} · reqpath`;

@@ -17,14 +17,20 @@ export function run(...args) {
   return execFileSync(PROGRAM, args, { encoding: "utf8", stdio: "pipe" });
 }
 
-/** Starts a command that prints its address. @param {string[]} args */
-export async function serve(...args) {
+/** @param {string[]} args */
+export function start(...args) {
   const child = spawn(PROGRAM, args, { cwd: scratch, stdio: ["ignore", "pipe", "inherit"] });
   const exited = once(child, "exit");
   const stop = async () => {
     child.kill();
     await exited;
   };
+  return { child, stop };
+}
+
+/** Starts a command that prints its address. @param {string[]} args */
+export async function serve(...args) {
+  const { child, stop } = start(...args);
   for await (const line of createInterface(child.stdout)) {
     const url = line.match(/http:\/\/127\.0\.0\.1:\d+/)?.[0];
     if (!url) continue;

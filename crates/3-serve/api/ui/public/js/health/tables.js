@@ -16,8 +16,12 @@ const TONES = {
   stopped: "muted",
 };
 
-/** @type {import("../widgets/table.js").Column<{ state: keyof TONES }>} */
-const STATE = { title: "State", sortBy: ({ state }) => state, cell: ({ state }) => chip(TONES[state], state) };
+/** @type {import("../widgets/table.js").Column<{ state: keyof TONES, retired?: boolean }>} */
+const STATE = {
+  title: "State",
+  sortBy: ({ state }) => state,
+  cell: ({ state, retired }) => chip(TONES[state], retired ? "retired" : state),
+};
 /** @type {import("../widgets/table.js").Column<{ lag_ms: number }>} */
 const LAG = figure("Behind by", ({ lag_ms }) => lag_ms * 1e6, duration);
 
@@ -115,7 +119,7 @@ export function agentsTable(agents, clocks, nowNs) {
       figure(
         "Clock offset",
         ({ host }) => clockOf.get(host)?.offset_ns ?? Number.NaN,
-        (ns) => (Number.isNaN(ns) ? "–" : signedDuration(ns)),
+        (ns) => (Number.isNaN(ns) ? "unknown" : signedDuration(ns)),
       ),
       { title: "Notes", cell: (agent) => agentNotes(agent, clockOf.get(agent.host)) },
     ],

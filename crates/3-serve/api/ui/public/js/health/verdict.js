@@ -10,12 +10,20 @@ import { verdict } from "../widgets/blocks.js";
 const LAG_MS_MAX = 10_000;
 /** A gap in capture is a trouble for this long after its end. */
 const GAP_RECENT_NS = 15 * 60e9;
+/** For this long after an agent has stopped, answers say that they may be partial. */
+const MISSED_MS = { from: 15_000, until: 10 * 60_000 };
+
+const hasLatelyStopped = (/** @type {import("schema").AgentStatus} */ { state, retired, lag_ms }) =>
+  state === "stopped" && !retired && lag_ms > MISSED_MS.from && lag_ms < MISSED_MS.until + GAP_RECENT_NS / 1e6;
 
 /** @param {Status} status @param {Instance[]} instances @param {Clock[]} clocks @param {boolean} isPartial */
 export function healthVerdict(status, instances, clocks, isPartial) {
   const troubles = troublesOf(status, instances, clocks);
   const stopped = status.agents.filter(({ state }) => state === "stopped").length;
-  const besides = stopped > 0 ? ` ${counted(stopped, "agent")} stopped cleanly.` : "";
+  const retired = status.agents.filter(({ retired }) => retired).length;
+  const besides =
+    (stopped > retired ? ` ${counted(stopped - retired, "agent")} stopped cleanly.` : "") +
+    (retired > 0 ? ` ${counted(retired, "host")} retired.` : "");
   const listed = troubles.length > 0 ? `${troubles.join("; ")}.` : "";
   const attention = /** @type {const} */ ({ tone: "warn", label: "Needs attention" });
   if (status.agents.length === 0) return verdict(attention, "No agent has reported yet", listed);
@@ -37,18 +45,21 @@ export function healthVerdict(status, instances, clocks, isPartial) {
 }
 
 /** @param {Status} status @param {Instance[]} instances @param {Clock[]} clocks */
-function troublesOf({ nodes, agents, storage, ledger, lag_ms, now_ns }, instances, clocks) {
+function troublesOf({ nodes, agents, unaccounted_hosts = [], storage, ledger, lag_ms, now_ns }, instances, clocks) {
   const interrupted = agents.filter(({ gaps }) => gaps.some(({ until_ns }) => now_ns - until_ns < GAP_RECENT_NS));
   /** @type {[number, string, string][]} */
   const tallies = [
     [nodes.filter(({ state }) => state === "down" || state === "benched").length, "node", "not working"],
+    [unaccounted_hosts.length, "host", "whose counts are out of reach"],
     [storage.blobs_unreachable, "file", "out of reach"],
     [storage.blobs_short_of_copies, "file", "short of copies"],
     [ledger.dropped + ledger.refused, "span", "dropped or refused so far"],
     [ledger.unseen.kernel_dropped_packets ?? 0, "packet", "dropped by a kernel so far"],
     [ledger.unseen.evicted_connections ?? 0, "connection", "evicted so far"],
+    [ledger.unseen.unverified_repeats ?? 0, "span", "perhaps lost as repeats so far"],
     [ledger.unseen.spool_write_errors ?? 0, "write", "to a spool failed so far"],
     [interrupted.length, "agent", "with a recent gap in capture"],
+    [agents.filter(hasLatelyStopped).length, "host", "not captured since its agent stopped"],
     [Math.abs(unaccounted(ledger)), "span", "unaccounted for"],
     [agents.filter(({ state }) => state === "silent").length, "agent", "silent"],
     [agents.filter(({ state }) => state === "late").length, "agent", "late"],

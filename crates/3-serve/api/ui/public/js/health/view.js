@@ -13,6 +13,8 @@ import { healthVerdict, unaccounted } from "./verdict.js";
 
 /** @typedef {import("schema").Status} Status */
 
+const HOSTS_NAMED = 20;
+
 /** @param {import("../address.js").Address} address */
 export async function healthView({ query }) {
   if (query.host) return plansView(query.host, query.instance);
@@ -44,6 +46,7 @@ const valueOr = (answer) => (answer.status === "fulfilled" ? answer.value : []);
 function report(status, instances, clocks, query, unanswered) {
   const working = status.nodes.filter(({ state }) => state === "working").length;
   const prompt = status.agents.filter(({ state }) => state === "prompt").length;
+  const unreached = status.unaccounted_hosts ?? [];
   const sought = (query.find ?? "").toLowerCase();
   const isSought = (/** @type {string} */ name) => name.toLowerCase().includes(sought);
   const namesOf = (/** @type {import("schema").InstanceHealth} */ it) => [it.service, it.instance, it.host];
@@ -54,10 +57,20 @@ function report(status, instances, clocks, query, unanswered) {
   const near = found.length + agents.length > 0 ? [] : nearNames(sought, names);
   return stack(
     healthVerdict(status, instances, clocks, unanswered !== undefined),
+    unreached.length > 0 &&
+      notice(
+        "warn",
+        "Out of reach:",
+        `the counts of ${unreached.slice(0, HOSTS_NAMED).join(", ")}${unreached.length > HOSTS_NAMED ? " and others" : ""}.`,
+      ),
     unanswered && notice("warn", "Instances or clocks are missing:", unanswered),
     tiles([
       { label: "Nodes working", value: `${working} of ${status.nodes.length}` },
-      { label: "Agents prompt", value: `${count(prompt)} of ${count(status.agents.length)}` },
+      {
+        label: "Agents prompt",
+        value: `${count(prompt)} of ${count(status.agents.length + unreached.length)}`,
+        note: unreached.length > 0 && `${count(unreached.length)} unknown`,
+      },
       { label: "Linking behind by", value: duration(status.lag_ms * 1e6) },
       {
         label: "Stored, one copy",
@@ -78,7 +91,11 @@ function report(status, instances, clocks, query, unanswered) {
     ),
     filterForm("Find", textField("Host, service or instance", "find", query, "part of a name")),
     didYouMean(near.map((find) => [find, { find }])),
-    card("Instances", "the least accurate first; open one to see what was learned", instancesTable(found)),
+    card(
+      "Instances",
+      "the least accurate first; open one to see what was learned",
+      unanswered && instances.length === 0 ? toned("muted", "Not known just now.") : instancesTable(found),
+    ),
     card("Agents", "the furthest behind first", agentsTable(agents, clocks, status.now_ns)),
   );
 }

@@ -1,11 +1,13 @@
 import { linkWith } from "../address.js";
 import { h, svg } from "../dom.js";
-import { counted, duration, percent, rate } from "../format.js";
+import { counted, percent, quantile, rate } from "../format.js";
 import { toned } from "../widgets/blocks.js";
 import { failedShare, failureTone } from "../widgets/traffic.js";
 import { BOX, COLUMN_GAP, layOut } from "./layout.js";
 
 /** @typedef {import("./layout.js").Slot} Slot */
+
+const KEPT_LETTERS = 9;
 
 /**
  * Failures begin here if it has a tenth as many first failures as the worst service, and not just a trickle.
@@ -15,17 +17,27 @@ export function isOrigin({ first_failures, traffic }, worst) {
   return first_failures >= Math.max(2, worst / 10) && failureTone(first_failures / traffic.calls) !== "";
 }
 
+/** Why a service's figures are those of its callers. @type {Record<import("schema").Seen, string | undefined>} */
+export const UNSEEN = { reported: undefined, agent_silent: "agent silent", no_agent: "no agent" };
+
+/** Long names often differ only at their ends, so they are cut in the middle. @param {string} name */
+export function keepingItsEnd(name) {
+  const letters = [...name];
+  const end = letters.splice(-KEPT_LETTERS).join("");
+  return h("span", { class: "ends" }, h("span", {}, letters.join("")), h("span", {}, end));
+}
+
 /** @param {import("schema").Traffic} traffic */
 function figures(traffic) {
   const share = failedShare({ traffic });
-  return [rate(traffic.per_second), " · ", toned(failureTone(share), percent(share)), " · ", duration(traffic.p99_ns)];
+  return [rate(traffic.per_second), " · ", toned(failureTone(share), percent(share)), " · ", quantile(traffic.p99_ns)];
 }
 
 /** @param {import("schema").MapService} service @param {Slot} at @param {boolean} isFocus @param {boolean} isFilled @param {number} undrawn */
 function box(service, at, isFocus, isFilled, undrawn) {
   const { name, traffic, first_failures } = service;
   const attributes = {
-    class: `service ${failureTone(failedShare(service))} ${isFilled ? "origin" : ""}`,
+    class: `service ${failureTone(failedShare(service))} ${isFilled ? "origin" : ""} ${UNSEEN[service.seen] ? "unseen" : ""}`,
     href: linkWith({ service: name }),
     title: `${name}: ${counted(first_failures, "request")} first failed here`,
     "aria-current": isFocus,
@@ -37,7 +49,13 @@ function box(service, at, isFocus, isFilled, undrawn) {
     },
   };
   const more = undrawn > 0 && h("span", { class: "undrawn", title: `It calls ${undrawn} more` }, `+${undrawn}`);
-  return h("a", attributes, h("strong", {}, name), h("small", {}, figures(traffic)), more);
+  const unseen = service.seen === "agent_silent" && h("span", { class: "undrawn" }, UNSEEN[service.seen]);
+  return h(
+    "a",
+    attributes,
+    h("div", { class: "line" }, h("strong", {}, keepingItsEnd(name)), unseen, more),
+    h("small", {}, figures(traffic)),
+  );
 }
 
 /** @param {import("schema").MapEdge} edge @param {Slot[]} slots @param {number} mostCalls */
@@ -56,7 +74,7 @@ function curve(edge, [from, ...onward], mostCalls) {
     "stroke-width": 1 + 4 * Math.sqrt(traffic.calls / mostCalls),
     "stroke-dasharray": onward[0].column <= from.column && "4 4",
   };
-  const tip = `${caller} → ${callee}: ${rate(traffic.per_second)}, ${percent(failedShare(edge))} failed, 99th percentile ${duration(traffic.p99_ns)}`;
+  const tip = `${caller} → ${callee}: ${rate(traffic.per_second)}, ${percent(failedShare(edge))} failed, 99th percentile ${quantile(traffic.p99_ns)}`;
   return svg("path", attributes, svg("title", {}, tip));
 }
 
@@ -93,5 +111,16 @@ export function drawing({ services, edges }, columns, focus) {
     { "aria-hidden": true },
     curves.map(({ path }) => path),
   );
-  return h("div", { class: "scroll" }, h("div", { class: "map", style: size }, h("div", {}, lines, boxes)));
+  const scroller = h("div", { class: "scroll" }, h("div", { class: "map", style: size }, h("div", {}, lines, boxes)));
+  const worst = services.find((service) => isOrigin(service, services[0].first_failures));
+  const centre = layout.boxes.get(focus ?? worst?.name ?? "");
+  // Fires when the drawing enters the page. A refresh has put the reader's own position back by then.
+  const entry = new ResizeObserver(() => {
+    entry.disconnect();
+    if (centre && !isRefresh) scroller.scrollLeft = centre.x + (BOX.width - scroller.clientWidth) / 2;
+  });
+  const isRefresh = document.querySelector(".map")?.getAttribute("data-address") === location.hash;
+  scroller.firstElementChild?.setAttribute("data-address", location.hash);
+  entry.observe(scroller);
+  return scroller;
 }

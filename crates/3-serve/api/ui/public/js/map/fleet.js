@@ -2,13 +2,14 @@
 
 import { linkWith } from "../address.js";
 import { h } from "../dom.js";
-import { duration, percent, rate } from "../format.js";
+import { percent, quantile, rate } from "../format.js";
 import { failedShare, failureTone } from "../widgets/traffic.js";
-import { isOrigin } from "./drawing.js";
+import { isOrigin, keepingItsEnd } from "./drawing.js";
 
 /** In order of name, so that each keeps its place and a family's stand together. @param {import("schema").ServiceMap} map */
 export function fleetGrid({ services }) {
   const tiles = services
+    .filter((it) => it.seen !== "no_agent" || isOrigin(it, services[0].first_failures))
     .toSorted((a, b) => a.name.localeCompare(b.name))
     .map((service) => {
       const { name, traffic } = service;
@@ -16,9 +17,9 @@ export function fleetGrid({ services }) {
       const attributes = {
         class: `${failureTone(share)} ${isFilled ? "origin" : ""}`,
         href: linkWith({ service: name }),
-        title: `${name}: ${rate(traffic.per_second)}, ${percent(share)} failed, 99th percentile ${duration(traffic.p99_ns)}`,
+        title: `${name}: ${rate(traffic.per_second)}, ${percent(share)} failed, 99th percentile ${quantile(traffic.p99_ns)}`,
       };
-      return h("a", attributes, h("span", {}, name), failureTone(share) !== "" && h("small", {}, percent(share)));
+      return h("a", attributes, keepingItsEnd(name), failureTone(share) !== "" && h("small", {}, percent(share)));
     });
   return h("div", { class: "fleet" }, tiles);
 }

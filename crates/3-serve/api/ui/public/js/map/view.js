@@ -2,23 +2,23 @@ import { linkTo, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { count, counted, period } from "../format.js";
-import { card, coverageNotice, empty, line, stack, toned } from "../widgets/blocks.js";
+import { card, chip, coverageNotice, empty, line, stack, toned } from "../widgets/blocks.js";
 import { filterForm, serviceField } from "../widgets/fields.js";
 import { didYouMean, nearNames } from "../widgets/suggestions.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
 import { byInterest, columnsAround, columnsOfFleet } from "./choice.js";
-import { drawing } from "./drawing.js";
+import { drawing, UNSEEN } from "./drawing.js";
 import { fleetGrid } from "./fleet.js";
 
 /** @typedef {import("schema").ServiceMap} ServiceMap */
 
 const KEY =
-  "Calls run left to right. Each box shows rate, failed share and 99th percentile. A filled one is where failures begin, and +3 means three callees not drawn.";
+  "Calls run left to right. Each box shows rate, failed share and 99th percentile. A filled one is where failures begin, a dashed one has no agent's figures but its callers', and +3 means three callees not drawn.";
 
 /** @param {import("../address.js").Address} address */
 export async function mapView({ query }) {
-  const map = await get("map", { since: query.since, until: query.until });
+  const map = withCallersFigures(await get("map", { since: query.since, until: query.until }));
   const focus = query.service;
   const whole = focus && h("a", { class: "button", href: linkWith({ service: null }) }, "Whole fleet");
   const traces = focus && h("a", { class: "button", href: linkTo("search", { service: focus }) }, "Its traces");
@@ -39,11 +39,12 @@ export async function mapView({ query }) {
     );
   }
   const columns = focus ? columnsAround(map, focus) : columnsOfFleet(map);
-  const drawn = columns.flat().length;
+  const named = new Set(map.services.flatMap(({ name, seen }) => (seen === "no_agent" ? [] : name)));
+  const drawn = columns.flat().filter((name) => named.has(name)).length;
   const choice = focus ? "the nearest" : "those failing, then the busiest";
   const hint =
-    drawn < map.services.length
-      ? `${count(drawn)} of ${counted(map.services.length, "service")}: ${choice}`
+    drawn < named.size
+      ? `${count(drawn)} of ${counted(named.size, "service")}: ${choice}`
       : `all ${counted(drawn, "service")}`;
   return stack(
     coverageNotice(map.coverage),
@@ -55,15 +56,25 @@ export async function mapView({ query }) {
       h("p", { class: "legend" }, KEY),
     ),
     !focus &&
-      drawn < map.services.length &&
+      drawn < named.size &&
       card("The whole fleet", "by name, with the failed share where it is 0.5% or more", fleetGrid(map)),
     focus ? edgeCards(map, focus) : card("All services", null, servicesTable(map)),
   );
 }
 
+/** Where a service's own agents say little, its callers' figures are shown. @param {ServiceMap} map */
+function withCallersFigures(map) {
+  const services = map.services.map((it) =>
+    UNSEEN[it.seen] || it.traffic.calls === 0 ? { ...it, traffic: it.called } : it,
+  );
+  return { ...map, services };
+}
+
 /** @param {string | null | undefined} name */
 function serviceLink(name) {
-  return name == null ? toned("muted", "peers with no agent") : h("a", { href: linkWith({ service: name }) }, name);
+  return name == null
+    ? toned("muted", "other peers with no agent")
+    : h("a", { href: linkWith({ service: name }) }, name);
 }
 
 /** @param {ServiceMap} map */
@@ -72,7 +83,12 @@ function servicesTable({ services }) {
     "Services",
     services,
     [
-      { title: "Service", sortBy: ({ name }) => name, cell: ({ name }) => serviceLink(name) },
+      {
+        title: "Service",
+        sortBy: ({ name }) => name,
+        cell: ({ name, seen }) =>
+          line(serviceLink(name), UNSEEN[seen] && chip(seen === "agent_silent" ? "warn" : "muted", UNSEEN[seen])),
+      },
       figure("First failures", ({ first_failures }) => first_failures, count, "Requests whose failure began here"),
       ...TRAFFIC_COLUMNS,
     ],

@@ -14,7 +14,7 @@ export function findingBanner({ finding, coverage }) {
       ? verdict({ tone: "muted", label: "As far as can be seen", isSure: false }, headline, detail)
       : verdict({ tone: "good", label: "All clear" }, headline, detail);
   }
-  const onMap = linkTo("map", { service: nearestService(place, finding.through) });
+  const onMap = linkTo("map", { service: place.service });
   const others = rivals.length > 0 && ` It may also be ${[...new Set(rivals)].join(" or ")}.`;
   const trouble = mood === "slow" ? "Slow" : "Failing";
   const open = `Open a ${mood === "slow" ? "slow" : "failed"} request`;
@@ -25,12 +25,4 @@ export function findingBanner({ finding, coverage }) {
     example && h("a", { class: "button primary", href: linkTo(`trace/${example}`) }, open),
     h("a", { class: "button", href: onMap }, "Show on the map"),
   );
-}
-
-/**
- * A callee that no agent has seen is named by its address or its caller, and is not on the map. Its caller is.
- * @param {import("schema").Place} place @param {string[]} through
- */
-function nearestService({ service }, through) {
-  return /:\d+$|^a callee of /.test(service) ? (through.at(-1) ?? "") : service;
 }

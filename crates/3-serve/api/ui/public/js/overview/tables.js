@@ -27,9 +27,9 @@ function cutNote(leftOut) {
 export function failuresTable({ failures, failures_left_out }, { entry_service, entry_method }) {
   if (failures.length === 0) return toned("muted", "No request was seen to fail in this period.");
   const colour = (/** @type {import("schema").FailureGroup} */ row) => seriesColour(failures.indexOf(row));
-  /** The culprit may lie beyond the first failure that its traces name. @param {import("schema").FailureGroup} row */
-  const search = ({ named }) =>
-    linkTo("search", { failure_service: named.service, failure_method: named.method, entry_service, entry_method });
+  /** @param {import("schema").FailureGroup} row */
+  const search = ({ place }) =>
+    linkTo("search", { failure_service: place.service, failure_method: place.method, entry_service, entry_method });
   const rows = table(
     "Failures",
     failures,

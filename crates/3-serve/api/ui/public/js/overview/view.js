@@ -3,7 +3,7 @@
 import { fixedPeriod, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
-import { clock, count, duration, percent, period, rate } from "../format.js";
+import { clock, count, percent, period, quantile, rate } from "../format.js";
 import { card, coverageNotice, empty, line, placeName, stack, tiles } from "../widgets/blocks.js";
 import { filterForm, operationFields } from "../widgets/fields.js";
 import { seriesChart } from "../widgets/series.js";
@@ -105,8 +105,8 @@ function totalTiles({ totals, baseline, period: covered, stored, settled_until_m
       ({ requests }) => rate(requests.per_second),
     ],
     [failed, failedShare],
-    ["Median latency", ({ requests }) => duration(requests.p50_ns)],
-    ["99th percentile", ({ requests }) => duration(requests.p99_ns)],
+    ["Median latency", ({ requests }) => quantile(requests.p50_ns)],
+    ["99th percentile", ({ requests }) => quantile(requests.p99_ns)],
     ["Incomplete traces", ({ incomplete_share }) => percent(incomplete_share)],
   ];
   const hidden = totals.hidden_requests > 0 && `${count(totals.hidden_requests)} answers unreadable`;
@@ -160,6 +160,6 @@ function latencyChart({ chart, baseline, settled_until_ms, steps }) {
     baseline: baseline?.period,
     settledUntilMs: settled_until_ms,
     series,
-    format: duration,
+    format: quantile,
   });
 }

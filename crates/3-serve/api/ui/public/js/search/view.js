@@ -4,7 +4,7 @@ import { h, percentOf } from "../dom.js";
 import { clock, count, counted, dateTime, duration, percent, period, words } from "../format.js";
 import { SURE_FROM } from "../trace/calls.js";
 import { card, chip, coverageNotice, empty, notice, placeName, stack, toned } from "../widgets/blocks.js";
-import { applyFilters, choiceField, filterForm, operationFields, textField } from "../widgets/fields.js";
+import { applyFilters, choiceField, filterForm, instanceField, operationFields, textField } from "../widgets/fields.js";
 import { logScale, plot, shareOfPeriod } from "../widgets/plot.js";
 import { didYouMean, operationOffers } from "../widgets/suggestions.js";
 import { table } from "../widgets/table.js";
@@ -14,7 +14,7 @@ import { table } from "../widgets/table.js";
 
 /** @param {import("../address.js").Address} address */
 export async function searchView({ query }) {
-  const results = await get("traces", query).then(
+  const results = await get("traces", { related: true, ...query }).then(
     (found) => resultCards(found, query),
     (error) => {
       // A mistyped filter is shown beside the form, where it can be put right.
@@ -32,7 +32,7 @@ function searchForm(query) {
     operationFields(["Passes through service", "and method"], "", query),
     operationFields(["Entered at service", "and endpoint"], "entry_", query),
     operationFields(["First failed in service", "and method"], "failure_", query),
-    textField("Passes through instance", "instance", query),
+    instanceField("Passes through instance", "instance", query),
     textField("Takes at least", "min_duration", query, "such as 250ms"),
     textField("Takes at most", "max_duration", query, "such as 2s"),
     textField("Client address", "client", query, "such as 203.0.113.7"),
@@ -65,17 +65,25 @@ async function resultCards({ traces, next, period: searched, coverage }, query) 
     return [coverageNotice(coverage), card(null, null, empty("No older traces", advice, back))];
   }
   if (traces.length === 0) {
-    const advice = `Nothing from ${period(searched)} passes all the filters. Names must match exactly. Try a longer period.`;
+    const isPartial = coverage.partial_because.length > 0;
+    const advice = isPartial
+      ? `Traces from ${period(searched)} may be missing, since ${coverage.partial_because.join("; ")}.`
+      : `Nothing from ${period(searched)} passes all the filters. Names must match exactly. Try a longer period.`;
     const clear = h("a", { class: "button", href: linkTo("search") }, "Clear the filters");
     const offers = didYouMean(await operationOffers(["", "entry_", "failure_"], query));
-    return [coverageNotice(coverage), card(null, null, empty("No traces found", advice, offers, clear))];
+    return [
+      coverageNotice(coverage),
+      card(null, null, empty(isPartial ? "No traces found so far" : "No traces found", advice, offers, clear)),
+    ];
   }
   const title = counted(traces.length, "trace");
   const older = next && ["; more may match. ", h("a", { href: linkWith({ after: next }) }, "Show older ones")];
   const newest = query.after && [". ", h("a", { href: linkWith({}) }, "Back to the newest")];
   const bySlowness = query.order === "slowest";
   const hint = h("span", {}, `from ${period(searched)}, ${bySlowness ? "slowest" : "newest"} first`, older, newest);
-  return [coverageNotice(coverage), card(title, hint, latencyPlot(traces), resultTable(traces, bySlowness))];
+  const onward =
+    next && h("p", { class: "more" }, h("a", { class: "button", href: linkWith({ after: next }) }, "Next page"));
+  return [coverageNotice(coverage), card(title, hint, latencyPlot(traces), resultTable(traces, bySlowness), onward)];
 }
 
 /** @param {Summary[]} traces */

@@ -94,7 +94,8 @@ function side(title, span, trace) {
       "Sizes",
       span.req_bytes + span.resp_bytes > 0 && `${bytes(span.req_bytes)} request, ${bytes(span.resp_bytes)} response`,
     ],
-    ["Protocol", span.opaque && "unreadable, so the call was made out from the connection's turns"],
+    ["Protocol", span.opaque ? "unreadable, so the call was made out from the connection's turns" : span.protocol],
+    ["Statement", span.statement && h("code", {}, span.statement)],
     ["Detached", detached],
   ]);
   return h("section", {}, h("h3", {}, title), pairs);

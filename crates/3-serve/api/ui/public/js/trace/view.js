@@ -3,7 +3,7 @@ import { get } from "../api.js";
 import { h } from "../dom.js";
 import { count, counted, dateTime, duration, percent } from "../format.js";
 import { card, chip, line, notice, placeName, stack, toned } from "../widgets/blocks.js";
-import { callsOf, hasFailed, isUnsure, SURE_FROM } from "./calls.js";
+import { calleeOf, callsOf, hasFailed, isUnsure, SURE_FROM } from "./calls.js";
 import { callDetails } from "./details.js";
 import { addDisputed } from "./dispute.js";
 import { Waterfall } from "./waterfall.js";
@@ -109,12 +109,31 @@ function heading(trace, calls, waterfall) {
     ),
   );
   const actions = line(
+    finder(calls, waterfall),
     stepper("error", hasFailed),
     stepper("unsure link", isUnsure),
     h("button", { onclick: () => waterfall.toggleZoom() }, "Zoom"),
     h("a", { class: "button", href: `api/v1/traces/${trace.id}`, download: `${trace.id}.json` }, "JSON"),
   );
   return h("div", { class: "line spread" }, title, actions);
+}
+
+/** Enter goes to the next call whose name holds the text. @param {Call[]} calls @param {Waterfall} waterfall */
+function finder(calls, waterfall) {
+  const input = h("input", { type: "search", placeholder: "Find a call", "aria-label": "Find a call" });
+  const found = h("output", { class: "muted" });
+  /** @param {Call} call */
+  const matches = (call) =>
+    `${calleeOf(call)} ${call.last.method}`.toLowerCase().includes(input.value.trim().toLowerCase());
+  input.addEventListener("input", () => {
+    found.textContent = input.value.trim() && `${count(calls.filter(matches).length)} found`;
+  });
+  input.addEventListener("keydown", (event) => {
+    if (event.key !== "Enter") return;
+    waterfall.selectNext(matches);
+    input.focus();
+  });
+  return [found, input];
 }
 
 /** @param {Trace} trace */

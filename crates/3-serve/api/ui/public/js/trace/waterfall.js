@@ -119,7 +119,9 @@ export class Waterfall {
     this.#rows.style.height = `${this.#shown.length * ROW_PX}px`;
     const { scrollTop, clientHeight } = this.#scroller;
     const top = this.#shown.indexOf(this.#selected) * ROW_PX;
-    const nearest = Math.min(top, Math.max(scrollTop, top + ROW_PX - clientHeight));
+    // Some rows stay in sight beyond the selection.
+    const margin = Math.min(SPARE_ROWS * ROW_PX, clientHeight / 3);
+    const nearest = Math.min(top - margin, Math.max(scrollTop, top + ROW_PX + margin - clientHeight));
     const isFar = Math.abs(nearest - scrollTop) > 2 * ROW_PX;
     this.#scroller.scrollTop = isFar ? top - clientHeight / 2 : nearest;
     this.#draw();

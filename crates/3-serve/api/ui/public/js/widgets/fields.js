@@ -14,7 +14,10 @@ export function textField(label, name, query, placeholder = "any") {
 
 /** @param {string} label @param {string} name @param {Query} query @param {[string, string][]} choices */
 export function choiceField(label, name, query, choices) {
-  const options = choices.map(([value, text]) => h("option", { value, selected: value === query[name] }, text));
+  // An address may hold a value that is not on offer.
+  const given = query[name] ?? "";
+  const all = choices.some(([value]) => value === given) ? choices : [...choices, [given, given]];
+  const options = all.map(([value, text]) => h("option", { value, selected: value === query[name] }, text));
   return h("label", {}, label, h("select", { name }, options));
 }
 
@@ -35,6 +38,12 @@ function suggesting(field, names) {
 /** @param {string} label @param {string} name @param {Query} query */
 export function serviceField(label, name, query) {
   return suggesting(textField(label, name, query), () => get("services"));
+}
+
+/** @param {string} label @param {string} name @param {Query} query */
+export function instanceField(label, name, query) {
+  const names = async () => [...new Set((await get("instances")).map(({ instance }) => instance))].sort();
+  return suggesting(textField(label, name, query), names);
 }
 
 /**

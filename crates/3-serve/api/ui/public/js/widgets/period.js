@@ -1,4 +1,5 @@
 import { fixedPeriod } from "../address.js";
+import { get } from "../api.js";
 import { h } from "../dom.js";
 import { dateTime, period } from "../format.js";
 import { stack } from "./blocks.js";
@@ -14,6 +15,7 @@ const RECENT = new Map([
   ["24h", "Last 24 hours"],
 ]);
 const CHOOSE = "choose";
+const STEP_MS = 10_000;
 /** Slow requests and late agents still add to a period for a while after its end. */
 const SETTLED_AFTER_MS = 120_000;
 
@@ -22,6 +24,16 @@ function fixedMs(time = "") {
   // Unix time in any unit from seconds to nanoseconds.
   if (/^\d{10,}$/.test(time)) return Number(time.padEnd(13, "0").slice(0, 13));
   return /^\d{4}-/.test(time) ? Date.parse(time) : Number.NaN;
+}
+
+/**
+ * A fixed period in whole steps of the services' figures, if it is not yet. All that a page adds up is then of one period.
+ * @param {import("../address.js").Address["query"]} query
+ */
+export function inWholeSteps({ since, until }) {
+  const [sinceMs, untilMs] = [fixedMs(since), fixedMs(until)];
+  const isUneven = sinceMs < untilMs && (sinceMs % STEP_MS > 0 || untilMs % STEP_MS > 0);
+  return isUneven && fixedPeriod(Math.floor(sinceMs / STEP_MS) * STEP_MS, Math.ceil(untilMs / STEP_MS) * STEP_MS);
 }
 
 /** Whether nothing more will happen in the period. @param {import("../address.js").Address["query"]} query */
@@ -46,12 +58,24 @@ export function periodPicker({ since, until }, defaultSince) {
     h("option", { value: CHOOSE }, "Choose times…"),
   );
   const shownIndex = select.selectedIndex;
-  select.addEventListener("change", () => {
+  select.addEventListener("change", async () => {
     if (select.value !== CHOOSE) return applyFilters({ since: select.value, until: null });
     select.selectedIndex = shownIndex;
+    if (!since_ms || !until_ms) {
+      // The node's present is that of its traces, which for a file may be long ago.
+      const found = await get("traces", { since: chosen, until, limit: 1 }).catch(() => undefined);
+      if (found) setTimes(form, [found.period.since_ms, found.period.until_ms]);
+    }
     form.showPopover();
   });
   return [select, form];
+}
+
+const inputTime = (/** @type {number} */ ms) => dateTime(ms).replace(" ", "T");
+
+/** @param {HTMLElement} form @param {number[]} timesMs */
+function setTimes(form, timesMs) {
+  for (const [index, input] of form.querySelectorAll("input").entries()) input.value = inputTime(timesMs[index]);
 }
 
 /** @param {number} sinceMs @param {number} untilMs */
@@ -62,15 +86,15 @@ function periodForm(sinceMs, untilMs) {
       step: 1,
       required: true,
       autofocus: index === 0,
-      value: dateTime(ms).replace(" ", "T"),
+      value: inputTime(ms),
     }),
   );
   /** @param {Event} event */
   const submit = (event) => {
     event.preventDefault();
-    // Two times mean the period between them, in either order. One time means that second.
+    // Two times mean the period between them, in either order. One time means that minute or that second.
     const [earlier, later] = [from, to].map(({ value }) => Date.parse(value)).sort((a, b) => a - b);
-    applyFilters(fixedPeriod(earlier, Math.max(later, earlier + 1000)));
+    applyFilters(fixedPeriod(earlier, later > earlier ? later : earlier + (earlier % 60_000 === 0 ? 60_000 : 1000)));
   };
   const fields = stack(
     h("label", {}, "From", from),

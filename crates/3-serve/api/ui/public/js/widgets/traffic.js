@@ -1,4 +1,4 @@
-import { duration, percent, rate } from "../format.js";
+import { percent, quantile, rate } from "../format.js";
 import { toned } from "./blocks.js";
 import { figure } from "./table.js";
 
@@ -20,11 +20,11 @@ export const TRAFFIC_COLUMNS = [
   figure(
     "Median",
     ({ traffic }) => traffic.p50_ns ?? 0,
-    (_, { traffic }) => duration(traffic.p50_ns),
+    (_, { traffic }) => quantile(traffic.p50_ns),
   ),
   figure(
     "99th",
     ({ traffic }) => traffic.p99_ns ?? 0,
-    (_, { traffic }) => duration(traffic.p99_ns),
+    (_, { traffic }) => quantile(traffic.p99_ns),
   ),
 ];

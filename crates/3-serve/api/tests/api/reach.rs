@@ -1,0 +1,144 @@
+//! Harm belongs to what the harmed requests reach, and work that no request reaches can be harmed too.
+
+use std::collections::BTreeSet;
+
+use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
+
+use crate::blame::{ONSET, cart, database, finding_in, incident, outline, verdict, web};
+use crate::scene::{Hop, address_of, hop, play};
+use crate::support::{Cluster, Server};
+
+/// Each culprit with its failed requests.
+async fn rows(traces: &[Trace]) -> Vec<(String, f64)> {
+    let overview = Server::with(traces, Cluster::default()).await.json("/api/v1/overview", 200).await;
+    let rows = overview["failures"].as_array().unwrap().iter();
+    rows.map(|it| (it["place"]["service"].as_str().unwrap().into(), it["requests"].as_f64().unwrap().round())).collect()
+}
+
+#[tokio::test]
+async fn a_callee_of_other_routes_does_not_explain_a_routes_own_errors() {
+    let scene = |broken: bool, _| {
+        let checkout = hop("web", "POST /checkout", 2).calling([cart(5)]).failing_if(broken);
+        [checkout, web([hop("cache", "GET", if broken { 400 } else { 1 })])]
+    };
+    assert_eq!(rows(&incident(scene)).await, [("web".into(), 400.0)]);
+    assert_eq!(verdict(scene).await, "web errors");
+}
+
+#[tokio::test]
+async fn usual_errors_stay_with_a_service_whose_database_slows_down() {
+    let traces = play(700..1000, |tick| {
+        let fails = tick % 40 == 0;
+        let query = (tick % 80 != 0).then(|| database(if tick >= 8_500 { 200 } else { 2 }));
+        [web([cart(2).calling(query).failing_if(fails)]).failing_if(fails)]
+    });
+    assert_eq!(rows(&traces).await, [("cart".into(), 75.0)]);
+}
+
+#[tokio::test]
+async fn a_wait_is_no_slow_query_though_it_shares_its_name() {
+    let scene = |broken: bool, tick: i64| {
+        let wait = (broken && tick % 20 == 0).then(|| database(10_000).exchange("wait").called_by("web"));
+        wait.into_iter().chain([hop("web", "GET /", if broken { 300 } else { 2 }).calling([database(1)])])
+    };
+    assert_eq!(verdict(scene).await, "web slow");
+}
+
+#[tokio::test]
+async fn a_statement_that_takes_as_long_as_a_retransmission_is_the_databases() {
+    let scene =
+        |broken, _| [web([1, 1, 1, if broken { 250 } else { 1 }].map(database)), database(1).called_by("billing")];
+    assert!(verdict(scene).await.starts_with("database slow"));
+}
+
+#[tokio::test]
+async fn a_service_that_fails_every_call_is_named_though_requests_succeed() {
+    let traces = incident(|broken, _| [web([cart(1).failing_if(broken), database(1)])]);
+    let finding = finding_in(&traces, Cluster::default()).await;
+    assert_eq!(outline(&finding), "cart errors");
+    assert!(finding.detail.starts_with("Users' requests still succeed."), "{finding:?}");
+}
+
+fn send() -> Hop {
+    hop("broker", "send labels", 1).exchange("send").without_callee()
+}
+
+#[tokio::test]
+async fn a_consumer_that_stops_while_messages_are_sent_is_named() {
+    let scene = |is_sent: fn(bool) -> bool, is_done: fn(bool) -> bool| {
+        move |broken, _| {
+            let done = is_done(broken).then(|| hop("worker", "process labels", 5).exchange("process"));
+            done.into_iter().chain([web(is_sent(broken).then(send))])
+        }
+    };
+    assert_eq!(verdict(scene(|_| true, |broken| !broken)).await, "worker hangs");
+    assert_eq!(verdict(scene(|_| true, |_| true)).await, "Calm");
+    assert_eq!(verdict(scene(|broken| !broken, |broken| !broken)).await, "Calm");
+}
+
+#[tokio::test]
+async fn a_broker_whose_sends_time_out_behind_requests_is_named() {
+    let scene = |broken, _| {
+        [web([]), if broken { send().timed_out() } else { send() }.far(if broken { 2_000 } else { 0 }).called_by("web")]
+    };
+    assert_eq!(verdict(scene).await, format!("{} hangs", address_of("broker")));
+}
+
+#[tokio::test]
+async fn a_broker_that_holds_a_send_and_answers_no_more_is_named() {
+    let traces = incident(|broken: bool, _| (!broken).then(|| send().called_by("web")).into_iter().chain([web([])]));
+    let open = Stuck {
+        kind: Kind::Client,
+        method: "send labels".into(),
+        peer: address_of("broker").parse().ok(),
+        count: 1,
+        oldest_age_ns: 40 * SECOND_NS,
+    };
+    let finding = finding_in(&traces, Cluster { stuck: vec![("web", open)], ..Cluster::default() }).await;
+    assert_eq!(outline(&finding), format!("{} hangs", address_of("broker")));
+}
+
+#[tokio::test]
+async fn steady_work_outside_requests_that_stops_gets_no_all_clear_and_a_short_job_does() {
+    let scene = async |since: i64| {
+        let work = move |tick| (since..ONSET).contains(&tick).then(|| database(1).called_by("worker"));
+        finding_in(&incident(|_, tick| work(tick).into_iter().chain([web([])]))[..], Cluster::default()).await
+    };
+    let headline = scene(0).await.headline;
+    assert!(headline.starts_with("The work that worker does outside requests has fallen"), "{headline}");
+    assert_eq!(outline(&scene(ONSET - 200).await), "Calm");
+}
+
+#[tokio::test]
+async fn an_incident_has_not_eased_because_the_load_has_ended() {
+    let traces = play(800..960, |tick| [web([cart(5).failing_if(tick >= 9_200)]).failing_if(tick >= 9_200)]);
+    let detail = finding_in(&traces, Cluster::default()).await.detail;
+    assert!(detail.contains("to tell whether it goes on") && !detail.contains("eased"), "{detail}");
+}
+
+#[tokio::test]
+async fn a_related_search_pages_through_each_failure_of_a_service_once() {
+    let traces = incident(|broken, tick| {
+        let call = match tick % 4 {
+            _ if !broken => return [web([cart(5), hop("search", "GET /carts", 5)])],
+            0 => cart(5).status(500),
+            1 => hop("search", "GET /carts", 2_000).timed_out(),
+            _ => cart(2_000).timed_out(),
+        };
+        [web([call]).status(500)]
+    });
+    let server = Server::with(&traces, Cluster::default()).await;
+    for (query, count) in [
+        ("failure_service=cart", 100),
+        ("failure_service=cart&related=true", 300),
+        ("service=cart&failed=true&related=true", 300),
+    ] {
+        let (mut ids, mut after) = (Vec::new(), Some(String::new()));
+        while let Some(cursor) = after {
+            let page = server.json(&format!("/api/v1/traces?{query}&limit=70{cursor}"), 200).await;
+            ids.extend(page["traces"].as_array().unwrap().iter().map(|it| it["id"].to_string()));
+            after = page["next"].as_str().map(|next| format!("&after={next}"));
+        }
+        assert_eq!((ids.len(), BTreeSet::from_iter(&ids).len()), (count, count), "{query}");
+    }
+}

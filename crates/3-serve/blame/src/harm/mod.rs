@@ -1,0 +1,64 @@
+//! What has changed for the worse, and for how many requests.
+
+mod failures;
+mod mix;
+mod time;
+mod unserved;
+
+use reqpath_records::SECOND_NS;
+
+use crate::change::Contrast;
+use crate::scale::*;
+use crate::{Culprit, Steps};
+
+pub use failures::Part;
+pub(crate) use time::Expenses;
+pub use time::{Expense, Slowdown};
+
+/// This much waiting weighs as much as one failed request.
+const FAILURE_NS: f64 = 30.0 * SECOND_NS as f64;
+
+/// A party that has several is told of by the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Symptom {
+    Failures,
+    /// Requests that are still open, and have been for long.
+    Hanging,
+    /// Users cannot connect, so their requests are never seen.
+    Outage,
+    /// Messages that are sent to a queue, and no longer processed.
+    Backlog,
+    Slowness,
+    Rejections,
+    /// Nearly all calls to a party fail, though no user's request is seen to.
+    FailedCalls,
+}
+
+/// One party's part in one symptom.
+#[derive(Clone, Debug)]
+pub struct Harm {
+    pub symptom: Symptom,
+    pub culprit: Culprit,
+    /// Requests, messages, calls or nanoseconds.
+    pub amount: f64,
+    /// `None` if it is no worse than it was.
+    pub(crate) spell: Option<Contrast>,
+}
+
+impl Harm {
+    /// When it was worse than usual.
+    pub fn hot(&self) -> Steps {
+        self.spell.map_or(Steps::default(), |spell| spell.hot)
+    }
+
+    /// In failed requests.
+    pub(crate) fn weight(&self) -> f64 {
+        self.amount
+            * match self.symptom {
+                Symptom::Failures | Symptom::Hanging | Symptom::Outage => 1.0,
+                Symptom::Slowness => 1.0 / FAILURE_NS,
+                Symptom::Backlog | Symptom::Rejections => TENTH,
+                Symptom::FailedCalls => RARE * RARE,
+            }
+    }
+}

@@ -1,0 +1,175 @@
+//! Harm that leaves no failed trace: requests that hang, never arrive or are turned down, and work that nobody waits for.
+
+use std::collections::BTreeSet;
+
+use reqpath_records::{Exchange, Name, Trouble};
+use reqpath_store::figures::Figures;
+
+use crate::change::{Contrast, Measure, largest};
+use crate::flow::{FAILED, Flow, Series, Track};
+use crate::inquiry::{Complaint, Inquiry, Lead};
+use crate::purpose::topic;
+use crate::scale::*;
+use crate::{Case, Culprit, Doubt, Fault, Harm, Party, Symptom};
+
+impl Case<'_> {
+    pub(crate) fn unserved(&self) -> Vec<Harm> {
+        let mut harms = Vec::new();
+        for (&service, flow) in &self.requests.served {
+            let found = [self.hanging(service, flow), self.outage(service, flow), self.turned_down(service, flow)];
+            harms.extend(found.into_iter().flatten().chain(self.backlogs(service, flow)));
+        }
+        let callees = BTreeSet::from_iter(self.requests.edges.iter().map(|edge| edge.callee));
+        harms.extend(
+            callees
+                .into_iter()
+                .filter_map(|callee| self.failed_calls(callee).or_else(|| self.unanswered_calls(callee))),
+        );
+        harms
+    }
+
+    fn harm(&self, symptom: Symptom, amount: f64, contrast: Contrast, accused: Culprit, complaint: Complaint) -> Harm {
+        let culprit = Inquiry { evidence: self.fleet, contrast }.question(accused, complaint, 1.0);
+        Harm { symptom, culprit, amount, spell: Some(contrast) }
+    }
+
+    fn hanging(&self, service: Name, flow: &Flow) -> Option<Harm> {
+        let timeline = &self.fleet.timeline;
+        let open = Vec::from_iter(flow.work().filter_map(|series| {
+            let unended = series.unended(timeline.period, timeline);
+            let held = series.lacks_answers(timeline).map(|contrast| (series.held() + unended, contrast));
+            let never_ended = || Some((unended, series.troubles(&[Trouble::NoEnd]).spell(timeline, DOUBLED)?));
+            held.or_else(|| (unended > 0.0).then(never_ended)?).map(|(open, contrast)| (series.method, open, contrast))
+        }));
+        let (amount, &(method, _, contrast)) = (open.iter().map(|it| it.1).sum(), largest(&open, |it| it.1)?);
+        // Of a great many requests, some are always slow.
+        let per_second = flow.per(|it| it.spans, &timeline.seconds).over(timeline.recent()).rate();
+        let accused = Culprit::new(Party::Service(service), Fault::Hangs, method);
+        (amount >= SEVERAL.max(SLIGHT * per_second))
+            .then(|| self.harm(Symptom::Hanging, amount, contrast, accused, Complaint::Time(0.0)))
+    }
+
+    /// An entry whose host refuses connections, while its requests are missing.
+    fn outage(&self, service: Name, flow: &Flow) -> Option<Harm> {
+        let (timeline, party, marks) =
+            (&self.fleet.timeline, Party::Service(service), self.fleet.refusals.get(&service)?);
+        let spell = Measure::of(marks, &timeline.seconds).spell(timeline, DOUBLED).unwrap_or_else(|| {
+            let marked = timeline.all().filter(|step| marks[step] > 0.0);
+            Contrast { hot: marked & timeline.period, calm: timeline.all() - marked }
+        });
+        let answers = flow.per(Figures::well, &timeline.seconds).change(spell);
+        let serves_users = self.fleet.has_entries(service) || self.fleet.edges_to(party).next().is_none();
+        let culprit = Culprit::new(party, Fault::Refuses, flow.worst_method(&[], spell.hot)?);
+        (spell.hot.sum(marks) >= FEW && answers.fell(1.0 - MOST, CLEAR) && serves_users).then(|| Harm {
+            symptom: Symptom::Outage,
+            culprit,
+            amount: answers.loss(),
+            spell: Some(spell),
+        })
+    }
+
+    /// Requests that are turned down have no first failure. They are harm if they replace some that used to be served.
+    fn turned_down(&self, service: Name, flow: &Flow) -> Option<Harm> {
+        let (timeline, party, kinds) =
+            (&self.fleet.timeline, Party::Service(service), [Trouble::Throttled, Trouble::Rejected]);
+        let spell = flow.troubles(&kinds).spell(timeline, RISEN)?;
+        let [count, throttled] = [&kinds[..], &kinds[..1]].map(|kinds| flow.troubles(kinds).change(spell).excess());
+        let answers = flow.per(Figures::well, &timeline.seconds).change(spell);
+        let is_unread_entry = |it| !self.fleet.is_read(it) && self.fleet.edges_to(Party::Service(it)).next().is_none();
+        let answers_users =
+            self.fleet.has_entries(service) || self.fleet.edges_to(party).all(|it| is_unread_entry(it.caller));
+        let mut accused = Culprit::new(party, Fault::Throttles, flow.worst_method(&kinds, spell.hot)?);
+        if throttled < HALF * count {
+            accused.fault = Fault::Rejects;
+            accused.doubt(Doubt::Users);
+        }
+        (answers_users && count >= MANY.max(SLIGHT * answers.expected()) && answers.loss() >= HALF * count)
+            .then(|| self.harm(Symptom::Rejections, count, spell, accused, Complaint::Failures(count)))
+    }
+
+    /// A consumer that has all but stopped, while messages are still sent to its queue.
+    fn backlogs(&self, service: Name, flow: &Flow) -> impl Iterator<Item = Harm> {
+        let timeline = &self.fleet.timeline;
+        flow.series.iter().filter_map(move |series| {
+            let queue = Some(topic(series.method, Exchange::Process)?);
+            let is_send = |it: &Series| topic(it.method, Exchange::Send) == queue;
+            let calls = self.fleet.edges.iter().flat_map(|edge| &edge.flow.series);
+            let sends = Track::sum(calls.filter(|it| is_send(it)).map(|it| &**it));
+            let sent = Vec::from_iter(sends.steps().iter().map(Figures::well));
+            // Consumers take more at a time as more is sent, so their own pace must have fallen too.
+            let [done, pace] = [&sent, &timeline.seconds].map(|exposure| series.per(|it| it.durations.count, exposure));
+            let stopped =
+                timeline.ends(0.0).filter(|&it| done.change(it).fell(MOST, CLEAR) && pace.change(it).fell(MOST, CLEAR));
+            let spell = largest(stopped, |&it| -done.change(it).deviations())?;
+            let waiting = spell.hot.sum(&sent) * (1.0 - done.change(spell).factor());
+            let mut accused = Culprit::new(Party::Service(service), Fault::Hangs, series.method);
+            // A broker shows that it is alive by confirming what is sent, or by what it has delivered.
+            if sends.durations().over(spell.hot).amount == 0.0 && flow.held() == 0.0 {
+                accused.doubt(Doubt::OtherEnd(
+                    self.fleet.edges.iter().find(|edge| edge.flow.series.iter().any(is_send))?.callee,
+                ));
+            }
+            // The newest may still be in hand.
+            let is_lasting = timeline.length(spell.hot) >= MANY.max(FAR * series.quick_ns()? / 1e9);
+            (is_lasting && waiting >= MANY)
+                .then(|| self.harm(Symptom::Backlog, waiting, spell, accused, Complaint::Time(0.0)))
+        })
+    }
+
+    /// A party that has begun to fail nearly every call, whether or not any request depends on those.
+    fn failed_calls(&self, callee: Party) -> Option<Harm> {
+        let (timeline, edges) = (&self.fleet.timeline, self.requests.edges_to(callee));
+        let worst =
+            largest(edges.clone().map(|it| (it, it.flow.troubles(&FAILED).over(timeline.period).amount)), |it| it.1);
+        let edge = self.fleet.edge(worst.filter(|it| it.1 >= SEVERAL)?.0.caller, callee)?;
+        let measure = Track::sum(edges.flat_map(|edge| edge.flow.work()).map(|it| &**it)).troubles(&FAILED);
+        let contrast = measure.spell(timeline, DOUBLED)?;
+        let amount = measure.over(contrast.hot.filter(|step| measure.at(step).rate() >= MOST)).amount;
+        let (inquiry, all) = (Inquiry { evidence: self.fleet, contrast }, measure.over(contrast.hot).amount);
+        let caller =
+            Culprit::new(Party::Service(edge.caller), Fault::Errors, edge.flow.worst_method(&FAILED, contrast.hot)?);
+        let lead = (amount >= MANY.max(HALF * all)).then(|| inquiry.way_of_failing(edge))??;
+        Some(Harm {
+            symptom: Symptom::FailedCalls,
+            culprit: inquiry.follow(caller, lead),
+            amount: all,
+            spell: Some(contrast),
+        })
+    }
+
+    /// A party that holds calls and has stopped answering, as a frozen broker does long before its producers give up.
+    fn unanswered_calls(&self, callee: Party) -> Option<Harm> {
+        let (timeline, edges) = (&self.fleet.timeline, self.requests.edges_to(callee));
+        let series = edges.flat_map(|edge| edge.flow.work().map(|it| (edge.caller, it)));
+        let (caller, method, contrast) =
+            series.clone().find_map(|(caller, it)| Some((caller, it.method, it.lacks_answers(timeline)?)))?;
+        let answers = Track::sum(series.map(|(_, it)| &**it)).per(Figures::well, &timeline.seconds);
+        let has_stopped =
+            answers.change(Contrast { hot: contrast.hot.after(contrast.hot.first()?), ..contrast }).fell(MOST, CLEAR);
+        let lead = Lead {
+            method: Some(method),
+            ..Lead::new(self.fleet.edge(caller, callee).filter(|_| has_stopped)?, Fault::Hangs)
+        };
+        let culprit = Inquiry { evidence: self.fleet, contrast }
+            .follow(Culprit::new(Party::Service(caller), Fault::Hangs, method), lead);
+        Some(Harm {
+            symptom: Symptom::FailedCalls,
+            culprit,
+            amount: answers.change(contrast).loss(),
+            spell: Some(contrast),
+        })
+    }
+
+    /// A caller, and a callee that has begun to fail many of its calls in the period, with their share.
+    pub(crate) fn harmless(&self) -> Option<(Name, Party, f64)> {
+        let timeline = &self.fleet.timeline;
+        let failing = self.requests.edges.iter().filter_map(|edge| {
+            let measure = edge.flow.troubles(&FAILED);
+            let spell =
+                (measure.over(timeline.period).amount >= SEVERAL).then(|| measure.spell(timeline, DOUBLED))??;
+            (edge.flow.ratio(|it| it.troubled(&FAILED).passed, |it| it.spans).over(spell.hot).rate() >= 1.0 - MOST)
+                .then(|| (edge.caller, edge.callee, measure.over(timeline.period).rate()))
+        });
+        largest(failing, |it| it.2)
+    }
+}

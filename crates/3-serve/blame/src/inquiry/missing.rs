@@ -1,0 +1,130 @@
+//! Calls that are no longer made. A closed channel, an open breaker or a balancer stops calling a callee that has broken, but
+//! so does a service that fails before it calls. So they explain nothing without a sign from the callee's side.
+
+use reqpath_records::{MILLISECOND_NS, Trouble};
+
+use super::leads::FAILING;
+use super::waiting::stall_ns;
+use super::{Complaint, Inquiry, Lead};
+use crate::change::Measure;
+use crate::evidence::Edge;
+use crate::flow::{FAILED, Flow, Series, Track};
+use crate::purpose::{is_handshake, is_probe};
+use crate::scale::*;
+use crate::{Culprit, Doubt, Fault};
+
+/// Calls that take less open no breaker.
+const TRIPPING_NS: f64 = 100.0 * MILLISECOND_NS as f64;
+/// Nor do failures of a smaller share of the calls. Most breakers open at half.
+const TRIPPING_SHARE: f64 = 0.3;
+
+impl<'a> Inquiry<'a> {
+    pub(super) fn missing_calls(&self, accused: &Culprit, edge: &'a Edge, complaint: Complaint) -> Option<Lead<'a>> {
+        let calls = self.calls(edge);
+        let Complaint::Failures(failures) = complaint else {
+            // Requests that wait for a connection have not ended, so the calls that they would make are missed by time.
+            // However briefly the callee was down, they leave a queue behind.
+            let is_broken = |lead: &Lead| lead.fault != Fault::Hangs && self.since_onset().extra(calls, &FAILED) >= FEW;
+            let last_calls = || self.way_of_failing(edge).filter(|lead| is_broken(lead) && self.has_stopped(edge));
+            let lead = self.shut_connections(edge).or_else(last_calls)?;
+            let is_confirmed = self.refused_calls(edge) >= FEW && self.refusals_at(edge) > 0.0;
+            let pace = self.pace(calls);
+            let share = (pace.loss() / pace.expected().max(1.0)).max(if is_confirmed { HALF } else { 0.0 });
+            return (share > 0.0).then_some(Lead { strength: FAILING * share, ..lead });
+        };
+        let load = self.load_of(edge.caller);
+        let Some((series, missing)) = calls.missing(self.contrast, &load) else {
+            // With nothing to compare with, it is enough that connections are refused.
+            let is_unknown = calls.over(self.contrast.calm).spans == 0.0;
+            return self
+                .shut_connections(edge)
+                .filter(|_| is_unknown && (self.contrast.calm.is_empty() || edge.is_unreadable()));
+        };
+        let tripped = || self.shut_connections(edge).or_else(|| self.tripped(edge, series, &load));
+        let lead = tripped().map(|it| (it, FAILING)).or_else(|| Some((self.vanished(accused, edge)?, MOST)));
+        lead.map(|(lead, weight)| lead.explaining(missing / failures, weight))
+    }
+
+    fn refused_calls(&self, edge: &Edge) -> f64 {
+        self.since_onset().extra(&edge.flow, &[Trouble::Refused, Trouble::Unreachable])
+    }
+
+    /// As the callee's host tells of them.
+    fn refusals_at(&self, edge: &Edge) -> f64 {
+        let marks = edge.callee.service().and_then(|service| self.evidence.refusals.get(&service));
+        marks.map_or(0.0, |marks| self.contrast.since_onset().hot.sum(marks))
+    }
+
+    /// Connections that are refused, or fail in their handshake. Either end may have the wrong certificates, and a restart with
+    /// a bad one also refuses a few.
+    fn shut_connections(&self, edge: &'a Edge) -> Option<Lead<'a>> {
+        let failing = self.way_of_failing(edge);
+        let marks = edge.callee.service().and_then(|service| self.evidence.handshakes.get(&service));
+        let handshakes =
+            marks.map_or(0.0, |it| Measure::of(it, &self.evidence.timeline.seconds).change(self.contrast).gain());
+        if edge
+            .flow
+            .series
+            .iter()
+            .any(|it| is_handshake(it.method) && self.extra(it, &FAILED) > self.refused_calls(edge))
+        {
+            Some(Lead { method: Some("handshake".into()), ..Lead::new(edge, Fault::Handshakes) })
+        } else if handshakes >= FEW.max(self.refusals_at(edge))
+            && failing.is_none_or(|it| !matches!(it.fault, Fault::Hangs | Fault::Unreachable))
+        {
+            Some(Lead { is_ambiguous: true, ..Lead::new(edge, Fault::Drops) })
+        } else if self.refused_calls(edge) > 0.0 {
+            failing
+        } else {
+            // A pool tries again only now and then, but the host also tells of whom else it refused.
+            (self.refusals_at(edge) > 0.0 && self.has_stopped(edge)).then(|| Lead::new(edge, Fault::Refuses))
+        }
+    }
+
+    /// A breaker that has opened: the last calls failed, or those that are still tried fail or take far longer.
+    fn tripped(&self, edge: &'a Edge, series: &Series, load: &[f64]) -> Option<Lead<'a>> {
+        let left = series.per(|it| it.spans, load).change(self.by_the_end().contrast).factor();
+        let failed = series.troubles(&FAILED).rise(self.contrast);
+        let failed_share = if failed.gain() > 0.0 { failed.now.rate() } else { 0.0 };
+        let is_telling = |lead: &Lead| {
+            let is_own =
+                lead.method.is_some_and(|method| method == series.method || is_probe(method)) || self.has_stopped(edge);
+            lead.fault != Fault::Errors || is_own && self.since_onset().extra(&edge.flow, &FAILED) >= FEW
+        };
+        if let Some(lead) = self.way_of_failing(edge).filter(is_telling)
+            && (left <= SOME || failed_share >= TRIPPING_SHARE)
+        {
+            return Some(Lead { is_ambiguous: left > SOME && failed_share < MOST, ..lead });
+        }
+        let time = series.durations().rise(self.contrast.since_onset());
+        let has_stalled = stall_ns(&time).is_some_and(|each_ns| each_ns >= TRIPPING_NS.max(FAR * time.usual.rate()));
+        (left <= HALF && has_stalled).then(|| Lead { method: Some(series.method), ..Lead::new(edge, Fault::Slow) })
+    }
+
+    /// A callee whose name no longer resolves refuses nothing. But its health checks or its other callers stop too, or the
+    /// caller says that an upstream failed it, while all its other calls go on.
+    fn vanished(&self, accused: &Culprit, edge: &'a Edge) -> Option<Lead<'a>> {
+        if !self.has_stopped(edge) {
+            return None;
+        }
+        let probes = |flow: &Flow| {
+            flow.series.iter().filter(|it| is_probe(it.method)).map(|it| it.over(self.contrast.calm).spans).sum::<f64>()
+        };
+        let has_lost = |other: &Edge| other.flow.missing(self.contrast, &self.load_of(other.caller)).is_some();
+        let was_probed =
+            self.evidence.served_by(edge.callee).is_some_and(|it| probes(it) >= FEW) && probes(&edge.flow) == 0.0;
+        let is_confirmed = was_probed || self.evidence.other_callers(edge).any(has_lost);
+        let is_alone = self.evidence.siblings(edge).map(has_lost).reduce(|a, b| a || b) == Some(false);
+        (is_confirmed || is_alone && accused.has(Doubt::UnseenUpstream))
+            .then(|| Lead { is_ambiguous: !is_confirmed, ..Lead::new(edge, Fault::Gone) })
+    }
+
+    /// Whether, by the last hot step, the edge has no more calls and its callee no more requests from anyone.
+    pub(super) fn has_stopped(&self, edge: &Edge) -> bool {
+        let is_silent = |track: &Track| {
+            let pace = self.by_the_end().pace(track);
+            pace.now.amount <= TENTH * pace.expected()
+        };
+        is_silent(&edge.flow) && self.evidence.served_by(edge.callee).is_none_or(|flow| is_silent(flow))
+    }
+}

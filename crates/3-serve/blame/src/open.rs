@@ -1,0 +1,100 @@
+//! Spans that do not end. They are in no trace yet, and may be all that a frozen process leaves.
+
+use reqpath_records::{SECOND_NS, Stuck, Trouble};
+use reqpath_store::figures::{Figures, TAIL_FROM_NS};
+
+use crate::change::{Contrast, quantile};
+use crate::flow::{Flow, Series};
+use crate::purpose::{is_connect, sounds_patient};
+use crate::scale::*;
+use crate::{Steps, Timeline};
+
+/// An agent that ends loses the answers of about this long.
+const CUT_OFF_SECONDS: f64 = 4.0;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Open {
+    pub count: f64,
+    pub age_seconds: f64,
+}
+
+impl From<&Stuck> for Open {
+    fn from(stuck: &Stuck) -> Self {
+        Open { count: f64::from(stuck.count), age_seconds: stuck.oldest_age_ns as f64 / SECOND_NS as f64 }
+    }
+}
+
+/// The most that chance leaves open, where so many usually are.
+fn by_chance(usually: f64) -> f64 {
+    usually + CLEAR * usually.sqrt()
+}
+
+impl Series {
+    /// Forgets the open spans that are usual. What has never been seen to end may be a stream, and so may what is named like
+    /// one, unless its answers are missing.
+    pub fn keep_overdue(&mut self, timeline: &Timeline) {
+        if self.overdue.is_empty() || is_connect(self.method) {
+            return;
+        }
+        let class = (Stuck::AFTER_NS as f64 / TAIL_FROM_NS).log2().round() as usize;
+        let ended = self.steps().iter().zip(&timeline.seconds).filter(|(it, _)| it.served().0 > 0.0);
+        let open = |(it, seconds): (&Figures, &f64)| {
+            let long_ns = (class..it.tail.len()).map(|class| it.tail[class] * TAIL_FROM_NS * (class as f64).exp2());
+            long_ns.sum::<f64>() / SECOND_NS as f64 / seconds.max(1.0)
+        };
+        let is_unusual = quantile(ended.map(open), HALF).is_some_and(|usually| self.held() > by_chance(usually));
+        if self.is_patient || !is_unusual || sounds_patient(self.method) && self.lacks_answers(timeline).is_none() {
+            self.overdue.clear();
+        }
+    }
+
+    /// How many are overdue now.
+    pub fn held(&self) -> f64 {
+        self.overdue.iter().map(|it| it.count).sum()
+    }
+
+    /// The time since the oldest began, if those that are held are missing from its answers. Long polls that begin beside
+    /// quick requests hold nothing up.
+    pub fn lacks_answers(&self, timeline: &Timeline) -> Option<Contrast> {
+        let recent = timeline.recent();
+        let age_seconds = self.overdue.iter().map(|it| it.age_seconds).reduce(f64::max)?;
+        let hot = recent.filter(|step| timeline.length(recent.after(step)) < age_seconds);
+        let calm = Some(recent - hot).filter(|steps| !steps.is_empty()).unwrap_or(timeline.distant);
+        let contrast = Contrast { hot, calm };
+        (self.per(Figures::well, &timeline.seconds).change(contrast).loss() >= HALF * self.held()).then_some(contrast)
+    }
+
+    /// The spans of some steps that never ended, if they are more than the ends of a recording or of agents would leave.
+    pub fn unended(&self, steps: Steps, timeline: &Timeline) -> f64 {
+        let unended = self.troubles(&[Trouble::NoEnd]).over(steps).amount;
+        if unended == 0.0 || self.is_patient || sounds_patient(self.method) || self.quick_ns().is_none() {
+            return 0.0;
+        }
+        let rate = |step: usize| self.steps()[step].spans / timeline.seconds[step].max(CUT_OFF_SECONDS);
+        let per_second = steps.iter().map(rate).fold(1.0, f64::max);
+        let open = per_second * self.over(timeline.recent()).durations.mean_ns() / SECOND_NS as f64;
+        let cut_off = (CUT_OFF_SECONDS * per_second + by_chance(open)) * timeline.restarts.max(1) as f64;
+        if unended < cut_off { 0.0 } else { unended }
+    }
+}
+
+impl Flow {
+    pub fn held(&self) -> f64 {
+        self.series.iter().map(Series::held).sum()
+    }
+
+    /// Those that are held now, or have not ended since a trouble began. A fan-out has many open for a moment, so those of
+    /// the last step alone must be more than that.
+    pub fn hanging(&self, contrast: Contrast, timeline: &Timeline) -> f64 {
+        let (contrast, measure) = (contrast.since_onset(), self.troubles(&[Trouble::NoEnd]));
+        let (unended, seconds) = (measure.rise(contrast).gain(), timeline.length(contrast.hot));
+        if unended == 0.0 || timeline.restarts > 0 {
+            return self.held()
+                + self.series.iter().map(|it| it.unended(contrast.hot, timeline)).sum::<f64>().min(unended);
+        }
+        let (now, early) = (self.over(contrast.hot), contrast.hot.before(timeline.all().last().unwrap_or(0)));
+        let is_lasting = unended >= HALF * now.spans / seconds || measure.over(early).amount >= HALF * unended;
+        let at_once = now.durations.ns / SECOND_NS as f64 / seconds;
+        self.held() + if is_lasting && unended >= at_once + by_chance(at_once) { unended } else { 0.0 }
+    }
+}
