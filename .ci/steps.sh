@@ -45,7 +45,7 @@ was_started() {
   [[ $started == *" $1 "* ]]
 }
 
-# Ends a stage, and the run if any step has failed.
+# Waits for every step, and ends the run if any has failed.
 finish() {
   wait
   if grep '^== FAILED' "$scratch/verdicts"; then exit 1; fi
