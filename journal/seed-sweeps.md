@@ -39,11 +39,11 @@ Until `f070e7d`, seeds that struck nodes printed untrue reasons, and did not fai
 ## The nine
 
 A seed replays only on its own code, so they were traced on `f070e7d` and `e7ad635`, with the agents' restarts and the marked traces printed. The first guesses went by the faults that
-each seed had drawn, and most were wrong: only one needed its agent's restart, and neither the reused address nor the emptied spool mattered.
+each seed had drawn, and most were wrong: only one of five lay at a restart, and neither reason was about the host with the reused address or the emptied spool.
 
 | Seeds | Cause | Now |
 | --- | --- | --- |
-| 1,700,076, 1,701,732, 1,701,762 and 1,701,816 | Among 45 open requests of 22 s, the matcher let a request's first call go as `parent_not_found`. It doubted only the requests that left at that moment, so the true parent was rated over 0.99 when it left. In two of them that host never restarted often | Assembly remembers such calls, and doubts a request around one that is short of a call. `a_request_that_is_short_of_a_call_is_not_sure_if_one_was_let_go_while_it_was_open` |
+| 1,700,076, 1,701,732, 1,701,762 and 1,701,816 | Among open requests of 22 s, the matcher let a request's first call go as `parent_not_found`. It doubted only the requests that left at that moment, so the true parent was rated over 0.99 when it left | Assembly remembers such calls, and doubts a request around one that is short of a call. `a_request_that_is_short_of_a_call_is_not_sure_if_one_was_let_go_while_it_was_open` |
 | 1,700,462 | A request answered 175 µs after its call, and left at 0.989 because an open rival had outbid it. The rival then vanished in a restart | **Open.** The request is final before the rival's loss is known, so only its matcher can rate it lower |
 | 1,700,367 | An agent died with a long request open, whose early call its linker still held. The callee stopped waiting once that host was silent, and blamed it for a call that it had shipped | A side that has ended is waited for. `a_callee_waits_for_a_call_that_a_dead_agents_linker_still_holds` |
 | 401,837 | A call through a NAT had no callee, and a replica's agent stopped just after it. The margin around that stop covered the call | `a_replica_whose_agent_stopped_just_after_a_call_is_not_blamed_for_it` |

@@ -126,7 +126,7 @@ impl<'a> LoneSpan<'a> {
             return Some(Edge::Pending(behind_ns.min(RECHECK_NS_MAX)));
         }
         // One that has left or died since is not at fault. Nor is one that is behind only if a former clock timed this span.
-        let has_passed = |host| coverage.reported_ns(host) > self.fragment_end_ns.saturating_add(SECOND_NS);
+        let has_passed = |host| coverage.reported_ns(host) > self.ended_at_earliest_ns().saturating_add(SECOND_NS);
         let is_at_fault = |host| !has_passed(host) && !coverage.has_gone_after(host, self.began_by_ns());
         if let Some((_, host)) = self.named_behind().filter(|&(_, host)| is_at_fault(host)).max() {
             return Some(Edge::Broken(coverage.blame(host)));
@@ -145,7 +145,7 @@ impl<'a> LoneSpan<'a> {
         }
         let behind = |peer, why| self.find_hole(peer, why, from_ns, began_by_ns.saturating_add(MARGIN_NS));
         if let Some(hole) = behind(self.peer, Why::Behind).or_else(|| behind(self.peer, Why::GivenUp)) {
-            let is_at_fault = !matches!(coverage.blame(hole.host), Gap::OutOfReach(_));
+            let is_at_fault = !has_passed(hole.host) && !matches!(coverage.blame(hole.host), Gap::OutOfReach(_));
             return unless_it_comes(Gap::PeerUnproven(is_at_fault.then_some(hole.host)));
         }
         // Waiting is cheaper than a mark, so it takes less of a reason.
@@ -241,7 +241,11 @@ impl<'a> LoneSpan<'a> {
 
     /// A host that vouches for all its calls of then, and made no such one, has only lent the caller its address.
     fn may_be_forwarded(&self) -> bool {
-        let vouches = |host| self.fleet.coverage.declares(host, self.period_ns().0) && !self.has_hole(host);
+        let Fleet { coverage, clocks, now_ns, .. } = self.fleet;
+        // After a jump it is not known just when a hole was.
+        let is_dated =
+            |host| !clocks.is_unsettled(host, *now_ns) && !coverage.lapses.has_any_before_a_jump(host, clocks);
+        let vouches = |host| coverage.declares(host, self.period_ns().0) && !self.has_hole(host) && is_dated(host);
         // A write-off begins a view, and the spans that it gives up leave no hole.
         let is_sure =
             || self.period_ns().0 > self.fleet.view_began_ns()[0] || self.route.is_some_and(Sightings::often_misses);
@@ -345,6 +349,14 @@ impl<'a> LoneSpan<'a> {
 
     fn ended_ns(&self) -> i64 {
         self.at_latest_ns(self.span.last_ns()).min(self.fragment_end_ns)
+    }
+
+    /// A span of a backlog may be from before a leap, which hosts that have died since know nothing of.
+    fn ended_at_earliest_ns(&self) -> i64 {
+        let last_ns = self.span.last_ns();
+        let former_ns = self.fleet.clocks.offsets_before_leaps_ns(self.span.instance.host(), last_ns).max();
+        let former_ns = former_ns.filter(|_| self.may_be_forgotten());
+        self.fragment_end_ns.min(former_ns.map_or(i64::MAX, |offset_ns| last_ns.saturating_sub(offset_ns)))
     }
 
     /// The other side of a long request's call has a deadline of its own, which holds if the call is not announced in time.

@@ -32,6 +32,12 @@ impl Lapses {
         self.of(host).iter().map(move |period| hole_of(host, period, clocks))
     }
 
+    pub fn has_any_before_a_jump(&self, host: Name, clocks: &Clocks) -> bool {
+        self.of(host)
+            .iter()
+            .any(|it| it.anchor.is_some_and(|then| present_anchor(host, it, clocks).has_jumped_from(then)))
+    }
+
     /// Those with a period that may have ended after this cluster time.
     pub(super) fn hosts_since(&self, time_ns: i64) -> impl Iterator<Item = Name> {
         let is_recent =
@@ -72,9 +78,12 @@ fn add(periods: &mut Vec<Uncovered>, period: Uncovered) {
     }
 }
 
+fn present_anchor(host: Name, period: &Uncovered, clocks: &Clocks) -> ClockAnchor {
+    ClockAnchor { offset_ns: clocks.offset_ns(host, period.until_ns), uncertainty_ns: clocks.uncertainty_ns(host) }
+}
+
 fn hole_of(host: Name, period: &Uncovered, clocks: &Clocks) -> Hole {
-    let present =
-        ClockAnchor { offset_ns: clocks.offset_ns(host, period.until_ns), uncertainty_ns: clocks.uncertainty_ns(host) };
+    let present = present_anchor(host, period, clocks);
     let anchor = period.anchor.filter(|&then| present.has_jumped_from(then)).unwrap_or(present);
     Hole {
         host,
