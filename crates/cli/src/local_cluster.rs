@@ -57,7 +57,7 @@ impl LocalCluster {
             (1..=NODES_MAX)
                 .try_for_each(|number| Founding::beside(&node_file(dir, number, "toml")).forget_cluster())?;
             if backups.is_some() {
-                Founding::beside(&node_file(dir, 1, "toml")).withhold_order()?;
+                Founding::beside(&node_file(dir, 1, "toml")).withhold_order(&configs[0]);
             }
         }
         let running: Vec<_> =

@@ -14,6 +14,9 @@ pub struct Args {
     /// The node's configuration, as `reqpath init` or `reqpath cluster up` writes it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Wait for `reqpath cluster restore`, even where a first node would found an empty cluster unasked
+    #[arg(long)]
+    for_restore: bool,
     /// Stop when standard input closes, so that a node never outlives the command that started it
     #[arg(long, hide = true)]
     until_input_closes: bool,
@@ -42,7 +45,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             std::process::exit(0);
         });
     }
-    let Abandoned = reqpath_node::serve(config, Founding::beside(&args.config), crate::allocator::tune()).await?;
+    let founding = Founding::beside(&args.config);
+    if args.for_restore {
+        founding.withhold_order(&config);
+    }
+    let Abandoned = reqpath_node::serve(config, founding, crate::allocator::tune()).await?;
     tracing::warn!("an override has left this node out, so it starts again as a new one");
     let restart = program.and_then(|program| Err(Command::new(program).args(std::env::args_os().skip(1)).exec()));
     restart.context("cannot start again")

@@ -36,9 +36,9 @@ impl Founding {
         if fs::exists(&self.record)? { fs::remove_file(&self.record) } else { Ok(()) }
     }
 
-    /// Makes a node on loopback wait for a command.
-    pub fn withhold_order(&self) -> io::Result<()> {
-        fs::write(&self.record, "")
+    /// Makes the node wait for a command. An order that cannot be spent now would not hold later either.
+    pub fn withhold_order(&self, config: &Config) {
+        let _ = self.spend(config.credentials.is_none());
     }
 
     pub(crate) fn recorded_origin(&self) -> Option<u32> {
