@@ -48,7 +48,7 @@ impl Backend for Cluster {
     }
 
     fn cluster(&self) -> u64 {
-        self.0.catalog.cluster_id()
+        self.0.cluster_id
     }
 
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {

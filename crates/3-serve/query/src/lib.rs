@@ -39,6 +39,7 @@ pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut Joi
         scan_budget: Budget::default(),
         // A counter that appears only with its first event hides that event from `increase`.
         counters: Mutex::new(["digests_failed", "digests_restored"].map(|name| (name, 0)).into()),
+        cluster_id: catalog.cluster_id(),
         platform,
         blobs,
         catalog,
@@ -55,6 +56,7 @@ struct Node {
     platform: Platform,
     blobs: Blobs,
     catalog: Catalog,
+    cluster_id: u64,
     reader: Reader,
     task_slots: Semaphore,
     /// Keeps long sums from taking the cores that ingest needs.
