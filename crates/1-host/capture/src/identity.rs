@@ -95,7 +95,7 @@ pub(crate) trait Identity {
     }
 
     /// For a datagram from the pair's client.
-    fn datagram_owners(&mut self, _pair: Pair) -> Owners {
+    fn datagram_owners(&mut self, _pair: Pair, _asker: Option<Actor>) -> Owners {
         Owners::default()
     }
 

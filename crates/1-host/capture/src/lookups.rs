@@ -6,6 +6,7 @@ use reqpath_wire::{Call, DnsMessage, Findings};
 
 use crate::cutter::Cutter;
 use crate::identity::{Identity, Pair};
+use crate::observed::Observer;
 use crate::packet::Datagram;
 use crate::spans::span_of;
 
@@ -55,6 +56,7 @@ impl Lookups {
         &mut self,
         datagram: &Datagram,
         identity: &mut dyn Identity,
+        observer: &mut Option<Observer>,
         findings: &mut Findings,
         cutter: &mut Cutter,
     ) {
@@ -76,7 +78,10 @@ impl Lookups {
         if let Some(repeated) = earlier.take_if(|query| time_ns - query.call.start_ns > COPY_NS) {
             cutter.extend(repeated.given_up(Some(time_ns)).spans(self.first_id));
         }
-        let owners = identity.datagram_owners(Pair { client: source, server: destination, syn_seq: None });
+        let is_new = earlier.is_none();
+        let asker =
+            observer.as_ref().and_then(|observer| observer.queries.asker(source.port, time_ns)).filter(|_| is_new);
+        let owners = identity.datagram_owners(Pair { client: source, server: destination, syn_seq: None }, asker);
         let mut query = earlier.unwrap_or_else(|| Query {
             call: message.begin(wire_bytes, time_ns, findings),
             client: None,
@@ -86,6 +91,12 @@ impl Lookups {
         // The first copy is the nearest to the client, and the last to the server.
         query.client = query.client.or(owners.client.map(|owner| (owner, [source, destination])));
         query.server = owners.server.map(|owner| (owner, [destination, source])).or(query.server);
+        if let Some(observer) = observer.as_mut().filter(|_| asker.is_some()) {
+            query
+                .spans(self.first_id)
+                .filter(|span| span.kind == Kind::Client)
+                .for_each(|it| observer.queries.place(&it));
+        }
         match query.client.or(query.server) {
             Some(_) if self.queries.len() >= QUERIES_MAX => cutter.count_loss("evicted_connections", 1),
             Some(_) => _ = self.queries.insert(message.key, query),

@@ -41,6 +41,13 @@ impl<Key: Copy + Eq + Hash, Value, const KEPT: usize> Recent<Key, Value, KEPT> {
         self.young.remove(&key).or_else(|| self.old.remove(&key))
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(&Value) -> bool) {
+        for generation in [&mut self.young, &mut self.old] {
+            generation.shrink_to(2 * generation.len());
+            generation.retain(|_, value| is_kept(value));
+        }
+    }
+
     fn refresh(&mut self, key: Key) {
         if self.young.len() >= KEPT && !self.young.contains_key(&key) {
             let kept = self.old.remove_entry(&key);

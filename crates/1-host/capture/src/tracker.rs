@@ -161,7 +161,13 @@ impl<I: Identity> Tracker<I> {
             }
             Err(Skipped::NotTcp) if let Some(datagram) = packet.datagram(DNS_PORT) => {
                 if self.ports.is_empty() || self.ports.contains(&DNS_PORT) {
-                    self.lookups.handle(&datagram, &mut self.identity, &mut self.harvest.findings, &mut self.cutter);
+                    self.lookups.handle(
+                        &datagram,
+                        &mut self.identity,
+                        &mut self.observer,
+                        &mut self.harvest.findings,
+                        &mut self.cutter,
+                    );
                 }
             }
             Err(Skipped::NotTcp) => match packet.rejected_segment() {

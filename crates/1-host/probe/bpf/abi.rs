@@ -19,6 +19,8 @@ pub enum Action {
     Payload,
     /// `task` has given the socket's next message to another task to write, or that of the stream `seq`.
     HandOver,
+    /// A datagram to the port of DNS.
+    Ask,
     /// `parent` has made `task`.
     Spawn,
 }
@@ -42,6 +44,8 @@ pub struct Event {
     /// The runtime's own unit of work, such as a goroutine. Zero if unknown.
     pub task: u64,
     pub parent: u64,
+    /// How often the thread's event loop has read a counter, as it does when another thread wakes it.
+    pub wakeups: u64,
     /// The socket's own, then its peer's. IPv4 is in its IPv6-mapped form.
     pub addresses: [[u8; 16]; 2],
     pub ports: [u16; 2],

@@ -7,11 +7,12 @@ pub const EPOLL_PWAIT2: u32 = 441;
 #[cfg(for_x86_64)]
 mod of_target {
     pub const CALL_NUMBER: u64 = 120;
-    pub const CALL_ARGUMENTS: [u64; 2] = [112, 104];
+    pub const CALL_ARGUMENTS: [u64; 5] = [112, 104, 96, 56, 72];
     pub const RESULT: u64 = 80;
     pub const GO_ARGUMENTS: [u64; 2] = [80, 40];
     pub const GOROUTINE: u64 = 8;
 
+    pub const READ: u32 = 0;
     pub const WRITE: u32 = 1;
     pub const CLOSE: u32 = 3;
     pub const WRITEV: u32 = 20;
@@ -25,11 +26,12 @@ mod of_target {
 #[cfg(for_aarch64)]
 mod of_target {
     pub const CALL_NUMBER: u64 = 280;
-    pub const CALL_ARGUMENTS: [u64; 2] = [272, 8];
+    pub const CALL_ARGUMENTS: [u64; 5] = [272, 8, 16, 24, 32];
     pub const RESULT: u64 = 0;
     pub const GO_ARGUMENTS: [u64; 2] = [0, 8];
     pub const GOROUTINE: u64 = 224;
 
+    pub const READ: u32 = 63;
     pub const WRITE: u32 = 64;
     pub const CLOSE: u32 = 57;
     pub const WRITEV: u32 = 66;

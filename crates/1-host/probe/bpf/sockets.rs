@@ -5,10 +5,12 @@ use crate::abi::{Action, Event};
 use crate::kernel::{ktime_get_boot_ns, offset, read};
 use crate::machine::*;
 use crate::watch::{Task, emit};
-use crate::{payload, program, tcp, unix};
+use crate::{dns, payload, program, tcp, unix};
 
 /// `MSG_OOB`, `MSG_PEEK` and `MSG_ERRQUEUE` take nothing from the stream.
 const BESIDE_STREAM: u64 = 0x2003;
+/// Of an `eventfd`.
+const COUNTER_BYTES: u64 = 8;
 
 #[inline(always)]
 pub unsafe fn inode(sock: u64) -> Option<u32> {
@@ -54,6 +56,7 @@ program! {
     "tp_btf/sock_send_length" fn sock_send_length(task, context) {
         let (sock, len) = (context.argument(0), context.argument(1) as i32);
         (len > 0).then_some(())?;
+        dns::report_query(task, sock);
         let event = &mut Event::default();
         describe(task, sock, Action::Write, len as u32, event)?;
         // Its reader may have acted on it by now.
@@ -101,6 +104,9 @@ program! {
         if call == EPOLL_WAIT || call == EPOLL_PWAIT || call == EPOLL_PWAIT2 {
             let thread = task.thread()?;
             thread.round = thread.round.wrapping_add(1);
+        } else if call == READ && context.argument(1) == COUNTER_BYTES {
+            let thread = task.known_thread()?;
+            thread.wakeups = thread.wakeups.wrapping_add((thread.round > 0 && subject(task).is_none()).into());
         } else if call == CONNECT {
             tcp::report_connect(task);
             task.thread()?.is_held_up = false;

@@ -38,6 +38,7 @@ pub struct Thread {
     /// Its `PyThreadState`, and when that was last sought.
     pub python_state: u64,
     pub sought_ns: i64,
+    pub wakeups: u64,
     pub pid: u32,
     id: u32,
     pub round: u32,
@@ -124,6 +125,7 @@ impl Task {
         let thread = self.thread()?;
         (event.action, event.time_ns, event.network) = (action, ktime_get_boot_ns() as i64, self.network_inode);
         (event.pid, event.thread, event.round) = (thread.pid, thread.id, thread.round);
+        event.wakeups = thread.wakeups;
         if !core::mem::replace(&mut thread.is_announced, true) {
             ringbuf_output(NEWCOMERS.address(), &raw const *event as u64, size_of::<Event>() as u64, 0);
         }

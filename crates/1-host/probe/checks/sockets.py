@@ -42,6 +42,17 @@ client, line = socket.create_connection(server.getsockname()), server.accept()[0
 for _ in range(200):
     client.sendall(bytes(1000)), [line.recv(1) for _ in range(1000)]
 """
+RESOLVER = """
+import socket
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(("", 53)), print("ready", flush=True)
+while True:
+    query, client = server.recvfrom(512)
+    server.sendto(query[:2] + b"\\x81\\x80" + query[4:], client)
+"""
+LOOK_UP = """with socket.socket(type=socket.SOCK_DGRAM) as line:
+                question = b"\\1\\0\\0\\1" + bytes(6) + b"\\5stock\\0\\0\\1\\0\\1"
+                line.sendto(os.urandom(2) + question, ("198.18.0.2", 53)), line.recv(512)"""
 TRANSLATION = """table ip services {
     chain in { type nat hook prerouting priority -100; tcp dport 30080 dnat to 198.18.0.2:8001; }
     chain out { type nat hook output priority -100; ip daddr 198.18.0.99 dnat to 198.18.0.2; }
@@ -113,6 +124,17 @@ def a_sidecar_calls_its_app_on_loopback(hosts: dict[str, Host]) -> None:
     watch(hosts[sandbox.SWITCH], call, sides)
 
 
+def a_quick_look_up_has_its_process_and_its_request(hosts: dict[str, Host]) -> None:
+    web, program = hosts["web"], APP.replace("[urllib.request.urlopen(url).read() for url in sys.argv[2:]]", LOOK_UP)
+    hosts["pod"].start("resolver", sys.executable, "-c", RESOLVER).wait_to_say("ready")
+    web.serve("finder", 8004, *python("finder", program, 8004))
+    agent = web.start_agent(REQPATH, "--out", web.folder / "spans.jsonl")
+    hosts["users"].run("curl", "--silent", "web:8004/orders?[1-40]")
+    agent.stop()
+    request, query = read_spans(web.folder / "spans.jsonl")[-2:]
+    expect((query["service"], query["protocol"], query.get("observed")), ("finder", "dns", request["id"]), "the query")
+
+
 def lost_events_are_counted(host: Host) -> None:
     agent = host.start_agent(REQPATH, "--out", host.folder / "spans.jsonl")
     agent.child.send_signal(signal.SIGSTOP)
@@ -155,6 +177,7 @@ def main() -> None:
         **{name: partial(check, hosts) for name, check in either_way.items()},
         **{f"{name}, without probes": partial(check, hosts, "--no-probes") for name, check in either_way.items()},
         "a sidecar": partial(a_sidecar_calls_its_app_on_loopback, hosts),
+        "a look-up": partial(a_quick_look_up_has_its_process_and_its_request, hosts),
         "lost events": partial(lost_events_are_counted, hosts["web"]),
     })  # fmt: skip
 

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use reqpath_records::{Endpoint, Instance, Name};
 
 use crate::Options;
-use crate::identity::{End, Identity, Owners, Pair};
+use crate::identity::{Actor, End, Identity, Owners, Pair};
 use crate::rules::Subject;
 
 /// Clients past this number share one instance, and so do servers past twice this number.
@@ -78,7 +78,7 @@ impl Identity for Addresses {
         }
     }
 
-    fn datagram_owners(&mut self, Pair { client, server, .. }: Pair) -> Owners {
+    fn datagram_owners(&mut self, Pair { client, server, .. }: Pair, _: Option<Actor>) -> Owners {
         Owners { client: self.instance(client.ip()), server: self.instance(server.ip()), ..Owners::default() }
     }
 

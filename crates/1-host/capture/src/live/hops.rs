@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use reqpath_records::{Batch, Instance, Kind, Loss, SECOND_NS, Span};
 use socket2::Socket;
 
-use super::clock::thread_time;
+use super::clock::{SteadyClock, thread_time};
 use super::holders::{Budget, RESERVE};
 use super::netlink::{self, HEADER_BYTES};
 use super::owners::HostOwners;
@@ -26,6 +26,8 @@ const SETTLED_PERIOD_NS: i64 = SECOND_NS / 4;
 const ACTIVE_NS: i64 = 30 * SECOND_NS;
 /// A client may leave before its server has done, so one call without any proves little.
 const LONE_CALLS_MIN: u32 = 3;
+/// A call whose owner was not found may be a suspect's. With more spans in a batch, it lies in a request by chance.
+const QUIET_SPANS_MAX: usize = 64;
 const LOOKS_KEPT: usize = 256;
 
 /// From linux/unix_diag.h.
@@ -39,8 +41,8 @@ const ANSWER_ATTRIBUTES: usize = HEADER_BYTES + 16;
 struct Suspect {
     clients: HashSet<Instance>,
     called_ns: i64,
-    /// The latest looks that found no client connected, and how many of its calls have had one.
-    lone_looks_ns: VecDeque<i64>,
+    /// The beginnings and ends of the latest looks that found no client, and how many of its calls have had one.
+    lone_looks_ns: VecDeque<[i64; 2]>,
     lone_calls: u32,
     /// The last client's socket whose process was sought.
     sought: u32,
@@ -69,7 +71,8 @@ impl Hops {
     }
 
     /// A connection may last a millisecond, so this is worth calling often.
-    pub fn look(&mut self, owners: &HostOwners, now_ns: i64) {
+    pub fn look(&mut self, owners: &HostOwners, clock: SteadyClock) {
+        let now_ns = clock.now_ns();
         let is_due = |suspect: &Suspect| {
             now_ns - suspect.called_ns < ACTIVE_NS
                 && (!suspect.is_settled() || now_ns - self.looked_ns > SETTLED_PERIOD_NS)
@@ -93,7 +96,7 @@ impl Hops {
                 }
             } else {
                 suspect.lone_looks_ns.truncate(LOOKS_KEPT - 1);
-                suspect.lone_looks_ns.push_front(now_ns);
+                suspect.lone_looks_ns.push_front([now_ns, clock.now_ns()]);
             }
         }
         self.looked_ns = now_ns;
@@ -109,8 +112,14 @@ impl Hops {
             if now_ns - self.listed_ns > LISTENERS_PERIOD_NS {
                 self.find_listeners(owners, now_ns);
             }
-            let Some(suspect) = self.suspects.get_mut(&call.instance) else { continue };
-            let is_lone = |end_ns| suspect.lone_looks_ns.iter().any(|at_ns| (call.start_ns..end_ns).contains(at_ns));
+            let Some(suspect) = self.suspects.get_mut(&call.instance) else {
+                let is_quiet = batch.spans.len() + batch.open.len() <= QUIET_SPANS_MAX;
+                if is_quiet && !self.suspects.is_empty() && call.instance == owners.unknown() {
+                    doubts.add(serving.iter().copied().chain([call.instance]), call.start_ns, call.start_ns + 1);
+                }
+                continue;
+            };
+            let is_lone = |end_ns| suspect.lone_looks_ns.iter().any(|look| call.start_ns < look[0] && look[1] < end_ns);
             suspect.lone_calls += u32::from(!suspect.is_settled() && call.end_ns.is_some_and(is_lone));
             suspect.called_ns = now_ns;
             for client in serving.iter().filter(|client| !suspect.is_settled() || suspect.clients.contains(client)) {

@@ -185,7 +185,7 @@ impl Capture {
             }
             self.read_block()?;
             if let Sockets::Polled(polling) = &mut self.sockets {
-                polling.hops.look(&self.tracker.identity, self.clock.now_ns());
+                polling.hops.look(&self.tracker.identity, self.clock);
                 if polling.neighbours.is_due(self.clock.now_ns()) {
                     polling.find_unsent_attempts(&mut self.tracker, &self.interfaces.indexes, self.clock);
                 }

@@ -133,6 +133,10 @@ impl HostOwners {
         census.is_own_address(address) || census.containers.contains_key(&address)
     }
 
+    pub fn unknown(&self) -> Instance {
+        self.state.lock().census.programs.unknown()
+    }
+
     pub fn holder_of(&self, socket: u64) -> Option<Instance> {
         self.state.lock().census.socket_holder(socket, RESERVE)?.program.instance()
     }
@@ -340,8 +344,11 @@ impl Identity for HostOwners {
         self.state.lock().census.idle_look(pair.client)?.queue(pair.client, pair.server)
     }
 
-    fn datagram_owners(&mut self, pair: Pair) -> Owners {
-        self.resolvers.owners(pair, &mut self.state.lock().census)
+    fn datagram_owners(&mut self, pair: Pair, asker: Option<Actor>) -> Owners {
+        let State { actors, census, .. } = &mut *self.state.lock();
+        let network = census.container(pair.client).map_or(self.network, |container| container.network as u32);
+        let asker = asker.filter(|asker| asker.network == network).and_then(|asker| actors.member(asker, census));
+        self.resolvers.owners(pair, asker.map(|asker| asker.program), census)
     }
 
     fn take_renamed(&mut self) -> Vec<Instance> {

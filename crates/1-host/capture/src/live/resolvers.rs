@@ -1,5 +1,5 @@
-//! Whose the ends of a DNS query are. A resolver's socket is gone with the answer, so a look finds only that of a query
-//! that is slow, or of a server.
+//! Whose the ends of a DNS query are. A resolver's socket is gone with the answer, so without probes a look finds only that
+//! of a query that is slow, or of a server.
 
 use std::time::{Duration, Instant};
 
@@ -25,10 +25,10 @@ pub(super) struct Resolvers {
 }
 
 impl Resolvers {
-    pub fn owners(&mut self, Pair { client, server, .. }: Pair, census: &mut Census) -> Owners {
+    pub fn owners(&mut self, Pair { client, server, .. }: Pair, asker: Option<Program>, census: &mut Census) -> Owners {
         let unknown = Program::Service(census.programs.unknown());
         let guess = census.is_own_address(client.ip()).then_some(census.sole_program.unwrap_or(unknown));
-        let programs = [self.holder(client, census).or(guess), self.holder(server, census)];
+        let programs = [asker.or_else(|| self.holder(client, census)).or(guess), self.holder(server, census)];
         let [client, server] =
             programs.map(|program| program?.instance().filter(|_| !programs.contains(&Some(Program::Tracer))));
         Owners { client, server, ..Owners::default() }

@@ -24,6 +24,12 @@ pub(crate) struct Message {
     pub stream: u32,
 }
 
+impl Message {
+    pub(super) fn of(span: &Span, stream: u32) -> Self {
+        Message { id: span.id, instance: span.instance, method: span.method, seq: span.seq, stream }
+    }
+}
+
 /// Those of one socket that no event has passed yet, each kind in order.
 #[derive(Default)]
 pub(crate) struct Messages {
@@ -41,7 +47,7 @@ fn is_before(seq: u32, other: u32) -> bool {
 impl Messages {
     /// A span may be placed while it is open, and again once its response has ended before `response_end`.
     pub fn place(&mut self, span: &Span, stream: u32, response_end: Option<u32>) {
-        let request = Message { id: span.id, instance: span.instance, method: span.method, seq: span.seq, stream };
+        let request = Message::of(span, stream);
         self.kind = Some(span.kind);
         let index = self.requests.partition_point(|earlier| is_before(earlier.seq, span.seq));
         let is_new = self.latest.is_none_or(|latest| is_before(latest.seq, span.seq))
@@ -98,7 +104,7 @@ pub(super) struct Notes(Recent<SpanId, Note, NOTES_KEPT>);
 
 impl Notes {
     /// A busy process reads a reply after its span has been reported, and that must leave nothing behind.
-    fn handle(&mut self, id: SpanId, is_request: bool, event: &Event) {
+    pub fn handle(&mut self, id: SpanId, is_request: bool, event: &Event) {
         let note = if is_request { Some(self.0.get_or_insert_with(id, Note::default)) } else { self.0.get_mut(id) };
         let Some(note) = note else { return };
         note.handled_ns[usize::from(!is_request)] = event.time_ns;

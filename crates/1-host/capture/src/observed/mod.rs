@@ -9,6 +9,7 @@
 
 mod messages;
 mod parents;
+mod queries;
 mod signals;
 mod sockets;
 
@@ -19,6 +20,7 @@ use reqpath_records::{Instance, Rule, Span};
 
 use self::messages::Notes;
 use self::parents::{Act, Parents};
+use self::queries::Queries;
 pub(crate) use self::signals::Signal;
 use self::signals::Signals;
 use self::sockets::Sockets;
@@ -30,6 +32,7 @@ const WAITING_EVENTS_MAX: usize = 120_000;
 #[derive(Default)]
 pub(crate) struct Observer {
     pub sockets: Sockets,
+    pub queries: Queries,
     signals: Signals,
     /// In the order of the kernel's ring, which is each thread's own order.
     events: VecDeque<Event>,
@@ -41,7 +44,9 @@ pub(crate) struct Observer {
 
 impl Observer {
     pub fn handle(&mut self, event: &Event, payload: &[u8]) {
-        if !matches!(event.action, Action::HandOver | Action::Spawn) {
+        if event.action == Action::Ask {
+            self.queries.handle(event);
+        } else if !matches!(event.action, Action::HandOver | Action::Spawn) {
             self.sockets.handle(event);
             self.signals.handle(event, payload, &self.sockets);
         }
@@ -77,7 +82,7 @@ impl Observer {
     /// Goes through the events up to this time, all of whose calls must have been placed on their sockets.
     pub fn replay(&mut self, until_ns: i64) {
         let mut passed = Vec::new();
-        while let Some(event) = self.events.pop_front_if(|event| event.time_ns < until_ns) {
+        while let Some(mut event) = self.events.pop_front_if(|event| event.time_ns < until_ns) {
             passed.clear();
             let act = match event.action {
                 Action::Close | Action::Abandon => {
@@ -88,6 +93,11 @@ impl Observer {
                     Some(messages) => messages.pass(&event, &mut passed, &mut self.notes),
                     None => Act::Other,
                 },
+                Action::Ask => {
+                    event.action = Action::Write;
+                    passed.extend(self.queries.pass(&event).inspect(|query| self.notes.handle(query.id, true, &event)));
+                    Act::Call
+                }
                 _ => Act::Other,
             };
             if event.time_ns >= self.lost_until_ns {

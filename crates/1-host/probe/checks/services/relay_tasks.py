@@ -13,10 +13,10 @@ import redis.asyncio as redis
 import urllib3
 import uvicorn
 from aiohttp import web
-from shapes import CALLEE, NAP, mark, nap_seconds, steps
+from shapes import CACHE_POOL, CALLEE, NAP, mark, nap_seconds, steps
 
 BLOCKING = urllib3.HTTPConnectionPool(CALLEE, 9000, maxsize=50)
-CACHE = redis.Redis(connection_pool=redis.BlockingConnectionPool(host=CALLEE, max_connections=50, timeout=None))
+CACHE = redis.Redis(connection_pool=redis.BlockingConnectionPool(**CACHE_POOL))
 
 
 @cache

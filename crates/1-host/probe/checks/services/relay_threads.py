@@ -10,9 +10,9 @@ import grpc
 import psycopg_pool
 import redis
 import urllib3
-from shapes import CALLEE, NAP, mark, nap_seconds, steps
+from shapes import CACHE_POOL, CALLEE, NAP, mark, nap_seconds, steps
 
-CACHE = redis.Redis(connection_pool=redis.BlockingConnectionPool(host=CALLEE, max_connections=50, timeout=None))
+CACHE = redis.Redis(connection_pool=redis.BlockingConnectionPool(**CACHE_POOL))
 WIDE, NARROW = (urllib3.HTTPConnectionPool(CALLEE, 9000, maxsize=size, block=True) for size in (4000, 50))
 HELPERS = ThreadPoolExecutor(200)
 app = flask.Flask("relay")

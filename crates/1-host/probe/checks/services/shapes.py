@@ -5,6 +5,7 @@ import random
 import time
 
 CALLEE = "198.18.0.3"
+CACHE_POOL = {"host": CALLEE, "max_connections": 50, "timeout": 99, "socket_timeout": 99, "socket_connect_timeout": 99}
 NAP = "nap"
 STEPS = {
     "none": [],

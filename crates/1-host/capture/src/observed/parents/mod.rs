@@ -26,8 +26,10 @@ use self::threads::Threads;
 use super::Relay;
 use super::messages::Message;
 
-/// Of each kind of thing that a process has at once: requests, calls, tasks and threads.
+/// Of the requests, the calls and the tasks that a process has at once.
 const KEPT: usize = 28_000;
+/// Of things whose end no event shows, so that a busy process always has this many.
+const LINGERING_KEPT: usize = 3500;
 const PROCESSES_MAX: usize = 4096;
 const IDLE_NS_MAX: i64 = 120 * SECOND_NS;
 

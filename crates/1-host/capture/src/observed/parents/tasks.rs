@@ -7,7 +7,7 @@ use reqpath_probe::{Action, Event};
 use reqpath_records::Rule;
 
 use super::ledger::{Ledger, Work};
-use super::{Act, Follow, KEPT, Message};
+use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
 
 pub(super) struct Tasks {
@@ -16,9 +16,9 @@ pub(super) struct Tasks {
     /// The requests that a task has read together, and will make a task for in turn.
     dealt: Recent<u64, VecDeque<Work>, 1024>,
     /// By socket, the work of the task that has handed its next call over.
-    handed_over: Recent<u32, Option<Work>, KEPT>,
+    handed_over: Recent<u32, Option<Work>, LINGERING_KEPT>,
     /// By socket and stream, whichever of the two has come first.
-    streams: Recent<[u32; 2], Half, KEPT>,
+    streams: Recent<[u32; 2], Half, LINGERING_KEPT>,
     just_read: Option<JustRead>,
 }
 
@@ -102,6 +102,10 @@ impl Tasks {
 impl Follow for Tasks {
     fn rule(&self) -> Rule {
         self.rule
+    }
+
+    fn pause(&mut self, ledger: &mut Ledger) {
+        self.works.retain(|work| ledger.is_open(work));
     }
 
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {

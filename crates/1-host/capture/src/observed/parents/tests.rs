@@ -118,6 +118,16 @@ fn calls_that_are_written_together_go_in_order_to_the_inputs_that_make_such_call
 }
 
 #[test]
+fn a_call_after_a_wakeup_is_not_for_the_last_read() {
+    let links = Story::of(Runtime::Unknown).repeat(100, |story, a, b| {
+        story.round().read(a).round().read(b).now.wakeups += 1;
+        story.write(a + 1).round().now.wakeups += 1;
+        story.write(b + 1).round().read(b + 1).write(b).read(a + 1).write(a);
+    });
+    assert_eq!(links, [[10, 11], [20, 21]]);
+}
+
+#[test]
 fn a_thread_that_is_handed_requests_calls_for_the_next_that_it_answers() {
     let links = Story::of(Runtime::Unknown).repeat(20, |story, a, b| {
         story.thread(1).read(a).read(b).thread(3).write(b + 1).thread(2).write(a + 1).write(a).thread(3).write(b);

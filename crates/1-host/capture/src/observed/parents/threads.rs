@@ -4,7 +4,7 @@ use reqpath_probe::Event;
 use reqpath_records::Rule;
 
 use super::ledger::{Ledger, Work};
-use super::{Act, Follow, KEPT, Message};
+use super::{Act, Follow, LINGERING_KEPT, Message};
 use crate::recent::Recent;
 
 /// A thread that takes a request while it holds another is passed over for this many.
@@ -23,7 +23,7 @@ struct Thread {
 }
 
 #[derive(Default)]
-pub(super) struct Threads(Recent<u32, Thread, KEPT>);
+pub(super) struct Threads(Recent<u32, Thread, LINGERING_KEPT>);
 
 impl Follow for Threads {
     fn rule(&self) -> Rule {

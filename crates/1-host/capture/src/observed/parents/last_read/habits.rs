@@ -10,9 +10,13 @@ const HABITS_KEPT: usize = 3500;
 /// Of the counts, and of the names, that one habit tells apart.
 const VALUES_MAX: usize = 24;
 /// Then all is halved, so that a change is learned.
-const MEMORY: f64 = 20_000.0;
-/// How many occasions' worth of belief a loop begins with that its timers write something.
+const MEMORY: f64 = 2000.0;
+/// How many occasions' worth of belief a habit begins with in no output, and in one. Most have always the same count.
+const COUNT_PRIOR: f64 = 0.05;
+/// The same for any output of timers.
 const TIMERS_PRIOR: f64 = 0.02;
+/// Timers could explain every batch, so the likelihood of each call that they add to one is kept low.
+const BATCHED_TIMERS_MAX: f64 = 0.15;
 
 struct Tally<Value>(Vec<(Value, f64)>);
 
@@ -29,8 +33,9 @@ impl<Value: PartialEq> Tally<Value> {
         }
     }
 
-    fn halve(&mut self) {
-        self.0.retain_mut(|(_, weight)| std::mem::replace(weight, *weight / 2.0) > 1.0);
+    fn fade(&mut self, kept: f64) {
+        self.0.iter_mut().for_each(|(_, weight)| *weight *= kept);
+        self.0.retain(|(_, weight)| *weight > 0.01);
     }
 }
 
@@ -54,8 +59,9 @@ impl Habit {
     fn of_count(&self, count: usize) -> f64 {
         let seen = if count == 0 { self.quiet } else { self.counts.of(count) };
         // One that has had many counts may well have another.
-        let unseen = if count < 2 { 0.45 } else { 0.01 * (1 + self.counts.0.len().pow(2)) as f64 / count as f64 };
-        (seen + unseen) / (self.occasions + 1.0)
+        let unseen =
+            if count < 2 { COUNT_PRIOR } else { 0.01 * (1 + self.counts.0.len().pow(2)) as f64 / count as f64 };
+        (seen + unseen) / (self.occasions + 2.0 * COUNT_PRIOR)
     }
 
     fn of_name(&self, output: &Output) -> f64 {
@@ -72,10 +78,12 @@ impl Habit {
             self.outputs += weight;
             self.names.add(name, weight);
         }
-        if self.occasions > MEMORY {
-            [&mut self.occasions, &mut self.quiet, &mut self.outputs].into_iter().for_each(|sum| *sum /= 2.0);
-            self.counts.halve();
-            self.names.halve();
+        // A doubtful occasion mostly repeats the habit to itself. Counted in full, those would freeze a wrong one.
+        let kept = if self.occasions > MEMORY { 0.5 } else { 1.0 - weight * (1.0 - weight) };
+        if kept < 1.0 {
+            [&mut self.occasions, &mut self.quiet, &mut self.outputs].into_iter().for_each(|sum| *sum *= kept);
+            self.counts.fade(kept);
+            self.names.fade(kept);
         }
     }
 }
@@ -119,8 +127,9 @@ impl Odds for Expectation<'_> {
     fn of_rest(&self, first: usize) -> f64 {
         let (timers, rest) = (self.timers, &self.window.outputs[first..]);
         let busy = timers.occasions - timers.quiet + TIMERS_PRIOR;
-        let any = if self.window.has_timers { busy / (timers.occasions + 1.0) } else { 0.0 };
-        let another = (1.0 - busy / timers.outputs.max(busy)).clamp(0.1, 0.99);
+        let most = if matches!(self.window.channel, Channel::Batches(_)) { BATCHED_TIMERS_MAX } else { 0.99 };
+        let any = if self.window.has_timers { (busy / (timers.occasions + 1.0)).min(most) } else { 0.0 };
+        let another = (1.0 - busy / timers.outputs.max(busy)).clamp(0.1, most);
         let names = rest.iter().map(|output| another * timers.of_name(output));
         if rest.is_empty() { 1.0 - any } else { any * (1.0 - another) / another * names.product::<f64>() }
     }

@@ -19,7 +19,7 @@ use reqpath_records::{Name, Rule, SpanId};
 use self::align::Alignment;
 use self::habits::{Habits, Window};
 use super::ledger::{Ledger, Work};
-use super::{Act, Follow, KEPT, Message};
+use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
 
 const SURE: f64 = 0.97;
@@ -91,6 +91,7 @@ struct Batcher {
 #[derive(Default)]
 struct Round {
     number: u32,
+    wakeups: u64,
     situations: Vec<Situation>,
     causes: Vec<Cause>,
     /// The first input of the last read, and its socket.
@@ -109,7 +110,7 @@ struct Memory {
     /// Those whose replies are still to be read.
     calls: Recent<SpanId, Cause, KEPT>,
     /// By socket.
-    connects: Recent<u32, Cause, KEPT>,
+    connects: Recent<u32, Cause, LINGERING_KEPT>,
 }
 
 #[derive(Default)]
@@ -142,6 +143,10 @@ impl Follow for LastRead {
         let is_full = round.causes.len() + round.calls.len() + round.responses.len() > MESSAGES_MAX;
         if std::mem::replace(&mut round.number, event.round) != event.round || is_full {
             round.end(memory, ledger);
+        }
+        // What another thread has finished for the loop is an input too, of unknown work.
+        if std::mem::replace(&mut round.wakeups, event.wakeups) != event.wakeups {
+            round.read(0, Act::Other, &[], memory, ledger);
         }
         let output = |message| Output { message, socket: event.socket, time_ns: event.time_ns };
         let outputs = messages.iter().copied().map(Some).map(output);
