@@ -96,6 +96,7 @@ def simulated(is_quick: bool) -> Iterator[Input]:
     storm = "production --scale 0.02 --seconds 30 --incident 10..25"
     yield Input("production", storm)
     yield Input("production+evidence", storm + " --evidence", keeps_evidence=True)
+    yield Input("production+probes", storm + " --probes", keeps_evidence=True)
     yield Input("stack", f"{EXAMPLES}/stack.toml --seconds 30")
     yield Input("stack-overloaded", f"{EXAMPLES}/stack.toml --seconds 30 --burst 3 --load-during 0..5")
     yield Input("saturated-cold", f"{EXAMPLES}/saturated.toml")

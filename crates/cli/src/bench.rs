@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, requires = "to", conflicts_with_all = ["seconds", "incident", "after", "prompt_agents", "load"])]
     worst_day: bool,
     /// Give the matcher no evidence but timing. The fifth promise is then reported, not judged
-    #[arg(long, conflicts_with = "evidence")]
+    #[arg(long, conflicts_with_all = ["evidence", "probes"])]
     timing_alone: bool,
     /// From --after on, one more host sends 1M spans a second (flood), sends 600,000 long names (names), or holds
     /// 100,000 requests open (open). The figures are of the other hosts. Give it to every part

@@ -91,6 +91,9 @@ pub struct MeshArgs {
     /// Give records worker ids and shared values, some of them misleading
     #[arg(long)]
     evidence: bool,
+    /// Give them that, and on three hosts in four what probes observe: parents, and the times of reads
+    #[arg(long)]
+    probes: bool,
 }
 
 impl MeshArgs {
@@ -106,7 +109,8 @@ impl MeshArgs {
             unmonitored: self.unmonitored,
             dead_agents: self.dead_agents,
             incident: self.incident,
-            evidence: self.evidence,
+            evidence: self.evidence || self.probes,
+            probes: self.probes,
             ..Options::seeded(self.seed)
         }
     }

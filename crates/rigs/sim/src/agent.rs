@@ -71,6 +71,7 @@ pub struct Agent {
     pub addresses: Vec<(IpAddr, i64)>,
     pub clock: HostClock,
     pub installed: bool,
+    pub has_probes: bool,
     pub late_ns: i64,
     /// It hands nothing over from then on.
     pub dies_ns: i64,
@@ -99,6 +100,7 @@ impl Agent {
             addresses: Vec::new(),
             clock,
             installed,
+            has_probes: false,
             late_ns: 0,
             dies_ns: i64::MAX,
             next_cut_ns: rng.random_range(0..BATCH_NS),
@@ -149,9 +151,18 @@ impl Agent {
         }
     }
 
+    pub fn open_span(&mut self, begun: Begun) -> Option<&mut Span> {
+        Some(&mut self.open[begun.slot? as usize])
+    }
+
+    /// Notes how long the reply waited, and returns that, unless its span has been shipped meanwhile.
+    pub fn read_reply(&mut self, begun: Begun, read_ns: i64) -> Option<i32> {
+        let span = self.ended.iter_mut().rfind(|span| span.id == begun.id)?;
+        Some(*span.facts.end_lag_us.insert(((self.clock.after(read_ns) - span.last_ns()).max(0) / 1000) as i32))
+    }
+
     pub fn name_worker(&mut self, begun: Begun, id: u32) {
-        if let Some(slot) = begun.slot {
-            let span = &mut self.open[slot as usize];
+        if let Some(span) = self.open_span(begun) {
             (span.thread, span.end_thread) = (id, id);
         }
     }

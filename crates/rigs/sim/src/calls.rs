@@ -1,7 +1,7 @@
 //! The caller's side of a call: the wire, timeouts and retries.
 
 use rand::Rng as _;
-use reqpath_records::{Endpoint, Kind, Span, SpanId};
+use reqpath_records::{Endpoint, Facts, Kind, Span, SpanId};
 
 use crate::agent::{Begun, Outcome};
 use crate::bounded::LogNormal;
@@ -68,6 +68,7 @@ impl Cell {
 
     pub fn begin_span(&mut self, at: CallRef, kind: Kind) -> Begun {
         let (thread, shares) = if kind == Kind::Client { self.evidence_of_call(at) } else { (0, None) };
+        let facts = if kind == Kind::Client { self.facts_of_call(at) } else { Facts::default() };
         let Call { caller, service, endpoint, connection, req_bytes, .. } = *self.call(at);
         let layout = &mut self.layout;
         let (caller, callee) = (&layout.processes[caller as usize], &layout.processes[connection.callee as usize]);
@@ -101,7 +102,7 @@ impl Cell {
             thread,
             end_thread: thread,
             shares,
-            facts: Default::default(),
+            facts,
         };
         layout.machines[process.machine].agent.begin(span, self.now_ns, &mut self.rng)
     }
@@ -159,7 +160,7 @@ impl Cell {
         let attempt = failed.attempt + 1;
         let again =
             Call { parent, caller, service, endpoint, policy, req_bytes, first_attempt, attempt, ..Call::default() };
-        let again = self.add_call(journey, again);
+        let again = self.add_call(journey, Call { is_parallel: failed.is_parallel, ..again });
         let backoff_ms = policy.backoff_ms * f64::from(1 << failed.attempt) * self.rng.random_range(0.75..1.25);
         let ready_ns = turn.at_ns + (backoff_ms * 1e6 * self.layout.slowness) as i64;
         self.events.add(ready_ns, Event::Ready(Task::Issue(again)));

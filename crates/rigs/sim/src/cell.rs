@@ -235,6 +235,7 @@ impl Cell {
         let pace = Pace { capacity: self.load().max(1.0), gaps: self.trouble(process).gaps };
         let scheduler = &mut self.layout.processes[process as usize].scheduler;
         let mut turn = scheduler.begin(self.now_ns, was_asleep, pace, &mut self.rng);
+        self.observe_read(process, task, &mut turn);
         match task {
             Task::Issue(call) => self.emit(process, &mut turn, Event::Connect(call)),
             Task::Handle(call) => self.proceed(call, &mut turn),
@@ -246,6 +247,7 @@ impl Cell {
     /// Makes `event` happen when the running task's next message leaves.
     pub fn emit(&mut self, process: u32, turn: &mut Turn, event: Event) {
         let at_ns = self.layout.processes[process as usize].scheduler.message_ns(turn, &mut self.rng);
+        self.observe_write(process, event, turn);
         self.events.add(at_ns, event);
     }
 

@@ -148,6 +148,9 @@ impl Cell {
         if closes {
             self.ports(call.caller).close(connection.port);
         }
+        if let Some(&waiter) = self.pools[call.pool as usize].waiting.front() {
+            self.observe_handover(call, waiter);
+        }
         let pool = &mut self.pools[call.pool as usize];
         match (pool.waiting.pop_front(), closes) {
             (None, true) => pool.open -= 1,

@@ -16,6 +16,7 @@ use crate::agent::{self, Agent};
 use crate::journey::Journey;
 use crate::layout::Layout;
 use crate::pool::EPHEMERAL_PORTS;
+use crate::probes::has_probes;
 use crate::schema::File;
 use crate::{BATCH_NS, Handover, Host, Options, Rng, TrueSpan, TrueTrace, mix, nanoseconds};
 
@@ -84,6 +85,7 @@ impl Copies {
             agent::impair(agents.iter_mut(), file, options, cell, &mut rng);
             Vec::from_iter(agents.into_iter().map(|mut agent| {
                 agent.late_ns = agent.late_ns.max(agent.next_cut_ns / STAGGER);
+                agent.has_probes = options.probes && has_probes(agent.host, options.seed);
                 Twin { salt: mix(agent.host.stable_hash() ^ options.seed), agent }
             }))
         });
@@ -283,6 +285,7 @@ impl Fleet {
             let turned = (u64::from(*port) + (salt >> 32)) % EPHEMERAL_PORTS.len() as u64;
             *port = EPHEMERAL_PORTS.start + turned as u16;
         }
+        let facts = if twin.agent.has_probes { span.facts } else { Facts::default() };
         Span {
             id: self.id(span.id, cell),
             instance,
@@ -292,7 +295,7 @@ impl Fleet {
             peer,
             seq: span.seq.wrapping_add(salt as u32),
             shares: span.shares.map(|id| self.id(id, cell)),
-            facts: Facts { observed: span.facts.observed.map(|id| self.id(id, cell)), ..span.facts },
+            facts: Facts { observed: facts.observed.map(|id| self.id(id, cell)), ..facts },
             ..*span
         }
     }

@@ -90,6 +90,7 @@ impl Cell {
         let yield_chance = self.layout.processes[process as usize].scheduler.runtime.yield_chance;
         for (place, target) in step.targets.iter().cycle().take(calls).enumerate() {
             let child = self.new_call(at.journey, Some(at.call), process, target, step.policy);
+            self.call(child).is_parallel = awaited != 1;
             if place > 0 && yield_chance.happens(&mut self.rng) {
                 self.events.add(turn.at_ns, Event::Ready(Task::Issue(child)));
             } else {

@@ -5,6 +5,7 @@ use reqpath_records::{Record, SpanId};
 use crate::agent::{Begun, Outcome};
 use crate::plan::Policy;
 use crate::pool::Connection;
+use crate::probes::Work;
 
 #[derive(Default)]
 pub struct Journey {
@@ -45,6 +46,9 @@ pub struct Call {
     pub connection: Connection,
     /// The connection carries other calls meanwhile.
     pub shares_connection: bool,
+    /// Its request does not wait for it alone.
+    pub is_parallel: bool,
+    pub work: Option<Work>,
     pub client: Option<Begun>,
     pub server: Option<Begun>,
     pub began_in_incident: bool,

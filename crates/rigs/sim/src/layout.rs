@@ -13,6 +13,7 @@ use crate::copies::pod_address;
 use crate::events::CallRef;
 use crate::plan::Target;
 use crate::pool::Ports;
+use crate::probes::has_probes;
 use crate::scheduler::Scheduler;
 use crate::schema::{self, Agents, Connections, Domain, File, Route, Runtime, Workers};
 use crate::{Options, Rng, Workload};
@@ -50,6 +51,8 @@ pub struct Process {
     pub idle_workers: VecDeque<u32>,
     /// Its latest request, while that is open.
     pub newest_request: Option<SpanId>,
+    /// How far responses have borne out its rule.
+    pub rule_credit: u32,
     /// The sum of its ended requests' durations.
     pub served_ns: f64,
     /// When it takes new requests.
@@ -144,6 +147,10 @@ impl Layout {
         (0..file.service.len()).for_each(|service| builder.add_service(service));
         builder.add_users();
         let Builder { mut layout, .. } = builder;
+        // In a connected fleet it is each copy of a host that may lack them.
+        for Machine { agent, .. } in layout.machines.iter_mut().filter(|_| options.probes) {
+            agent.has_probes = file.connected.is_some() || has_probes(agent.host, options.seed);
+        }
         if file.connected.is_none() {
             agent::impair(layout.machines.iter_mut().map(|it| &mut it.agent), file, options, cell, rng);
         }
@@ -192,6 +199,7 @@ impl Layout {
             backlog: VecDeque::new(),
             idle_workers: (1..=workers).collect(),
             newest_request: None,
+            rule_credit: 0,
             served_ns: 0.0,
             life_ns: now_ns..i64::MAX,
         });

@@ -36,6 +36,7 @@ mod mesh;
 mod options;
 mod plan;
 mod pool;
+mod probes;
 mod production;
 mod scheduler;
 mod schema;

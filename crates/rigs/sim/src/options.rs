@@ -42,6 +42,8 @@ pub struct Options {
     pub incident: Option<Window>,
     /// Records carry worker ids and shared values, where the workload has them. The traffic stays the same.
     pub evidence: bool,
+    /// On most hosts they carry what probes observe. The traffic stays the same.
+    pub probes: bool,
 }
 
 impl Options {
@@ -60,6 +62,7 @@ impl Options {
             dead_agents: 0,
             incident: None,
             evidence: false,
+            probes: false,
         }
     }
 

@@ -7,6 +7,7 @@ use rand::seq::SliceRandom;
 
 use crate::bounded::LogNormal;
 use crate::events::Task;
+use crate::probes::Work;
 use crate::schema::{Collector, Runtime};
 use crate::{Rng, mix};
 
@@ -18,6 +19,7 @@ pub struct Scheduler {
     queue: VecDeque<(Task, u32)>,
     /// How many tasks at the front of the queue are left of the latest poll.
     polled: usize,
+    polled_ns: i64,
     tasks_until_collection: u32,
     collecting_until_ns: i64,
     last_message_ns: i64,
@@ -40,6 +42,9 @@ pub struct Turn {
     /// How far the task has got.
     pub at_ns: i64,
     messages: u32,
+    /// When its input was read, and for whom a rule takes that.
+    pub read_ns: i64,
+    pub work: Option<Work>,
 }
 
 impl Turn {
@@ -55,6 +60,7 @@ impl Scheduler {
             cores: vec![0; runtime.cores.0 as usize],
             queue: VecDeque::new(),
             polled: 0,
+            polled_ns: 0,
             tasks_until_collection: runtime.collector.map_or(0, |it| rng.random_range(0..it.every_tasks.0)),
             collecting_until_ns: 0,
             last_message_ns: 0,
@@ -85,6 +91,7 @@ impl Scheduler {
             return None;
         }
         if self.polled == 0 {
+            self.polled_ns = now_ns;
             self.poll(rng);
         }
         self.polled -= 1;
@@ -109,7 +116,10 @@ impl Scheduler {
         let collector = self.runtime.collector.filter(|_| now_ns < self.collecting_until_ns);
         let work_us = self.runtime.work_us.draw(rng) * collector.map_or(1.0, |it| it.slowdown.get());
         let spent_ns = (wake_us + work_us) * 1e3 / pace.capacity;
-        Turn { core: self.first_free().1, pace, began_ns: now_ns, at_ns: now_ns + spent_ns as i64, messages: 0 }
+        let awake_ns = now_ns + (wake_us * 1e3 / pace.capacity) as i64;
+        let read_ns = if self.runtime.reads_ahead && !was_asleep { self.polled_ns } else { awake_ns };
+        let (core, at_ns) = (self.first_free().1, now_ns + spent_ns as i64);
+        Turn { core, pace, began_ns: now_ns, at_ns, messages: 0, read_ns, work: None }
     }
 
     /// When the task's next message reaches the wire.

@@ -80,6 +80,19 @@ pub struct Runtime {
     pub fail_fast: bool,
     pub pipelines: bool,
     pub workers: Option<Workers>,
+    pub observed_by: Option<ObservedBy>,
+    /// It reads all that is waiting before it acts on any.
+    pub reads_ahead: bool,
+}
+
+/// The rule by which probes would follow a process's requests.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ObservedBy {
+    LastRead,
+    Context,
+    Goroutine,
+    Thread,
 }
 
 /// What an agent's worker ids would mean for a process.

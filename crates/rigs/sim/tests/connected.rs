@@ -135,6 +135,25 @@ fn traces_cross_the_whole_fleet_at_ten_times_its_size() {
 }
 
 #[test]
+fn probes_change_no_traffic_miss_a_quarter_of_hosts_and_seldom_mislead() {
+    let run = |probes| Run::of([Mesh::new(&PRODUCTION, &Options { scale: 0.04, probes, ..lasting(3.0) }).unwrap()]);
+    let (with, without) = (run(true), run(false));
+    let spans = |run: &Run| Vec::from_iter(run.handovers.iter().flat_map(|it| it.batch.spans.clone()));
+    assert!(spans(&with).into_iter().map(|span| Span { facts: Default::default(), ..span }).eq(spans(&without)));
+
+    let mut hosts = BTreeMap::<Name, bool>::new();
+    spans(&with).iter().for_each(|span| *hosts.entry(span.instance.host()).or_default() |= !span.facts.is_empty());
+    let probed = hosts.values().filter(|&&is_probed| is_probed).count() as f64 / hosts.len() as f64;
+    let (truth, mut counts) = (with.true_spans(), [0.0; 3]);
+    for (call, request) in with.links(Kind::Client) {
+        let is_true = |id| id == request.id || truth.get(&id).is_some_and(|it| it.parent == Some(request.id));
+        counts[call.facts.observed.map_or(0, |id| 1 + usize::from(is_true(id)))] += 1.0;
+    }
+    let [_, wrong, right] = counts.map(|count| count / counts.iter().sum::<f64>());
+    assert!((0.6..0.9).contains(&probed) && (0.25..0.75).contains(&right) && wrong < 0.005, "{probed} {counts:?}");
+}
+
+#[test]
 fn evidence_changes_no_traffic_is_no_commoner_than_in_recordings_and_sometimes_misleads() {
     let run = |evidence| Run::of([Mesh::new(&PRODUCTION, &Options { scale: 0.02, evidence, ..lasting(8.0) }).unwrap()]);
     let (with, without) = (run(true), run(false));
