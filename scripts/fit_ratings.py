@@ -1,6 +1,7 @@
 """Fits the weights by which the matcher rates links and requests, or judges them. Needs numpy.
 
-Each folder is one input's signs, from the link crate's `replay` example with `--features signs` and `--signs`.
+Each folder is one input's signs, from the link crate's `replay` example with `--features signs`, `--signs`, and
+`--search` or `--flow`.
 """
 
 import argparse
@@ -15,7 +16,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 Array = NDArray[Any]
-WEIGHTS = Path(__file__).parent.parent / "crates/2-trace/link/src/belief/rating/weights.rs"
+SOURCES = Path(__file__).parent.parent / "crates/2-trace/link/src"
+WEIGHTS = {"search": SOURCES / "belief/rating/weights.rs", "flow": SOURCES / "flow/weights.rs"}
 WAYS = 8
 SURE, TINY, WINDOW_S = 0.9, 1e-3, 5
 #: Of each window's right links, and of its wrong ones, about this many are kept. So many of an input's traces are.
@@ -35,6 +37,8 @@ class Input:
     #: After the same first four: whether it has a true parent, and the row of the request that it was given.
     calls: Array
     request_signs: int
+    #: A request is no surer than its one path, where its signs give that.
+    has_paths: bool
 
     @staticmethod
     def read(folder: Path) -> "Input":
@@ -42,7 +46,8 @@ class Input:
         of_request = of_process + of_own
         requests = np.fromfile(folder / "requests.f32", np.float32).reshape(-1, 5 + of_request + of_whole)
         calls = np.fromfile(folder / "calls.f32", np.float32).reshape(-1, 6 + of_link)
-        return Input(folder.name, (folder / "instances.txt").read_text().splitlines(), requests, calls, of_request)
+        instances = (folder / "instances.txt").read_text().splitlines()
+        return Input(folder.name, instances, requests, calls, of_request, "path" in sign_names(folder)[2])
 
     @property
     def links(self) -> Array:
@@ -57,6 +62,8 @@ class Input:
         rows, least = links[:, 5].astype(int), np.ones(len(signs), np.float32)
         np.minimum.at(least, rows, confidences)
         signs[:, self.request_signs] = np.log(1 / np.clip(least, TINY, 1 - TINY) - 1)
+        if not self.has_paths:
+            return signs, least
         path, pathless = signs[:, self.request_signs + 1 : self.request_signs + 3].T
         return signs, np.minimum(least, np.maximum(pathless, 1 / (1 + np.exp(path))))
 
@@ -199,7 +206,7 @@ def judge(source: Input, link_weights: Array, whole_weights: Array) -> str:
     )
 
 
-def write_weights(names: list[list[str]], link_weights: Array, whole_weights: Array) -> None:
+def write_weights(file: Path, names: list[list[str]], link_weights: Array, whole_weights: Array) -> None:
     def row(weights: Array) -> str:
         return "[" + ", ".join(f"{weight + 0:.2f}" for weight in weights) + "]"
 
@@ -208,33 +215,34 @@ def write_weights(names: list[list[str]], link_weights: Array, whole_weights: Ar
         return f"pub const {name}: [[f32; WAYS]; {len(signs)}] = [\n{rows}];\n"
 
     parts = ["//! Written by `scripts/fit_ratings.py`. Each column is one way of being wrong.\n"]
-    parts += ["#![allow(clippy::approx_constant)]\n", "use super::odds::{LogOdds, WAYS};\n"]
+    parts += ["#![allow(clippy::approx_constant)]\n", "use crate::rating::odds::{LogOdds, WAYS};\n"]
     for kind, own, weights in ("LINK", names[3], link_weights), ("WHOLE", names[2], whole_weights):
         tables = zip(
             ["PROCESS", "REQUEST", kind], [*names[:2], own], np.split(weights, np.cumsum([*map(len, names[:2])]))
         )
         parts += [table(f"{kind}_BY_{source}", signs, rows) for source, signs, rows in tables]
         parts += [f"pub const {kind}_BASE: LogOdds = LogOdds({row(weights[-1])});\n"]
-    WEIGHTS.write_text("\n".join(parts))
+    file.write_text("\n".join(parts))
 
 
-def read_weights() -> tuple[Array, Array]:
-    first, second = WEIGHTS.read_text().split("WHOLE_BY_PROCESS")
+def read_weights(file: Path) -> tuple[Array, Array]:
+    first, second = file.read_text().split("WHOLE_BY_PROCESS")
     link, whole = ([json.loads(row) for row in re.findall(r"\[[-0-9., ]+\]", part)] for part in (first, second))
     return np.array(link, np.float32), np.array(whole, np.float32)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("engine", choices=WEIGHTS)
     parser.add_argument("folders", nargs="+", type=Path)
     parser.add_argument("--judge", action="store_true", help="keep the present weights")
     arguments = parser.parse_args()
-    names = sign_names(arguments.folders[0])
+    names, file = sign_names(arguments.folders[0]), WEIGHTS[arguments.engine]
     if not arguments.judge:
         link_weights = fit_links(arguments.folders, (names[0] + names[1] + names[3]).index("doubt"))
-        write_weights(names, link_weights, fit_requests(arguments.folders, link_weights))
+        write_weights(file, names, link_weights, fit_requests(arguments.folders, link_weights))
     for source in map(Input.read, arguments.folders):
-        print(judge(source, *read_weights()), flush=True)
+        print(judge(source, *read_weights(file)), flush=True)
 
 
 if __name__ == "__main__":

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use reqpath_records::{Fragment, Kind, SECOND_NS, Span};
 
-use crate::belief::Share;
+use crate::share::Share;
 use crate::window::clamp_time;
 
 /// How long a handler is taken to go on.

@@ -2,13 +2,15 @@
 
 use reqpath_records::{Inference, Kind, Parentless, REQUEST_NS_MAX};
 
-use crate::horizon::Horizon;
-use crate::window::{Changes, Phase, Slot, Window, clamp_time};
+use crate::engine::{Engine, Round};
+use crate::window::{Phase, Slot, Window, clamp_time};
 
 #[derive(Default)]
 pub struct Greedy {
     requests: Vec<Request>,
     calls: Vec<Slot>,
+    /// Of its recent links.
+    doubt: f32,
 }
 
 struct Request {
@@ -25,8 +27,8 @@ impl Request {
     }
 }
 
-impl Greedy {
-    pub fn advance(&mut self, window: &mut Window, changes: &Changes, horizon: Horizon) {
+impl Engine for Greedy {
+    fn advance(&mut self, window: &mut Window, Round { changes, horizon, .. }: Round) {
         for &slot in &changes.admitted {
             let start_ns = window.span(slot).start_ns;
             match window.span(slot).kind {
@@ -56,8 +58,19 @@ impl Greedy {
             }
             !leaves
         });
+        self.doubt = if window.tally.linked_calls > 0 { 1.0 - window.tally.confidence } else { 0.0 };
     }
 
+    fn forget_spans(&mut self) {
+        (self.requests, self.calls) = Default::default();
+    }
+
+    fn expected_accuracy(&self) -> f32 {
+        1.0 - self.doubt
+    }
+}
+
+impl Greedy {
     fn decide(&mut self, window: &mut Window, call: Slot) {
         let start_ns = window.span(call).start_ns;
         let end_ns = if window.phase(call) == Phase::Open { i64::MAX } else { window.span(call).last_ns() };

@@ -5,12 +5,13 @@ use reqpath_records::{Instance, Kind, Span, Stuck};
 use crate::abandoned::Abandoned;
 use crate::blind::Blind;
 use crate::containment::{contain, unmatch};
+use crate::contest::Contest;
+use crate::engine::{Engine, Round};
 use crate::greedy::Greedy;
 use crate::horizon::Horizon;
 use crate::late_calls::LateCalls;
 use crate::model::Model;
 use crate::orphans::Orphans;
-use crate::report::describe_plans;
 use crate::tiers::Tiers;
 use crate::window::{Changes, Window};
 use crate::{InstanceReport, Library, Matcher};
@@ -22,33 +23,43 @@ const ACCURACY_FLOOR: f32 = 0.9;
 /// An instance is flagged as perhaps below that floor under this expected accuracy, which is often a few points off.
 pub const FLAGGED_BELOW: f32 = 0.93;
 
-enum Engine {
-    Belief(Box<Tiers>),
+enum Decider {
+    Contest(Box<Contest>),
     Greedy(Greedy),
 }
 
-impl Engine {
-    fn advance(&mut self, window: &mut Window, changes: &Changes, spans: [&[&Span]; 2], horizon: Horizon) {
-        match self {
-            Engine::Belief(tiers) => tiers.advance(window, changes, spans, horizon),
-            Engine::Greedy(greedy) => greedy.advance(window, changes, horizon),
+impl Decider {
+    fn new(matcher: Matcher, model: Model) -> Self {
+        match matcher {
+            Matcher::Greedy => Decider::Greedy(Greedy::default()),
+            _ => Decider::Contest(Box::new(Contest::new(matcher, model))),
         }
     }
 
-    /// Forgets every span, and unless `keeps_model` all that was learned.
-    fn restart(&mut self, keeps_model: bool) {
+    fn engine(&self) -> &dyn Engine {
         match self {
-            Engine::Belief(tiers) if keeps_model => tiers.forget_spans(),
-            Engine::Belief(tiers) => **tiers = Tiers::new(Model::default()),
-            Engine::Greedy(greedy) => *greedy = Greedy::default(),
+            Decider::Contest(contest) => &**contest,
+            Decider::Greedy(greedy) => greedy,
         }
+    }
+
+    fn engine_mut(&mut self) -> &mut (dyn Engine + 'static) {
+        match self {
+            Decider::Contest(contest) => &mut **contest,
+            Decider::Greedy(greedy) => greedy,
+        }
+    }
+
+    fn leading_search(&self) -> Option<&Tiers> {
+        if let Decider::Contest(contest) = self { contest.leading_search() } else { None }
     }
 }
 
 pub struct InstanceLinker {
     pub instance: Instance,
     pub window: Window,
-    engine: Engine,
+    matcher: Matcher,
+    decider: Decider,
     late_calls: LateCalls,
     abandoned: Abandoned,
     blind: Blind,
@@ -65,16 +76,13 @@ pub struct InstanceLinker {
 
 impl InstanceLinker {
     pub fn new(instance: Instance, matcher: Matcher, model: Model) -> Self {
-        let engine = match matcher {
-            Matcher::Belief => Engine::Belief(Box::new(Tiers::new(model))),
-            Matcher::Greedy => Engine::Greedy(Greedy::default()),
-        };
         let (window, concurrency, stuck, overflowed, idle_ns, failures, failed_ns) = Default::default();
         let (late_calls, abandoned, blind, orphans) = Default::default();
         InstanceLinker {
             instance,
             window,
-            engine,
+            matcher,
+            decider: Decider::new(matcher, model),
             late_calls,
             abandoned,
             blind,
@@ -90,11 +98,11 @@ impl InstanceLinker {
 
     /// Takes the service's model if it is much better informed, and no span in custody depends on the present one.
     pub fn consult(&mut self, library: &Library) {
-        if let Engine::Belief(tiers) = &mut self.engine
+        if let Decider::Contest(contest) = &mut self.decider
             && self.window.len() == 0
-            && let Some(model) = library.better_model(self.instance.service(), &tiers.belief.model)
+            && let Some(model) = library.better_model(self.instance.service(), &contest.search.belief.model)
         {
-            **tiers = Tiers::new(model.clone());
+            contest.search = Tiers::new(model.clone());
         }
     }
 
@@ -104,7 +112,7 @@ impl InstanceLinker {
 
     fn advance_by(
         &mut self,
-        advance: impl FnOnce(&mut Engine, &mut Window, &Changes, [&[&Span]; 2], Horizon),
+        advance: impl FnOnce(&mut (dyn Engine + 'static), &mut Window, Round),
         finished: &[&Span],
         open: &[&Span],
         mut horizon: Horizon,
@@ -115,28 +123,31 @@ impl InstanceLinker {
         self.concurrency += 0.2 * (open_requests as f32 - self.concurrency);
         self.stuck = Stuck::among(open, horizon.watermark_ns);
         self.overflowed = self.window.len() > HELD_SPANS_MAX;
-        let starts_again = matches!(&self.engine, Engine::Belief(it) if it.belief.has_started_falsely());
+        let starts_again = self.decider.leading_search().is_some_and(|it| it.belief.has_started_falsely());
         horizon.is_final |= self.overflowed || starts_again;
         let let_go = if horizon.is_final { self.window.open_requests() } else { Vec::new() };
-        let has_survived = contain(|| advance(&mut self.engine, &mut self.window, &changes, [finished, open], horizon));
+        let round = Round { finished, open, changes: &changes, horizon };
+        let has_survived = contain(|| advance(self.decider.engine_mut(), &mut self.window, round));
         if !has_survived {
             (self.failures, self.failed_ns) = (self.failures + 1, Some(horizon.watermark_ns));
+            self.decider = Decider::new(self.matcher, Model::default());
         }
         if horizon.is_final || !has_survived {
             self.window.clear();
             self.window.note_robbed(&let_go, earlier_fragments);
-            self.engine.restart(has_survived);
+            self.decider.engine_mut().forget_spans();
         }
-        if let (true, Engine::Belief(tiers)) = (starts_again, &mut self.engine) {
-            tiers.start_again();
+        self.window.drop_repeats(earlier_fragments);
+        if let (true, Decider::Contest(contest)) = (starts_again, &mut self.decider) {
+            contest.search.start_again();
             self.window.tally.forget_doubt();
         }
-        if let Engine::Belief(tiers) = &self.engine {
+        if let Decider::Contest(contest) = &self.decider {
             let (fragments, tally) = (&mut self.window.fragments[earlier_fragments..], &mut self.window.tally);
             self.late_calls.follow([finished, open], fragments, tally, horizon.watermark_ns);
             self.abandoned.follow(finished, fragments);
             self.blind.follow([finished, open], fragments, horizon.watermark_ns);
-            let reach_ns = || tiers.belief.model.shapes.reaction.quantile_ns(0.99) as i64;
+            let reach_ns = || contest.search.belief.model.shapes.reaction.quantile_ns(0.99) as i64;
             self.orphans.follow(fragments, horizon.watermark_ns, reach_ns, &mut self.window.robbed);
         }
         // A request that was open then has lost its earlier calls.
@@ -147,40 +158,34 @@ impl InstanceLinker {
 
     /// Whether long rounds would cost it accuracy: in a haze, behind a queue, or below the floor.
     pub fn needs_short_rounds(&self) -> bool {
-        let Engine::Belief(tiers) = &self.engine else { return false };
+        let Some(tiers) = self.decider.leading_search() else { return false };
         let is_in_doubt = self.window.tally.doubt().is_some_and(|doubt| doubt > 1.0 - ACCURACY_FLOOR);
         tiers.belief.is_hazy() || tiers.belief.is_queued() || is_in_doubt && !tiers.is_routine()
     }
 
     pub fn is_routine(&self) -> bool {
-        matches!(&self.engine, Engine::Belief(tiers) if tiers.is_routine())
+        self.decider.leading_search().is_some_and(Tiers::is_routine)
     }
 
     pub fn model(&self) -> Option<&Model> {
-        match &self.engine {
-            Engine::Belief(tiers) => Some(&tiers.belief.model),
-            Engine::Greedy(_) => None,
-        }
+        if let Decider::Contest(contest) = &self.decider { Some(&contest.search.belief.model) } else { None }
     }
 
     pub fn report(&self, with_plans: bool) -> InstanceReport {
         let tally = &self.window.tally;
-        let expected_accuracy = match &self.engine {
-            Engine::Belief(tiers) => Some(tiers.expected_accuracy() * self.late_calls.accuracy_factor())
-                .filter(|&it| tally.linked_calls > 0 || it < 1.0),
-            Engine::Greedy(_) => (tally.linked_calls > 0).then_some(tally.confidence),
-        };
+        let expected_accuracy = Some(self.decider.engine().expected_accuracy() * self.late_calls.accuracy_factor())
+            .filter(|&it| tally.linked_calls > 0 || it < 1.0);
         InstanceReport {
             instance: self.instance,
             expected_accuracy,
             below_floor: expected_accuracy.is_some_and(|accuracy| accuracy < FLAGGED_BELOW),
             concurrency: self.concurrency,
             stuck: self.stuck.clone(),
-            cut_short: self.overflowed || matches!(&self.engine, Engine::Belief(it) if it.belief.is_cut_short()),
+            cut_short: self.overflowed || self.decider.leading_search().is_some_and(|it| it.belief.is_cut_short()),
             linked_calls: tally.linked_calls,
             lone_calls: tally.lone_calls,
             matcher_failures: self.failures,
-            plans: self.model().filter(|_| with_plans).map_or_else(Vec::new, describe_plans),
+            plans: if with_plans { self.decider.engine().describe_plans() } else { Vec::new() },
         }
     }
 }
@@ -206,11 +211,10 @@ mod tests {
             let finished: Vec<&Span> = spans.iter().filter(|span| span.last_ns() / ROUND_NS == round - 1).collect();
             let is_open = |span: &&Span| (span.start_ns..=span.last_ns()).contains(&horizon.watermark_ns);
             let open: Vec<Span> = spans.iter().filter(is_open).map(|span| Span { end_ns: None, ..*span }).collect();
-            let advance =
-                |engine: &mut Engine, window: &mut Window, changes: &Changes, spans: [&[&Span]; 2], horizon| {
-                    assert!(round != 21, "a broken invariant");
-                    engine.advance(window, changes, spans, horizon);
-                };
+            let advance = |engine: &mut (dyn Engine + 'static), window: &mut Window, input: Round| {
+                assert!(round != 21, "a broken invariant");
+                engine.advance(window, input);
+            };
             linker.advance_by(advance, &finished, &Vec::from_iter(&open), horizon);
         }
         let (mut left, mut unmatched) = (Vec::<SpanId>::new(), Vec::new());

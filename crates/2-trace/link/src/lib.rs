@@ -1,18 +1,18 @@
 //! The link stage: infers which request caused each outgoing call of a process.
 //!
-//! A request is a path: its arrival, its calls, and its own response. Each process has a `model` of the paths that its
-//! methods take and of the gaps along them, learned from nothing but the records. Requests bid for the calls on their
-//! likely paths (`bidding`), and each call goes to the one that believes in it most.
+//! A request is a chain of messages: its arrival, its calls, and its own response. Each process has a model of the steps
+//! that its methods take and of the gaps before them, learned from nothing but the records. What an agent observed, and the
+//! values that messages share, are weights beside those.
 //!
 //! A `host` routes its batches to its processes. Each `instance` keeps its spans in a `window`, which sees to it that
-//! every one leaves in exactly one fragment, and its `tiers` give them to one of two matchers:
+//! every one leaves in exactly one fragment. An `engine` decides them, and a `contest` picks the engine:
 //!
-//! - `belief` is the full one. It learns a process from a cold start, reads exact evidence, and finds queues, pools,
-//!   timers and changed plans.
-//! - `routine` is the cheap one, for a process that has settled. It only follows what is known, and hands the process
-//!   back when that stops fitting.
+//! - `flow` links each message to the one before it, and passes requests both ways along those links. Its work for a span is
+//!   bounded, and falls as more is known. It has the processes with observed parents, and wins on loops, fan-outs and slow event loops.
+//! - The search finds each request's likely paths under a `model`, and lets requests bid for calls (`bidding`). Of its `tiers`,
+//!   `belief` also finds queues, pools, timers and hedges, and `routine` is a cheap one for a process that has settled.
 //!
-//! What either gives is then mended for `late_calls` and `abandoned` requests, whose calls come after they have left.
+//! Both give each link a calibrated `rating`. What either gives is then mended for `late_calls` and `abandoned` requests, whose calls come after they have left.
 //!
 //! It reads no clock, socket or disk, and the same batches at the same effort always give the same fragments.
 
@@ -22,7 +22,11 @@ mod belief;
 mod bidding;
 mod blind;
 mod containment;
+mod contest;
+mod engine;
+mod flow;
 mod greedy;
+mod health;
 mod horizon;
 mod host;
 mod instance;
@@ -30,22 +34,24 @@ mod late_calls;
 mod library;
 mod model;
 mod orphans;
+mod rating;
 mod report;
 mod robbed;
 mod routine;
 mod saved;
+mod share;
 #[cfg(test)]
 mod testing;
 mod tiers;
 mod unwanted;
 mod window;
 
-#[cfg(feature = "signs")]
-pub use belief::trail::{SIGN_NAMES, take_signs};
 pub use containment::is_panic_contained;
 pub use host::{HostLinker, STEP_NS};
 pub use instance::FLAGGED_BELOW;
 pub use library::Library;
+#[cfg(feature = "signs")]
+pub use rating::trail::{sign_names, take_signs};
 pub use report::{GapQuantiles, InstanceReport, PlanReport, StepReport};
 pub use robbed::Robbed;
 pub use saved::RestoreError;
@@ -57,9 +63,13 @@ pub struct Options {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Matcher {
-    /// Learns each process's call plans and delays, and lets requests compete for calls.
+    /// Learns each process's call plans and delays, and lets requests compete for calls, in the engine that suits it.
     #[default]
     Belief,
+    /// Only the engine that links each message to the one before it.
+    Flow,
+    /// Only the engine that searches for each request's path.
+    Search,
     /// The baseline: each call goes to the request with the latest event.
     Greedy,
 }

@@ -59,7 +59,7 @@ pub struct GapQuantiles {
 }
 
 /// Rarer steps are left out of a report.
-const REPORTED_PER_REQUEST_MIN: f32 = 0.005;
+pub(crate) const REPORTED_PER_REQUEST_MIN: f32 = 0.005;
 
 pub(crate) fn describe_plans(model: &Model) -> Vec<PlanReport> {
     let describe = |(place, &(method, _)): (usize, &(Name, _))| {

@@ -5,9 +5,12 @@
 
 use reqpath_records::{Kind, SECOND_NS, Span};
 
+use crate::PlanReport;
 use crate::belief::Belief;
+use crate::engine::{Engine, Round};
 use crate::horizon::Horizon;
 use crate::model::Model;
+use crate::report::describe_plans;
 use crate::routine::{Lapse, Routine, Verdict};
 use crate::window::{Changes, Tally, Window};
 
@@ -35,6 +38,7 @@ enum Tier {
 pub struct Tiers {
     pub belief: Belief,
     tier: Tier,
+    knows_spans: bool,
     /// When the tier last changed.
     since_ns: Option<i64>,
     failures: u32,
@@ -58,6 +62,7 @@ impl Tiers {
         Tiers {
             belief: Belief::with_model(model),
             tier,
+            knows_spans: false,
             since_ns: None,
             failures: 0,
             searched_ns: 0,
@@ -70,7 +75,14 @@ impl Tiers {
         matches!(self.tier, Tier::Routine(_))
     }
 
-    pub fn expected_accuracy(&self) -> f32 {
+    /// After a false start of the full matcher.
+    pub fn start_again(&mut self) {
+        *self = Tiers { belief: self.belief.successor(), ..Tiers::new(Model::default()) };
+    }
+}
+
+impl Engine for Tiers {
+    fn expected_accuracy(&self) -> f32 {
         if let Tier::Routine(routine) = &self.tier {
             routine.expected_accuracy()
         } else {
@@ -78,12 +90,12 @@ impl Tiers {
         }
     }
 
-    /// After a false start of the full matcher.
-    pub fn start_again(&mut self) {
-        *self = Tiers { belief: self.belief.successor(), ..Tiers::new(Model::default()) };
+    fn describe_plans(&self) -> Vec<PlanReport> {
+        describe_plans(&self.belief.model)
     }
 
-    pub fn forget_spans(&mut self) {
+    fn forget_spans(&mut self) {
+        self.knows_spans = false;
         self.belief.forget_spans();
         self.tier = match std::mem::replace(&mut self.tier, Tier::Full) {
             Tier::Routine(routine) => Tier::Routine(Box::new(routine.emptied())),
@@ -91,8 +103,16 @@ impl Tiers {
         };
     }
 
+    fn advance(&mut self, window: &mut Window, Round { finished, open, changes, horizon }: Round) {
+        let is_new = !std::mem::replace(&mut self.knows_spans, true) && window.len() > changes.admitted.len();
+        let all = is_new.then(|| Changes { admitted: window.undecided().collect(), closed: Vec::new() });
+        self.run(window, all.as_ref().unwrap_or(changes), [finished, open], horizon);
+    }
+}
+
+impl Tiers {
     /// `spans` are the round's finished ones, and its open ones.
-    pub fn advance(&mut self, window: &mut Window, changes: &Changes, spans: [&[&Span]; 2], horizon: Horizon) {
+    fn run(&mut self, window: &mut Window, changes: &Changes, spans: [&[&Span]; 2], horizon: Horizon) {
         let now_ns = horizon.watermark_ns;
         let is_new = matches!(&self.tier, Tier::Proving(routine) | Tier::Routine(routine) if routine.is_new());
         let all = is_new.then(|| Changes { admitted: window.undecided().collect(), closed: Vec::new() });

@@ -18,7 +18,7 @@ use anyhow::Result;
 use clap::Parser;
 use cpu_time::ThreadTime;
 use rayon::prelude::*;
-use reqpath_link::{HostLinker, InstanceReport, Library, Options, STEP_NS, StepReport};
+use reqpath_link::{HostLinker, InstanceReport, Library, Matcher, Options, STEP_NS, StepReport};
 use reqpath_records::{Batch, MILLISECOND_NS, Name, SECOND_NS};
 
 use recording::{Host, Recording};
@@ -44,6 +44,12 @@ struct Arguments {
     /// Judge when instances are flagged as below the floor
     #[arg(long)]
     flags: bool,
+    /// Give every process to the flow engine
+    #[arg(long)]
+    flow: bool,
+    /// Give every process to the search
+    #[arg(long, conflicts_with = "flow")]
+    search: bool,
     /// Keep sizes, threads and shared values
     #[arg(long)]
     evidence: bool,
@@ -71,6 +77,13 @@ struct Arguments {
     threads: usize,
 }
 
+impl Arguments {
+    fn options(&self) -> Options {
+        let alone = [(self.flow, Matcher::Flow), (self.search, Matcher::Search)].into_iter().find(|it| it.0);
+        Options { matcher: alone.map(|it| it.1).unwrap_or_default() }
+    }
+}
+
 struct Run {
     linker: HostLinker,
     batches: Vec<Batch>,
@@ -80,14 +93,14 @@ struct Run {
 impl Run {
     fn new(host: &Host, from_ns: i64, arguments: &Arguments) -> Self {
         let batches = host.batches(from_ns, arguments.batch_ms * MILLISECOND_NS);
-        Run { linker: HostLinker::new(host.name, Options::default()), batches, outcome: Outcome::new(host) }
+        Run { linker: HostLinker::new(host.name, arguments.options()), batches, outcome: Outcome::new(host) }
     }
 
-    fn warm_up(&mut self, batch_ns: i64) {
+    fn warm_up(&mut self, batch_ns: i64, options: Options) {
         let early = &self.batches[..self.batches.len().min((WARM_UP_NS / batch_ns) as usize)];
         early.chunks(1).for_each(|batch| _ = self.linker.step(batch, &Library::default()));
         self.linker.flush();
-        let restored = HostLinker::restore(self.batches[0].host, Options::default(), &self.linker.save());
+        let restored = HostLinker::restore(self.batches[0].host, options, &self.linker.save());
         self.linker = restored.expect("it was just saved");
     }
 
@@ -108,7 +121,7 @@ fn replay(input: &Path, arguments: &Arguments) -> Result<String> {
     let mut runs: Vec<Run> = recording.hosts.par_iter().map(|host| Run::new(host, from_ns, arguments)).collect();
     let mut library = Library::default();
     if arguments.warm {
-        runs.par_iter_mut().for_each(|run| run.warm_up(arguments.batch_ms * MILLISECOND_NS));
+        runs.par_iter_mut().for_each(|run| run.warm_up(arguments.batch_ms * MILLISECOND_NS, arguments.options()));
         runs.iter().for_each(|run| library.learn_from(&run.linker));
     }
     runs.iter_mut().for_each(|run| run.linker.set_effort(arguments.effort));
@@ -127,7 +140,13 @@ fn replay(input: &Path, arguments: &Arguments) -> Result<String> {
     let name = input.file_name().unwrap_or_default().to_string_lossy();
     #[cfg(feature = "signs")]
     if let Some(folder) = &arguments.signs {
-        signs::write(input, &folder.join(&*name), outcomes.clone(), from_ns)?;
+        signs::write(
+            input,
+            &folder.join(&*name),
+            outcomes.clone(),
+            from_ns,
+            reqpath_link::sign_names(arguments.options().matcher),
+        )?;
     }
     let flags = if arguments.flags { flags::report(outcomes.clone(), from_ns) } else { String::new() };
     Ok(tally::report(&name, outcomes, from_ns, arguments.after, &arguments.by) + &flags)

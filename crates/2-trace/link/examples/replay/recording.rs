@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use reqpath_records::{Batch, Kind, Name, Record, SECOND_NS, Span, SpanId, files};
+use reqpath_records::{Batch, Facts, Kind, Name, Record, SECOND_NS, Span, SpanId, files};
 use reqpath_score::Truth;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -65,7 +65,15 @@ impl Recording {
         let is_wanted = |span: &Span| services.iter().any(|part| span.instance.service().as_str().contains(part));
         self.hosts.retain(|host| services.is_empty() || host.spans.iter().any(is_wanted));
         for span in self.hosts.iter_mut().flat_map(|host| &mut host.spans).filter(|_| !keeps_evidence) {
-            *span = Span { req_bytes: 0, resp_bytes: 0, thread: 0, end_thread: 0, shares: None, ..*span };
+            *span = Span {
+                req_bytes: 0,
+                resp_bytes: 0,
+                thread: 0,
+                end_thread: 0,
+                shares: None,
+                facts: Facts::default(),
+                ..*span
+            };
         }
     }
 }

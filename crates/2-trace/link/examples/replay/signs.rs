@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use anyhow::Result;
-use reqpath_link::SIGN_NAMES;
 use reqpath_records::{Instance, Kind, Span, files};
 use reqpath_score::Truth;
 use rustc_hash::FxHashMap;
@@ -17,6 +16,7 @@ pub fn write<'a>(
     folder: &Path,
     hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>,
     from_ns: i64,
+    sign_names: [&[&str]; 4],
 ) -> Result<()> {
     let (mut requests, mut calls) = (Vec::<f32>::new(), Vec::<f32>::new());
     let (mut instances, mut rows) = (FxHashMap::<Instance, usize>::default(), FxHashMap::default());
@@ -47,11 +47,11 @@ pub fn write<'a>(
                 f32::from(answer.is_judged && answer.parent.is_some()),
                 rated.map_or(-1.0, |it| *it.0 as f32),
             ]);
-            calls.extend(rated.map_or(vec![0.0; SIGN_NAMES[3].len()], |(_, signs)| signs.clone()));
+            calls.extend(rated.map_or(vec![0.0; sign_names[3].len()], |(_, signs)| signs.clone()));
         }
     }
     std::fs::create_dir_all(folder)?;
-    std::fs::write(folder.join("signs.txt"), SIGN_NAMES.map(|names| names.join(" ")).join("\n"))?;
+    std::fs::write(folder.join("signs.txt"), sign_names.map(|names| names.join(" ")).join("\n"))?;
     let mut names: Vec<_> =
         instances.iter().map(|(it, place)| (place, format!("{}/{}", it.host(), it.name()))).collect();
     names.sort();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reqpath_link::InstanceReport;
-use reqpath_records::{Batch, Fragment, Instance, Kind, Linked, SECOND_NS, Span, SpanId};
+use reqpath_records::{Batch, Fragment, Instance, Kind, Linked, Parentless, SECOND_NS, Span, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::recording::Host;
@@ -87,7 +87,7 @@ impl Outcome {
                     calls.iter().for_each(|call| note(&call.span, Some(request.id), call.inference.confidence));
                 }
                 Fragment::Detached { call, cause, .. } => note(&call.span, Some(*cause), call.inference.confidence),
-                Fragment::Lone { .. } => {}
+                Fragment::Lone { call, why } => note(call, None, f32::from(*why == Parentless::Background)),
                 Fragment::Unmatched { span } => panic!("the matcher of {} failed", span.instance.name()),
             }
         }

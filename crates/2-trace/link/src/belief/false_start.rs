@@ -6,7 +6,7 @@
 use reqpath_records::Kind;
 
 use super::Belief;
-use super::health::kept_over;
+use crate::health::kept_over;
 use crate::window::{Changes, Window};
 
 /// A model is formed by its first requests, in at least this long.

@@ -1,9 +1,9 @@
 //! A process's recent inputs in order of arrival, each with the messages believed to answer it.
 
 use super::affinity::InputKind;
-use super::share::Share;
 use crate::model::forecast::{Blend, Forecast};
 use crate::model::lag::{self, Lag, NEIGHBOURS, Neighbour};
+use crate::share::Share;
 
 /// Counts all the inputs ever added, wrapping.
 pub type InputId = u32;

@@ -6,11 +6,11 @@ use super::event::Event;
 use super::haze::Haze;
 use super::presence::Presence;
 use super::prompts::Prompts;
-use super::share::Share;
 use super::strays::Strays;
 use super::timer::Timers;
 use super::waits::Landings;
 use crate::model::{Callee, LONE_SHARE_MIN, Method, sharpen};
+use crate::share::Share;
 use crate::window::Slot;
 
 /// Undecided calls in order of start.

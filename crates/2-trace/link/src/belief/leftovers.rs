@@ -96,7 +96,11 @@ impl Belief {
                     self.rater
                         .note_leftover(call.class, self.board.lanes[usize::from(call.class.0)].presence.bound_method());
                 }
-                window.leave_unlinked(slot, if is_background { Parentless::Background } else { Parentless::NotFound });
+                let is_proven = is_tick || window.tally.has_turned_over();
+                window.leave_unlinked(
+                    slot,
+                    if is_background && is_proven { Parentless::Background } else { Parentless::NotFound },
+                );
                 // In a haze, a call that nobody takes has more likely been lost by its request.
                 if !self.board.haze.is_thick || callee.is_background() {
                     callee.observe(had_no_claim);

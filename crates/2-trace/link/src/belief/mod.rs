@@ -28,7 +28,6 @@ mod fan_outs;
 mod guess;
 mod handover;
 mod haze;
-mod health;
 mod hedges;
 mod inputs;
 mod jobs;
@@ -50,7 +49,6 @@ mod rivals;
 mod runs;
 mod schedule;
 mod search;
-mod share;
 mod strays;
 mod teach;
 mod timer;
@@ -64,6 +62,7 @@ use std::cell::Cell;
 
 use reqpath_records::Kind;
 
+use crate::health::Health;
 use crate::horizon::Horizon;
 use crate::model::Model;
 use crate::window::{Changes, Window};
@@ -74,21 +73,19 @@ use decide::Leaders;
 use effort::{Effort, Load};
 pub use event::NEVER_NS;
 use false_start::FalseStart;
-pub use health::{Health, kept_over};
 use hedges::Hedges;
 pub use inputs::Inputs;
 use lattice::Sums;
 use queue::Queue;
 use rating::Rater;
 #[cfg(feature = "signs")]
-pub use rating::trail;
+pub use rating::signs::SIGN_NAMES;
 use relearn::Relearning;
 pub use rhythm::Rhythms;
 use runs::Runs;
 use schedule::{Payoffs, YOUNG_NS, looks_far};
 use search::Graph;
 pub use search::TRAILING_NS;
-pub use share::Share;
 use teach::Teacher;
 use track::Track;
 

@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 
 use super::board::TIE_STEP_NS;
 use super::inputs::InputId;
-use super::share::Share;
 use crate::model::Class;
+use crate::share::Share;
 
 /// Counts all the outputs ever added to a line, wrapping.
 pub type TurnId = u32;

@@ -13,10 +13,10 @@ use super::Belief;
 use super::board::Board;
 use super::event::NEVER_NS;
 use super::search::TRAILING_NS;
-use super::share::Share;
 use super::track::Track;
 use crate::abandoned::{GOES_ON_NS, is_abandoned};
 use crate::model::Method;
+use crate::share::Share;
 use crate::window::{Changes, Phase, Window};
 
 const MEMORY_CALLS: f32 = 2000.0;

@@ -6,7 +6,7 @@
 use reqpath_records::{Kind, MILLISECOND_NS};
 
 use super::Belief;
-use super::share::Share;
+use crate::share::Share;
 use crate::window::{Changes, Window, clamp_time};
 
 const GAP_NS_MAX: i64 = 5 * MILLISECOND_NS;

@@ -7,8 +7,8 @@ use rustc_hash::FxHashMap;
 
 use super::event::NEVER_NS;
 use super::lane::place_from;
-use super::share::Share;
 use super::volleys::{Place, Volleys};
+use crate::share::Share;
 use crate::window::{Changes, Window, clamp_time};
 
 /// A burst begins within this long of the input that sets it off.

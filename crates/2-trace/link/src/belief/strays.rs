@@ -15,8 +15,8 @@ use super::board::Board;
 use super::effort::Scope;
 use super::lane::place_from;
 use super::schedule::YOUNG_NS;
-use super::share::Share;
 use crate::model::{Class, Method, Model};
+use crate::share::Share;
 use crate::window::Slot;
 
 /// How many events on each side of a stray are looked at, and how far back the first stray's may lie.

@@ -3,7 +3,7 @@
 //! One thread sends a request's parallel calls in quick succession, and needs far longer to turn to the next request. So a burst
 //! falls apart at its long gaps. Threads that send at the same time leave no such gap, but then a piece has too many calls.
 
-use super::share::Share;
+use crate::share::Share;
 
 /// A volley ends at a gap this many times the median.
 const CUT_GAPS_MIN: i64 = 4;

@@ -3,21 +3,21 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use reqpath_records::{Kind, MILLISECOND_NS, Span};
+use reqpath_records::{Kind, Span};
 use rustc_hash::FxHashMap;
 
 use super::lags::{Excess, Lags, NO_EXCESS, REACH_NS, bin_of};
 use super::responses::{Beat, Response, ResponseKind, Spacing, kind_of, near};
+use super::sequels::JOB_GAP_NS;
 use super::suspects::{Suspects, Suspicion};
 use super::waiters::{Busy, Waiters};
-use crate::belief::Share;
+use crate::share::Share;
 use crate::window::clamp_time;
 
 const LESSONS_PER_ROUND_MAX: usize = 32;
 const SUSPECTED_PER_ROUND_MAX: usize = 4;
 const MEMORY_ROUNDS: f32 = 200.0;
-/// A call this soon after the start or the end of the last is part of the same job.
-const JOB_GAP_NS: i64 = MILLISECOND_NS;
+const SEQUEL_SHARE_MIN: f32 = 0.3;
 const BACKGROUND_SHARE_MIN: f32 = 0.02;
 /// The share of waiters that is assumed among late calls, before the class's share of background work is added.
 const WAITING_PRIOR: f32 = 0.3;
@@ -43,6 +43,8 @@ pub struct Callee {
     late: Share,
     /// Of its calls that lie in no request's tree: those that the matcher left alone.
     lone: Share,
+    /// Of its lone calls: those that follow another lone call's return, beyond chance.
+    sequels: Share,
     waiters: Waiters,
     /// The time up to which `waiters` has counted.
     counted_ns: i64,
@@ -51,6 +53,15 @@ pub struct Callee {
 impl Callee {
     pub fn has_late_calls(&self) -> bool {
         self.late.part > 0.0
+    }
+
+    pub fn note_sequel(&mut self, excess: f32) {
+        self.sequels.add_fading(1.0, excess, MEMORY_ROUNDS);
+    }
+
+    /// Whether its lone calls go on from others too often for chance.
+    pub fn has_sequels(&self) -> bool {
+        self.sequels.leaning_on(0.0, 3.0) > SEQUEL_SHARE_MIN
     }
 
     pub fn is_mostly_lone(&self) -> bool {

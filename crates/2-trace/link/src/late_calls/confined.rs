@@ -9,7 +9,7 @@ use std::ops::Range;
 use reqpath_records::{Call, Name, SECOND_NS, Span, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::belief::Share;
+use crate::share::Share;
 
 const MEMORY_ROUNDS: f32 = 2000.0;
 const MEMORY_CALLS: f32 = 2000.0;

@@ -10,21 +10,24 @@ mod callee;
 mod confined;
 mod lags;
 mod responses;
+mod sequels;
 mod suspects;
 mod waiters;
 
 use std::cell::LazyCell;
 use std::collections::VecDeque;
 
-use reqpath_records::{Call, Fragment, Inference, Kind, Name, Parentless, RunnerUp, SECOND_NS, Span};
+use reqpath_records::{Call, Fragment, Inference, Kind, Name, Parentless, RunnerUp, SECOND_NS, Span, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::belief::{Share, kept_over};
+use crate::health::kept_over;
+use crate::share::Share;
 use crate::window::{Tally, clamp_time};
 use callee::Callee;
 use confined::{Confined, Request};
 use lags::REACH_NS;
 use responses::{Response, ResponseKind, Spacing, kind_of, trailed};
+use sequels::Returns;
 use suspects::Suspicion;
 
 /// Responses are noted for this long after a call that no timer explains was left alone.
@@ -58,6 +61,7 @@ pub struct LateCalls {
     responders: FxHashMap<ResponseKind, Responder>,
     callees: FxHashMap<Name, Callee>,
     confined: Confined,
+    returns: Returns,
     /// Of all calls: the late ones that are expected to be linked wrongly.
     errors: Share,
 }
@@ -154,7 +158,11 @@ impl LateCalls {
         lone.sort_by_key(|call| call.start_ns);
         let known_ns = self.known_from_ns + REACH_NS..self.watermark_ns;
         for call in lone {
-            if self.callees.entry(call.method).or_default().note_lone(call, known_ns.clone()) {
+            let callee = self.callees.entry(call.method).or_default();
+            callee.note_sequel(self.returns.excess(call));
+            let goes_on = callee.has_sequels() && self.returns.followed_by(call).is_some();
+            self.returns.note(call, None);
+            if !goes_on && callee.note_lone(call, known_ns.clone()) {
                 self.watched_until_ns = self.watermark_ns + WATCH_NS;
             }
         }
@@ -232,7 +240,7 @@ impl LateCalls {
     fn doubt_trailing(&self, fragment: &mut Fragment, tally: &mut Tally) {
         let Fragment::Detached { call, cause, .. } = fragment else { return };
         let Some(callee) = self.callees.get(&call.span.method) else { return };
-        if trailed(&self.responses, &call.span, *cause).is_none() {
+        if call.span.facts.observed.is_some() || trailed(&self.responses, &call.span, *cause).is_none() {
             return;
         }
         let own_share = callee.own_trailing_share();
@@ -245,13 +253,22 @@ impl LateCalls {
 
     fn link(&mut self, fragment: &mut Fragment, tally: &mut Tally) {
         let call = *fragment.head();
-        let Some(callee) = self.callees.get(&call.method).filter(|callee| callee.has_late_calls()) else { return };
+        let Some(callee) = self.callees.get(&call.method) else { return };
         let was_lone = match fragment {
             Fragment::Lone { why: Parentless::Background, .. } if !call.is_blind_mark() => true,
             // In a crowd some happen to come just as another request responds, and are taken for calls that it did not await.
-            Fragment::Detached { late: false, .. } if callee.is_mostly_lone() => false,
+            Fragment::Detached { late: false, .. } if callee.is_mostly_lone() && call.facts.observed.is_none() => false,
             _ => return,
         };
+        if let Some(followed) = self.returns.followed_by(&call).filter(|_| was_lone && callee.has_sequels()) {
+            if let Some((cause, confidence)) = followed {
+                self.detach(fragment, cause, Inference { confidence, runners_up: Box::default() }, tally);
+            }
+            return;
+        }
+        if !callee.has_late_calls() {
+            return;
+        }
         let causes = callee.causes(&self.responses, clamp_time(call.start_ns));
         let is_linked = causes.iter().map(|cause| cause.1).sum::<f32>() > 0.5;
         for (place, &(response, belief)) in causes.iter().enumerate() {
@@ -264,10 +281,16 @@ impl LateCalls {
             let rivals = rivals.iter().take(2).filter(|rival| rival.1 >= RUNNER_UP_MIN);
             let runners_up = rivals.map(|&(it, confidence)| RunnerUp { parent: it.request, confidence }).collect();
             let inference = Inference { confidence: *confidence, runners_up };
-            *fragment = Fragment::Detached { call: Call { span: call, inference }, cause: cause.request, late: false };
-            tally.linked_calls += u64::from(was_lone);
-            tally.lone_calls = tally.lone_calls.saturating_sub(u64::from(was_lone));
+            self.detach(fragment, cause.request, inference, tally);
         }
+    }
+
+    fn detach(&mut self, fragment: &mut Fragment, cause: SpanId, inference: Inference, tally: &mut Tally) {
+        let (span, was_lone) = (*fragment.head(), matches!(fragment, Fragment::Lone { .. }));
+        self.returns.note(&span, Some((cause, inference.confidence)));
+        *fragment = Fragment::Detached { call: Call { span, inference }, cause, late: false };
+        tally.linked_calls += u64::from(was_lone);
+        tally.lone_calls = tally.lone_calls.saturating_sub(u64::from(was_lone));
     }
 
     fn rate(&self, fragment: &mut Fragment) {

@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use crate::belief::Share;
+use crate::share::Share;
 
 /// How many calls of an idle process the assumed share of waiters counts as.
 const PRIOR_CALLS: f32 = 2.0;

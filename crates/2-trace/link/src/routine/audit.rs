@@ -4,7 +4,7 @@ use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
 use super::ladder::{SURPRISE_MAX, Track};
 use super::timeline::{Request, Timeline};
-use crate::belief::Share;
+use crate::share::Share;
 
 /// An older request is one for the search, which decides a long one in pieces: in general, and in a hurry.
 const REQUEST_NS_MAX: [i64; 2] = [9 * SECOND_NS, 30 * SECOND_NS];

@@ -2,8 +2,8 @@
 
 use super::ring::NONE;
 use super::timeline::Call;
-use crate::belief::Share;
 use crate::model::{Class, Model};
+use crate::share::Share;
 
 /// Rates remember this long, or this many calls if that is longer.
 const RATE_MEMORY_NS: f32 = 3e9;

@@ -29,7 +29,8 @@ mod timers;
 
 use std::cell::Cell;
 
-use crate::belief::{Health, NEVER_NS};
+use crate::belief::NEVER_NS;
+use crate::health::Health;
 use crate::horizon::Horizon;
 use crate::model::plans::Trigger;
 use crate::model::{Method, Model};

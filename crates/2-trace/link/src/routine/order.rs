@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use super::pace;
 use super::ring::NONE;
 use super::timeline::{CallId, Guess, InputId, Message, Output, Position, Timeline};
-use crate::belief::Share;
 use crate::model::plans::{BLANK, StateId, Trigger};
 use crate::model::{Class, Model};
+use crate::share::Share;
 
 /// How far along the queue an output looks for an input that could have set it off.
 const PLACES_MAX: usize = 24;

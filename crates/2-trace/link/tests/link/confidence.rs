@@ -42,7 +42,7 @@ fn loops_whose_firm_bids_hide_their_doubt_are_flagged() {
         handler.call("list", 60.0);
         (0..handler.process.rng.random_range(1..=12)).for_each(|_| _ = handler.call("row", 60.0));
     });
-    let outcome = process.link();
+    let outcome = process.search(&Default::default());
     let error = excess_after(&process, &outcome, 7);
     assert!(outcome.percent_right_during(7.0..10.0) < 90.0, "the input is meant to be too hard");
     assert!(outcome.linker.reports()[0].below_floor);

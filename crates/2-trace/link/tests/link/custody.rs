@@ -62,6 +62,24 @@ fn mangle(process: &mut Process) -> Vec<Batch> {
 }
 
 #[test]
+fn each_span_leaves_once_though_the_engines_take_turns() {
+    let mut process = Process::new(11);
+    for from_s in [0.0, 6.0] {
+        process.serve("GET /report", 250.0, from_s..from_s + 2.0, |handler| {
+            (0..handler.process.rng.random_range(1..=30)).for_each(|_| _ = handler.call("row", 30.0));
+        });
+        process.serve("GET /page", 500.0, from_s + 2.0..from_s + 6.0, |handler| {
+            handler.fan_out(&["stock", "quote", "route"], 100.0);
+        });
+    }
+    let outcome = process.link();
+    let mut left = Vec::from_iter(outcome.fragments.iter().flat_map(Fragment::spans).map(|span| span.ordinal));
+    left.sort_unstable();
+    assert!(left.into_iter().eq(0..process.spans.len() as u64));
+    assert!(outcome.percent() > process.search(&Library::default()).percent() + 5.0, "the flow was to take the lead");
+}
+
+#[test]
 fn every_span_of_a_mangled_stream_leaves_once_and_unchanged() {
     for seed in 0..40 {
         let mut process = Process::new(seed);

@@ -57,10 +57,10 @@ fn an_outdated_model_is_given_up_by_its_borrower_and_then_by_the_library() {
     serve(&mut veteran, 0.0..8.0, 0, CHAIN);
     serve(&mut deployed, 0.0..7.0, 1, CHAIN);
     serve(&mut next, 0.0..1.5, 1, CHAIN);
-    let (veteran, mut library) = (veteran.link(), Library::default());
+    let (veteran, mut library) = (veteran.search(&Library::default()), Library::default());
     library.learn_from(&veteran.linker);
 
-    let deployed = deployed.link_with(new_linker(), &library);
+    let deployed = deployed.search(&library);
     assert!(deployed.percent_right_during(0.0..0.5) < 80.0, "it should have borrowed");
     assert_at_least(deployed.percent_right_during(5.0..7.0), 91.0);
 

@@ -302,3 +302,23 @@ fn a_process_that_keeps_no_order_and_waits_before_its_last_call_is_flagged() {
     let process = crate::known_issues::waiting_before_the_last_call();
     assert!(process.link().percent_right_during(10.0..20.0) < 90.0 && process.flagged_share_from(10.0) > 0.9);
 }
+
+#[test]
+fn no_call_of_a_short_capture_of_a_saturated_process_passes_for_background_work() {
+    let mut process = Process::new(3);
+    process.gap_ms = 400.0;
+    serve_shop(&mut process, 100.0, 0.0..5.0);
+    let (from_ns, until_ns) = (EPOCH_NS + 3 * SECOND_NS, EPOCH_NS + 5 * SECOND_NS);
+    process.spans.retain(|span| span.start_ns >= from_ns);
+    let mut batches = process.batches();
+    batches.retain(|batch| (from_ns + 1..=until_ns).contains(&batch.watermark_ns));
+    batches.last_mut().unwrap().last = true;
+    // A file is linked twice, and the first time only to learn.
+    let mut linker = HostLinker::new("host".into(), Options::default());
+    for _ in 0..2 {
+        let fragments = linker.step(&batches, &Library::default()).fragments;
+        let is_background = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+        assert_eq!(fragments.iter().filter(is_background).count(), 0);
+        linker = HostLinker::restore("host".into(), Options::default(), &linker.save()).unwrap();
+    }
+}

@@ -351,3 +351,28 @@ fn a_request_whose_customer_gave_up_is_sure_only_if_its_handler_stops() {
     let abandoned: Vec<_> = outcome.requests_from(20.0).filter(|(request, _)| request.failed()).collect();
     assert!(2 * abandoned.iter().filter(|(_, confidence)| *confidence >= 0.9).count() > abandoned.len());
 }
+
+/// Each job runs just after the response of the request that queued it, as a late call would.
+#[test]
+fn the_jobs_that_requests_put_in_a_queue_are_not_their_late_calls() {
+    let mut process = Process::new(6);
+    process.serve("GET /orders", 120.0, 0.0..40.0, |handler| _ = handler.call("SELECT", 4.0));
+    process.serve("POST /orders", 30.0, 0.0..40.0, |handler| {
+        handler.call("UPDATE", 4.0);
+        handler.call("LPUSH", 0.3);
+    });
+    let pushes = process.spans.iter().filter(|span| span.method.as_str() == "LPUSH");
+    let (mut pushed_ns, mut idle_ns) = (Vec::from_iter(pushes.map(Span::last_ns)), [EPOCH_NS; 4]);
+    pushed_ns.sort_unstable();
+    for pushed_ns in pushed_ns {
+        let asked_ns = idle_ns.iter_mut().min().unwrap();
+        process.background("BRPOP", *asked_ns);
+        process.spans.last_mut().unwrap().end_ns = Some(pushed_ns.max(*asked_ns) + ms(0.05));
+        for method in ["SELECT", "SELECT", "UPDATE"] {
+            let start_ns = process.spans.last().unwrap().last_ns() + process.about_ns(0.15);
+            process.background(method, start_ns);
+        }
+        *asked_ns = process.spans.last().unwrap().last_ns() + ms(0.1);
+    }
+    assert!(percent_adopted(&process, &process.link(), 0.0) < 5.0);
+}

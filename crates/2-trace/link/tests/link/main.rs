@@ -16,6 +16,7 @@ mod honesty;
 mod known_issues;
 mod late;
 mod models;
+mod observed;
 mod pace;
 mod pauses;
 mod periodic;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use reqpath_link::{HostLinker, Library, Options};
+use reqpath_link::{HostLinker, Library, Matcher, Options};
 use reqpath_records::{Batch, Endpoint, Fragment, Inference, Instance, Kind, MILLISECOND_NS, Span, SpanId};
 
 pub const EPOCH_NS: i64 = 1_800_000_000_000_000_000;
@@ -133,6 +133,11 @@ impl Process {
 
     pub fn link(&self) -> Outcome<'_> {
         self.link_with(HostLinker::new("host".into(), Options::default()), &Library::default())
+    }
+
+    /// With the search alone, for tests of its own means.
+    pub fn search(&self, library: &Library) -> Outcome<'_> {
+        self.link_with(HostLinker::new("host".into(), Options { matcher: Matcher::Search }), library)
     }
 
     /// The share of the rounds from this second on in which it is flagged.

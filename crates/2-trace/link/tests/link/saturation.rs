@@ -223,7 +223,8 @@ fn a_crowded_process_whose_calls_get_no_parent_is_flagged() {
         handler.call("query", 1.0);
         handler.now_ns += handler.process.about_ns(100.0);
     });
-    let outcome = process.link();
+    assert!(process.link().linker.reports()[0].below_floor);
+    let outcome = process.search(&Default::default());
     assert!(outcome.links.len() < process.truth.len() / 10, "the search was to find no paths");
     let report = &outcome.linker.reports()[0];
     assert!(report.below_floor && report.expected_accuracy < Some(0.05), "{report:?}");

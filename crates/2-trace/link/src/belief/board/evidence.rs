@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use super::Board;
 use crate::belief::event::Event;
 use crate::belief::lane::Lane;
-use crate::belief::share::Share;
+use crate::share::Share;
 use crate::window::{Changes, Phase, Slot, Window};
 
 /// How much likelier a name makes its request than timing alone does.

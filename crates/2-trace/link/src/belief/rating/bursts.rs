@@ -4,11 +4,11 @@
 //! Wherever two of the requests then have like calls return together, they may trade all that came before. Bidding cannot
 //! see this rival, since it prices the calls one by one. Its odds depend on how well the process keeps its inputs in order.
 
-use crate::belief::Share;
 use crate::belief::board::Board;
 use crate::belief::lattice::Lattice;
 use crate::model::Model;
 use crate::model::plans::Trigger;
+use crate::share::Share;
 use crate::window::Slot;
 
 /// The odds of a trade with one rival, for each unit of the share of such returns that are answered out of turn. It was

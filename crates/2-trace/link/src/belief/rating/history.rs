@@ -1,7 +1,7 @@
 //! What the last second or so has shown of each method and each class of calls.
 
-use crate::belief::share::Share;
 use crate::model::{Class, Method};
+use crate::share::Share;
 
 /// A quiet method or class remembers this many, however old.
 const MEMORY_COUNT: f32 = 20.0;

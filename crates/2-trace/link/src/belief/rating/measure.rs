@@ -2,15 +2,16 @@
 
 use reqpath_records::MILLISECOND_NS;
 
-use super::signs::{RequestSigns, WholeSigns, log_count, log_odds_against, log_share};
+use super::signs::{RequestSigns, WholeSigns};
 use super::swaps::Reaction;
 use super::{BELIEF_MIN, Leaving, Rater, Support};
 use crate::belief::Belief;
 use crate::belief::cursor::Move;
-use crate::belief::health::kept_over;
 use crate::belief::lane::place_from;
 use crate::belief::lattice::{Claim, Lattice};
+use crate::health::kept_over;
 use crate::model::{Class, Method};
+use crate::rating::{log_count, log_odds_against, log_share};
 use crate::window::{Slot, Window};
 
 /// A move is taken to be on the path from this belief on.

@@ -12,24 +12,21 @@ mod exclusion;
 mod history;
 mod measure;
 mod mock;
-mod odds;
-mod signs;
-mod stake;
+pub mod signs;
 mod swaps;
-#[cfg(feature = "signs")]
-pub mod trail;
 mod weights;
 
 use reqpath_records::Inference;
 
 use super::Belief;
 use crate::model::Method;
+use crate::rating::stake::Stake;
+use crate::rating::{log_count, log_odds_against, log_share};
 use crate::window::{Slot, Window};
 use bursts::{Bursts, Trades};
 use history::{History, mean};
 use mock::SelfCheck;
-use signs::{LinkSigns, ProcessSigns, RequestSigns, WholeSigns, log_count, log_odds_against, log_share};
-use stake::Stake;
+use signs::{LinkSigns, ProcessSigns, RequestSigns, WholeSigns};
 use swaps::{Reaction, crossings_of, find_crossings, odds_of_swap};
 
 /// Fainter moves and claims are passed over.
@@ -154,7 +151,7 @@ impl Belief {
             let confidence = confidence.min(self.limit_by_presence(head, request));
             let confidence = confidence.max(by_exclusion.get(place).copied().unwrap_or(0.0));
             #[cfg(feature = "signs")]
-            trail::note(&self.rater, window.span(call).id, &link_signs.values());
+            crate::rating::trail::note(!self.rater.is_unheard, window.span(call).id, &link_signs.values());
             least = least.min(confidence);
             // Background work that is adopted is not among the calls that have a parent to be found.
             self.health.note_link(1.0 - (1.0 - confidence) * (1.0 - self.board.lane(head).lone_share));
@@ -167,8 +164,8 @@ impl Belief {
         }
         let whole = WholeSigns { least_link: log_odds_against(least), ..whole };
         #[cfg(feature = "signs")]
-        trail::note(
-            &self.rater,
+        crate::rating::trail::note(
+            !self.rater.is_unheard,
             window.span(request).id,
             &[&of_process.values()[..], &signs.values(), &whole.values()].concat(),
         );

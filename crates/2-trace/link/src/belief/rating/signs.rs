@@ -1,22 +1,9 @@
-//! The signs that a link or a request is wrong. Each grows with the risk, and none depends on the weights.
+//! The signs that a link or a request is wrong.
 
-macro_rules! signs {
-    ($(#[$doc:meta])* $name:ident { $($(#[$field_doc:meta])* $field:ident,)* }) => {
-        $(#[$doc])*
-        #[derive(Clone, Copy, Default)]
-        pub struct $name {
-            $($(#[$field_doc])* pub $field: f32,)*
-        }
+use crate::rating::signs;
 
-        impl $name {
-            pub const NAMES: &[&str] = &[$(stringify!($field)),*];
-
-            pub fn values(&self) -> [f32; Self::NAMES.len()] {
-                [$(self.$field),*]
-            }
-        }
-    };
-}
+#[cfg(feature = "signs")]
+pub const SIGN_NAMES: [&[&str]; 4] = [ProcessSigns::NAMES, RequestSigns::NAMES, WholeSigns::NAMES, LinkSigns::NAMES];
 
 signs! {
     ProcessSigns {
@@ -105,21 +92,4 @@ signs! {
         /// The belief that other requests have in its calls.
         rivals,
     }
-}
-
-/// The smallest probability that signs tell from none.
-const TINY: f32 = 1e-3;
-
-pub fn log_odds_against(probability: f32) -> f32 {
-    let probability = probability.clamp(TINY, 1.0 - TINY);
-    ((1.0 - probability) / probability).ln()
-}
-
-/// For a share, or an expected count that is mostly under one.
-pub fn log_share(share: f32) -> f32 {
-    (share.max(0.0) + 3.0 * TINY).ln()
-}
-
-pub fn log_count(count: f32) -> f32 {
-    (count.max(0.0) + 1.0).ln()
 }

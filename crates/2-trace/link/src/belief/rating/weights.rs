@@ -2,7 +2,7 @@
 
 #![allow(clippy::approx_constant)]
 
-use super::odds::{LogOdds, WAYS};
+use crate::rating::odds::{LogOdds, WAYS};
 
 pub const LINK_BY_PROCESS: [[f32; WAYS]; 8] = [
     [0.00, 0.01, 0.00, 0.00, 0.00, 0.00, 0.99, 0.01], // youth

@@ -1,6 +1,6 @@
 //! How much of a process's recent traffic is expected to be linked rightly.
 
-use super::share::Share;
+use crate::share::Share;
 
 /// Counts fade over this long, or over this many if that is longer.
 const MEMORY_NS: f32 = 1e9;

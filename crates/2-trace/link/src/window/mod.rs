@@ -1,5 +1,7 @@
 //! Custody of one instance's spans: whatever a matcher decides, each finished span leaves in exactly one fragment.
 
+mod succession;
+
 use std::mem;
 
 use reqpath_records::{Call, Fragment, Inference, Kind, Parentless, Span, SpanId};
@@ -25,6 +27,7 @@ pub enum Phase {
     Vanished,
 }
 
+#[derive(Clone)]
 enum Fate {
     Undecided,
     /// A call that goes wherever an earlier one does.
@@ -36,11 +39,18 @@ enum Fate {
     Left,
 }
 
+#[derive(Clone)]
 enum Solo {
     Lone(Parentless),
-    Detached { cause: Box<Span>, inference: Inference },
+    /// The request is given if it might hold the call.
+    Detached {
+        cause: SpanId,
+        request: Option<Box<Span>>,
+        inference: Inference,
+    },
 }
 
+#[derive(Clone)]
 struct Held {
     span: Span,
     phase: Phase,
@@ -62,13 +72,16 @@ pub struct Changes {
     pub closed: Vec<Slot>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tally {
     pub linked_calls: u64,
     pub lone_calls: u64,
     /// A moving average over recent links.
     pub confidence: f32,
     averaged_links: u64,
+    rounds: u64,
+    ended_requests: usize,
+    most_open_requests: usize,
 }
 
 impl Tally {
@@ -77,15 +90,33 @@ impl Tally {
         (self.averaged_links >= DOUBT_LINKS_MIN).then_some(1.0 - self.confidence)
     }
 
+    /// Whether enough requests have come and gone. Until then a lone call may be of one that was not seen to begin, or to end.
+    pub fn has_turned_over(&self) -> bool {
+        self.rounds >= TURNOVER_ROUNDS_MAX || self.ended_requests + FEW_REQUESTS >= TURNOVERS * self.most_open_requests
+    }
+
+    fn note_round(&mut self, finished: &[&Span], open: &[&Span]) {
+        self.rounds += 1;
+        if self.rounds < TURNOVER_ROUNDS_MAX {
+            self.ended_requests += finished.iter().filter(|it| it.kind == Kind::Server && it.end_ns.is_some()).count();
+            self.most_open_requests =
+                self.most_open_requests.max(open.iter().filter(|it| it.kind == Kind::Server).count());
+        }
+    }
+
     pub fn forget_doubt(&mut self) {
         (self.confidence, self.averaged_links) = (0.0, 0);
     }
 }
 
 const DOUBT_LINKS_MIN: u64 = 100;
+const TURNOVERS: usize = 4;
+const FEW_REQUESTS: usize = 32;
+/// Long polls and streams never turn over.
+const TURNOVER_ROUNDS_MAX: u64 = 80;
 const TALLY_LINKS: u64 = 4000;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Window {
     held: Vec<Held>,
     free: Vec<Slot>,
@@ -99,6 +130,8 @@ pub struct Window {
     spare_calls: Vec<(Slot, Inference)>,
     /// The earliest start among the open spans that were dropped unannounced, since progress was last told.
     dropped_ns: Option<i64>,
+    /// The spans that it holds, though the window whose place it took has sent them.
+    sent_by_predecessor: succession::Bag,
     pub fragments: Vec<Fragment>,
     pub outliving_calls: Vec<(SpanId, Call)>,
     pub robbed: Robbed,
@@ -131,6 +164,7 @@ impl Window {
     /// Takes in the spans that finished and the list of those still open.
     pub fn admit(&mut self, finished: &[&Span], open: &[&Span], changes: &mut Changes) {
         self.round = self.round.wrapping_add(1);
+        self.tally.note_round(finished, open);
         // Slots taken in order are fetched from memory ahead of their use.
         self.free.sort_unstable_by(|a, b| b.cmp(a));
         self.fragments.reserve(finished.iter().filter(|span| span.kind == Kind::Server).count());
@@ -229,6 +263,21 @@ impl Window {
         }
     }
 
+    /// Those, and the calls that have been given the fate of one or wait for it.
+    pub fn unreleased(&self) -> impl Iterator<Item = Slot> {
+        (0..self.held.len() as Slot)
+            .filter(|&slot| !matches!(self.held[slot as usize].fate, Fate::Left | Fate::Alone(_)))
+    }
+
+    /// For another engine, which is to decide every call that has not been linked.
+    pub fn change_hands(&mut self) {
+        for (call, _) in mem::take(&mut self.followers).into_values().flatten() {
+            let held = &mut self.held[call as usize];
+            (held.fate, held.head, held.forgotten) = (Fate::Undecided, None, false);
+        }
+        self.forget_decided();
+    }
+
     /// Whether some call has been given the fate of another.
     pub fn has_attached_calls(&self) -> bool {
         !self.followers.is_empty()
@@ -280,6 +329,13 @@ impl Window {
         self.send_alone(call, Solo::Lone(why));
     }
 
+    /// Sends off a call that began after its request's end.
+    pub fn detach(&mut self, call: Slot, cause: SpanId, inference: Inference) {
+        self.take_followers(call).into_iter().for_each(|(follower, _)| self.detach(follower, cause, inference.clone()));
+        self.tally.linked_calls += 1;
+        self.send_alone(call, Solo::Detached { cause, request: None, inference });
+    }
+
     /// Gives up the calls linked to a request that cannot be waited for.
     pub fn abandon_calls(&mut self, request: Slot) {
         let why = if self.phase(request) == Phase::Vanished { Parentless::NotRecorded } else { Parentless::NotFound };
@@ -322,7 +378,10 @@ impl Window {
                         let outliving = Call { span: *self.span(call), inference: inference.clone() };
                         self.outliving_calls.push((request.id, outliving));
                     }
-                    self.send_alone(call, Solo::Detached { cause: Box::new(request), inference });
+                    self.send_alone(
+                        call,
+                        Solo::Detached { cause: request.id, request: Some(Box::new(request)), inference },
+                    );
                 }
             }
             if linked.capacity() > 0 {
@@ -345,9 +404,9 @@ impl Window {
             (Phase::Finished, Solo::Lone(why)) => {
                 self.fragments.push(Fragment::Lone { call: span, why });
             }
-            (Phase::Finished, Solo::Detached { cause, inference }) => {
-                let late = contains(&cause, &span);
-                self.fragments.push(Fragment::Detached { call: Call { span, inference }, cause: cause.id, late });
+            (Phase::Finished, Solo::Detached { cause, request, inference }) => {
+                let late = request.is_some_and(|request| contains(&request, &span));
+                self.fragments.push(Fragment::Detached { call: Call { span, inference }, cause, late });
             }
         }
         self.mark_left(slot);
@@ -385,8 +444,9 @@ impl Window {
         }
         let dropped = self.held.iter().filter(|held| held.is_waiting() && !held.announced);
         let dropped_ns = dropped.map(|held| held.span.start_ns).chain(self.dropped_ns).min();
-        let Window { fragments, outliving_calls, tally, robbed, .. } = mem::take(self);
-        *self = Window { dropped_ns, fragments, outliving_calls, tally, robbed, ..Self::default() };
+        let Window { fragments, outliving_calls, tally, robbed, sent_by_predecessor, .. } = mem::take(self);
+        *self =
+            Window { dropped_ns, fragments, outliving_calls, tally, robbed, sent_by_predecessor, ..Self::default() };
     }
 
     pub fn undecided_requests(&self) -> impl Iterator<Item = &Span> {
@@ -421,10 +481,6 @@ impl Window {
             }
         }
         earliest_ns
-    }
-
-    pub fn announced(&self) -> impl Iterator<Item = Span> {
-        self.held.iter().filter(|held| held.is_waiting() && held.announced).map(|held| held.span)
     }
 }
 

@@ -4,18 +4,19 @@ use std::cell::RefCell;
 
 use reqpath_records::SpanId;
 
-use super::Rater;
-use super::signs::{LinkSigns, ProcessSigns, RequestSigns, WholeSigns};
+use crate::Matcher;
 
 /// A request's signs are those of the first three lists. A call's are those of the last.
-pub const SIGN_NAMES: [&[&str]; 4] = [ProcessSigns::NAMES, RequestSigns::NAMES, WholeSigns::NAMES, LinkSigns::NAMES];
+pub fn sign_names(matcher: Matcher) -> [&'static [&'static str]; 4] {
+    if matcher == Matcher::Flow { crate::flow::SIGN_NAMES } else { crate::belief::SIGN_NAMES }
+}
 
 thread_local! {
     static TRAIL: RefCell<Vec<(SpanId, Vec<f32>)>> = RefCell::default();
 }
 
-pub(super) fn note(rater: &Rater, span: SpanId, signs: &[f32]) {
-    if !rater.is_unheard {
+pub fn note(is_heard: bool, span: SpanId, signs: &[f32]) {
+    if is_heard {
         TRAIL.with_borrow_mut(|trail| trail.push((span, signs.to_vec())));
     }
 }

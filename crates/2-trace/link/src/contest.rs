@@ -1,0 +1,274 @@
+//! Gives a process to the engine that links it best.
+//!
+//! While the leader is in doubt, the other engine runs beside it now and then, on a copy of its window. It takes the lead if
+//! it is clearly surer of the calls on which the two differ. Only `flow` reads what probes observe, so it leads from the first such span.
+
+use std::ops::Range;
+
+use reqpath_records::{Call, Fragment, Kind, Parentless, SECOND_NS, Span, SpanId};
+use rustc_hash::FxHashMap;
+
+use crate::engine::{Engine, Round};
+use crate::flow::Flow;
+use crate::model::Model;
+use crate::tiers::Tiers;
+use crate::window::{Changes, Window};
+use crate::{Matcher, PlanReport};
+
+/// A leader that expects this much is not challenged. Nor is one that expects the second while its host is short of time.
+const CONTENT_MIN: f32 = 0.97;
+const HURRIED_CONTENT_MIN: f32 = 0.8;
+/// With this many calls out at the start, a wrong leader would cost much before it knew.
+const CROWD_MIN: usize = 24;
+/// Fewer calls say nothing of an engine.
+const CALLS_MIN: u64 = 100;
+/// A challenge lasts this long after the challenger was last ahead, and for this many calls.
+const CHALLENGE_NS: i64 = 4 * SECOND_NS;
+const CHALLENGE_CALLS: u64 = 1500;
+/// The search takes longer to find a timer, a queue or a changed plan.
+const SEARCH_CHALLENGE_NS: i64 = 15 * SECOND_NS;
+const AUDIT_NS: i64 = 2 * SECOND_NS;
+const CHALLENGE_NS_MAX: i64 = 120 * SECOND_NS;
+/// The lead changes by this share of the calls, beyond so many standard deviations.
+const MARGIN: f32 = 0.002;
+const DEVIATIONS: f32 = 3.0;
+/// Timing overrules a probe's rule if it is surer than this where the two differ.
+const OBSERVED_CONFIDENCE: f32 = 0.85;
+/// By how much a challenger may expect less than the leader does.
+const SHORTFALL_MAX: f32 = 0.12;
+/// Ratings can be this far off where the engines differ. The search knows more patterns, so it gets the benefit of that doubt.
+const HANDICAP: f32 = 0.12;
+/// What a round leaves of the score, as long as that covers this many calls.
+const KEPT: f32 = 0.5;
+const MEMORY_CALLS: f32 = 1000.0;
+/// The rest after a challenge is twice as long as that, and doubles with each a few times. It ends at once if the leader's
+/// accuracy falls by this much.
+const DOUBLINGS_MAX: u32 = 6;
+const FALL_MIN: f32 = 0.08;
+
+/// A call's parent or the lack of one, and the probability of that.
+type Answer = (Option<SpanId>, f32);
+
+/// Compares two engines on the same calls. Where they agree, neither gains by being bolder.
+#[derive(Default)]
+struct Score {
+    /// The calls that only one has decided.
+    pending: FxHashMap<SpanId, Answer>,
+    compared: u64,
+    /// Fading sums: of calls, of the flow's lead in expected right links, and of its square.
+    calls: f32,
+    lead: f32,
+    squares: f32,
+}
+
+impl Score {
+    fn note(&mut self, fragments: &[Fragment], are_flows: bool) {
+        let confidence = |call: &Call| {
+            let is_on_trial = are_flows && call.span.facts.observed.is_some();
+            call.inference.confidence.min(if is_on_trial { OBSERVED_CONFIDENCE } else { 1.0 })
+        };
+        for fragment in fragments {
+            let mut compare = |call: &Span, answer: Answer| {
+                let Some(other) = self.pending.remove(&call.id) else {
+                    self.pending.insert(call.id, answer);
+                    return 0.0;
+                };
+                (self.compared, self.calls) = (self.compared + 1, self.calls + 1.0);
+                if answer.0 == other.0 {
+                    0.0
+                } else {
+                    answer.1 - other.1 + if are_flows { -HANDICAP } else { HANDICAP }
+                }
+            };
+            // A request's links are right or wrong together, so they count as one draw.
+            let lead: f32 = match fragment {
+                Fragment::Request { request, calls, .. } => {
+                    calls.iter().map(|call| compare(&call.span, (Some(request.id), confidence(call)))).sum()
+                }
+                Fragment::Detached { call, cause, .. } => compare(&call.span, (Some(*cause), confidence(call))),
+                // A step that an engine has failed to learn looks just like background work to it.
+                Fragment::Lone { call, why } => compare(call, (None, 0.5 * f32::from(*why == Parentless::Background))),
+                Fragment::Unmatched { .. } => 0.0,
+            };
+            (self.lead, self.squares) = (self.lead + if are_flows { lead } else { -lead }, self.squares + lead * lead);
+        }
+    }
+
+    fn fade(&mut self) {
+        let kept = (MEMORY_CALLS / self.calls).clamp(KEPT, 1.0);
+        (self.calls, self.lead, self.squares) = (kept * self.calls, kept * self.lead, kept * kept * self.squares);
+    }
+}
+
+struct Challenge {
+    began_ns: i64,
+    /// When the challenger was last ahead.
+    ahead_ns: i64,
+    score: Score,
+    /// The challenger's own, from its first round on.
+    window: Option<Window>,
+}
+
+pub struct Contest {
+    pub search: Tiers,
+    flow: Option<Box<Flow>>,
+    flow_leads: bool,
+    challenge: Option<Challenge>,
+    /// There is no contest, since one engine was asked for.
+    is_fixed: bool,
+    challenges: u32,
+    /// The time after the last challenge, and the most that the leader has expected since.
+    rest_ns: Range<i64>,
+    best_accuracy: f32,
+    is_observed: bool,
+}
+
+impl Contest {
+    pub fn new(matcher: Matcher, model: Model) -> Self {
+        Contest {
+            search: Tiers::new(model),
+            flow: None,
+            flow_leads: matcher == Matcher::Flow,
+            challenge: None,
+            is_fixed: matcher != Matcher::default(),
+            challenges: 0,
+            rest_ns: 0..0,
+            best_accuracy: 0.0,
+            is_observed: false,
+        }
+    }
+
+    pub fn leading_search(&self) -> Option<&Tiers> {
+        (!self.flow_leads).then_some(&self.search)
+    }
+
+    fn leader(&self) -> &dyn Engine {
+        match &self.flow {
+            Some(flow) if self.flow_leads => &**flow,
+            _ => &self.search,
+        }
+    }
+
+    fn observing_flow(&self) -> Option<&Flow> {
+        self.flow.as_deref().filter(|flow| self.flow_leads && flow.is_observed())
+    }
+
+    /// How long a challenger has to get ahead.
+    fn patience_ns(&self) -> i64 {
+        match self.observing_flow() {
+            Some(_) => AUDIT_NS,
+            None if self.flow_leads => SEARCH_CHALLENGE_NS,
+            None => CHALLENGE_NS,
+        }
+    }
+
+    fn engine(&mut self, is_flow: bool) -> &mut dyn Engine {
+        if is_flow { &mut **self.flow.get_or_insert_default() } else { &mut self.search }
+    }
+
+    fn is_challenge_due(&mut self, window: &Window, Round { open, horizon, .. }: Round) -> bool {
+        let accuracy = self.expected_accuracy();
+        self.best_accuracy = self.best_accuracy.max(accuracy);
+        let is_crowded = || open.iter().filter(|span| span.kind == Kind::Client).nth(CROWD_MIN).is_some();
+        let is_in_doubt = if window.tally.linked_calls + window.tally.lone_calls < CALLS_MIN {
+            !horizon.is_hurried() && !self.flow_leads && !self.search.is_routine() && is_crowded()
+        } else {
+            accuracy < if horizon.is_hurried() { HURRIED_CONTENT_MIN } else { CONTENT_MIN }
+        };
+        let is_resting = self.rest_ns.contains(&horizon.watermark_ns);
+        let has_fallen = accuracy < self.best_accuracy - FALL_MIN;
+        let is_in_doubt = self.observing_flow().map_or(is_in_doubt, |flow| flow.needs_audit() && !horizon.is_hurried());
+        !self.is_fixed && is_in_doubt && (!is_resting || has_fallen)
+    }
+
+    /// Runs both engines. If the lead changes, the old leader's round is taken back. Returns the challenge if it goes on.
+    fn compete(&mut self, mut it: Challenge, window: &mut Window, round: Round) -> Option<Challenge> {
+        let (before, flow_led, now_ns) = (window.clone(), self.flow_leads, round.horizon.watermark_ns);
+        let mut changes = Changes::default();
+        it.window.iter_mut().for_each(|copy| copy.admit(round.finished, round.open, &mut changes));
+        let copy = it.window.get_or_insert_with(|| window.clone());
+        copy.keep_output_for(window);
+        let earlier_fragments = copy.fragments.len();
+        self.engine(!flow_led).advance(copy, Round { changes: &changes, ..round });
+        self.engine(flow_led).advance(window, round);
+        it.score.fade();
+        it.score.note(&copy.fragments[earlier_fragments..], !flow_led);
+        it.score.note(&window.fragments[before.fragments.len()..], flow_led);
+        let lead = if flow_led { -it.score.lead } else { it.score.lead } - MARGIN * it.score.calls;
+        if lead > if flow_led && !self.is_observed { 0.0 } else { DEVIATIONS } * it.score.squares.sqrt()
+            && it.score.compared >= CALLS_MIN
+            && self.is_challenger_fit()
+        {
+            std::mem::swap(window, copy);
+            window.succeed(before);
+            self.flow_leads = !flow_led;
+        }
+        if lead > 0.0 {
+            it.ahead_ns = now_ns;
+        }
+        let has_had_its_time = now_ns >= it.ahead_ns + self.patience_ns() && it.score.compared >= CHALLENGE_CALLS;
+        let is_needless =
+            !self.flow_leads && lead < 0.0 && it.score.compared >= CALLS_MIN && self.expected_accuracy() > CONTENT_MIN;
+        let is_overdue = !(0..CHALLENGE_NS_MAX).contains(&(now_ns - it.began_ns));
+        if !(has_had_its_time || is_needless || is_overdue) {
+            return Some(it);
+        }
+        if !is_needless {
+            self.challenges = DOUBLINGS_MAX.min(self.challenges + 1);
+            let lasted_ns = (now_ns - it.began_ns).clamp(CHALLENGE_NS, CHALLENGE_NS_MAX);
+            (self.rest_ns, self.best_accuracy) = (now_ns..now_ns + (lasted_ns << self.challenges), 0.0);
+        }
+        self.dismiss_challenger();
+        None
+    }
+
+    /// One that adopts background work, or guesses at calls that a response will claim, can be ahead and still be worse.
+    fn is_challenger_fit(&mut self) -> bool {
+        let [leader, challenger] =
+            [self.flow_leads, !self.flow_leads].map(|is_flow| self.engine(is_flow).expected_accuracy());
+        let least = if self.is_observed && self.flow_leads { HURRIED_CONTENT_MIN } else { 0.0 };
+        challenger > least.max(leader - SHORTFALL_MAX)
+    }
+
+    fn dismiss_challenger(&mut self) {
+        self.challenge = None;
+        match self.flow_leads {
+            true => self.search.forget_spans(),
+            // It learns in seconds, and may have lost by a wrong plan.
+            false => self.flow = None,
+        }
+    }
+}
+
+impl Engine for Contest {
+    fn advance(&mut self, window: &mut Window, round: Round) {
+        if !self.is_fixed && !self.is_observed && round.finished.iter().any(|span| span.facts.observed.is_some()) {
+            self.is_observed = true;
+            if !self.flow_leads {
+                self.flow_leads = true;
+                self.engine(true).forget_spans();
+                window.change_hands();
+            }
+            self.dismiss_challenger();
+        }
+        let began_ns = round.horizon.watermark_ns;
+        let new = || Challenge { began_ns, ahead_ns: began_ns, score: Score::default(), window: None };
+        match self.challenge.take().or_else(|| self.is_challenge_due(window, round).then(new)) {
+            Some(challenge) => self.challenge = self.compete(challenge, window, round),
+            None => self.engine(self.flow_leads).advance(window, round),
+        }
+    }
+
+    fn forget_spans(&mut self) {
+        self.engine(self.flow_leads).forget_spans();
+        self.dismiss_challenger();
+    }
+
+    fn expected_accuracy(&self) -> f32 {
+        self.leader().expected_accuracy()
+    }
+
+    fn describe_plans(&self) -> Vec<PlanReport> {
+        self.leader().describe_plans()
+    }
+}

@@ -1,0 +1,171 @@
+//! Turns beliefs into links, once waiting would tell no more.
+
+use reqpath_records::{Inference, Parentless, REQUEST_NS_MAX, RunnerUp, SECOND_NS};
+
+use super::Flow;
+use super::graph::{NEVER_NS, Node, NodeId, PAST, Request, RequestId};
+use super::rating::Ratings;
+use super::ring::NONE;
+use crate::horizon::Horizon;
+use crate::window::Window;
+
+/// An open request's calls are decided once it is this old, or this many nodes have come since.
+const HELD_NS_MAX: i64 = 20 * SECOND_NS;
+const HELD_NODES_MAX: usize = 1 << 17;
+/// A call that nobody wants waits this long for an open request that turns out to need it.
+const PATIENCE_NS: i64 = 6 * SECOND_NS;
+/// A request that believes less in a call does not get it.
+const BELIEF_MIN: f32 = 0.05;
+const RUNNER_UP_MIN: f32 = 0.02;
+
+/// A call, and the request that is to have it.
+pub struct Link {
+    owner: RequestId,
+    pub call: NodeId,
+    pub belief: f32,
+}
+
+impl Flow {
+    pub(super) fn decide(&mut self, window: &mut Window, horizon: Horizon) {
+        let nodes = self.graph.attached();
+        let old = nodes.clone().take_while(|&id| self.graph.nodes[id].at_ns < self.graph.now_ns - HELD_NS_MAX).count();
+        let first_young = (nodes.start + old).max(nodes.end.saturating_sub(HELD_NODES_MAX));
+        let due = Vec::from_iter(self.staying.iter().copied().filter(|&id| self.is_due(id, first_young, horizon)));
+        let mut links = Vec::from_iter(self.undecided_calls.iter().filter_map(|&call| {
+            let (owner, belief) = self.taker(&self.graph.nodes[call]).filter(|it| due.binary_search(&it.0).is_ok())?;
+            Some(Link { owner, call, belief })
+        }));
+        links.sort_by_key(|link| link.owner);
+        let of = |request| {
+            &links[links.partition_point(|it| it.owner < request)..links.partition_point(|it| it.owner <= request)]
+        };
+        // They are all measured first, so that the first to show a change is rated by it.
+        for (&id, signs) in due.iter().zip(Vec::from_iter(due.iter().map(|&id| self.measure(id, of(id))))) {
+            let ratings = self.rate(id, of(id), signs);
+            if self.graph.requests[id].ticket.is_undecided(window) {
+                self.send_off(id, of(id), ratings, window, horizon);
+            }
+            self.note_coverage(id, of(id));
+            self.end_request(id);
+            self.graph.requests[id].has_left = true;
+        }
+        self.staying.retain(|&id| !self.graph.requests[id].has_left);
+        self.release_lone_calls(window, first_young, horizon);
+        if first_young > nodes.start {
+            self.renew_requests(first_young, window);
+        }
+    }
+
+    fn is_due(&self, id: RequestId, first_young: NodeId, horizon: Horizon) -> bool {
+        let (graph, request) = (&self.graph, &self.graph.requests[id]);
+        let is_plain = |node: &Node| node.is_settled || node.observed.cause.is_some() && node.is_anchor;
+        let is_obvious = || {
+            let mut holders = graph.list(request.holders).filter_map(|node| graph.nodes.get(node));
+            (self.is_observed() || graph.nodes.get(request.response).is_some_and(is_plain)) && holders.all(is_plain)
+        };
+        let has_waited = || request.end_ns != NEVER_NS && horizon.is_due(request.end_ns);
+        horizon.is_final || request.arrival < first_young || request.is_over && is_obvious() || has_waited()
+    }
+
+    /// The likeliest of the requests that can still take a call, with its belief.
+    fn taker(&self, call: &Node) -> Option<(RequestId, f32)> {
+        let stays = |owner: &(RequestId, f32)| self.graph.requests.get(owner.0).is_some_and(|it| !it.has_left);
+        let is_prompt =
+            || self.graph.edges_of(call, PAST).any(|(_, edge)| edge.belief > 0.9 && self.weakness(edge) < -1.0);
+        let is_kept = !call.is_anchor && self.model.classes[call.class].audit.keeps(is_prompt);
+        call.verdict
+            .owners
+            .into_iter()
+            .find(stays)
+            .filter(|owner| !is_kept && owner.1 > BELIEF_MIN.max(call.verdict.background))
+    }
+
+    fn send_off(&self, id: RequestId, links: &[Link], ratings: Ratings, window: &mut Window, horizon: Horizon) {
+        let Request { ticket, end_ns, .. } = self.graph.requests[id];
+        for (&Link { call, belief, .. }, confidence) in links.iter().zip(ratings.links) {
+            let call = &self.graph.nodes[call];
+            let rivals = call.verdict.owners.iter().filter(|rival| rival.0 != id && rival.1 >= RUNNER_UP_MIN);
+            let scale = (confidence / belief).min((1.0 - confidence) / (1.0 - belief).max(RUNNER_UP_MIN)).min(1.0);
+            let runner_up = |&(rival, belief): &(RequestId, f32)| {
+                Some(RunnerUp {
+                    parent: self.graph.requests.get(rival)?.ticket.id,
+                    confidence: confidence.min(scale * belief),
+                })
+            };
+            if call.ticket.is_undecided(window) {
+                window.link(
+                    call.ticket.slot,
+                    ticket.slot,
+                    Inference { confidence, runners_up: rivals.filter_map(runner_up).collect() },
+                );
+                window.forget(call.ticket.slot);
+            }
+        }
+        if end_ns != NEVER_NS {
+            window.release(ticket.slot, ratings.whole.min(window.least_confidence(ticket.slot)));
+            window.forget(ticket.slot);
+        } else if horizon.watermark_ns.saturating_sub(window.span(ticket.slot).start_ns) > REQUEST_NS_MAX {
+            window.abandon_calls(ticket.slot);
+        }
+    }
+
+    fn release_lone_calls(&mut self, window: &mut Window, first_young: NodeId, horizon: Horizon) {
+        let first_wanted = self.oldest_arrival().max(first_young);
+        let mut calls = std::mem::take(&mut self.undecided_calls);
+        calls.retain(|&id| {
+            let stays = self.hold_or_release(id, id >= first_wanted, window, horizon);
+            let call = &self.graph.nodes[id];
+            if !stays && call.observed.cause.is_none() && call.verdict.background < 0.5 {
+                self.model.classes[call.class].audit.note_unnamed(false);
+            }
+            stays
+        });
+        self.undecided_calls = calls;
+    }
+
+    /// Returns whether the call stays. It `may_be_wanted` if a request that is older has yet to leave.
+    fn hold_or_release(&mut self, id: NodeId, may_be_wanted: bool, window: &mut Window, horizon: Horizon) -> bool {
+        let call = &self.graph.nodes[id];
+        let (ticket, audit) = (call.ticket, &self.model.classes[call.class].audit);
+        if !ticket.is_undecided(window) {
+            return false;
+        }
+        let is_background = window.tally.has_turned_over() && self.is_background_work(call);
+        let cause = call.observed.cause.filter(|_| call.clues.request == NONE && audit.is_useful());
+        let idle_ns = horizon.watermark_ns.saturating_sub(self.graph.gates[call.gate].at_ns);
+        let is_unwanted = idle_ns > PATIENCE_NS && !audit.awaits_claims() && self.taker(call).is_none();
+        match cause {
+            Some(cause) => {
+                let inference = Inference { confidence: 1.0 - audit.error(), runners_up: Box::default() };
+                let arrival = self.names.get(cause).and_then(|named| self.graph.nodes.get(named.node));
+                match arrival.map(|it| it.ticket).filter(|it| it.id == cause && it.is_undecided(window)) {
+                    Some(request) => window.link(ticket.slot, request.slot, inference),
+                    None => window.detach(ticket.slot, cause, inference),
+                }
+            }
+            None if may_be_wanted && !is_unwanted => return true,
+            None if is_background => {
+                window.leave_unlinked(ticket.slot, Parentless::Background);
+                self.graph.nodes[id].is_job = true;
+            }
+            None => {
+                window.leave_unlinked(ticket.slot, Parentless::NotFound);
+                self.rater.note_lost_call(call.class);
+                self.note_covered_call(id, 0.0);
+            }
+        }
+        window.forget(ticket.slot);
+        false
+    }
+
+    fn is_background_work(&self, call: &Node) -> bool {
+        let (graph, classes) = (&self.graph, &self.model.classes);
+        let goes_on = || graph.edges_of(call, PAST).any(|(_, it)| it.belief > 0.5 && graph.nodes[it.ends[PAST]].is_job);
+        let is_shown = || self.shows_background_work(call.class) || goes_on();
+        call.verdict.background > 0.5 && is_shown() && (self.rater.is_understood() || classes.is_rare(call.class))
+    }
+
+    pub(super) fn oldest_arrival(&self) -> NodeId {
+        self.staying.first().map_or(NodeId::MAX, |&request| self.graph.requests[request].arrival)
+    }
+}

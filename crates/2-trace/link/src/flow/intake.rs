@@ -1,0 +1,216 @@
+//! Turns spans into nodes and events, in order of when the process read or wrote them.
+
+use std::collections::VecDeque;
+
+use reqpath_records::{Kind, SECOND_NS, Span};
+
+use super::Flow;
+use super::graph::{Clues, Gate, Message, NEVER_NS, Node, NodeId, Request, RequestId, Ticket};
+use super::plans::{FAILED_RESPONSE, RESPONSE};
+use super::ring::NONE;
+use crate::abandoned::is_abandoned;
+use crate::horizon::Horizon;
+use crate::window::{Phase, Slot, Window, clamp_time};
+
+/// A time this far past the watermark comes from a clock step, and is not waited for.
+const FUTURE_NS: i64 = 2 * SECOND_NS;
+
+#[derive(Clone, Copy)]
+pub enum Event {
+    /// A node's message is sent, or arrives.
+    Message(NodeId),
+    /// The process takes up an arrival, or the reply to a call.
+    Input(NodeId),
+}
+
+/// A span whose start or end has yet to be taken in.
+#[derive(Clone, Copy)]
+struct Awaited {
+    ticket: Ticket,
+    node: NodeId,
+    has_ended: bool,
+}
+
+#[derive(Default)]
+pub struct Intake {
+    awaited: Vec<Awaited>,
+    pub events: VecDeque<(i64, Event)>,
+    pub last_ns: i64,
+    /// The agent says when requests are read, so an open one without that time still waits in its socket.
+    knows_reads: bool,
+    /// How long the latest reply waited to be read.
+    reply_lag_us: i32,
+}
+
+fn lagged(time_ns: i64, lag_us: Option<i32>) -> i64 {
+    clamp_time(clamp_time(time_ns) + 1000 * i64::from(lag_us.unwrap_or(0)))
+}
+
+impl Ticket {
+    pub fn span(self, window: &Window) -> Option<&Span> {
+        Some(window.span(self.slot)).filter(|span| span.id == self.id)
+    }
+
+    pub fn is_undecided(self, window: &Window) -> bool {
+        self.span(window).is_some() && window.is_undecided(self.slot)
+    }
+}
+
+impl Flow {
+    pub(super) fn take_in(&mut self, window: &Window, admitted: &[Slot], horizon: Horizon) {
+        let mut awaited = std::mem::take(&mut self.intake.awaited);
+        let ticket = |&slot: &Slot| Ticket { slot, id: window.span(slot).id };
+        awaited.extend(admitted.iter().map(ticket).map(|ticket| Awaited { ticket, node: NONE, has_ended: false }));
+        for (at_ns, stage, _, place) in self.due_stages(&mut awaited, window, horizon) {
+            let at_ns = at_ns.max(self.intake.last_ns);
+            let it = &mut awaited[place];
+            let span = window.span(it.ticket.slot);
+            self.intake.last_ns = at_ns;
+            match (stage, span.kind) {
+                (Stage::Start, Kind::Server) => it.node = self.add_arrival(it.ticket, span, at_ns),
+                (Stage::Start, Kind::Client) => it.node = self.add_call(it.ticket, span, at_ns),
+                (Stage::Read, _) => self.add_input(it.node, at_ns, false),
+                (Stage::End, Kind::Client) => self.add_input(it.node, at_ns, span.failed() || span.end_ns.is_none()),
+                (Stage::End, Kind::Server) => self.add_response(it.node, span, at_ns),
+            }
+            it.has_ended = stage == Stage::End;
+        }
+        awaited.retain(|it| !it.has_ended);
+        self.intake.awaited = awaited;
+    }
+
+    /// In order of time, and in one packet of their bytes. Each ends with its place among the awaited.
+    fn due_stages(
+        &mut self,
+        awaited: &mut [Awaited],
+        window: &Window,
+        horizon: Horizon,
+    ) -> Vec<(i64, Stage, u32, usize)> {
+        let (mut stages, watermark_ns) = (Vec::new(), horizon.watermark_ns);
+        let requests = awaited.iter().filter_map(|it| it.ticket.span(window)).filter(|it| it.kind == Kind::Server);
+        let mut read = requests.filter(|it| it.end_ns.is_some() || it.facts.start_lag_us.is_some()).peekable();
+        if read.peek().is_some() {
+            self.intake.knows_reads = read.any(|request| request.facts.start_lag_us.is_some());
+        }
+        for (place, it) in awaited.iter_mut().enumerate() {
+            let Some(span) = it.ticket.span(window) else {
+                it.has_ended = true;
+                self.cut_request(it.node, watermark_ns);
+                continue;
+            };
+            let mut add = |stage, at_ns| {
+                stages.extend((at_ns <= watermark_ns || horizon.is_final).then_some((at_ns, stage, span.seq, place)))
+            };
+            let (is_call, lag_us) = (span.kind == Kind::Client, span.facts.start_lag_us);
+            let near = |at_ns: i64| if at_ns - watermark_ns < FUTURE_NS { at_ns } else { watermark_ns };
+            let start_ns = near(lagged(span.start_ns, lag_us.filter(|_| is_call)));
+            let read_ns = near(lagged(span.start_ns, lag_us)).max(start_ns);
+            let is_open = window.phase(it.ticket.slot) == Phase::Open;
+            if it.node == NONE {
+                add(Stage::Start, start_ns);
+            }
+            let is_unread =
+                || self.graph.nodes.get(it.node).is_none_or(|node| self.graph.gates[node.gate].at_ns == NEVER_NS);
+            if !is_call && is_unread() && (lag_us.is_some() || !self.intake.knows_reads || !is_open) {
+                add(Stage::Read, read_ns);
+            }
+            if !is_open {
+                // A call is shipped once its reply has come, which may be before the process reads that.
+                let is_unread =
+                    is_call && self.intake.knows_reads && span.facts.end_lag_us.is_none() && !span.lacks_answer();
+                let lag_us = span.facts.end_lag_us.or(is_unread.then_some(self.intake.reply_lag_us));
+                self.intake.reply_lag_us = lag_us.filter(|_| is_call).unwrap_or(self.intake.reply_lag_us);
+                add(Stage::End, near(span.end_ns.map_or(watermark_ns, |ns| lagged(ns, lag_us))).max(read_ns));
+            }
+        }
+        stages.sort();
+        stages
+    }
+
+    fn add_node(&mut self, node: Node) -> NodeId {
+        let (id, graph) = (self.graph.nodes.next_id(), &mut self.graph);
+        let gate = graph.gates.push(Gate { at_ns: NEVER_NS, node: id, missing: 1, ..Gate::default() });
+        if node.message != Message::Arrival {
+            self.model.classes.count(node.class, node.clues.naming);
+        }
+        self.intake.events.push_back((node.at_ns, Event::Message(id)));
+        graph.nodes.push(Node { gate, ..node })
+    }
+
+    fn add_arrival(&mut self, ticket: Ticket, span: &Span, at_ns: i64) -> NodeId {
+        let (method, arrival, thread) = (self.model.classes.method_of(span), self.graph.nodes.next_id(), span.thread);
+        let request = self.graph.requests.push(Request {
+            ticket,
+            end_ns: NEVER_NS,
+            method,
+            thread,
+            arrival,
+            ..Request::default()
+        });
+        let clues = Clues { request, thread, ..Clues::default() };
+        self.staying.push(request);
+        self.names.note(span.id, arrival, Some(span.id));
+        self.add_node(Node { ticket, at_ns, clues, is_anchor: true, ..Node::default() })
+    }
+
+    fn add_call(&mut self, ticket: Ticket, span: &Span, at_ns: i64) -> NodeId {
+        let class = self.model.classes.class_of(span);
+        let mut node = Node { ticket, at_ns, message: Message::Call, class, ..Node::default() };
+        node.clues = self.evidence.read(span, &self.names, &mut self.graph);
+        let id = self.add_node(node);
+        self.names.note(span.id, id, None);
+        self.observe_call(id, span);
+        id
+    }
+
+    fn add_input(&mut self, node: NodeId, at_ns: i64, failed: bool) {
+        if let Some(gate) = self.graph.nodes.get(node).map(|node| node.gate) {
+            self.graph.gates[gate] = Gate { at_ns, failed, ..self.graph.gates[gate] };
+            self.intake.events.push_back((at_ns, Event::Input(node)));
+        }
+    }
+
+    fn add_response(&mut self, arrival: NodeId, span: &Span, at_ns: i64) {
+        let Some(request) = self.cut_request(arrival, at_ns) else { return };
+        self.observe_response(request, span);
+        // Its end is not the process's doing, and its handler may go on.
+        if is_abandoned(span) {
+            return;
+        }
+        let (class, ticket) =
+            (if span.failed() { FAILED_RESPONSE } else { RESPONSE }, self.graph.requests[request].ticket);
+        let clues = Clues { request, thread: span.end_thread, ..Clues::default() };
+        let node = Node { ticket, at_ns, message: Message::Response, class, clues, is_anchor: true, ..Node::default() };
+        self.graph.requests[request].response = self.add_node(node);
+    }
+
+    /// Gives the request of this node its end, if it is an arrival.
+    fn cut_request(&mut self, node: NodeId, at_ns: i64) -> Option<RequestId> {
+        let request = self.graph.nodes.get(node).filter(|node| node.message == Message::Arrival)?.clues.request;
+        self.graph.requests[request].end_ns = at_ns;
+        Some(request)
+    }
+
+    /// Lets the open requests that arrived before this node arrive again, so that they hold no old nodes.
+    pub(super) fn renew_requests(&mut self, before: NodeId, window: &Window) {
+        for place in 0..self.intake.awaited.len() {
+            let Awaited { ticket, node, .. } = self.intake.awaited[place];
+            if let Some(span) = ticket.span(window).filter(|it| it.kind == Kind::Server && (1..before).contains(&node))
+            {
+                let arrival = self.add_arrival(ticket, span, self.intake.last_ns);
+                let Node { gate, clues, .. } = self.graph.nodes[arrival];
+                self.graph.gates[gate] =
+                    Gate { at_ns: clamp_time(span.start_ns), missing: 0, ..self.graph.gates[gate] };
+                (self.intake.awaited[place].node, self.graph.requests[clues.request].is_renewed) = (arrival, true);
+            }
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Start,
+    /// Of a request.
+    Read,
+    End,
+}

@@ -1,0 +1,217 @@
+//! Teaches the model what hindsight believes, which is expectation-maximisation on a stream.
+
+use reqpath_records::MILLISECOND_NS;
+
+use super::Flow;
+use super::classes::{MEMORY_OUTPUTS, RARE_INTERVAL_US};
+use super::gaps::bin;
+use super::graph::{Arc, Edge, FUTURE, Graph, Message, Node, NodeId, PAST};
+use super::order::{Context, lag_context, neighbours};
+use super::plans::{BACKGROUND, Class, Lesson, Output, StateId, Trigger, WAIT_BIN};
+use super::ring::NONE;
+use super::sources::Source;
+
+const BELIEF_MIN: f32 = 0.03;
+/// A wait explains anything. So a step after a longer gap than this teaches the plan only so much.
+const SLOW_NS: i64 = 11 * MILLISECOND_NS;
+const SLOW_WEIGHT: f32 = 0.066;
+/// Plans fade each time that the nodes have grown by half, and at least this often.
+const FADING_NODES_MAX: usize = 20_000;
+/// The share of background work that any class starts with, and the share of strays at which half of them are believed.
+const BACKGROUND_PRIOR: f32 = 2.9e-5;
+const BACKGROUND_HALF: f32 = 0.3;
+/// The share that a rare class starts with, or one whose calls are observed when requests make them.
+const RARE_BACKGROUND: f32 = 0.003;
+/// A rule is taken to miss at least the first share of calls. Up to the second, its silence says something.
+const MISSED_MIN: f32 = 0.02;
+const MISSED_MAX: f32 = 0.1;
+
+/// What timing alone foresaw of one edge.
+#[derive(Clone, Copy)]
+pub struct Forecast {
+    ends: [NodeId; 2],
+    input: u32,
+    state: StateId,
+    trigger: Trigger,
+    bin: u8,
+    context: Context,
+    /// Without the factor for its context, which will have changed.
+    weight: f32,
+}
+
+impl Forecast {
+    pub fn new(node: NodeId, source: &Source) -> Self {
+        let (Arc { trigger, bin, .. }, state, input) = (source.best.arc, source.best.state, source.best.input());
+        Forecast {
+            ends: [source.node, node],
+            input,
+            state,
+            trigger,
+            bin,
+            context: source.context,
+            weight: source.timed,
+        }
+    }
+}
+
+/// From zero to one, by a hash.
+fn dice(node: NodeId) -> f32 {
+    ((node as u32).wrapping_mul(0x9e37_79b1) >> 8) as f32 / (1 << 24) as f32
+}
+
+fn draw<T>(mut items: impl Iterator<Item = (T, f32)> + Clone, dice: f32) -> Option<T> {
+    let mut left = dice * items.clone().map(|item| item.1).sum::<f32>();
+    let is_drawn = |item: &(T, f32)| {
+        left -= item.1;
+        left <= 0.0
+    };
+    Some(items.find(is_drawn)?.0)
+}
+
+/// One arc, drawn by its belief, stands for an edge.
+fn draw_arc(graph: &Graph, edge: &Edge) -> Arc {
+    let arcs = edge.arc_ids().map(|arc| graph.arcs[arc]).map(|arc| (arc, graph.flow(edge, arc)));
+    (edge.arcs > 1).then(|| draw(arcs, dice(edge.ends[FUTURE]))).flatten().unwrap_or(graph.arcs[edge.first_arc])
+}
+
+impl Flow {
+    /// The share of a class's calls that begin background work. A few strays do not earn it.
+    pub(super) fn background_share(&self, call: &Node) -> f32 {
+        let traits = &self.model.classes[call.class];
+        let share = traits.origins.leaning_on(0.0, 1.0);
+        let earned = share.powi(3) / (share.powi(2) + BACKGROUND_HALF * BACKGROUND_HALF);
+        // Among many requests, some will fit any call of a rare class.
+        let of_rarity = RARE_BACKGROUND * (1.0 - call.guess) * (traits.interval_us / RARE_INTERVAL_US).min(1.0).powi(2);
+        // The more of the requests' calls are observed, the less likely is it one of theirs that was not.
+        let missed = if call.observed.cause.is_some() { 1.0 } else { self.unobserved_share(call.class) };
+        (if missed < MISSED_MAX { RARE_BACKGROUND } else { BACKGROUND_PRIOR + of_rarity } + earned) / missed
+    }
+
+    /// Of the calls that requests make. Where timing cannot find the unobserved ones, that is not known.
+    fn unobserved_share(&self, class: Class) -> f32 {
+        let traits = &self.model.classes[class];
+        let is_known = self.coverage.is_borne_out() && !traits.audit.awaits_claims();
+        if is_known { (1.0 - traits.observed.leaning_on(0.0, 1.0)).max(MISSED_MIN) } else { 1.0 }
+    }
+
+    /// A step that has not been learned looks like background work too, so that must show by more than the lack of a taker.
+    pub(super) fn shows_background_work(&self, class: Class) -> bool {
+        self.unobserved_share(class) < MISSED_MAX
+            || self.model.classes.is_rare(class)
+            || self.model.classes[class].is_unattended()
+    }
+
+    /// Learns from the nodes before both of these.
+    pub(super) fn learn(&mut self, until: NodeId, until_ns: i64) {
+        let mut forecasts = Vec::new();
+        for id in self.learned + 1..until.min(self.graph.attached().end) {
+            if self.graph.nodes[id].at_ns >= until_ns {
+                break;
+            }
+            self.learned = id;
+            self.model.nodes += 1;
+            if self.model.nodes > self.model.fades_at {
+                self.model.fades_at = self.model.nodes + (self.model.nodes / 2).clamp(100, FADING_NODES_MAX);
+                self.model.plans.fade();
+            }
+            let node = &self.graph.nodes[id];
+            if node.teaches {
+                let node = self.graph.nodes[id];
+                let output = self.model.classes.output(node.class, node.clues.naming);
+                let linked = self.learn_steps(&node, &output);
+                self.learn_class(&node, linked);
+                forecasts.clear();
+                forecasts.extend(std::iter::from_fn(|| self.forecasts.pop_front_if(|it| it.ends[FUTURE] == id)));
+                self.learn_order(id, &output, linked, &mut forecasts);
+            }
+        }
+    }
+
+    /// Returns the belief in all its edges.
+    fn learn_steps(&mut self, node: &Node, output: &Output) -> f32 {
+        let (graph, plans, mut linked) = (&self.graph, &mut self.model.plans, 0.0);
+        for (_, edge) in
+            graph.edges_of(node, PAST).inspect(|it| linked += it.1.belief).filter(|it| it.1.belief > BELIEF_MIN)
+        {
+            let (from, belief) = (&graph.nodes[edge.ends[PAST]], edge.belief);
+            let Arc { stances, trigger, follows_failure, bin: gap, .. } = draw_arc(graph, edge);
+            self.evidence.learn_threads(from, node, belief);
+            // Requests would learn that they merely wait, unless that is believed only of a node with no other use.
+            let is_rivalled = || graph.edges_of(from, FUTURE).nth(1).is_some() || from.standing.leak > 0.05;
+            if gap >= WAIT_BIN && node.message == Message::Response && is_rivalled() {
+                continue;
+            }
+            let state = graph.stance(from, stances[PAST]).state;
+            let state = if follows_failure { plans.after_failure(state) } else { state };
+            let weight = belief * node.clarity * if gap >= bin(SLOW_NS) { SLOW_WEIGHT } else { 1.0 };
+            let (next, count) = plans.learn(output, Lesson { state, trigger, bin: gap, belief, weight });
+            if plans[state].place.method != BACKGROUND {
+                self.model.classes[node.class].note_state(next, count, weight);
+            }
+        }
+        linked
+    }
+
+    fn learn_class(&mut self, node: &Node, linked: f32) {
+        let is_shown = self.shows_background_work(node.class);
+        let (graph, plans, traits) = (&self.graph, &mut self.model.plans, &mut self.model.classes[node.class]);
+        traits.lessons += 1;
+        if node.message != Message::Call {
+            return;
+        }
+        let background = node.verdict.background;
+        traits.origins.add_fading(
+            1.0,
+            if is_shown { background.min(1.0 - linked).max(0.0) } else { 0.0 },
+            MEMORY_OUTPUTS,
+        );
+        if background > BELIEF_MIN {
+            let stances = node.stance_ids().map(|stance| &graph.stances[stance]);
+            let stances =
+                stances.filter(|it| plans[it.state].place.method == BACKGROUND).map(|it| (it.state, it.unknown));
+            let continued: f32 = graph.edges_of(node, FUTURE).map(|(_, edge)| edge.belief).sum();
+            if let Some(state) = draw(stances, 0.5) {
+                plans.learn_stop(state, background.min(1.0 - continued).max(0.0));
+            }
+        }
+        if let Some(owner) = graph.requests.get(node.owner().0).filter(|_| node.owner().1 > 0.5) {
+            traits.outliving.add_fading(1.0, f32::from(owner.end_ns < graph.gates[node.gate].at_ns), MEMORY_OUTPUTS);
+            self.evidence.audit_value(graph, node);
+        }
+    }
+
+    fn learn_order(&mut self, id: NodeId, output: &Output, linked: f32, forecasts: &mut [Forecast]) {
+        let (graph, order, node) = (&self.graph, &mut self.model.order, &self.graph.nodes[id]);
+        forecasts.iter_mut().for_each(|it| it.weight *= order.foresight.of(it.context));
+        let foreseen = 1e-30 + forecasts.iter().map(|it| it.weight).sum::<f32>();
+        forecasts.iter_mut().for_each(|it| it.weight /= foreseen);
+        let belief =
+            |it: &Forecast| graph.edges_of(node, PAST).find(|(_, edge)| edge.ends == it.ends).map(|it| it.1.belief);
+        let unkept = forecasts.iter().filter(|it| belief(it).is_none() && node.clues.request == NONE);
+        let (kept, left): (f32, f32) =
+            (forecasts.iter().filter_map(belief).sum(), unkept.clone().map(|it| it.weight).sum());
+        // What the edges leave is shared among the sources that got none.
+        let spare = ((1.0 - kept) / (left + 1e-3)).min(10.0);
+        let believed = kept + spare * left;
+        if believed > 0.5 {
+            let neighbours = neighbours(graph, id);
+            let lagged = |it: &Forecast| it.weight * order.hindsight.of(lag_context(neighbours, it.input));
+            let all_lagged = 1e-30 + forecasts.iter().map(lagged).sum::<f32>();
+            for it in forecasts.iter() {
+                let (belief, lag) =
+                    (belief(it).unwrap_or(spare * it.weight) / believed, lag_context(neighbours, it.input));
+                order.foresight.note(it.context, belief, it.weight);
+                order.hindsight.note(lag, belief, it.weight * order.hindsight.of(lag) / all_lagged);
+            }
+            order.foresight.fit();
+            order.hindsight.fit();
+        }
+        // Without those, the gaps of a crowd would seem shorter than they are.
+        let belief = left.min(1.0 - linked);
+        if belief > 0.1
+            && let Some(&Forecast { state, trigger, bin, .. }) = draw(unkept.map(|it| (it, it.weight)), dice(id))
+        {
+            self.model.plans.learn(output, Lesson { state, trigger, bin, belief, weight: 0.0 });
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! The matcher that links each message to the one before it, and lets requests flow along those links.
+//!
+//! Every arrival, call and response is a node of one `graph`. A request is a chain through it, from its arrival to its own
+//! response. A chain may also be background work, or have a start that was never seen.
+//!
+//! 1. `intake` orders the messages by when the process read or wrote them.
+//! 2. One pass (`attach`) gives each output edges from its few likeliest `sources` on the `frontier`. An edge's weight is the
+//!    product of what the `plans`, the `gaps`, the process's `order` and the `evidence` say. A call whose parent was
+//!    `observed` needs no search.
+//! 3. `propagate` passes requests along the edges as `labels`, forward from arrivals and back from responses. Where a label
+//!    from the future meets none from the past, a `bridge` adds the missing edge.
+//! 4. Requests that are due leave with their calls (`decide`) and their confidences (`rating`). Hindsight teaches the model (`learn`).
+//!
+//! Edges, stances and labels are bounded for each node, so the work for a span does not grow with the number of requests.
+
+mod attach;
+mod breadth;
+mod bridge;
+mod classes;
+mod decide;
+mod evidence;
+mod frontier;
+mod gaps;
+mod graph;
+mod intake;
+mod labels;
+mod learn;
+mod measure;
+mod names;
+mod observed;
+mod order;
+mod plans;
+mod propagate;
+mod rating;
+mod reaction;
+mod report;
+mod ring;
+mod signs;
+mod sources;
+mod weights;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
+use reqpath_records::{MILLISECOND_NS, SECOND_NS};
+
+use crate::PlanReport;
+use crate::engine::{Engine, Round};
+use crate::window::Window;
+use attach::Buffers;
+use breadth::Breadth;
+use graph::{Graph, Message, NEVER_NS, NodeId, RequestId};
+use intake::Event;
+#[cfg(feature = "signs")]
+pub use signs::SIGN_NAMES;
+
+/// Edges are made this far behind the records, so that a connection's next use is known.
+const LOOKAHEAD_NS: i64 = 12 * MILLISECOND_NS;
+/// A step teaches best once its request has ended. It waits at least the first for that, and as the model ages up to the second.
+const HINDSIGHT_NS_MIN: i64 = 250 * MILLISECOND_NS;
+const HINDSIGHT_NS_MAX: i64 = 3 * SECOND_NS;
+/// Until it has learned from this many nodes, a model learns in small steps within a round.
+const YOUNG_NODES: usize = 4000;
+/// Until it is this old, the graph is made afresh now and then, since its edges were weighed by a worse model.
+const YOUNG_NS: i64 = 3 * SECOND_NS;
+
+#[derive(Clone, Default)]
+pub struct Model {
+    plans: plans::Plans,
+    classes: classes::Classes,
+    order: order::Order,
+    /// How many nodes it has learned from, and at how many its plans next fade.
+    nodes: usize,
+    fades_at: usize,
+    /// The time in which it has had any, and at what age the graph is next made afresh.
+    age_ns: i64,
+    redone_at_ns: i64,
+}
+
+thread_local! {
+    /// Lent to each process for its round, so that they are already in the cache.
+    static BUFFERS: RefCell<Buffers> = RefCell::default();
+}
+
+#[derive(Default)]
+pub struct Flow {
+    model: Model,
+    graph: Graph,
+    intake: intake::Intake,
+    frontier: frontier::Frontier,
+    names: names::Names,
+    evidence: evidence::Evidence,
+    rater: rating::Rater,
+    breadth: Breadth,
+    /// Both in order.
+    staying: Vec<RequestId>,
+    undecided_calls: Vec<NodeId>,
+    /// The last node that has been learned from, and the forecasts for later ones.
+    learned: NodeId,
+    forecasts: VecDeque<learn::Forecast>,
+    coverage: observed::Coverage,
+    /// The last event, if it was the reply to a call that has outlived its observed request.
+    suspect: Option<(NodeId, plans::Class)>,
+    // As of the last event.
+    open_requests: usize,
+    newest_request: RequestId,
+    last_trigger: u32,
+    was_named: bool,
+}
+
+impl Engine for Flow {
+    fn advance(&mut self, window: &mut Window, Round { finished, changes, horizon, .. }: Round) {
+        if self.model.plans.is_overgrown() {
+            *self = Flow::default();
+        }
+        let now_ns = horizon.watermark_ns - LOOKAHEAD_NS;
+        let elapsed_ns = (now_ns - self.graph.now_ns).clamp(0, SECOND_NS / 2);
+        self.model.age_ns += if changes.admitted.is_empty() { 0 } else { elapsed_ns };
+        self.rater.pass(elapsed_ns as f32, window.open_surplus());
+        if (self.model.redone_at_ns..YOUNG_NS).contains(&self.model.age_ns) && !self.is_observed() {
+            self.model.redone_at_ns = self.model.age_ns * 7 / 5;
+            self.forget_spans();
+        }
+        let all = (self.graph.now_ns == 0).then(|| Vec::from_iter(window.unreleased()));
+        self.take_in(window, all.as_deref().unwrap_or(&changes.admitted), horizon);
+        self.note_bypassed(finished);
+        self.breadth = Breadth::of(self.intake.events.len(), elapsed_ns, horizon.effort);
+        BUFFERS.with_borrow_mut(|buffers| {
+            self.follow_events(if horizon.is_final { NEVER_NS } else { now_ns }, buffers);
+            self.graph.now_ns = self.graph.now_ns.max(now_ns).max(1);
+            self.propagate(&mut buffers.sum);
+        });
+        self.decide(window, horizon);
+        let recent_ns = self.graph.now_ns - HINDSIGHT_NS_MIN;
+        self.learn(self.oldest_arrival(), recent_ns);
+        self.learn(NodeId::MAX, recent_ns - HINDSIGHT_NS_MAX.min(self.model.age_ns / 3));
+        self.forget();
+    }
+
+    fn forget_spans(&mut self) {
+        let Flow { model, rater, coverage, evidence, .. } = std::mem::take(self);
+        *self = Flow { model, rater, coverage, evidence: evidence.without_nodes(), ..Flow::default() };
+    }
+
+    fn expected_accuracy(&self) -> f32 {
+        self.rater.health.expected_accuracy()
+    }
+
+    fn describe_plans(&self) -> Vec<PlanReport> {
+        report::describe_plans(&self.model)
+    }
+}
+
+impl Flow {
+    /// Whether nearly all its requests' calls are.
+    pub fn is_observed(&self) -> bool {
+        self.coverage.share() > 0.9
+    }
+
+    pub fn needs_audit(&self) -> bool {
+        !self.coverage.is_borne_out()
+    }
+
+    fn follow_events(&mut self, until_ns: i64, buffers: &mut Buffers) {
+        let mut swept = self.graph.attached().end;
+        while let Some((at_ns, event)) = self.intake.events.pop_front_if(|event| event.0 < until_ns) {
+            self.graph.now_ns = at_ns;
+            match event {
+                Event::Input(id) if !self.graph.nodes.has(id) => {}
+                Event::Input(id) => {
+                    self.graph.clock.inputs = self.graph.clock.inputs.wrapping_add(1);
+                    self.frontier.open_gate(self.graph.nodes[id].gate, &mut self.graph, &self.model.plans);
+                    self.audit_input(id);
+                }
+                Event::Message(id) if self.graph.nodes[id].message == Message::Arrival => self.attach_arrival(id),
+                Event::Message(id) => {
+                    self.attach_output(id, buffers);
+                    self.audit_output(id);
+                }
+            }
+            let fresh = self.graph.attached().end - swept;
+            if self.model.nodes < YOUNG_NODES && fresh > 32 + self.model.nodes / 6 {
+                swept += fresh;
+                self.propagate(&mut buffers.sum);
+                self.learn(swept - fresh / 3, NEVER_NS);
+            }
+        }
+    }
+
+    fn forget(&mut self) {
+        let undecided = self.undecided_calls.first().copied().unwrap_or(NodeId::MAX);
+        self.graph.trim(self.oldest_arrival().min(self.learned + 1).min(undecided));
+        self.frontier.drop_stale_entries(&self.graph);
+        self.evidence.tidy(&self.graph);
+        self.names.forget_old(self.graph.nodes.ids().len());
+    }
+}

@@ -1,0 +1,39 @@
+//! Finds the spans that evidence names.
+
+use reqpath_records::SpanId;
+use rustc_hash::FxHashMap;
+
+use super::graph::NodeId;
+
+/// At least this many spans can be named after they have left the graph.
+const LEFT_MIN: usize = 2048;
+
+#[derive(Clone, Copy)]
+pub struct Named {
+    /// It may have left the graph.
+    pub node: NodeId,
+    /// The span itself if it is a request, or else the request that it was observed to be made for.
+    pub request: Option<SpanId>,
+}
+
+/// The newer generation, and the older.
+#[derive(Default)]
+pub struct Names([FxHashMap<SpanId, Named>; 2]);
+
+impl Names {
+    pub fn note(&mut self, span: SpanId, node: NodeId, request: Option<SpanId>) {
+        self.0[0].insert(span, Named { node, request });
+    }
+
+    pub fn get(&self, span: SpanId) -> Option<Named> {
+        self.0.iter().find_map(|names| names.get(&span)).copied()
+    }
+
+    /// For a graph of so many nodes.
+    pub fn forget_old(&mut self, nodes: usize) {
+        if self.0[0].len() > nodes + LEFT_MIN {
+            self.0.swap(0, 1);
+            self.0[0].clear();
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! How well one stance of an earlier node explains an output, by the plans and the gaps.
+
+use super::gaps::bin;
+use super::graph::{Arc, Clock, Gate, Graph, Message, NodeId, Stance};
+use super::plans::{Output, Plans, StateId, Trigger};
+
+/// A call's sibling may leave this long after it, even if its reply has come by then.
+const SIBLING_NS_MAX: i64 = 500_000;
+/// Calls in one packet may be anyone's.
+const SAME_PACKET_FACTOR: f32 = 0.002;
+
+#[derive(Clone, Copy, Default)]
+pub struct Reaction {
+    /// Its weight is that of all triggers, and the rest here is of the likeliest.
+    pub arc: Arc,
+    pub state: StateId,
+    pub chance: f32,
+    /// When it was triggered, and by which arrival or call.
+    pub since: Clock,
+    pub cause: NodeId,
+    /// The chances that it has yet to react to a past trigger, and to a future one.
+    pub soon: f32,
+    pub later: f32,
+}
+
+impl Reaction {
+    #[inline(always)]
+    pub fn of(graph: &Graph, plans: &mut Plans, from: NodeId, stance: &Stance, at_ns: i64, output: &Output) -> Self {
+        let (node, state) = (&graph.nodes[from], stance.state);
+        let mut it = Reaction { state, since: node.sent, cause: from, ..Reaction::default() };
+        let (own, Some(gate)) = (&graph.gates[node.gate], graph.gates.get(stance.gate)) else { return it };
+        let is_open = |gate: &Gate| gate.missing == 0 && gate.at_ns <= at_ns;
+        if node.message == Message::Call && (!is_open(gate) || at_ns - node.at_ns < SIBLING_NS_MAX) {
+            let (bin, factor) = (bin(at_ns - node.at_ns), if at_ns == node.at_ns { SAME_PACKET_FACTOR } else { 1.0 });
+            (it.arc.weight, it.arc.bin) = (factor * plans.weigh(state, output, Trigger::Sent, bin).1, bin);
+            it.soon = plans.waits(state, Trigger::Sent, bin);
+        }
+        if !is_open(gate) {
+            it.later = plans.waits(state, Trigger::Joined, 0);
+        }
+        let (trigger, cause) = if is_open(gate) { (Trigger::Joined, gate) } else { (Trigger::Returned, own) };
+        if is_open(cause) {
+            let (state, bin) =
+                (if cause.failed { plans.after_failure(state) } else { state }, bin(at_ns - cause.at_ns));
+            let (chance, weight) = plans.weigh(state, output, trigger, bin);
+            if weight > it.arc.weight {
+                it.arc = Arc { trigger, follows_failure: cause.failed, bin, ..it.arc };
+                (it.state, it.chance, it.since, it.cause) = (state, chance, cause.opened, cause.node);
+            }
+            it.arc.weight += weight;
+            it.soon += plans.waits(state, trigger, bin);
+        } else if stance.gate != node.gate {
+            it.later += plans.waits(state, Trigger::Returned, 0);
+        }
+        it
+    }
+
+    /// The input that triggers it, or zero.
+    pub fn input(&self) -> u32 {
+        if self.arc.trigger == Trigger::Sent { 0 } else { self.since.inputs }
+    }
+}

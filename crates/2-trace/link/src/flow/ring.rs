@@ -1,0 +1,107 @@
+//! A queue whose items keep their ids for life.
+
+use std::ops::{Index, IndexMut, Range};
+
+/// Counts from one, in order of arrival.
+pub type Id = usize;
+/// No ring holds it, so it reads as an item that has long gone.
+pub const NONE: Id = 0;
+
+pub struct Ring<T> {
+    /// Its length is a power of two.
+    items: Vec<T>,
+    first: Id,
+    end: Id,
+}
+
+impl<T> Default for Ring<T> {
+    fn default() -> Self {
+        Ring { items: Vec::new(), first: 1, end: 1 }
+    }
+}
+
+impl<T: Copy> Ring<T> {
+    #[inline]
+    pub fn push(&mut self, item: T) -> Id {
+        if self.ids().len() == self.items.len() {
+            self.resize((2 * self.items.len()).max(16), item);
+        }
+        let id = self.end;
+        self.end += 1;
+        self[id] = item;
+        id
+    }
+
+    pub fn drop_before(&mut self, id: Id) {
+        self.first = id.clamp(self.first, self.end);
+        if self.items.len() > 8 * self.ids().len().max(16) {
+            self.resize(self.items.len() / 2, self.items[0]);
+        }
+    }
+
+    #[cold]
+    fn resize(&mut self, size: usize, filler: T) {
+        let mut items = vec![filler; size];
+        self.ids().for_each(|id| items[id & (size - 1)] = self[id]);
+        self.items = items;
+    }
+}
+
+impl<T> Ring<T> {
+    #[inline]
+    pub fn ids(&self) -> Range<Id> {
+        self.first..self.end
+    }
+
+    #[inline]
+    pub fn next_id(&self) -> Id {
+        self.end
+    }
+
+    #[inline]
+    pub fn has(&self, id: Id) -> bool {
+        self.ids().contains(&id)
+    }
+
+    #[inline]
+    pub fn get(&self, id: Id) -> Option<&T> {
+        self.has(id).then(|| &self[id])
+    }
+}
+
+impl<T> Index<Id> for Ring<T> {
+    type Output = T;
+
+    #[inline]
+    #[track_caller]
+    fn index(&self, id: Id) -> &T {
+        debug_assert!(self.has(id));
+        &self.items[id & self.items.len().wrapping_sub(1)]
+    }
+}
+
+impl<T> IndexMut<Id> for Ring<T> {
+    #[inline]
+    #[track_caller]
+    fn index_mut(&mut self, id: Id) -> &mut T {
+        debug_assert!(self.has(id));
+        let place = id & self.items.len().wrapping_sub(1);
+        &mut self.items[place]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn items_keep_their_ids_as_it_grows_and_shrinks() {
+        let mut ring = Ring::default();
+        assert!((1..=1000).all(|item| ring.push(item) == item));
+        for first in 900..=1001 {
+            ring.drop_before(first);
+            assert!(ring.ids().all(|id| ring[id] == id) && ring.get(first - 1).is_none());
+        }
+        assert!(ring.items.len() <= 128 && !ring.has(NONE));
+    }
+}

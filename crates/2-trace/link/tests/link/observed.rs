@@ -1,0 +1,146 @@
+//! Parents that an agent's probes observed, on traffic that timing cannot link.
+
+use std::collections::BTreeMap;
+
+use rand::Rng;
+use reqpath_records::{Fragment, Kind, Parentless, Rule, Span, SpanId};
+
+use crate::process::{EPOCH_NS, Process, assert_at_least, ms, serve_shop};
+
+fn observe(span: &mut Span, other: Option<SpanId>) {
+    (span.facts.observed, span.facts.observed_by) = (other, other.and(Some(Rule::LastRead)));
+}
+
+/// This share of the requests' calls name their request.
+pub fn observed(mut process: Process, share: f64) -> Process {
+    for span in process.spans.iter_mut().filter(|span| span.kind == Kind::Client) {
+        observe(span, process.truth[&span.id].filter(|_| process.rng.random_bool(share)));
+    }
+    process
+}
+
+fn saturated_loops() -> Process {
+    let mut process = Process::new(1);
+    process.gap_ms = 30.0;
+    process.serve("GET /report", 400.0, 0.0..6.0, |handler| {
+        (0..handler.process.rng.random_range(1..=20)).for_each(|_| _ = handler.call("row", 60.0));
+    });
+    process
+}
+
+#[test]
+fn the_loops_of_a_saturated_process_are_right_and_sure() {
+    let process = observed(saturated_loops(), 1.0);
+    let outcome = process.link();
+    outcome.assert_right_and_sure_from(0.0);
+    assert!(outcome.percent() == 100.0 && outcome.requests_from(2.0).all(|(_, confidence)| confidence >= 0.9));
+}
+
+#[test]
+fn calls_that_name_only_their_first_wait_for_the_response_that_claims_it() {
+    let (mut process, mut firsts) = (saturated_loops(), BTreeMap::new());
+    for call in process.spans.iter_mut().filter(|span| span.kind == Kind::Client) {
+        let first = *firsts.entry(process.truth[&call.id].unwrap()).or_insert(call.id);
+        observe(call, Some(first).filter(|&first| first != call.id));
+    }
+    for request in process.spans.iter_mut().filter(|span| span.kind == Kind::Server) {
+        observe(request, Some(firsts[&request.id]));
+    }
+    process.link().assert_right_and_sure_from(0.0);
+}
+
+#[test]
+fn timing_links_the_calls_that_were_not_observed_and_learns_from_those_that_were() {
+    let percent = |share| {
+        let mut process = Process::new(2);
+        process.gap_ms = 4.0;
+        serve_shop(&mut process, 600.0, 0.0..5.0);
+        observed(process, share).link().percent_right(|call| call.facts.observed.is_none())
+    };
+    let (alone, helped) = (percent(0.0), percent(0.8));
+    assert!(helped > alone.max(90.0), "{helped}% against {alone}%");
+}
+
+#[test]
+fn a_rule_that_names_the_wrong_requests_is_overruled_by_timing() {
+    let mut process = Process::new(3);
+    serve_shop(&mut process, 300.0, 0.0..10.0);
+    let mut arrivals =
+        Vec::from_iter(process.spans.iter().filter(|it| it.kind == Kind::Server).map(|it| (it.start_ns, it.id)));
+    arrivals.sort_unstable();
+    for call in process.spans.iter_mut().filter(|span| span.kind == Kind::Client) {
+        let newest = arrivals[arrivals.partition_point(|it| it.0 <= call.start_ns) - 1];
+        observe(call, Some(newest.1));
+    }
+    let outcome = process.link();
+    assert_at_least(outcome.percent_right_during(5.0..10.0), 95.0);
+    assert_at_least(outcome.percent_exact_if_sure_from(2.0), 90.0);
+}
+
+#[test]
+fn a_call_that_is_seconds_late_goes_to_its_request_from_the_first_on() {
+    for lag_ms in [0.5, 12.0, 12_000.0] {
+        let mut process = Process::new(4);
+        for second in 0..40 {
+            process.serve_one("POST /sync", EPOCH_NS + ms(1e3 * f64::from(second)), |handler| {
+                handler.call("store", 0.3);
+                handler.send_at(handler.now_ns + ms(lag_ms), "audit", 5.0);
+            });
+        }
+        observed(process, 1.0).link().assert_right_and_sure_from(0.0);
+    }
+}
+
+#[test]
+fn background_calls_to_a_callee_of_the_requests_are_left_alone() {
+    let mut process = Process::new(8);
+    process.serve("GET /page", 20.0, 0.0..120.0, |handler| {
+        handler.call("query", 10.0);
+        handler.wait(100.0);
+    });
+    for _ in 0..300 {
+        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e4));
+        process.background("query", at_ns);
+    }
+    let process = observed(process, 1.0);
+    let outcome = process.link();
+    let is_background = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+    assert_at_least(outcome.fragments.iter().filter(is_background).count() as f64 / 3.0, 95.0);
+    assert!(!outcome.linker.reports()[0].below_floor);
+}
+
+#[test]
+fn requests_that_poll_for_a_minute_keep_their_calls() {
+    let mut process = Process::new(5);
+    process.serve("GET /report", 0.3, 0.0..100.0, |handler| {
+        for _ in 0..60 {
+            handler.call("poll", 10.0);
+            handler.wait(1000.0);
+        }
+    });
+    observed(process, 1.0).link().assert_right_and_sure_from(0.0);
+}
+
+#[test]
+fn any_observations_and_lags_leave_each_span_once_and_inside_its_parent() {
+    let mut process = Process::new(6);
+    serve_shop(&mut process, 100.0, 0.0..10.0);
+    let ids = Vec::from_iter(process.spans.iter().map(|span| span.id).chain([SpanId(0), SpanId(7)]));
+    for (place, span) in process.spans.iter_mut().enumerate() {
+        let rng = &mut process.rng;
+        observe(span, Some(ids[(place + ids.len() - 9 + rng.random_range(0..19)) % ids.len()]));
+        let mut lag = || {
+            [None, Some(i32::MIN), Some(i32::MAX), Some(rng.random_range(-500_000..500_000))][rng.random_range(0..4)]
+        };
+        (span.facts.start_lag_us, span.facts.end_lag_us) = (lag(), lag());
+    }
+    let outcome = process.link();
+    assert_eq!(outcome.linker.reports()[0].matcher_failures, 0);
+    let mut left = Vec::from_iter(outcome.fragments.iter().flat_map(Fragment::spans).map(|span| span.ordinal));
+    left.sort_unstable();
+    assert!(left.into_iter().eq(0..process.spans.len() as u64));
+    for fragment in &outcome.fragments {
+        let head = fragment.head();
+        assert!(fragment.spans().all(|span| head.start_ns <= span.start_ns && span.end_ns <= head.end_ns));
+    }
+}
