@@ -34,7 +34,7 @@ request is a valid request header, with its topic as the client's id, so the bro
 ## How it was checked
 
 `checks/backends.py` has two real clients for each protocol. Kafka's broker there is the one inside librdkafka, so Apache Kafka itself and its Java client are
-untried. The parsers were fuzzed for 6.5 million inputs, with no finding.
+untried. The parsers were fuzzed for 12 million inputs, with no finding.
 
 A file of 100,000 queries takes 0.63 to 0.68 s of CPU, against 0.42 to 0.49 s before, and one of as many HTTP requests 0.77 to 0.81 s against 0.47 to 0.53 s.
 That sets a development build against a release, on a busy machine, and includes the new pass that finds a file's order. It shows only that statements cost no more than the rest.

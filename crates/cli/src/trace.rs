@@ -118,6 +118,7 @@ fn notes(span: &SpanView, is_first_failure: bool) -> String {
         (span.error.is_none() && span.duration_ns.is_some()).then(|| "outcome hidden".into()),
         (is_unanswered && !span.unobserved_beyond).then(|| format!("no answer from {}", span.peer)),
         span.unobserved_beyond.then(|| format!("not observed beyond {}", span.peer)),
+        span.statement.clone().filter(|_| span.kind == Kind::Client || span.parent.is_none()),
     ];
     notes.into_iter().flatten().collect::<Vec<String>>().join(", ")
 }
