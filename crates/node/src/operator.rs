@@ -178,6 +178,15 @@ async fn declare_unmonitored(catalog: &Catalog, add: Vec<IpNet>, remove: Vec<IpN
             format!("a cluster has at most {UNMONITORED_RANGES_MAX} unmonitored ranges"),
         ));
     }
+    let listed = ranges();
+    for part in remove.iter().filter(|range| !listed.contains(&range.trunc())) {
+        if let Some(whole) = listed.iter().find(|whole| whole.contains(part) || part.contains(*whole)) {
+            return Err((
+                StatusCode::CONFLICT,
+                format!("{part} is not listed, but {whole} is. Remove a range as it was added"),
+            ));
+        }
+    }
     if !add.is_empty() || !remove.is_empty() {
         commit(catalog, Command::Settings(SettingsCommand::Unmonitored { add, remove })).await?;
     }

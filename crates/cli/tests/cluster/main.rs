@@ -8,3 +8,4 @@ mod retention;
 mod secrets;
 mod secured;
 mod support;
+mod unmonitored;
