@@ -16,13 +16,14 @@ and, for two minutes after a start, all hosts. Every host's progress also went t
 ## Measured
 
 `measure marrowgate --seconds 20 --members 2`, with `--scale 0.1 --load 0.33` and with `--scale 10 --load 0.0033`. It is µs of CPU for a span once warm, in a build without LTO, on a machine
-with four runnable threads for each core. The first row is from the earlier study, on a quieter machine.
+with four runnable threads for each core. It was quieter for the last row and the later runs of the second, which ran side by side. The first row is from the earlier study, on a quieter machine.
 
 | | 240 hosts | 24,000 hosts | ratio |
 | --- | --- | --- | --- |
 | `f070e7d` | 2.1 | 26.9 | 13 |
-| Holes indexed by service | 1.58 | 8.43 | 5.3 |
+| Holes indexed by service | 1.58, 1.02, 0.79 | 8.43, 5.83, 4.29 | 5.3 and up |
 | Cohorts, and fewer solutions of the clocks | 1.45 | 7.01 | 4.8 |
+| A step with no fragment touches no table of the gatherer | 0.85, 0.90 | 3.84, 4.03 | 4.5 |
 
 **The aim of 1.5 is missed.** The profile has no scan left above 3%. What remains is a cache miss in each of about eight tables that are keyed by host or process, and page faults.
 The two loads also differ: the thin one has a batch for every span, and 3.3 times as many traces for its spans. Dense numbers for hosts, and one record for each, are the next step.

@@ -16,6 +16,7 @@ Reasons and confidence follow from the answer. [The manual](../docs/internals/as
 | Any hole on any host leaves every undeclared address unknown | Not built. It is sound, but one dead agent would mark every trace with a user or a database |
 | Wait only for the hosts whose services have done such work | Not built. Traces would no longer wait for the latest agent, but a host that is 2 s late and newly put behind an address would pass as unmonitored, which today it does not |
 | Wait for all that are shipping, and mark only for hosts that could be the peer | Taken. On `marrowgate` with 240 hosts, 60,560 of 60,561 whole traces are complete, and none of 27 damaged ones. `f070e7d` had 99.8% and 3 of 77, in a run of another size |
+| Clear a sequential request that one call kept waiting throughout a loss | Taken. By itself it cut the marked whole traces from 254 to 144 of 114,010 on `marrowgate`, 307 to 8 on `incident` and 346 to 340 on `production`, where most are of methods not yet known. No more damaged ones passed: 2 of 77, 0 of 34 and 2 of 65 |
 | Ranges in each node's file | Rejected: nodes could disagree, and a trace's state would depend on its seat. They are an order in the catalog |
 
 What is behind an address is still learned from joins, since no agent knows it. Hushes stay too, since files and unnoticed losses declare nothing.
@@ -26,6 +27,7 @@ What is behind an address is still learned from joins, since no agent knows it. 
 | --- | --- | --- |
 | A gap in a run's batches is the agent's loss | 6 of 16 ordeals blamed an agent that lost nothing: a restore or a write-off had made the gap | It is a lapse of its own, and blames no agent |
 | A host with no hole made no such call, so it only forwarded the request | After a write-off, whose spans leave no hole, a request passed as a user's | That holds only within the present view, or where such requests are usual |
+| A hole's time is known | Across jumps of its host's anchor it was 4 s off, and a request whose call a full spool had dropped passed as forwarded | Such a host vouches for nothing |
 | A second after a new view, all stubs have been sent again | With one stalled connection, 17 to 50 of 3,900 traces were pieces | Each seat says when it has sent them |
 | Deadlines can run on cluster time | A leap of a year passed them all at once, and prompt agents were `agent_late` | No deadline passes for 7.2 s after a leap. The first form took every long step for a leap, and then nothing expired |
 | Anchors agree with each other | After an outage of unknown length, one host was 7 s from another by their anchors, and stored calls were denied | No side is called missing in a view's first 3.6 s, nor for up to 30 s while joined calls contradict anchors |

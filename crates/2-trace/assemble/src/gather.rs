@@ -145,7 +145,7 @@ impl Gatherer {
                 warm(&calls[..calls.len().min(FRAGMENTS_AHEAD)]);
             }
             let doubt = match fragment {
-                Fragment::Request { request, calls, .. } => Doubt::of(request, calls.len(), uncovered, &self.habits),
+                Fragment::Request { request, calls, .. } => Doubt::of(request, calls, uncovered, &self.habits),
                 _ => None,
             };
             let intact = if let Some(Doubt::Slight(probability)) = doubt { probability } else { 1.0 };

@@ -9,7 +9,7 @@ const OPERATIONS_MAX: usize = 1 << 14;
 const REQUESTS_TO_BELIEVE: u32 = 8;
 /// Larger numbers of calls count as this one.
 const CALLS_MAX: usize = 31;
-const VISIBLE_TO_BELIEVE: u8 = 32;
+const IN_A_ROW_TO_BELIEVE: u8 = 32;
 const LENGTH_MEMORY_REQUESTS: f32 = 32.0;
 
 #[derive(Clone, Default)]
@@ -34,7 +34,7 @@ impl Visibility {
     }
 
     fn is_sure(self) -> bool {
-        !self.has_hidden && self.visible >= VISIBLE_TO_BELIEVE
+        !self.has_hidden && self.visible >= IN_A_ROW_TO_BELIEVE
     }
 }
 
@@ -45,6 +45,8 @@ struct Operation {
     /// Of those that made any: the mean logarithms of their length, and of its part outside their calls.
     log_lengths: Option<[f32; 2]>,
     visibility: Visibility,
+    /// How many in a row made several calls, and one at a time.
+    sequential: u8,
 }
 
 /// Of the requests of a kind that got as far as some number of calls.
@@ -61,6 +63,7 @@ pub(crate) struct Conduct {
     calls: usize,
     log_lengths: [f32; 2],
     is_visible: Option<bool>,
+    is_sequential: bool,
 }
 
 fn operation(request: &Span) -> [Name; 2] {
@@ -81,16 +84,24 @@ impl Conduct {
             if call.span.local.octets == request.local.octets { fleet.would_show(&call.span) } else { Some(false) }
         };
         let is_visible = calls.iter().map(shows).min().unwrap_or(Some(true));
-        Conduct { operation: operation(request), calls: calls.len().min(CALLS_MAX), log_lengths, is_visible }
+        let is_sequential = calls.windows(2).all(|pair| pair[0].span.last_ns() <= pair[1].span.start_ns);
+        Conduct {
+            operation: operation(request),
+            calls: calls.len().min(CALLS_MAX),
+            log_lengths,
+            is_visible,
+            is_sequential,
+        }
     }
 }
 
 impl Habits {
-    pub fn learn(&mut self, Conduct { operation, calls, log_lengths: seen, is_visible }: Conduct) {
+    pub fn learn(&mut self, Conduct { operation, calls, log_lengths: seen, is_visible, is_sequential }: Conduct) {
         if self.operations.len() >= OPERATIONS_MAX {
             *self = Habits::default();
         }
-        let Operation { counts, log_lengths, visibility } = self.operations.entry(operation).or_default();
+        let Operation { counts, log_lengths, visibility, sequential } = self.operations.entry(operation).or_default();
+        *sequential = if is_sequential { sequential.saturating_add(u8::from(calls > 1)) } else { 0 };
         visibility.learn(is_visible);
         self.services.entry(operation[0]).or_default().learn(is_visible);
         if counts[calls] == u8::MAX {
@@ -109,6 +120,10 @@ impl Habits {
         let counts = &self.operations.get(&operation(request))?.counts;
         (calls < CALLS_MAX && total(counts) >= REQUESTS_TO_BELIEVE)
             .then(|| Habit { stopped: counts[calls].into(), went_on: total(&counts[calls + 1..]) })
+    }
+
+    pub fn calls_one_at_a_time(&self, request: &Span) -> bool {
+        self.operations.get(&operation(request)).is_some_and(|it| it.sequential >= IN_A_ROW_TO_BELIEVE)
     }
 
     /// Whether any call that a request like this one lost would leave a callee with no caller.

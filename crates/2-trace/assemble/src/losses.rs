@@ -4,7 +4,7 @@
 //! was open in a period that its agent left uncovered, and may have fewer calls than its kind can have. Few such requests
 //! did lose one. So if its callee would show, the request is held until it is known whether one does.
 
-use reqpath_records::{Instance, Lapse, MILLISECOND_NS, Name, Span, Uncovered};
+use reqpath_records::{Call, Instance, Lapse, MILLISECOND_NS, Name, Span, Uncovered};
 
 use crate::WAIT_NS;
 use crate::fleet::{Fleet, NOTICE_NS};
@@ -33,10 +33,12 @@ pub(crate) enum Doubt {
 }
 
 impl Doubt {
-    pub fn of(request: &Span, calls: usize, uncovered: &[Uncovered], habits: &Habits) -> Option<Doubt> {
+    pub fn of(request: &Span, calls: &[Call], uncovered: &[Uncovered], habits: &Habits) -> Option<Doubt> {
         let (host, mut doubt) = (request.instance.host(), None);
         let (start_ns, last_ns) = (request.start_ns, request.last_ns());
         for period in uncovered.iter().filter(|period| period.from_ns <= last_ns && start_ns <= period.until_ns) {
+            let spans_period =
+                |call: &Call| call.span.start_ns < period.from_ns && period.until_ns < call.span.last_ns();
             match period.instance {
                 Some(instance) if instance == request.instance => return Some(Doubt::Final(Gap::CallsMissing(host))),
                 Some(_) => {}
@@ -48,8 +50,9 @@ impl Doubt {
                     return Some(Doubt::Final(Gap::CallsMissing(host)));
                 }
                 None if period.lapse == Lapse::Paused => {}
+                None if calls.iter().any(spans_period) && habits.calls_one_at_a_time(request) => {}
                 None => {
-                    doubt = Some(match habits.after(request, calls) {
+                    doubt = Some(match habits.after(request, calls.len()) {
                         Some(Habit { stopped, went_on: 0 }) => Doubt::Slight(1.0 - 1.0 / (stopped + 2) as f32),
                         _ if period.lapse == Lapse::Missing => Doubt::Final(Gap::CallsMissing(host)),
                         _ => Doubt::Real,

@@ -435,3 +435,19 @@ fn a_request_that_is_short_of_a_call_is_not_sure_if_one_was_let_go_while_it_was_
         assert!(short < 0.5 && whole == 1.0 && later == 1.0, "{short}, {whole}, {later}");
     }
 }
+
+#[test]
+fn a_request_that_calls_one_at_a_time_lost_none_while_it_waited_for_an_answer() {
+    let visit = |step_ms: i64, number: u32| {
+        let from_ms = 20 * i64::from(number);
+        let query = |turn: u32| {
+            let from_ms = from_ms + step_ms * i64::from(turn);
+            call(10 * number + 1 + turn, 1, 200, from_ms + 1, from_ms + 5)[0]
+        };
+        request(call(10 * number, 250, 1, from_ms, from_ms + 19)[1], &Vec::from_iter((0..2 + number % 2).map(query)))
+    };
+    for (step_ms, lost_ms, marks) in [(5, 10_002, 0), (5, 10_012, 1), (0, 10_002, 1)] {
+        let visits = (0..600).map(|number| visit(step_ms, number)).collect();
+        assert_eq!(marked(&assemble_declaring(visits, 1, lost_ms..lost_ms + 1, None)).len(), marks);
+    }
+}
