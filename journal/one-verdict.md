@@ -50,6 +50,8 @@ So on faults of the shop's kind the gain is small. It is in the listed bugs, and
 - **"A callee with 1% of the added time is an echo"** mended a saturated Express, whose bursts had convicted the catalog. It was a wrong guess: in `production` the slow database has 1 to 2% of the time that requests queue for it, and 71% of the failures
   left it. What differs is the caller's other callees, which bursts slow too. No scene had shown this, so one was added.
 - **A hint is not enough to withhold the all-clear.** This ratio gives ten failures after a clean quarter two deviations, where the old test gave fewer. It takes three.
+- **Naming nobody against a short history** gave the all-clear to a real slowdown in a file's first minute. A slowdown that is felt now always withholds it, whether or not anyone stands out.
+- **Background work by method** took an agent's restart for work that had stopped. It now goes by whole edges.
 - **One pause is many lumps,** since all its requests are slow together. A lone step must therefore move its typical span as well.
 
 ## Tests whose expectations changed
