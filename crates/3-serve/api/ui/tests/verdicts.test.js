@@ -3,6 +3,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { alter, open, see } from "./support/browser.js";
+import { asTrace, Recording } from "./support/recording.js";
+import { view, writeLines } from "./support/reqpath.js";
 import { during, shopWith } from "./support/shop.js";
 
 const slowed = (/** @type {string} */ service) => `effects = [{ service = "${service}", waits = 10 }]`;
@@ -66,4 +68,22 @@ test("unreadable answers are not counted as successes", async (t) => {
     totals.hidden_requests = 400;
   });
   await page.locator(".tiles .card", { hasText: /^Failednone seen.*400 answers unreadable/ }).waitFor();
+});
+
+test("an incident has not eased because its load has ended", async (t) => {
+  const recording = new Recording();
+  /** @param {number} tenths @param {string} method @param {number} status */
+  function at(tenths, method, status) {
+    const [span] = recording.record({ service: "web", method, status });
+    const laterNs = BigInt(tenths) * 100_000_000n;
+    const failure = { first_failure: span.id, first_failure_reason: "own_error", first_failure_confidence: 1 };
+    return asTrace(
+      [{ ...span, start_ns: span.start_ns + laterNs, end_ns: span.end_ns + laterNs }],
+      span.error ? failure : {},
+    );
+  }
+  const requests = Array.from({ length: 600 }, (_, tenths) => at(tenths, "GET /", tenths < 400 ? 200 : 500));
+  const server = await view(writeLines("ended.jsonl", [...requests, at(1000, "GET /healthz", 200)]));
+  t.after(server.stop);
+  await see(await open(t, server.url), /Too little has been seen in the last .* to tell whether it goes on/);
 });
