@@ -52,15 +52,15 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 86 | Memory grows in a catch-up | open | |
+| 86 | Memory grows in a catch-up | open | Late work is now admitted by credit, whatever the backlog's length. It still holds about three times the usual spans: `known_issue_catching_up_holds_no_more_spans_than_usual` |
 | 87 | Packs and names are never freed | open | |
-| 88 | In an overload a trace is neither final nor marked | open | |
-| 89 | The lag omits spans that are linked again | open | |
-| 102 | Two restarts in an outage part traces | open | |
-| 103 | A short cut parts traces | open | |
-| N3 | The present waits behind the backlog | open | |
-| N4 | One slow agent reads as the cluster's lag | open | |
-| N5 | A hot process or slow node delays others | open | |
+| 88 | In an overload a trace is neither final nor marked | said | Part of every 10 s goes first, and answers about the rest say that they are partial. `every_status_owns_up_to_the_traces_that_an_overload_has_deferred`. [The design](present-first.md) |
+| 89 | The lag omits spans that are linked again | right | The lag counts every unlinked batch with an unsealed span. `present::while_a_node_is_lost_in_the_drain` |
+| 102 | Two restarts in an outage part traces | right | `an_agent_that_restarts_twice_while_agents_are_cut_off_has_its_backlog_joined` |
+| 103 | A short cut parts traces | right | Late traces wait for hosts that are about to return. `agents_that_return_from_ten_seconds_within_three_leave_traces_whole` |
+| N3 | The present waits behind the backlog | right | An express lane links the present. `present::after_a_cut_of_all_agents`. It still waits for the backlog's transfer |
+| N4 | One slow agent reads as the cluster's lag | right | The lag leaves out what an agent has yet to ship. `one_slow_agent_is_not_the_clusters_lag` |
+| N5 | A hot process or slow node delays others | right | Spans that queue for a matcher are joined at once, and waiting no longer counts as busy. `a_hot_host_holds_no_deadline_while_its_step_lasts`, `a_slow_node_across_zones_is_set_aside` |
 
 ## Parents
 

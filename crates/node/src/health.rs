@@ -19,7 +19,7 @@ use reqpath_pipeline::{Pipeline, Reports};
 use reqpath_platform::{Handler, Network, Service, TRAFFIC, tagged};
 use reqpath_query::ClusterTraces;
 use reqpath_records::status::Status;
-use reqpath_records::{Name, SECOND_NS, Seats};
+use reqpath_records::{Name, SECOND_NS, Seats, ServedByService};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -127,6 +127,10 @@ impl Health for NodeHealth {
     fn kept_since_ns(&self) -> [Option<i64>; 2] {
         let ahead_ns = self.catalog.ahead_ns();
         self.catalog.read(|state| state.segments.kept_since_ns(state.now().time_ns - ahead_ns))
+    }
+
+    fn served(&self) -> ServedByService {
+        self.pipeline.served()
     }
 
     fn measures(&self) -> Vec<Measure> {

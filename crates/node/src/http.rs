@@ -67,7 +67,8 @@ async fn follow_backlog(catalog: Catalog, mut tell: impl FnMut(bool)) -> Infalli
     loop {
         tokio::time::sleep(BACKLOG_INTERVAL).await;
         let is_catching_up = catalog.read(|state| {
-            state.now().time_ns - state.roster.linked_ns() > FINAL_WITHIN_NS || !state.roster.fronts_ns(None).is_empty()
+            let fronts_ns = state.backlogs(None).filter(|backlog| backlog.is_awaited).map(|backlog| backlog.front_ns);
+            fronts_ns.fold(state.roster.linked_ns(), i64::min) < state.now().time_ns - FINAL_WITHIN_NS
         });
         if std::mem::replace(&mut was_catching_up, is_catching_up) != is_catching_up {
             tell(is_catching_up);

@@ -13,6 +13,7 @@ pub mod lines;
 mod lull;
 mod name;
 mod record;
+mod served;
 mod shipment;
 mod span;
 pub mod status;
@@ -38,6 +39,7 @@ pub use fragment::{Announced, Call, FormerClock, Fragment, HostProgress, Inferen
 pub use lull::Lull;
 pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::{Record, Recorder};
+pub use served::{Served, ServedByService};
 pub use shipment::{
     AGENT_CRASHED, Ack, BatchId, CaptureGap, EncodedBatch, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId,
     StreamReport,

@@ -16,8 +16,15 @@ pub struct Status {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub unaccounted_hosts: Vec<Name>,
-    /// How far linking is behind what agents have shipped or are waiting to ship.
+    /// How far the cluster is behind what agents have shipped or are waiting to ship.
     pub lag_ms: u64,
+    /// The age of the oldest stored batch that should be in traces by now, whether the cluster or its agent made it late.
+    /// A period that ends within this time may lack traces.
+    #[serde(default)]
+    pub backlog_ms: u64,
+    /// While the present goes ahead of a backlog: requests that began after this time do not wait for it.
+    #[serde(default)]
+    pub present_since_ns: Option<i64>,
     pub ledger: Ledger,
     pub storage: StorageStatus,
     #[serde(default)]
@@ -25,6 +32,15 @@ pub struct Status {
     /// The feature level in use, which rises once every node runs a release that has it.
     #[serde(default)]
     pub level: u32,
+}
+
+impl Status {
+    /// How far back answers may lack traces, leaving out a backlog that some agent's own lag already tells of.
+    pub fn unexplained_lag_ms(&self) -> u64 {
+        let slack_ms = (crate::FINAL_WITHIN_NS / crate::MILLISECOND_NS) as u64;
+        let explains = |agent: &AgentStatus| agent.lag_ms > slack_ms && agent.lag_ms + slack_ms > self.backlog_ms;
+        self.lag_ms.max(if self.agents.iter().any(explains) { 0 } else { self.backlog_ms })
+    }
 }
 
 /// The settings in force. Null means no limit.

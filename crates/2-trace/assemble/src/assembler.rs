@@ -20,7 +20,7 @@ use crate::wire::envelope::{
 };
 use crate::wire::letters::Parcel;
 use crate::wire::{Entry, Glossaries};
-use crate::{Backlog, ClockReport, Holder, Origin};
+use crate::{Backlog, ClockReport, Origin};
 
 /// Less work than this, in letters, takes one thread under 10 ms. Waking others costs more than it saves.
 const PARALLEL_WORK_MIN: usize = 40_000;
@@ -136,9 +136,10 @@ impl Assembler {
         Assembler { tag, fleet: Fleet::new(), shards: (0..stay.own_letters.len()).map(shard).collect(), stay }
     }
 
-    /// Another that has learned as much, and holds no fragment and no progress.
-    pub fn fork(&self) -> Self {
-        let mut fork = Assembler { fleet: self.fleet.clone(), ..Assembler::new(self.shards.len(), self.tag) };
+    /// Another that has learned as much, and holds no fragment and no progress. It will get all spans that began after
+    /// this cluster time, and so judges no earlier one.
+    pub fn fork(&self, from_ns: i64) -> Self {
+        let mut fork = Assembler { fleet: self.fleet.fork(from_ns), ..Assembler::new(self.shards.len(), self.tag) };
         for (new, old) in fork.shards.iter_mut().zip(&self.shards) {
             new.gatherer.habits = old.gatherer.habits.clone();
         }
@@ -189,18 +190,6 @@ impl Assembler {
     /// Replaces what was known of the host's addresses. No call to or from one of them is taken to be unobserved.
     pub fn know(&mut self, host: KnownHost) {
         self.fleet.know(host);
-    }
-
-    /// How far the hosts have come that are working off backlogs behind the horizon. No deadline of a span that came
-    /// late passes until they are past it.
-    pub fn await_backlogs(&mut self, fronts_ns: Vec<i64>) {
-        self.fleet.fronts_ns = fronts_ns;
-    }
-
-    /// The hosts whose spans the cluster cannot read, so that their agents are not blamed.
-    pub fn note_out_of_reach(&mut self, hosts: Vec<Name>) {
-        let backlog = Backlog { held_by: Holder::Cluster, awaited_until_ns: i64::MIN };
-        self.note_backlogs(hosts.into_iter().map(|host| (host, backlog)).collect());
     }
 
     /// Replaces those of all hosts.

@@ -88,6 +88,9 @@ impl<'a> LoneSpan<'a> {
         if self.span.is_one_sided() {
             return Some(Edge::Elsewhere);
         }
+        if self.is_before_its_fork() {
+            return Some(Edge::Broken(Gap::SealedApart));
+        }
         let can_wait = !past_deadline || self.awaits_backlog();
         let survey = &self.fleet.coverage.survey;
         let unnamed_reported_ns = match self.peer {
@@ -208,16 +211,20 @@ impl<'a> LoneSpan<'a> {
     /// Every host that could hold the other side has reported past it.
     fn covered(&self, can_wait: bool) -> Edge {
         let is_call = self.span.kind == Kind::Client;
-        let apart = if is_call { Gap::SealedApart } else { Gap::CallerApart };
+        let apart = || match self.lossy_peer() {
+            Some(host) => Gap::AgentDropped(host),
+            None if is_call => Gap::SealedApart,
+            None => Gap::CallerApart,
+        };
         let gap = match self.owner {
             _ if self.could_not_be_joined() => Gap::AmbiguousJoin,
             _ if let Some(host) = self.renumbered_peer() => Gap::Renumbered(host),
-            _ if self.may_have_led_to_agent() && self.is_too_late() && !self.is_of_outage() => apart,
+            _ if self.may_have_led_to_agent() && self.is_too_late() && !self.is_of_outage() => apart(),
             _ if !self.expects_agent() => return Edge::Outside,
             _ if self.needs_no_callee() => return Edge::Elsewhere,
             _ if self.absent_claimant().is_some() && can_wait => return Edge::Pending(RECHECK_NS / 2),
             _ if let Some(host) = self.absent_claimant() => self.fleet.coverage.blame(host),
-            _ if self.may_be_forgotten() || self.may_have_outlived_its_call() || !self.is_due() => apart,
+            _ if self.may_be_forgotten() || self.may_have_outlived_its_call() || !self.is_due() => apart(),
             None if !self.is_contested() => Gap::PeerUnproven(None),
             owner if is_call => Gap::CalleeMissing(owner),
             owner => Gap::CallerMissing(owner),
@@ -251,6 +258,16 @@ impl<'a> LoneSpan<'a> {
             || self.period_ns().0 > self.fleet.view_began_ns()[0] || self.route.is_some_and(Sightings::often_misses);
         let is_possible = self.span.kind == Kind::Server && !self.is_connected && self.owner.is_some_and(vouches);
         is_possible && is_sure() && !self.may_be_forgotten()
+    }
+
+    fn is_before_its_fork(&self) -> bool {
+        self.fleet.judges_from_ns > i64::MIN && self.period_ns().0 < self.fleet.judges_from_ns
+    }
+
+    fn lossy_peer(&self) -> Option<Name> {
+        let (from_ns, until_ns) = self.period_ns();
+        let is_loss = |hole: Hole| hole.why == Why::Lost && hole.overlaps(from_ns, until_ns);
+        self.owner.filter(|&host| self.fleet.coverage.holes_of(host, &self.fleet.clocks).any(is_loss))
     }
 
     fn has_hole(&self, host: Name) -> bool {
@@ -403,7 +420,7 @@ impl<'a> LoneSpan<'a> {
     }
 
     fn would_have_met(&self) -> bool {
-        self.has_other_side() && self.is_due() && !self.is_too_late()
+        self.has_other_side() && !self.is_before_its_fork() && self.is_due() && !self.is_too_late()
     }
 
     /// The host that sent this request and has reported past it. It may be asked many times.

@@ -11,7 +11,7 @@ use crate::roles::Roles;
 use crate::routes::{RouteKey, RouteLesson, Routes};
 use crate::services::Services;
 use crate::unreported::Unreported;
-use crate::{BACKLOG_REACH_NS, ClockSample, Clocks, WAIT_NS};
+use crate::{ClockSample, Clocks, WAIT_NS};
 
 /// Added to the clocks' uncertainty wherever a time decides that something will not come. It covers a clock step
 /// that has not been noticed yet.
@@ -38,8 +38,8 @@ pub(crate) struct Fleet {
     disputed_ns: i64,
     /// What alarms ring by. It keeps pace with the faster of the time and the horizon.
     pub alarm_ns: i64,
-    /// See [`Assembler::await_backlogs`](crate::Assembler::await_backlogs).
-    pub fronts_ns: Vec<i64>,
+    /// A span that began earlier may have its other side in another assembler.
+    pub judges_from_ns: i64,
     /// Its first step in its present seat.
     pub seated_ns: i64,
     /// The latest view in which all seats have been heard, with the time and the horizon when they first had.
@@ -87,7 +87,7 @@ impl Fleet {
             was_step_long: false,
             disputed_ns: never,
             alarm_ns: 0,
-            fronts_ns: Vec::new(),
+            judges_from_ns: never,
             seated_ns: never,
             view: None,
             is_settled: false,
@@ -105,6 +105,10 @@ impl Fleet {
             renumbering: Renumbering::default(),
             tidy_ns: never,
         }
+    }
+
+    pub fn fork(&self, judges_from_ns: i64) -> Self {
+        Fleet { judges_from_ns, view: None, ..self.clone() }
     }
 
     pub fn set_time(&mut self, now_ns: i64, horizon_ns: i64) {
@@ -197,11 +201,6 @@ impl Fleet {
         if self.horizon_ns > i64::MIN && self.view.is_none_or(|(known, _)| known != view) {
             self.view = Some((view, [self.now_ns, self.horizon_ns]));
         }
-    }
-
-    /// Whether a backlog that is being linked may still hold the other side of a span that ended then.
-    pub fn awaits_backlog(&self, ended_ns: i64) -> bool {
-        self.fronts_ns.iter().any(|&front_ns| (-WAIT_NS..BACKLOG_REACH_NS).contains(&ended_ns.saturating_sub(front_ns)))
     }
 
     pub fn all_reported_ns(&self) -> i64 {

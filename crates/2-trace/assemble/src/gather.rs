@@ -138,6 +138,7 @@ impl Gatherer {
         // A span ends before it arrives, whatever its clock says.
         let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
         let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
+        self.repairs.note_clock(linked, offset_ns);
         let mut kept = self.kept.as_mut().map(|kept| kept.remove(&host).unwrap_or_default());
         for (index, fragment) in linked.fragments.iter().enumerate() {
             linked.fragments.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(warm);
@@ -191,6 +192,8 @@ impl Gatherer {
         }
         if let Some(all) = self.kept.as_mut().filter(|_| !kept.is_empty()) {
             all.insert(host, kept);
+        } else {
+            self.repairs.clocks.remove(&host);
         }
     }
 

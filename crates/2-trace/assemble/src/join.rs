@@ -108,6 +108,8 @@ impl Joining<'_> {
         if let Some(&known) = sharing.iter().find(|&&other| identity(&table[other].stub.span) == identity(&stub.span)) {
             let waiting = &mut table[known];
             waiting.answered |= !waiting.is_open();
+            // It may have been announced before it ended.
+            waiting.stub.span = stub.span;
         } else if sharing.len() < STUBS_PER_SEQ_MAX {
             sharing.iter().for_each(|&other| table[other].has_company = true);
             let slot = table.insert(stub, self.fleet.now_ns.saturating_add(GAP_KEPT_NS), !sharing.is_empty());
@@ -213,13 +215,10 @@ impl Joining<'_> {
         // A span ends before it arrives, whatever its clock says.
         let ended_ns = waiting.stub.fragment_end_ns.min(now_ns);
         waiting.deadline_ns = ended_ns.saturating_add(WAIT_NS).max(horizon_ns.saturating_add(WAIT_NS_MIN));
-        // By the clock, since a horizon that has stood still leaps ahead without the hosts that are overdue.
-        waiting.came_late = now_ns.max(horizon_ns).saturating_sub(ended_ns) > BACKLOGGED_AFTER_NS;
         // A new seat has no horizon yet, and the first that it hears may be anything up to now.
         let age_ns = if horizon_ns == i64::MIN { now_ns } else { horizon_ns }.saturating_sub(ended_ns);
         // What was held up together is still assembled together.
-        let is_overdue = age_ns >= WAIT_NS || age_ns > BACKLOGGED_AFTER_NS && self.fleet.awaits_backlog(ended_ns);
-        waiting.grace_ns = match (is_overdue, horizon_ns) {
+        waiting.grace_ns = match (age_ns >= WAIT_NS, horizon_ns) {
             (true, _) => now_ns.saturating_add(WAIT_NS),
             (false, i64::MIN) => now_ns.saturating_add(WAIT_NS_MIN),
             (false, _) => i64::MIN,
@@ -228,9 +227,7 @@ impl Joining<'_> {
 
     fn is_past_deadline(&self, slot: Slot) -> bool {
         let (waiting, fleet) = (&self.joiner.table[slot], self.fleet);
-        let has_grace = || {
-            fleet.now_ns < waiting.grace_ns || waiting.came_late && fleet.awaits_backlog(waiting.stub.fragment_end_ns)
-        };
+        let has_grace = || fleet.now_ns < waiting.grace_ns;
         fleet.has_passed(waiting.deadline_ns) && (waiting.is_open() || waiting.answered || !has_grace())
     }
 
@@ -327,8 +324,14 @@ impl Joining<'_> {
         } else if is_past_deadline && has_stalled() {
             self.let_go(held, Edge::Broken(coverage.blame(host)), cause);
         } else if is_past_deadline && self.has_vanished(open) {
-            let missing = if partner.kind == Kind::Client { Gap::CallerMissing } else { Gap::CalleeMissing };
-            self.let_go(held, Edge::Broken(missing(Some(host))), None);
+            // One that has ended is stored.
+            let gap = match (partner.kind, partner.end_ns) {
+                (Kind::Client, None) => Gap::CallerMissing(Some(host)),
+                (Kind::Server, None) => Gap::CalleeMissing(Some(host)),
+                (Kind::Client, Some(_)) => Gap::CallerApart,
+                (Kind::Server, Some(_)) => Gap::SealedApart,
+            };
+            self.let_go(held, Edge::Broken(gap), None);
         } else {
             self.wait(held, if partner.end_ns.is_some() { RECHECK_NS_MAX } else { RECHECK_NS });
         }

@@ -56,6 +56,3 @@ pub use wire::envelope::MalformedMessage;
 /// How long after a fragment's end, in horizon time, the other sides of its spans are waited for. It covers an agent
 /// 5 s late and the link stage's delay, and leaves time to gather and publish a trace before it counts as late.
 pub const WAIT_NS: i64 = 7_200 * MILLISECOND_NS;
-/// Hosts that work off backlogs wait for each other while they are within this. A host that is a day behind must not
-/// hold up one that has missed a minute.
-pub const BACKLOG_REACH_NS: i64 = 60_000 * MILLISECOND_NS;

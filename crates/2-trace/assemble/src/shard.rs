@@ -53,7 +53,7 @@ impl Shard {
         let Shard { joiner, gatherer, post, .. } = self;
         post.enter_view(view);
         Joining { joiner, fleet, post }.repair(since_view);
-        gatherer.repair(since_view, glossaries.at(post.place), fleet, post);
+        gatherer.repair(since_view, glossaries.at(post.place), post);
     }
 
     /// In letters and alarms.
@@ -67,7 +67,7 @@ impl Shard {
         let Shard { joiner, gatherer, post, sealed, origins, walker } = self;
         let mut read = |mail: &mut Mail, view: u64, is_last: bool| {
             if view < present_view {
-                gatherer.mend(mail, view, glossaries.at(place), fleet, post);
+                gatherer.mend(mail, view, glossaries.at(place), post);
             }
             joiner.warm_buckets(&mail.stubs);
             gatherer.warm(mail);

@@ -5,11 +5,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use reqpath_catalog::{Arrival, BatchArrival, HostNews, State, Taken};
-use reqpath_records::{Batch, EncodedBatch, MILLISECOND_NS, Name, SECOND_NS, Seat, Shipment, StreamId};
+use reqpath_records::{
+    Batch, EncodedBatch, MILLISECOND_NS, Name, SECOND_NS, Seat, ServedByService, Shipment, StreamId,
+};
 
-/// Batches cut more than this after the time that their owner has linked stay in their agents' spools. That bounds the
-/// feed, and makes all agents catch up together, so that the parts of a trace still arrive together.
-const AHEAD_OF_LINKING_NS_MAX: i64 = 12 * SECOND_NS;
+/// The agents' credit: batches cut more than this after their owner's horizon stay in their spools. That bounds the feed,
+/// and makes all agents catch up together. While a slice is open there is no such limit, since it needs the present.
+const AHEAD_OF_HORIZON_NS_MAX: i64 = 12 * SECOND_NS;
 /// A batch lists the addresses that its host had in about this time before its watermark.
 const BATCH_NS: i64 = 250 * MILLISECOND_NS;
 
@@ -54,12 +56,9 @@ impl Parcel {
         let cuts_ns = left_out.iter().map(|id| id.cut_ns).collect();
         let owner = state.groups.of_host(shipment.host).owner;
         let standing = state.roster.standing(owner);
-        let limit_ns = standing.map_or(state.roster.linked_ns(), |it| it.linked_ns) + AHEAD_OF_LINKING_NS_MAX;
-        let limit_ns = standing
-            .and_then(|it| it.takes_until_ns)
-            .into_iter()
-            .chain(state.roster.swamped_until_ns())
-            .fold(limit_ns, i64::min);
+        let limit_ns = standing.map_or(state.roster.linked_ns(), |it| it.linked_ns) + AHEAD_OF_HORIZON_NS_MAX;
+        let limit_ns = if state.slice().is_some() { i64::MAX } else { limit_ns };
+        let limit_ns = standing.and_then(|it| it.takes_until_ns).map_or(limit_ns, |until_ns| until_ns.min(limit_ns));
         let cut_ns_max = match standing.is_some_and(|standing| standing.throttled.contains(&shipment.host)) {
             true => i64::MIN,
             false if limit_ns < now_ns => limit_ns,
@@ -163,9 +162,9 @@ fn arrival(
     let (mut batches, mut sightings) = (Vec::new(), Vec::new());
     // The agent hears the cluster's level with the answer, and sends the others again in a form that it reads.
     for batch in shipment.batches.iter().take_while(|batch| *is_tagged || !Batch::has_sections(&batch.body)) {
-        let is_due = batch.cluster_cut_ns() <= *cut_ns_max;
+        let (is_due, mut served) = (batch.cluster_cut_ns() <= *cut_ns_max, ServedByService::default());
         // Only a batch with no spans can be a greeting, which is never pushed back.
-        let read = (is_due || batch.spans == 0).then(|| examine(batch, shipment.host));
+        let read = (is_due || batch.spans == 0).then(|| examine(batch, shipment.host, &mut served));
         let taken = match read {
             Some(Ok(read)) if read.is_greeting() || is_due => {
                 let watermark_ns = read.cluster_watermark_ns();
@@ -183,7 +182,7 @@ fn arrival(
             _ => break,
         };
         let &EncodedBatch { number, spans, cut_ns, cut_offset_ns, .. } = batch;
-        batches.push(BatchArrival { number, spans, cut_ns, cut_offset_ns, taken });
+        batches.push(BatchArrival { number, spans, cut_ns, cut_offset_ns, taken, served });
     }
     let (taken, left) = shipment.batches.split_at(batches.len());
     let last_before_more = taken.last().filter(|_| *sent_spans < shipment.report.in_flight);
@@ -193,8 +192,8 @@ fn arrival(
 }
 
 /// A batch is read in full before it is taken, so that no later stage meets one that it cannot read.
-fn examine(encoded: &EncodedBatch, host: Name) -> Result<Batch, &'static str> {
-    let (batch, spans) = Batch::check(&encoded.body).map_err(|cause| cause.reason())?;
+fn examine(encoded: &EncodedBatch, host: Name, served: &mut ServedByService) -> Result<Batch, &'static str> {
+    let (batch, spans) = Batch::check_each(&encoded.body, |span| served.count(span)).map_err(|cause| cause.reason())?;
     if batch.host != host {
         return Err("wrong_host");
     }

@@ -1,4 +1,4 @@
-//! Steps this node's assembler, between its linkers, its peers and the seal stage.
+//! Steps a lane's assembler, between its linkers, its peers and the seal stage.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,14 +6,17 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use reqpath_assemble::{Assembler, Origin};
-use reqpath_catalog::Worker;
-use reqpath_records::{KnownHost, Linked, MILLISECOND_NS, Seat, Span, View};
+use reqpath_assemble::{Assembler, Backlog, Holder, Origin};
+use reqpath_catalog::{Cause, Slice, State, Worker};
+use reqpath_records::{Announced, FINAL_WITHIN_NS, KnownHost, Linked, MILLISECOND_NS, Name, Seat, Span, Trace, View};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
-use crate::receipt::SealedOrdinals;
-use crate::stay::Stay;
+use crate::exchange::Mail;
+use crate::express::{defer_unfinished, loose_ends};
+use crate::lane::Lane;
+use crate::linking::REACH_NS;
+use crate::receipt::{Receipt, SealedOrdinals, read_section};
 
 /// A step begins as soon as there is something to do, but no sooner than this after the last. A trace takes about one
 /// for each level of its tree, and each costs a call to every peer.
@@ -30,6 +33,7 @@ const RELEASE_INTERVAL: Duration = Duration::from_millis(700);
 pub(crate) enum Input {
     /// All receipts from before the view have come, and none from after it.
     View(Arc<View>, Vec<(Seat, Worker)>),
+    Announced(Vec<Announced>),
     Linked(Box<Linked>),
     /// What seats that took over a sector after this view have not heard.
     Again {
@@ -39,8 +43,6 @@ pub(crate) enum Input {
     },
     /// All that this seat's hosts shipped up to then has come.
     Horizon(i64),
-    /// How far back its hosts with overdue batches are, after all that has come.
-    Fronts(Vec<i64>),
     /// From receipts.
     Sealed(SealedOrdinals),
     /// Trees that were not committed, because they drew on a seat that was lost.
@@ -54,13 +56,15 @@ pub(crate) enum Input {
 struct Step {
     view: Option<Arc<View>>,
     linked: Vec<Linked>,
+    /// These came after all of those.
+    announced: Vec<Announced>,
     again: Vec<(u64, Vec<Span>, Vec<Span>)>,
     origins: Vec<Origin>,
     flushes: Vec<oneshot::Sender<()>>,
 }
 
 struct Stage {
-    stay: Arc<Stay>,
+    lane: Arc<Lane>,
     waiting: VecDeque<Input>,
     seats: usize,
     /// `i64::MIN` until the linkers have given one in the present view.
@@ -71,13 +75,13 @@ struct Stage {
     address_changes: Option<u64>,
 }
 
-pub(crate) async fn run(stay: Arc<Stay>, mut inputs: mpsc::UnboundedReceiver<Input>) -> Result<()> {
+pub(crate) async fn run(lane: Arc<Lane>, mut inputs: mpsc::UnboundedReceiver<Input>) -> Result<()> {
     let Some(first) = inputs.recv().await else { return Ok(()) };
-    let seat = stay.seat;
-    stay.context.with_assembler(move |assembler| assembler.take_seat(seat)).await;
+    let seat = lane.seat;
+    lane.with_assembler(move |assembler| assembler.take_seat(seat)).await;
     let (waiting, unreleased, released) = ([first].into(), Vec::new(), Instant::now());
     let mut stage =
-        Stage { stay, waiting, seats: 0, horizon_ns: i64::MIN, unreleased, released, address_changes: None };
+        Stage { lane, waiting, seats: 0, horizon_ns: i64::MIN, unreleased, released, address_changes: None };
     loop {
         let began = Instant::now();
         stage.waiting.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
@@ -88,7 +92,7 @@ pub(crate) async fn run(stay: Arc<Stay>, mut inputs: mpsc::UnboundedReceiver<Inp
             tokio::select! {
                 biased;
                 Some(input) = inputs.recv() => stage.waiting.push_back(input),
-                () = stage.stay.context.exchange.letters_came() => {}
+                () = stage.lane.context.exchange.mail_came(stage.lane.channel()) => {}
                 () = sleep_until(began + IDLE_MAX) => {}
             }
         }
@@ -98,26 +102,32 @@ pub(crate) async fn run(stay: Arc<Stay>, mut inputs: mpsc::UnboundedReceiver<Inp
 impl Stage {
     /// A view does not wait for the fragments before it, since those may be waiting for a seat that it ends.
     fn take_inputs(&mut self) -> Step {
-        let (context, mut step) = (&self.stay.context, Step::default());
+        let (context, mut step) = (&self.lane.context, Step::default());
         let view_at = self.waiting.iter().position(|input| matches!(input, Input::View(..)));
         let mut room = if context.exchange.is_backed_up() { 0 } else { STEP_FRAGMENTS_PER_CORE_MAX * context.cores() };
         while let Some(input) = self.waiting.pop_front_if(|input| room > 0 || view_at.is_some() || !input.is_bulk()) {
             match input {
                 Input::View(view, workers) => {
-                    context.exchange.enter_view(&context.platform.network, self.stay.seat, &workers);
+                    if self.lane.slice.is_none() {
+                        context.exchange.enter_view(&context.platform.network, self.lane.seat, &workers);
+                    }
                     (self.seats, self.horizon_ns, step.view) = (workers.len(), i64::MIN, Some(view));
+                    break;
+                }
+                Input::Announced(announced) => step.announced.extend(announced),
+                Input::Linked(linked) if step.announced.iter().any(|it| it.progress.host == linked.progress.host) => {
+                    self.waiting.push_front(Input::Linked(linked));
                     break;
                 }
                 Input::Linked(linked) => {
                     room = room.saturating_sub(linked.fragments.len());
-                    self.stay.unaccepted_fragments.fetch_sub(linked.fragments.len(), Relaxed);
+                    self.lane.unaccepted_fragments.fetch_sub(linked.fragments.len(), Relaxed);
                     step.linked.push(*linked);
                 }
                 Input::Again { since_view, unfinished, sealed_calls } => {
                     step.again.push((since_view, unfinished, sealed_calls));
                 }
                 Input::Horizon(horizon_ns) => self.horizon_ns = horizon_ns,
-                Input::Fronts(fronts_ns) => self.stay.assembled.lock().fronts_ns = fronts_ns,
                 Input::Sealed(sealed) => self.unreleased.extend(sealed),
                 Input::GatherAgain(origins) => step.origins.extend(origins),
                 Input::Flush(flushed) => step.flushes.push(flushed),
@@ -127,41 +137,57 @@ impl Stage {
     }
 
     /// Returns whether the assembler has work left.
-    async fn step(&mut self, Step { view, linked, again, origins, flushes }: Step) -> Result<bool> {
-        let (stay, began) = (self.stay.clone(), Instant::now());
-        let (context, new_view) = (&stay.context, view.as_ref().map(|view| view.number));
+    async fn step(&mut self, Step { view, linked, announced, again, origins, flushes }: Step) -> Result<bool> {
+        let (lane, began) = (self.lane.clone(), Instant::now());
+        let (context, new_view) = (&lane.context, view.as_ref().map(|view| view.number));
+        let mut received = Vec::new();
+        for mail in context.exchange.take_mail(lane.channel()) {
+            match mail {
+                Mail::Letters(from, message) => received.push((from, message)),
+                Mail::Deferred(section) => self.unreleased.extend(read_section(&section)?),
+            }
+        }
         let releases = view.is_some() || !flushes.is_empty() || self.released.elapsed() >= RELEASE_INTERVAL;
         let sealed = releases.then(|| std::mem::take(&mut self.unreleased));
         self.released = if releases { began } else { self.released };
         let hosts: Vec<KnownHost> = context.catalog.read(|state| state.hosts.changed_since(&mut self.address_changes));
-        let (received, now_ns, linked_ns) =
-            (context.exchange.take_letters(), context.catalog.now_ns(), self.horizon_ns);
-        let (fronts_ns, out_of_reach) = context.catalog.read(|it| (it.roster.fronts_ns(None), it.hosts_out_of_reach()));
+        let (now_ns, horizon_ns) = (context.catalog.now_ns(), self.horizon_ns);
+        let backlogs = context.catalog.read(|state| backlogs(state, lane.slice, now_ns));
         let unmonitored = context.catalog.read(|state| state.settings.unmonitored());
         let work = move |assembler: &mut Assembler| {
             assembler.declare_unmonitored(unmonitored);
-            assembler.await_backlogs(fronts_ns);
-            assembler.note_out_of_reach(out_of_reach);
+            assembler.note_backlogs(backlogs);
             hosts.into_iter().for_each(|host| assembler.know(host));
             again.iter().for_each(|(since_view, open, sealed)| assembler.announce_again(*since_view, open, sealed));
             assembler.accept(&Vec::from_iter(&linked));
+            assembler.announce(&Vec::from_iter(&announced));
             let kept_hosts = sealed.map(|sealed| assembler.release(sealed));
             view.into_iter().for_each(|view| assembler.enter_view(view));
             assembler.gather_again(&origins);
             received.into_iter().try_for_each(|(from, message)| assembler.receive(from, message))?;
-            let step = assembler.step(now_ns, linked_ns);
+            let step = assembler.step(now_ns, horizon_ns);
             anyhow::Ok((step, kept_hosts, assembler.least_horizon_ns(), assembler.held_spans()))
         };
-        let (step, kept_hosts, slowest_ns, held_spans) = context.with_assembler(work).await?;
+        let (mut step, kept_hosts, slowest_ns, held_spans) = lane.with_assembler(work).await?;
         let (took, lag_ms) = (began.elapsed(), now_ns.saturating_sub(slowest_ns) / MILLISECOND_NS);
         let sent_bytes: usize = step.outgoing.iter().map(|(_, message)| message.len()).sum();
         tracing::trace!(?took, lag_ms, sent_bytes, sealed = step.sealed.len(), "assembled");
-        step.outgoing.into_iter().for_each(|(peer, message)| context.exchange.post_letters(peer, message));
+        step.outgoing
+            .into_iter()
+            .for_each(|(peer, message)| context.exchange.post_letters(lane.channel(), peer, message));
         context.resent_letters.fetch_add(step.resent, Relaxed);
-        stay.sealing.push(step.sealed, step.origins, slowest_ns);
-        let mut assembled = stay.assembled.lock();
-        (assembled.view, assembled.linked_ns) = (new_view.unwrap_or(assembled.view), linked_ns);
-        (assembled.slowest_ns, assembled.held_spans) = (assembled.slowest_ns.max(slowest_ns), held_spans as u64);
+        if lane.slice.is_some() {
+            self.defer(&defer_unfinished(&mut step.sealed, &mut step.origins))?;
+            let sealed_calls = Vec::from_iter(step.sealed.iter().flat_map(loose_ends));
+            if let Some(main) = context.main_lane().filter(|_| !sealed_calls.is_empty()) {
+                main.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
+            }
+        }
+        let slowest_ns = lane.assembled.lock().slowest_ns.max(slowest_ns);
+        lane.sealing.push(step.sealed, step.origins, slowest_ns);
+        let mut assembled = lane.assembled.lock();
+        (assembled.view, assembled.horizon_ns) = (new_view.unwrap_or(assembled.view), horizon_ns);
+        (assembled.slowest_ns, assembled.held_spans) = (slowest_ns, held_spans as u64);
         assembled.hosts = kept_hosts.unwrap_or(std::mem::take(&mut assembled.hosts));
         if !flushes.is_empty() {
             let flushed = context.exchange.flush();
@@ -172,6 +198,32 @@ impl Stage {
         }
         Ok(step.has_more)
     }
+
+    /// No receipt will name these spans while the lane lasts, so their homes are told to let them go.
+    fn defer(&mut self, traces: &[Trace]) -> Result<()> {
+        let (Lane { context, seat, .. }, receipt) = (&*self.lane, Receipt::of(traces));
+        let by_seat = context.catalog.read(|state| receipt.address(&state.groups));
+        let (homes, receipt) = (Vec::from_iter(by_seat.keys().copied()), receipt.encode(by_seat));
+        homes
+            .into_iter()
+            .for_each(|home| context.exchange.post_deferred(self.lane.channel(), home, receipt.section(home)));
+        self.unreleased.extend(read_section(&receipt.section(*seat))?);
+        Ok(())
+    }
+}
+
+/// A trace that can still be in time keeps its deadline. One that is late anyway may as well be whole.
+fn backlogs(state: &State, slice: Option<Slice>, now_ns: i64) -> Vec<(Name, Backlog)> {
+    let convert = |(host, backlog): (Name, &reqpath_catalog::Backlog)| {
+        let held_by = match backlog.cause {
+            Cause::Cluster => Holder::Cluster,
+            Cause::Agent => Holder::Agent,
+            Cause::Silence => return None,
+        };
+        let until_ns = backlog.front_ns.saturating_add(REACH_NS).min(now_ns - FINAL_WITHIN_NS);
+        Some((host, Backlog { held_by, awaited_until_ns: if backlog.is_awaited { until_ns } else { i64::MIN } }))
+    };
+    state.backlogs_by_host(slice).into_iter().filter_map(convert).collect()
 }
 
 impl Input {

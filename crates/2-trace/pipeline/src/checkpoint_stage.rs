@@ -13,8 +13,8 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::assemble_stage::Input;
+use crate::lane::Lane;
 use crate::linking::ready_to_leave;
-use crate::stay::Stay;
 
 const INTERVAL: Duration = Duration::from_millis(2500);
 /// Even if hosts wait to be handed over.
@@ -22,13 +22,13 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// Hosts that stop at nearly the same time are handed over together.
 const GATHER_TIME: Duration = Duration::from_millis(30);
 
-pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
+pub(crate) async fn run(main: Arc<Lane>) -> Result<()> {
     // Uneven at first, so that the seats do not all write at once.
-    let mut interval = INTERVAL.mul_f64((stay.context.platform.machine.random() % 100) as f64 / 200.0 + 0.5);
+    let mut interval = INTERVAL.mul_f64((main.context.platform.machine.random() % 100) as f64 / 200.0 + 0.5);
     for number in 1.. {
-        let _ = timeout(std::mem::replace(&mut interval, INTERVAL), stay.checkpoint_now.notified()).await;
+        let _ = timeout(std::mem::replace(&mut interval, INTERVAL), main.checkpoint_now.notified()).await;
         sleep(GATHER_TIME).await;
-        if let Err(cause) = commit(&stay, number).await {
+        if let Err(cause) = commit(&main, number).await {
             tracing::debug!(%cause, "a checkpoint was not committed");
         }
         sleep(PAUSE).await;
@@ -36,46 +36,45 @@ pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
     Ok(())
 }
 
-async fn commit(stay: &Arc<Stay>, number: u64) -> Result<()> {
-    let (context, shared) = (&stay.context, stay.clone());
-    let lore = context.with_assembler(|assembler| assembler.lore()).await;
+async fn commit(main: &Arc<Lane>, number: u64) -> Result<()> {
+    let (context, shared) = (&main.context, main.clone());
+    let lore = main.with_assembler(|assembler| assembler.lore()).await;
     let (bytes, progress) = context.platform.compute(move || draft(&shared, lore)).await;
     // The next owner's progress must not overtake what this seat has linked.
     let (sent, all_sent) = oneshot::channel();
     if progress.handed_over.is_empty() {
         let _ = sent.send(());
     } else {
-        stay.tell_assembler(Input::Flush(sent));
+        main.tell_assembler(Input::Flush(sent));
     }
     tracing::trace!(bytes = bytes.len(), "checkpoint");
     let class = if progress.handed_over.is_empty() { Class::Bulk } else { Class::Live };
     let blob = context.blobs.with_class(class).put(vec![bytes]).await?;
     all_sent.await?;
-    let mut keeps: Vec<Group> = stay.assembled.lock().hosts.iter().copied().map(Group::of).collect();
+    let mut keeps: Vec<Group> = main.assembled.lock().hosts.iter().copied().map(Group::of).collect();
     keeps.retain(|group| progress.groups.binary_search_by_key(group, |&(group, ..)| group).is_err());
-    context.catalog.propose(Command::Checkpoint { seat: stay.seat, number, blob, progress, keeps }).await?;
+    context.catalog.propose(Command::Checkpoint { seat: main.seat, number, blob, progress, keeps }).await?;
     Ok(())
 }
 
-fn draft(stay: &Stay, lore: Vec<u8>) -> (Bytes, Progress) {
-    let (now, doubted) = stay.context.catalog.read(|state| (state.now(), state.hosts.doubted()));
-    let horizon_ns = stay.horizon.lock().linked_ns;
-    let kept_hosts = stay.assembled.lock().hosts.clone();
-    let books = &mut *stay.books.lock();
+fn draft(main: &Lane, lore: Vec<u8>) -> (Bytes, Progress) {
+    let (now, doubted) = main.context.catalog.read(|state| (state.now(), state.hosts.doubted()));
+    let (horizon_ns, is_tagged) = (main.flow.lock().horizon_ns, main.context.catalog.has_third_level());
+    let kept_hosts = main.assembled.lock().hosts.clone();
+    let books = &mut *main.books.lock();
     books.lent_doubts.retain(|host, _| kept_hosts.contains(host));
     let handed_over: Vec<Group> = ready_to_leave(books).collect();
     let mut costs = BTreeMap::<Group, Cost>::new();
     for (&host, book) in &mut books.hosts {
         if handed_over.binary_search(&Group::of(host)).is_ok() {
-            book.lend(stay.seat);
+            book.lend(main.seat);
         }
         book.forget_sealed(horizon_ns);
-        book.note_put_off();
         book.rest_if_dormant(horizon_ns);
         *costs.entry(Group::of(host)).or_default() += book.work.cost(horizon_ns);
     }
     books.saved_horizon_ns = Some(horizon_ns);
-    let (bytes, head) = books.encode(lore);
+    let (bytes, head) = books.encode(lore, is_tagged);
     let cost = |group| costs.get(group).copied().unwrap_or_default();
     let progress = Progress {
         head,
@@ -86,7 +85,7 @@ fn draft(stay: &Stay, lore: Vec<u8>) -> (Bytes, Progress) {
         handed_over,
         trusted: books.trusted(&doubted),
         long_gone: books.long_gone(now),
-        quiet: stay.context.catalog.read(|state| books.quiet_streams(state)),
+        quiet: main.context.catalog.read(|state| books.quiet_streams(state)),
     };
     (bytes, progress)
 }

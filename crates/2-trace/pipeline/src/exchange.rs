@@ -37,8 +37,11 @@ const UNDELIVERED_MAX: Duration = Duration::from_secs(30);
 const SECTION_KEPT: Duration = Duration::from_secs(60);
 
 /// What a message is. A seat passes over a kind that it does not know.
-const LETTERS: u8 = 1;
 const SECTION: u8 = 2;
+const LETTERS: u8 = 3;
+const DEFERRED: u8 = 4;
+/// The channel of the two kinds above, until the next such message.
+const CHANNEL: u8 = 5;
 /// In place of a kind: the message goes on in the next piece.
 const UNFINISHED: u8 = 0;
 
@@ -53,6 +56,13 @@ struct Header {
     first_number: u64,
     /// Each piece's length and kind.
     pieces: Vec<(usize, u8)>,
+}
+
+/// From the same lane of another seat.
+pub(crate) enum Mail {
+    Letters(Seat, Bytes),
+    /// Like a section of a receipt, for spans that the express lane leaves to the main one.
+    Deferred(Bytes),
 }
 
 enum Queued {
@@ -74,19 +84,23 @@ pub(crate) struct Exchange {
 struct Inbox {
     me: Option<End>,
     peers: BTreeMap<End, Incoming>,
-    letters: Vec<(Seat, Bytes)>,
+    /// By channel. The main lane has the first, and each express lane a higher one than the last.
+    mail: BTreeMap<u64, Vec<Mail>>,
+    closed_channel: u64,
     sections: BTreeMap<BlobId, (Instant, Bytes)>,
 }
 
 #[derive(Default)]
 struct Incoming {
     next_number: u64,
+    channel: u64,
     partial: Vec<u8>,
 }
 
 struct Outbox {
     queue: mpsc::UnboundedSender<Queued>,
     backlog: Arc<Backlog>,
+    channel: u64,
     _sender: JoinSet<()>,
 }
 
@@ -114,7 +128,7 @@ impl Exchange {
                 let link = Link { exchange, network, me, seat: *peer, peer: worker.clone(), backlog: backlog.clone() };
                 let mut sender = JoinSet::new();
                 sender.spawn(owned(link.send(queued)));
-                Outbox { queue, backlog, _sender: sender }
+                Outbox { queue, backlog, channel: 0, _sender: sender }
             });
         }
     }
@@ -125,18 +139,40 @@ impl Exchange {
         self.overdue_at.lock().clear();
     }
 
-    pub async fn letters_came(&self) {
-        while self.inbox.lock().letters.is_empty() {
-            self.new_letters.notified().await;
+    pub async fn mail_came(&self, channel: u64) {
+        while let came = self.new_letters.notified()
+            && !self.inbox.lock().mail.contains_key(&channel)
+        {
+            came.await;
         }
     }
 
-    pub fn take_letters(&self) -> Vec<(Seat, Bytes)> {
-        std::mem::take(&mut self.inbox.lock().letters)
+    pub fn take_mail(&self, channel: u64) -> Vec<Mail> {
+        self.inbox.lock().mail.remove(&channel).unwrap_or_default()
     }
 
-    pub fn post_letters(&self, to: Seat, letters: Bytes) {
-        self.outboxes.lock().get(&to).into_iter().for_each(|outbox| outbox.post(LETTERS, letters.clone()));
+    /// Drops the mail of this express lane and all before it.
+    pub fn close_channel(&self, closed: u64) {
+        let mut inbox = self.inbox.lock();
+        inbox.closed_channel = closed;
+        inbox.mail.retain(|channel, _| !(1..=closed).contains(channel));
+    }
+
+    pub fn post_letters(&self, channel: u64, to: Seat, letters: Bytes) {
+        self.post_on(channel, to, LETTERS, letters);
+    }
+
+    pub fn post_deferred(&self, channel: u64, to: Seat, section: Bytes) {
+        self.post_on(channel, to, DEFERRED, section);
+    }
+
+    fn post_on(&self, channel: u64, to: Seat, kind: u8, message: Bytes) {
+        if let Some(outbox) = self.outboxes.lock().get_mut(&to) {
+            if std::mem::replace(&mut outbox.channel, channel) != channel {
+                outbox.post(CHANNEL, Bytes::copy_from_slice(&channel.to_le_bytes()));
+            }
+            outbox.post(kind, message);
+        }
     }
 
     /// Gives every seat its section of a receipt, so that none has to read it.
@@ -297,9 +333,17 @@ impl Handler for Exchange {
             };
             match kind {
                 UNFINISHED => {}
-                LETTERS => {
-                    inbox.letters.push((header.from.0, message()));
-                    self.new_letters.notify_one();
+                CHANNEL => {
+                    peer.channel = u64::from_le_bytes(message()[..].try_into().map_err(|_| "a channel is cut short")?)
+                }
+                LETTERS | DEFERRED if !(1..=inbox.closed_channel).contains(&peer.channel) => {
+                    let mail = if kind == LETTERS {
+                        Mail::Letters(header.from.0, message())
+                    } else {
+                        Mail::Deferred(message())
+                    };
+                    inbox.mail.entry(peer.channel).or_default().push(mail);
+                    self.new_letters.notify_waiters();
                 }
                 SECTION => {
                     // One that cannot be read is fetched from its blob.

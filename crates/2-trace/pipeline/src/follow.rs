@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use futures::FutureExt;
-use reqpath_catalog::{FeedEntry, FeedItem, Group, Holding, Moment, Worker};
+use reqpath_catalog::{FeedEntry, FeedItem, Group, Holding, Moment, Slice, Worker};
 use reqpath_records::{SECOND_NS, Seat, Seats, View};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::assemble_stage::Input;
 use crate::books::{Books, Loading, load, read_packs, read_receipts, resumes};
+use crate::express::Express;
 use crate::fetch::fetch_all;
+use crate::lane::Lane;
 use crate::stay::Stay;
 
 /// The catalog changes hundreds of times a second in a large cluster.
@@ -38,13 +40,16 @@ struct Reading {
     end: u64,
     now: Moment,
     linked_ns: i64,
-    fleet_median_ns: Option<i64>,
+    slice: Option<Slice>,
+    /// That of a slice whose lane has not been started.
+    express_view: Option<NewView>,
     /// The least that those seats have linked which are to hand groups to this one.
     givers_ns: Option<i64>,
 }
 
 struct Follower {
     stay: Arc<Stay>,
+    express: Option<Express>,
     /// The catalog's count of changes to its groups, when the books last matched them.
     changes: u64,
     givers: Seats,
@@ -54,14 +59,21 @@ struct Follower {
 
 /// Ends when the seat is lost.
 pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
-    let mut applied = stay.context.catalog.applied();
-    let mut follower =
-        Follower { stay, changes: u64::MAX, givers: Seats::default(), adoptions: JoinSet::new(), adopted: Vec::new() };
+    let mut applied = stay.main.context.catalog.applied();
+    let mut follower = Follower {
+        stay,
+        express: None,
+        changes: u64::MAX,
+        givers: Seats::default(),
+        adoptions: JoinSet::new(),
+        adopted: Vec::new(),
+    };
     let mut failing_since = None;
     loop {
         while let Some(Some(adopted)) = follower.adoptions.join_next().now_or_never() {
             follower.adopted.extend(adopted?);
         }
+        follower.express.as_mut().map_or(Ok(()), Express::check)?;
         let Some((reading, changes)) = follower.read().transpose()? else { return Ok(()) };
         let outcome = follower.turn(reading, changes).await;
         let failing_for = outcome.is_err().then(|| failing_since.map(|since: Instant| since.elapsed()));
@@ -86,7 +98,7 @@ struct ReceiptLost;
 impl Follower {
     /// `None` once the seat is lost.
     fn read(&mut self) -> Option<Result<(Reading, u64)>> {
-        let Stay { context, seat, books, .. } = &*self.stay;
+        let Lane { context, seat, books, .. } = &*self.stay.main;
         let (known_view, position) = {
             let books = books.lock();
             (books.view, books.receipts_position)
@@ -102,6 +114,7 @@ impl Follower {
             let givers_ns = self.givers.iter().filter_map(|giver| Some(state.roster.standing(giver)?.linked_ns)).min();
             let workers = || state.roster.workers().map(|(seat, worker)| (seat, worker.clone())).collect();
             let owned = state.groups.iter().filter(|(_, holding)| holding.owner == *seat);
+            let (slice, express) = (state.slice(), self.express.as_ref().and_then(|express| express.lane.slice));
             let reading = state.feed.since(from).context("the feed has moved on").map(|entries| Reading {
                 view: (view.number != known_view).then(|| (view.clone(), workers(), state.roster.view_position())),
                 owned: (changes != self.changes).then(|| owned.map(|(group, it)| (group, it.clone())).collect()),
@@ -109,7 +122,9 @@ impl Follower {
                 end: state.feed.end(),
                 now: state.now(),
                 linked_ns: state.roster.linked_ns(),
-                fleet_median_ns: state.roster.shipped_median_ns(),
+                slice,
+                express_view: (slice.is_some() && slice != express)
+                    .then(|| (view.clone(), workers(), state.feed.end())),
                 givers_ns,
             });
             Some(reading.map(|reading| (reading, changes)))
@@ -118,36 +133,70 @@ impl Follower {
 
     /// Each part either finishes or changes nothing, so a failed turn is simply taken again.
     async fn turn(&mut self, reading: Reading, changes: u64) -> Result<()> {
-        let stay = self.stay.clone();
+        let main = self.stay.main.clone();
         if let Some(owned) = &reading.owned {
-            self.match_groups(owned, reading.linked_ns);
+            self.match_groups(owned);
             self.changes = changes;
         }
+        self.note_inheritance(&reading);
         self.take_packs(&reading).await?;
         if let Some((view, workers, position)) = &reading.view {
             // Every seat repairs from the same receipts, so both sides of a call agree on whether it is sealed.
             self.take_receipts(&reading, *position).await?;
-            let mut books = stay.books.lock();
+            let mut books = main.books.lock();
             (books.view, books.seats) = (view.number, view.seats);
-            stay.tell_assembler(Input::View(view.clone(), workers.clone()));
+            main.tell_assembler(Input::View(view.clone(), workers.clone()));
             tracing::info!(view = view.number, workers = workers.len(), hosts = books.hosts.len(), "new view");
-            stay.link_now.notify_one();
+            main.link_now.notify_one();
         }
-        let receipts_end = if self.adopted.is_empty() { self.end_of_sections_at_hand(&reading) } else { reading.end };
+        let changes_lanes = reading.slice != self.express.as_ref().and_then(|express| express.lane.slice);
+        let needs_all = changes_lanes || !self.adopted.is_empty();
+        let receipts_end = if needs_all { reading.end } else { self.end_of_sections_at_hand(&reading) };
         self.take_receipts(&reading, receipts_end).await?;
         while let Some((adopted, readers)) = self.adopted.last_mut() {
-            adopted.catch_up(&stay.context, &reading.entries, readers).await?;
-            self.adopt();
+            adopted.catch_up(&main.context, &reading.entries, readers).await?;
+            self.adopt(reading.now);
         }
-        let mut books = stay.books.lock();
-        let is_loading = books.loading.values().any(|loading| !loading.is_stuck);
-        books.inherited_ns = reading.givers_ns.into_iter().chain(books.inherited_ns.filter(|_| is_loading)).min();
-        stay.horizon.lock().advance(&books, reading.now, reading.fleet_median_ns);
+        if changes_lanes {
+            self.change_lanes(reading).await;
+        }
         Ok(())
     }
 
-    fn match_groups(&mut self, owned: &[(Group, Holding)], linked_ns: i64) {
-        let mut books = self.stay.books.lock();
+    fn note_inheritance(&self, reading: &Reading) {
+        let mut books = self.stay.main.books.lock();
+        let is_loading = books.loading.values().any(|loading| !loading.is_stuck);
+        books.inherited_ns = reading.givers_ns.into_iter().chain(books.inherited_ns.filter(|_| is_loading)).min();
+    }
+
+    /// One slice follows another at once, so that the main lane takes none of the batches that they share.
+    async fn change_lanes(&mut self, reading: Reading) {
+        let main = &self.stay.main;
+        let next = match reading.slice.zip(reading.express_view) {
+            // The ways to the other seats are opened as the main assembler enters the view.
+            Some((_, (view, ..))) if main.assembled.lock().view != view.number => return,
+            Some((slice, (view, peers, _))) => Some(Express::start(
+                main,
+                slice,
+                main.with_assembler(move |it| it.fork(slice.from_ns)).await,
+                view,
+                peers,
+            )),
+            None => None,
+        };
+        let books = &mut *main.books.lock();
+        *self.stay.express.lock() = next.as_ref().map(|express| express.lane.clone());
+        if let Some(ended) = std::mem::replace(&mut self.express, next) {
+            main.context.exchange.close_channel(ended.lane.channel());
+            ended.give_back(books);
+        }
+        self.express.iter_mut().for_each(|express| express.borrow(books, reading.now));
+        tracing::debug!(slice = ?reading.slice, "the express lane has changed");
+        main.link_now.notify_one();
+    }
+
+    fn match_groups(&mut self, owned: &[(Group, Holding)]) {
+        let mut books = self.stay.main.books.lock();
         let holding = |group| owned.binary_search_by_key(&group, |&(group, _)| group).ok().map(|at| &owned[at].1);
         books.keep_only(|group, tenure| holding(group).is_some_and(|holding| holding.tenure == tenure));
         books.leaving = owned.iter().filter(|(_, holding)| holding.heir.is_some()).map(|&(group, _)| group).collect();
@@ -156,30 +205,33 @@ impl Follower {
             books
                 .loading
                 .extend(groups.iter().map(|&(group, tenure)| (group, Loading { tenure, ..Loading::default() })));
-            self.adoptions.spawn(reqpath_platform::owned(load_patiently(self.stay.clone(), groups)));
-            self.stay.horizon.lock().fall_back_to(linked_ns);
+            self.adoptions.spawn(reqpath_platform::owned(load_patiently(self.stay.main.clone(), groups)));
         }
-        self.stay.link_now.notify_one();
+        self.stay.main.link_now.notify_one();
     }
 
-    async fn take_packs(&self, reading: &Reading) -> Result<()> {
-        let Stay { context, seat, books, .. } = &*self.stay;
+    async fn take_packs(&mut self, reading: &Reading) -> Result<()> {
+        let Lane { context, seat, books, .. } = &*self.stay.main;
         let unread = between(&reading.entries, books.lock().packs_position, reading.end);
         let packs = read_packs(context, unread, &[*seat]).await?;
-        let (has_news, horizon_ns) = (!packs.is_empty(), self.stay.horizon.lock().linked_ns.max(reading.linked_ns));
-        books.lock().take_packs_with(context, packs, reading.end, horizon_ns);
+        let (has_news, horizon_ns) = (!packs.is_empty(), self.stay.main.flow.lock().horizon_ns.max(reading.linked_ns));
+        let books = &mut *books.lock();
+        books.take_packs_with(context, packs, reading.end, horizon_ns);
+        context.served.lock().add(&std::mem::take(&mut books.served));
+        self.stay.main.flow.lock().read_at = reading.now;
+        self.express.iter_mut().for_each(|express| express.borrow(books, reading.now));
         if has_news {
-            self.stay.link_now.notify_one();
+            self.stay.main.link_now.notify_one();
         }
         Ok(())
     }
 
     fn end_of_sections_at_hand(&self, reading: &Reading) -> u64 {
-        let unread = between(&reading.entries, self.stay.books.lock().receipts_position, reading.end);
+        let unread = between(&reading.entries, self.stay.main.books.lock().receipts_position, reading.end);
         let is_awaited = |entry: &&Arc<FeedEntry>| match entry.item {
             FeedItem::Receipt { blob, .. } => {
                 reading.now.uptime_ns - entry.at.uptime_ns < SECTION_WAIT_NS
-                    && self.stay.context.exchange.section(blob).is_none()
+                    && self.stay.main.context.exchange.section(blob).is_none()
             }
             _ => false,
         };
@@ -187,7 +239,7 @@ impl Follower {
     }
 
     async fn take_receipts(&self, reading: &Reading, end: u64) -> Result<()> {
-        let Stay { context, seat, books, .. } = &*self.stay;
+        let Lane { context, seat, books, .. } = &*self.stay.main;
         let start = books.lock().receipts_position;
         let unread = between(&reading.entries, start, end);
         let receipts = read_receipts(context, unread, &[*seat], |blob| context.exchange.section(blob)).await?;
@@ -198,23 +250,25 @@ impl Follower {
         if !receipts.is_empty() {
             context.exchange.forget_sections(receipts.iter().filter_map(|receipt| Some(receipt.entry.item.head()?.0)));
             let sealed = receipts.into_iter().flat_map(|receipt| receipt.content).flatten().collect();
-            self.stay.tell_assembler(Input::Sealed(sealed));
+            self.express.iter().for_each(|express| express.note_sealed(&sealed));
+            self.stay.main.tell_assembler(Input::Sealed(sealed));
         }
         Ok(())
     }
 
-    fn adopt(&mut self) {
+    fn adopt(&mut self, read_at: Moment) {
         let Some((mut adopted, _)) = self.adopted.pop() else { return };
-        let mut books = self.stay.books.lock();
+        let mut books = self.stay.main.books.lock();
         adopted.keep_only(|group, tenure| books.loading.get(&group).is_some_and(|loading| loading.tenure == tenure));
         let pending: u64 = adopted.hosts.values().map(|book| book.pending()).sum();
         let lent = adopted.hosts.values().flat_map(|book| &book.loans).map(|loan| loan.ordinals.len() as u64);
-        self.stay.context.relinked_spans.fetch_add(pending.saturating_sub(lent.sum()), Relaxed);
+        self.stay.main.context.relinked_spans.fetch_add(pending.saturating_sub(lent.sum()), Relaxed);
         tracing::debug!(hosts = adopted.hosts.len(), pending, "took over");
-        let shipped_ns = self.stay.horizon.lock().shipped_ns;
-        adopted.hosts.values_mut().for_each(|book| book.take_over(shipped_ns));
+        let horizon_ns = self.stay.main.flow.lock().horizon_ns;
+        adopted.hosts.values_mut().for_each(|book| book.take_over(horizon_ns));
         books.adopt(adopted);
-        self.stay.link_now.notify_one();
+        self.express.iter_mut().for_each(|express| express.borrow(&mut books, read_at));
+        self.stay.main.link_now.notify_one();
     }
 }
 
@@ -224,8 +278,8 @@ fn between(entries: &[Arc<FeedEntry>], start: u64, end: u64) -> &[Arc<FeedEntry>
 }
 
 /// Gives the books of those groups that are still this seat's, each with the seats that the feed addresses them to.
-async fn load_patiently(stay: Arc<Stay>, groups: Vec<(Group, u64)>) -> Vec<(Books, Vec<Seat>)> {
-    let (context, began) = (&stay.context, Instant::now());
+async fn load_patiently(main: Arc<Lane>, groups: Vec<(Group, u64)>) -> Vec<(Books, Vec<Seat>)> {
+    let (context, began) = (&main.context, Instant::now());
     loop {
         let resumes = context.catalog.read(|state| {
             let kept = groups.iter().filter(|&&(group, tenure)| state.groups.get(group).tenure == tenure);
@@ -234,15 +288,15 @@ async fn load_patiently(stay: Arc<Stay>, groups: Vec<(Group, u64)>) -> Vec<(Book
         let loads = resumes.iter().map(async |(resume, groups)| {
             let books = load(context, resume, groups).await?;
             for lore in fetch_all(context, books.lore.as_slice()).await?.into_iter().flatten() {
-                context.with_assembler(move |assembler| assembler.take_lore(&lore)).await;
+                main.with_assembler(move |assembler| assembler.take_lore(&lore)).await;
             }
             anyhow::Ok((books, resume.readers.clone()))
         });
         match futures::future::try_join_all(loads).await {
             Ok(loaded) => return loaded,
-            Err(cause) if began.elapsed() > stay.stuck_after() / 2 => {
-                let is_overdue = began.elapsed() > stay.stuck_after();
-                let mut books = stay.books.lock();
+            Err(cause) if began.elapsed() > main.stuck_after() / 2 => {
+                let is_overdue = began.elapsed() > main.stuck_after();
+                let mut books = main.books.lock();
                 for (group, _) in &groups {
                     let Some(loading) = books.loading.get_mut(group).filter(|it| !it.is_stuck) else { continue };
                     (loading.is_stuck, loading.is_failing) = (is_overdue && loading.is_failing, true);

@@ -14,9 +14,11 @@ mod assemble_stage;
 mod books;
 mod checkpoint_stage;
 mod exchange;
+mod express;
 mod fetch;
 mod follow;
-mod horizon;
+mod lag;
+mod lane;
 mod linking;
 mod ordinals;
 mod pulse;
@@ -36,11 +38,13 @@ use reqpath_assemble::Assembler;
 use reqpath_blobs::Blobs;
 use reqpath_catalog::Catalog;
 use reqpath_platform::{NodeId, Platform, Service, owned};
+use reqpath_records::ServedByService;
 use reqpath_segments::SegmentCodec;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::exchange::Exchange;
+use crate::lane::{Lane, SharedAssembler};
 use crate::linking::SharedLibrary;
 pub use crate::reports::Reports;
 pub use crate::status::Accounts;
@@ -60,7 +64,7 @@ struct Context {
     incarnation: AtomicU64,
     exchange: Arc<Exchange>,
     /// What it has learned of the fleet outlasts a stay.
-    assembler: Arc<tokio::sync::Mutex<Assembler>>,
+    assembler: SharedAssembler,
     library: SharedLibrary,
     stay: Mutex<Option<Arc<Stay>>>,
     busy: Busy,
@@ -68,6 +72,7 @@ struct Context {
     pulse_now: Notify,
     relinked_spans: AtomicU64,
     resent_letters: AtomicU64,
+    served: Mutex<ServedByService>,
 }
 
 #[derive(Default)]
@@ -76,8 +81,6 @@ struct Busy {
     linking: Stopwatch,
     assembling: Stopwatch,
     encoding: Stopwatch,
-    /// Mostly waiting for the disks and the network.
-    committing: Stopwatch,
 }
 
 impl Pipeline {
@@ -102,6 +105,7 @@ impl Pipeline {
             pulse_now: Notify::new(),
             relinked_spans: AtomicU64::default(),
             resent_letters: AtomicU64::default(),
+            served: Mutex::default(),
             platform,
             catalog,
             blobs,
@@ -121,13 +125,21 @@ impl Pipeline {
 
     /// Spans waiting in the assembler, and in traces that wait for their commit.
     pub fn held_spans(&self) -> (u64, u64) {
-        self.0.stay().map_or((0, 0), |stay| (stay.assembled.lock().held_spans, stay.sealing.spans() as u64))
+        let lanes = self.0.stay().into_iter().flat_map(|stay| stay.lanes());
+        lanes.fold((0, 0), |sums, lane| {
+            (sums.0 + lane.assembled.lock().held_spans, sums.1 + lane.sealing.spans() as u64)
+        })
     }
 
     /// Since the process began: the spans that it took over unsealed with their hosts, and the stubs and fragments
     /// that it sent again.
     pub fn redone(&self) -> [u64; 2] {
         [&self.0.relinked_spans, &self.0.resent_letters].map(|count| count.load(Relaxed))
+    }
+
+    /// Since the process began, on the hosts that it owned when their batches were stored. Repeats are left out.
+    pub fn served(&self) -> ServedByService {
+        self.0.served.lock().clone()
     }
 
     /// The wall time spent so far in linking, as a mean over the cores, in assembling and in encoding segments.
@@ -149,9 +161,8 @@ impl Context {
         self.platform.machine.cores()
     }
 
-    async fn with_assembler<T: Send + 'static>(&self, work: impl FnOnce(&mut Assembler) -> T + Send + 'static) -> T {
-        let mut assembler = self.assembler.clone().lock_owned().await;
-        self.busy.assembling.time(self.platform.compute(move || work(&mut assembler))).await
+    fn main_lane(&self) -> Option<Arc<Lane>> {
+        self.stay().map(|stay| stay.main.clone())
     }
 
     fn busy_times(&self) -> [Duration; 3] {

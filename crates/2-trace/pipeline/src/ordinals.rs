@@ -41,6 +41,15 @@ impl Ordinals {
         }
     }
 
+    /// Adds the other set's members in the range, and perhaps a few of those beside it.
+    pub fn add_from(&mut self, other: &Ordinals, ordinals: Range<u64>) {
+        for word in (ordinals.start / 64).max(self.first_word)..ordinals.end.min(other.end()).div_ceil(64) {
+            let index = (word - self.first_word) as usize;
+            self.gaps.resize(self.gaps.len().max(index + 1), u64::MAX);
+            self.gaps[index] &= other.gaps_in(word);
+        }
+    }
+
     #[inline]
     pub fn contains(&self, ordinal: u64) -> bool {
         self.gaps_in(ordinal / 64) >> (ordinal % 64) & 1 == 0

@@ -5,32 +5,31 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use reqpath_blobs::BUCKET;
-use reqpath_catalog::{Command, Join, PULSE_INTERVAL, ProposeError, Pulse, Rejection, Standing};
+use reqpath_catalog::{Command, Join, LEVEL, PULSE_INTERVAL, ProposeError, Pulse, Rejection, Standing};
 use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
 use tokio::time::Instant;
 
 use crate::Context;
 use crate::exchange::Exchange;
-use crate::stay::Assembled;
+use crate::lane::Assembled;
+use crate::stay::Stay;
 
 const PROBE_LIMIT: Duration = Duration::from_millis(400);
 /// Copies of packs go before fragments, so on full links a long lead of the agents would starve the sealing.
 const CONGESTED_LEAD_NS: i64 = 3 * SECOND_NS;
-/// Any seat's hosts feed a seat's traces, so while one is swamped all agents are held to this lead.
-const SWAMPED_LEAD_NS: i64 = 2 * SECOND_NS;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 
-/// The share of the last window in which the busiest stage was computing, or writing what it had sealed.
+/// The share of the last window in which the busiest stage was computing.
 struct Load {
     since: Instant,
-    busy_times: [Duration; 4],
+    busy_times: [Duration; 3],
     percent: u8,
 }
 
 impl Load {
     fn measure(&mut self, context: &Context) -> u8 {
-        let (window, busy_times) = (self.since.elapsed(), busy_times(context));
+        let (window, busy_times) = (self.since.elapsed(), context.busy_times());
         if window >= LOAD_WINDOW {
             let busiest = busy_times.iter().zip(self.busy_times).map(|(&now, before)| now - before).max();
             let percent = (100.0 * busiest.unwrap_or_default().div_duration_f64(window)) as u8;
@@ -40,13 +39,8 @@ impl Load {
     }
 }
 
-fn busy_times(context: &Context) -> [Duration; 4] {
-    let [linking, assembling, encoding] = context.busy_times();
-    [linking, assembling, encoding, context.busy.committing.total()]
-}
-
 pub(crate) async fn run(context: Arc<Context>, address: String, url: String) {
-    let mut load = Load { since: Instant::now(), busy_times: busy_times(&context), percent: 0 };
+    let mut load = Load { since: Instant::now(), busy_times: context.busy_times(), percent: 0 };
     loop {
         let (node, incarnation, stay) = (context.node, context.incarnation(), context.stay());
         let mut cannot_reach = if stay.is_some() { context.exchange.cannot_reach() } else { probe(&context).await };
@@ -58,25 +52,13 @@ pub(crate) async fn run(context: Arc<Context>, address: String, url: String) {
             applied_index: applied.index,
             applied_ns: applied.time_ns,
             cannot_reach,
-            work: stay.map(|stay| {
-                let Assembled { view, linked_ns, slowest_ns, .. } = *stay.assembled.lock();
-                let fronts_ns = stay.assembled.lock().fronts_ns.clone();
-                Standing {
-                    seat: stay.seat,
-                    linked_ns,
-                    view,
-                    fronts_ns,
-                    out_of_reach: stay.out_of_reach.lock().clone(),
-                    shipped: stay.horizon.lock().median,
-                    busy_percent: load.measure(&context),
-                    throttled: stay.throttled.lock().clone(),
-                    swamped_until_ns: stay.sealing.is_swamped().then_some(slowest_ns + SWAMPED_LEAD_NS),
-                    takes_until_ns: context.exchange.is_congested().then_some(slowest_ns + CONGESTED_LEAD_NS),
-                }
-            }),
+            work: stay.map(|stay| standing(&stay, load.measure(&context))),
         };
         let outcome = context.catalog.propose(Command::Pulse(pulse)).await;
-        if matches!(outcome, Err(ProposeError::Rejected(Rejection::UnknownNode))) {
+        // The controller must not take it for a node of the release that it ran before.
+        let is_mistaken =
+            context.catalog.read(|state| state.settings.profile(node).is_some_and(|it| it.level != LEVEL));
+        if matches!(outcome, Err(ProposeError::Rejected(Rejection::UnknownNode))) && !is_mistaken {
             let (address, url, cores) = (address.clone(), url.clone(), context.cores() as u32);
             // If this fails, the next pulse is turned away too.
             let _ = context
@@ -85,6 +67,24 @@ pub(crate) async fn run(context: Arc<Context>, address: String, url: String) {
                 .await;
         }
         let _ = tokio::time::timeout(PULSE_INTERVAL, context.pulse_now.notified()).await;
+    }
+}
+
+fn standing(Stay { main, express }: &Stay, busy_percent: u8) -> Standing {
+    let Assembled { view, horizon_ns, slowest_ns, .. } = *main.assembled.lock();
+    let express = express.lock().as_ref().map(|lane| (lane.channel(), lane.flow.lock().pacing.clone()));
+    let (takes_until_ns, flow) =
+        (main.context.exchange.is_congested().then_some(slowest_ns + CONGESTED_LEAD_NS), main.flow.lock());
+    let (throttled, pacing) = (flow.throttled.clone(), flow.pacing.clone());
+    Standing {
+        seat: main.seat,
+        linked_ns: horizon_ns,
+        view,
+        busy_percent,
+        throttled,
+        takes_until_ns,
+        main: pacing,
+        express,
     }
 }
 

@@ -63,12 +63,12 @@ impl Pipeline {
     /// As of each host's last step.
     pub fn instance_reports(&self) -> Reports<InstanceReport> {
         let now = self.0.catalog.read(|state| state.now());
-        self.0.stay().map(|stay| stay.books.lock().instance_reports(now)).unwrap_or_default()
+        self.0.main_lane().map(|main| main.books.lock().instance_reports(now)).unwrap_or_default()
     }
 
     /// Of one host's instances, with their plans. Waits for the end of its step, if it is in one.
     pub async fn plans(&self, host: Name) -> Reports<InstanceReport> {
-        let (Some(stay), began) = (self.0.stay(), Instant::now()) else { return Reports::default() };
+        let (Some(main), began) = (self.0.main_lane(), Instant::now()) else { return Reports::default() };
         loop {
             let answer = |books: &Books| {
                 let book = books.hosts.get(&host);
@@ -77,7 +77,7 @@ impl Pipeline {
                 let items = book.map_or(Some(Vec::new()), |book| book.work.plans()).or_else(without_plans);
                 items.map(|items| Reports { groups, items })
             };
-            match answer(&stay.books.lock()) {
+            match answer(&main.books.lock()) {
                 None if began.elapsed() <= PLANS_WAIT => {}
                 reports => return reports.unwrap_or_default(),
             }
@@ -87,11 +87,11 @@ impl Pipeline {
 
     /// Of every host that this node's assembler knows, whoever owns it.
     pub async fn clock_reports(&self) -> Reports<ClockReport> {
-        let (Some(stay), now) = (self.0.stay(), self.0.catalog.read(|state| state.now())) else {
+        let (Some(main), now) = (self.0.main_lane(), self.0.catalog.read(|state| state.now())) else {
             return Reports::default();
         };
         let (mut groups, hosts) = {
-            let books = stay.books.lock();
+            let books = main.books.lock();
             let present = books.hosts.iter().filter(|(_, book)| book.is_present(now) && book.watermark_ns != 0);
             (BTreeSet::from_iter(books.groups.keys().copied()), Vec::from_iter(present.map(|(&host, _)| host)))
         };
@@ -100,6 +100,6 @@ impl Pipeline {
             unheard.for_each(|host| _ = groups.remove(&Group::of(host)));
             Reports { groups, items: assembler.clock_reports() }
         };
-        self.0.with_assembler(report).await
+        main.with_assembler(report).await
     }
 }

@@ -3,7 +3,6 @@
 //! A commit is tried until it succeeds. If a seat is lost meanwhile, the traces that draw on it are taken out first:
 //! their spans on that seat are linked again, perhaps differently, and the rest are gathered again.
 
-mod inflow;
 mod lot_size;
 
 use std::collections::VecDeque;
@@ -17,14 +16,14 @@ use rayon::prelude::*;
 use reqpath_assemble::Origin;
 use reqpath_blobs::NewBlob;
 use reqpath_catalog::{Command, ProposeError, Rejection, Seal, State};
-use reqpath_records::{FINAL_WITHIN_NS, Seats, Trace, TraceId};
+use reqpath_records::{Seats, Trace, TraceId};
 use reqpath_segments::{EncodedSegment, SegmentCodec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::inflow::Inflow;
 use self::lot_size::{LOT_SPANS_MAX, LotSize};
 use crate::assemble_stage::Input;
+use crate::lane::Lane;
 use crate::receipt::Receipt;
 use crate::stay::Stay;
 
@@ -36,10 +35,10 @@ const SEAL_INTERVAL_PER_SEAT: Duration = Duration::from_millis(5);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// A larger lot becomes several segments, so that it is encoded on several cores.
 const TASK_SPANS_MAX: usize = 250_000;
-/// Past either of these the linkers stop feeding the assembler.
+/// Past any of these the linkers stop feeding the assembler.
 const QUEUED_SPANS_MAX: usize = 2 * LOT_SPANS_MAX;
 const QUEUED_FOR_MAX: Duration = Duration::from_secs(3);
-const SWAMPED_AFTER: Duration = Duration::from_millis(500);
+const OVER_A_LOT_QUEUED_FOR_MAX: Duration = Duration::from_secs(1);
 
 /// Traces between the assembler and their commit.
 #[derive(Default)]
@@ -51,7 +50,6 @@ struct Queued {
     spans: usize,
     added: VecDeque<Added>,
     lot_size: LotSize,
-    inflow: Inflow,
 }
 
 /// The traces of one step of the assembler.
@@ -80,16 +78,11 @@ impl Queued {
     fn waited(&self) -> Duration {
         self.added.front().map_or(Duration::ZERO, |added| added.at.elapsed())
     }
-
-    fn is_swamped(&self, after: Duration) -> bool {
-        self.waited() > after && self.spans > self.lot_size.spans && self.inflow.is_burst()
-    }
 }
 
 impl SealQueue {
     pub fn push(&self, traces: Vec<Trace>, origins: Vec<Origin>, horizon_ns: i64) {
-        let (mut queued, spans) = (self.0.lock(), traces.iter().map(|trace| trace.spans.len()).sum());
-        queued.inflow.note(spans, Instant::now());
+        let (mut queued, spans) = (self.0.lock(), traces.iter().map(|trace| trace.spans.len()).sum::<usize>());
         if !traces.is_empty() {
             queued.spans += spans;
             queued.added.push_back(Added { at: Instant::now(), horizon_ns, traces_left: traces.len() });
@@ -109,12 +102,8 @@ impl SealQueue {
 
     pub fn is_backed_up(&self) -> bool {
         let queued = self.0.lock();
-        queued.spans > QUEUED_SPANS_MAX || queued.waited() > QUEUED_FOR_MAX || queued.is_swamped(2 * SWAMPED_AFTER)
-    }
-
-    /// Whether a burst brings it more than it can write.
-    pub fn is_swamped(&self) -> bool {
-        self.0.lock().is_swamped(SWAMPED_AFTER)
+        let wait_max = if queued.spans > queued.lot_size.spans { OVER_A_LOT_QUEUED_FOR_MAX } else { QUEUED_FOR_MAX };
+        queued.spans > QUEUED_SPANS_MAX || queued.waited() > wait_max
     }
 
     fn take(&self) -> Option<Lot> {
@@ -135,46 +124,44 @@ impl SealQueue {
     }
 }
 
-/// Encodes one lot while the one before is being written and committed.
+/// Encodes one lot while the one before is being written and committed. The lanes take turns, since a seat numbers its seals.
 pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
-    let (encoded, mut waiting) = mpsc::channel(1);
+    let (context, (encoded, mut waiting)) = (&stay.main.context, mpsc::channel(1));
     let encoding = async {
-        while let Ok(slot) = encoded.reserve().await {
-            let next_seal = Instant::now() + stay.context.catalog.read(seal_interval);
-            if let Some(mut lot) = stay.sealing.take() {
-                lot.mark_doubted(&stay);
-                slot.send(encode(&stay, lot).await);
+        loop {
+            let next_seal = Instant::now() + context.catalog.read(seal_interval);
+            for lane in stay.lanes() {
+                let Ok(slot) = encoded.reserve().await else { return Ok(()) };
+                if let Some(mut lot) = lane.sealing.take() {
+                    lot.mark_doubted(&stay.main);
+                    slot.send((encode(&lane, lot).await, lane));
+                }
             }
             sleep_until(next_seal).await;
         }
-        Ok(())
     };
     let committing = async {
         let mut number = 0;
-        while let Some(lot) = waiting.recv().await {
-            number += u64::from(stay.context.busy.committing.time(commit(&stay, lot, number)).await?);
+        while let Some((lot, lane)) = waiting.recv().await {
+            number += u64::from(commit(&lane, lot, number).await?);
         }
         Ok(())
     };
     try_join(encoding, committing).await.map(drop)
 }
 
-/// Traces that are late anyway gain nothing from many small commits.
 fn seal_interval(state: &State) -> Duration {
-    if state.now().time_ns - state.roster.linked_ns() > FINAL_WITHIN_NS {
-        return SEAL_INTERVAL_MAX;
-    }
     (SEAL_INTERVAL_PER_SEAT * state.roster.seated().count() as u32).clamp(SEAL_INTERVAL_MIN, SEAL_INTERVAL_MAX)
 }
 
 /// For the seats and the clocks as they are now.
-async fn encode(stay: &Stay, mut lot: Lot) -> EncodedLot {
-    let context = &stay.context;
+async fn encode(lane: &Lane, mut lot: Lot) -> EncodedLot {
+    let context = &lane.context;
     let (seats, ahead_ns) = (context.catalog.read(|state| state.roster.view().seats), context.catalog.ahead_ns());
     if !lot.draws_only_on(&seats) {
         let (kept, lost) = std::iter::zip(lot.traces, lot.origins).partition(|(_, it)| it.sources.is_within(&seats));
         let (kept, lost): (Vec<_>, Vec<_>) = (kept, lost);
-        stay.tell_assembler(Input::GatherAgain(lost.into_iter().map(|(_, origin)| origin).collect()));
+        lane.tell_assembler(Input::GatherAgain(lost.into_iter().map(|(_, origin)| origin).collect()));
         (lot.traces, lot.origins) = kept.into_iter().unzip();
     }
     let codec = context.codec;
@@ -187,8 +174,8 @@ impl Lot {
     }
 
     /// A part that was split off a tree goes by the tree's root, which is of a host that this seat links.
-    fn mark_doubted(&mut self, stay: &Stay) {
-        let (books, mut is_doubted) = (stay.books.lock(), false);
+    fn mark_doubted(&mut self, lane: &Lane) {
+        let (books, mut is_doubted) = (lane.books.lock(), false);
         for (index, trace) in self.traces.iter_mut().enumerate() {
             if index == 0 || self.origins[index] != self.origins[index - 1] {
                 is_doubted = books.doubts(&trace.root().span);
@@ -224,14 +211,17 @@ fn move_to_wall_time(trace: &mut Trace, ahead_ns: i64) {
 }
 
 /// Returns whether anything was left to commit. Only a definite refusal leads to another lot under the same number.
-async fn commit(stay: &Stay, mut encoded: EncodedLot, number: u64) -> Result<bool> {
-    let (context, began, mut written) = (&stay.context, Instant::now(), None);
+async fn commit(lane: &Lane, mut encoded: EncodedLot, number: u64) -> Result<bool> {
+    let (context, began, mut written) = (&lane.context, Instant::now(), None);
     loop {
         let (epoch, seats, readers) = context
             .catalog
             .read(|state| (state.groups.epoch(), state.roster.view().seats, encoded.receipt.address(&state.groups)));
+        if lane.slice.is_some_and(|slice| slice.epoch != epoch) {
+            return Ok(false);
+        }
         if !encoded.lot.draws_only_on(&seats) || encoded.lot.ahead_ns != context.catalog.ahead_ns() {
-            (encoded, written) = (encode(stay, encoded.lot).await, None);
+            (encoded, written) = (encode(lane, encoded.lot).await, None);
             continue;
         }
         if encoded.segments.is_empty() {
@@ -245,10 +235,10 @@ async fn commit(stay: &Stay, mut encoded: EncodedLot, number: u64) -> Result<boo
         let write = || try_join(write_segments(), context.blobs.put(vec![receipt.bytes.clone()]));
         let writing = Instant::now();
         let (blobs, receipt_blob) = persist(write).await;
-        stay.sealing.0.lock().lot_size.note(encoded.receipt.spans as usize, writing.elapsed());
+        lane.sealing.0.lock().lot_size.note(encoded.receipt.spans as usize, writing.elapsed());
         context.exchange.post_sections(receipt_blob.id, |seat| receipt.section(seat));
         let segments = blobs.iter().cloned().zip(encoded.segments.iter().map(|segment| segment.summary)).collect();
-        let (seat, spans, head) = (stay.seat, encoded.receipt.spans, receipt.head);
+        let (seat, spans, head) = (lane.seat, encoded.receipt.spans, receipt.head);
         let seal = Command::Seal(Seal { seat, epoch, number, segments, spans, receipt: receipt_blob, head });
         let propose = async || match context.catalog.propose(seal.clone()).await {
             Ok(_) => Ok(None),

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use reqpath_blobs::Registry;
-use reqpath_catalog::{DraftStatus, Group, HostAccount, Intake, Worker, add_intake};
-use reqpath_records::MILLISECOND_NS;
+use reqpath_catalog::{DraftStatus, Group, HostAccount, Intake, Lag, Worker, add_intake};
 use reqpath_records::status::{Ledger, Status, StorageStatus};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Pipeline;
-use crate::books::{Book, Books, Stored, load_accounts, resumes};
+use crate::books::{Books, load_accounts, resumes};
 
 /// An owner that pulses is waited for this long, since working out its books here would only add to its trouble.
 const ANSWER_LIMIT: Duration = Duration::from_secs(4);
@@ -22,9 +21,6 @@ const WHOLE_WAIT: Duration = Duration::from_secs(2);
 const RECEIPTS_WAIT: Duration = Duration::from_millis(200);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// The spans of a batch that came this far behind the horizon may miss their deadlines, and then wait for new ones while
-/// the horizon is up to date. It is more than the 5 s by which the agents of a healthy fleet may be late.
-const BELATED_NS_MIN: i64 = 6500 * MILLISECOND_NS;
 
 /// Of some groups of hosts, as of at least a given position in the feed.
 #[derive(Default, Serialize, Deserialize)]
@@ -35,11 +31,11 @@ pub struct Accounts {
     /// At least this many of their spans were pending at that position.
     were_pending: u64,
     #[serde(default)]
-    backlog_since_ns: Option<i64>,
+    lag: Lag,
 }
 
 impl Accounts {
-    fn of(books: &Books, position: u64) -> Self {
+    fn of(books: &Books, position: u64, now_ns: i64) -> Self {
         let mut forgotten = Ledger::default();
         books.groups.values().for_each(|kept| add_intake(&mut forgotten, &kept.forgotten));
         let hosts = books.hosts.iter().map(|(&host, book)| HostAccount {
@@ -55,24 +51,16 @@ impl Accounts {
         let pending: u64 = books.hosts.values().map(|book| book.pending()).sum();
         // Books that lack receipts take sealed spans for pending.
         let were_pending = if books.receipts_position >= position { pending + books.sealed_since(position) } else { 0 };
-        let backlog_since_ns =
-            books.hosts.values().flat_map(|book| [book.backlog_since_ns(), belated_since_ns(book)]).flatten().min();
+        let lag = books.hosts.values().map(|book| book.lag(now_ns)).fold(Lag::default(), Lag::max);
         let groups = books.groups.keys().copied().collect();
-        Accounts { groups, hosts: hosts.collect(), forgotten, were_pending, backlog_since_ns }
+        Accounts { groups, hosts: hosts.collect(), forgotten, were_pending, lag }
     }
-}
-
-/// When the oldest batch was cut that is not yet wholly in traces, and came too late without being overdue.
-fn belated_since_ns(book: &Book) -> Option<i64> {
-    let is_belated = |batch: &Stored| batch.due_ns.saturating_sub(batch.cut_ns) > BELATED_NS_MIN && !batch.is_overdue();
-    let is_pending = |batch: &Stored| book.sealed.missing(batch.ordinals.clone()).next().is_some();
-    book.batches().find(|batch| is_belated(batch) && is_pending(batch)).map(|batch| batch.cut_ns)
 }
 
 impl Pipeline {
     /// Of the hosts that this node owns. Empty if it cannot read the feed up to `position` in good time.
     pub async fn accounts(&self, position: u64) -> Accounts {
-        let (Some(stay), began) = (self.0.stay(), Instant::now()) else { return Accounts::default() };
+        let (Some(main), began) = (self.0.main_lane(), Instant::now()) else { return Accounts::default() };
         loop {
             let is_patient = began.elapsed() < BLOB_WAIT;
             let is_done = |books: &Books| {
@@ -80,8 +68,10 @@ impl Pipeline {
                 let has_receipts = books.receipts_position >= position || began.elapsed() > RECEIPTS_WAIT;
                 books.packs_position >= position && has_receipts && !is_loading
             };
-            if let Some(books) = Some(stay.books.lock()).filter(|books| is_done(books)) {
-                return Accounts::of(&books, position);
+            if let Some(books) = Some(main.books.lock()).filter(|books| is_done(books)) {
+                let now_ns = self.0.catalog.now_ns();
+                let accounts = Accounts::of(&books, position, now_ns);
+                return Accounts { lag: accounts.lag.max(main.lag(now_ns)), ..accounts };
             }
             if began.elapsed() > ANSWER_LIMIT || !is_patient && self.has_blobs_out_of_reach() {
                 return Accounts::default();
@@ -144,7 +134,7 @@ impl Pipeline {
                 accounts.groups.iter().for_each(|group| _ = unknown.remove(group));
                 intake.hosts.extend(accounts.hosts);
                 intake.were_pending += accounts.were_pending;
-                intake.backlog_since_ns = intake.backlog_since_ns.into_iter().chain(accounts.backlog_since_ns).min();
+                intake.lag = intake.lag.max(accounts.lag);
                 add_intake(&mut intake.forgotten, &accounts.forgotten);
             }
         };
@@ -160,7 +150,7 @@ impl Pipeline {
         let loads =
             resumes.iter().map(|(resume, groups)| timeout(ANSWER_LIMIT, load_accounts(context, resume, groups)));
         for books in join_all(loads).await.into_iter().flatten().flatten() {
-            add(Accounts::of(&books, draft.position), &mut unknown);
+            add(Accounts::of(&books, draft.position, context.catalog.now_ns()), &mut unknown);
         }
         Intake { unknown, silent, ..intake }
     }

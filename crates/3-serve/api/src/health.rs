@@ -3,12 +3,12 @@
 use async_trait::async_trait;
 use reqpath_assemble::ClockReport;
 use reqpath_link::InstanceReport;
-use reqpath_records::Name;
 use reqpath_records::status::Status;
+use reqpath_records::{Name, ServedByService};
 
 use crate::text::counted;
 
-/// All but `measures` speak for the whole cluster. An error says why there is no answer for now.
+/// All but `served` and `measures` speak for the whole cluster. An error says why there is no answer for now.
 #[async_trait]
 pub trait Health: Send + Sync + 'static {
     /// It may lack hosts, which it then names.
@@ -35,6 +35,11 @@ pub trait Health: Send + Sync + 'static {
     /// The status's `all_kept_since_ns` and `failed_kept_since_ns`, at least as new as this node's last answer to a query.
     fn kept_since_ns(&self) -> [Option<i64>; 2] {
         [None; 2]
+    }
+
+    /// The requests of this node's hosts, counted before any linking.
+    fn served(&self) -> ServedByService {
+        ServedByService::default()
     }
 
     /// This node's own counters and queue lengths, for `/metrics`.

@@ -10,11 +10,12 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use prometheus::proto::{Bucket, Histogram, LabelPair, Metric, MetricFamily, MetricType};
 use prometheus::{CounterVec, GaugeVec, HistogramOpts, HistogramVec, Opts, Registry, TEXT_FORMAT, TextEncoder};
 use reqpath_assemble::ClockReport;
 use reqpath_link::InstanceReport;
-use reqpath_records::Name;
 use reqpath_records::status::{AgentState, Ledger, NodeState, Status};
+use reqpath_records::{Name, Served, ServedByService};
 use tokio::time::Instant;
 
 use crate::MeasureKind::{self, Counter as Total, Gauge as Level};
@@ -67,8 +68,28 @@ async fn scrape(State(sources): Shared) -> Result<Response, Problem> {
         page.one(measure.kind, measure.name, measure.help, measure.value);
     }
     page.0.register(Box::new(sources.request_times.0.clone())).expect("the name is used once");
-    let text = TextEncoder::new().encode_to_string(&page.0.gather()).expect("a string takes any text");
+    let durations = page.served(&health.served());
+    let families = Vec::from_iter(page.0.gather().into_iter().chain(durations));
+    let text = TextEncoder::new().encode_to_string(&families).expect("a string takes any text");
     Ok(([(CONTENT_TYPE, TEXT_FORMAT)], text).into_response())
+}
+
+fn durations((service, served): (&Name, &Served)) -> Metric {
+    let (mut label, mut histogram, mut metric) = (LabelPair::default(), Histogram::default(), Metric::default());
+    let bucket = |(index, bound_ms): (usize, i64)| {
+        let mut bucket = Bucket::default();
+        bucket.set_upper_bound(bound_ms as f64 / 1e3);
+        bucket.set_cumulative_count(served.by_duration[..=index].iter().sum());
+        bucket
+    };
+    label.set_name("service".into());
+    label.set_value(service.to_string());
+    histogram.set_sample_count(served.requests());
+    histogram.set_sample_sum(served.duration_us as f64 / 1e6);
+    histogram.set_bucket(Served::BOUNDS_MS.into_iter().enumerate().map(bucket).collect());
+    metric.set_label(vec![label]);
+    metric.set_histogram(histogram);
+    metric
 }
 
 struct Page(Registry);
@@ -115,6 +136,20 @@ impl Page {
         self.many(Total, (name, help), ["reason"], series);
     }
 
+    /// Returns the histogram of durations, since a registry takes only those that it counts itself.
+    fn served(&mut self, ServedByService(services): &ServedByService) -> Option<MetricFamily> {
+        let series = |count: fn(&Served) -> u64| services.iter().map(move |it| ([it.0.as_str()], count(it.1) as f64));
+        let help = "Requests that were answered on this node's hosts, counted before linking";
+        self.many(Total, ("service_requests", help), ["service"], series(Served::requests));
+        self.many(Total, ("service_failures", "Those of them that failed"), ["service"], series(|it| it.failed));
+        let mut family = MetricFamily::default();
+        family.set_name("reqpath_service_request_seconds".into());
+        family.set_help("How long they took".into());
+        family.set_field_type(MetricType::HISTOGRAM);
+        family.set_metric(services.iter().map(durations).collect());
+        (!services.is_empty()).then_some(family)
+    }
+
     fn status(&mut self, status: &Status) {
         let node_states = [NodeState::Working, NodeState::Draining, NodeState::Benched, NodeState::Down];
         self.by_state(
@@ -126,6 +161,8 @@ impl Page {
         let agent_states = [AgentState::Prompt, AgentState::Late, AgentState::Silent, AgentState::Stopped];
         self.by_state("agents", "Agents", &agent_states, status.agents.iter().map(|agent| agent.state).collect());
         self.one(Level, "lag_seconds", "How far linking is behind the agents", status.lag_ms as f64 / 1e3);
+        let help = "The age of the oldest stored batch that should be in traces by now";
+        self.one(Level, "backlog_seconds", help, status.backlog_ms as f64 / 1e3);
         let storage = &status.storage;
         for (name, help, value) in [
             ("blobs", "Stored files", storage.blobs),

@@ -195,7 +195,7 @@ impl Pulse {
             now_ns: status.now_ns,
             late_by_ms: lags_ms(AgentState::Late),
             silent_for_ms: lags_ms(AgentState::Silent),
-            lag_ms: status.lag_ms,
+            lag_ms: status.unexplained_lag_ms(),
             is_live: true,
             unknown: !status.unaccounted_hosts.is_empty(),
         }

@@ -10,7 +10,7 @@ use reqpath_segments::{SegmentCommand, SegmentSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::settings::SettingsCommand;
-use crate::{Bar, Cost, Group, HostNews, Worker, migration};
+use crate::{Bar, Cost, Group, HostNews, Pacing, SliceOrder, Worker, migration};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -115,30 +115,18 @@ pub struct Standing {
     /// Its horizon, and the view in which it has reached that.
     pub linked_ns: i64,
     pub view: u64,
-    pub shipped: Option<Shipped>,
     /// How much of the time its busiest stage computes.
     pub busy_percent: u8,
     /// The hosts whose agents should keep their batches for now.
     pub throttled: Vec<Name>,
-    /// While its links are full: all its agents should keep the batches that were cut after this.
+    /// The credit of all its agents: they should keep the batches that were cut after this.
     #[serde(default)]
     pub takes_until_ns: Option<i64>,
-    /// While a burst brings it more than it can seal: the same for every seat's agents.
     #[serde(default)]
-    pub swamped_until_ns: Option<i64>,
-    /// How far its hosts have come that are working off backlogs behind the horizon.
+    pub main: Pacing,
+    /// With the epoch of its slice.
     #[serde(default)]
-    pub fronts_ns: Vec<i64>,
-    /// Its groups whose blobs cannot be read. In order.
-    #[serde(default)]
-    pub out_of_reach: Vec<Group>,
-}
-
-/// How far the middle one of a seat's live agents has shipped.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Shipped {
-    pub median_ns: i64,
-    pub agents: u32,
+    pub express: Option<(u64, Pacing)>,
 }
 
 /// All that changes who works on what. Every node applies it as it stands, whatever its own release would have chosen.
@@ -152,6 +140,8 @@ pub struct Decision {
     pub sectors: Vec<(u16, Seat)>,
     /// A group moves at once if its owner has no seat. Otherwise that hands it over.
     pub groups: Vec<(Group, Seat)>,
+    #[serde(default)]
+    pub slice: Option<SliceOrder>,
 }
 
 /// "These inputs gave these traces."

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use reqpath_platform::tagged::{self, Unreadable};
-use reqpath_records::{BatchId, Name, Position, SECOND_NS, StreamId, StreamReport, TIME_NS_MAX};
+use reqpath_records::{BatchId, Name, Position, SECOND_NS, ServedByService, StreamId, StreamReport, TIME_NS_MAX};
 use serde::{Deserialize, Serialize};
 
 /// The positional form, which lacks what a shipment's sections said.
@@ -34,11 +34,13 @@ pub struct BatchArrival {
     pub cut_ns: i64,
     pub cut_offset_ns: i64,
     pub taken: Taken,
+    #[serde(default)]
+    pub served: ServedByService,
 }
 
 impl BatchArrival {
     pub fn new(number: u64, spans: u32, cut_ns: i64, taken: Taken) -> Self {
-        BatchArrival { number, spans, cut_ns, cut_offset_ns: 0, taken }
+        BatchArrival { number, spans, cut_ns, cut_offset_ns: 0, taken, served: ServedByService::default() }
     }
 
     pub fn id(&self) -> BatchId {

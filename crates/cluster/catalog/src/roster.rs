@@ -138,29 +138,6 @@ impl Roster {
         self.linked_ns
     }
 
-    /// How far the middle one of the fleet's live agents has shipped, roughly.
-    pub fn shipped_median_ns(&self) -> Option<i64> {
-        let mut medians = Vec::from_iter(self.seated.values().filter_map(|seated| seated.standing.shipped));
-        medians.sort_unstable_by_key(|shipped| shipped.median_ns);
-        let mut left = medians.iter().map(|shipped| i64::from(shipped.agents)).sum::<i64>() / 2;
-        let is_middle = |agents: u32| {
-            left -= i64::from(agents);
-            left < 0
-        };
-        medians.iter().map(|it| it.agents).position(is_middle).map(|index| medians[index].median_ns)
-    }
-
-    /// While any seat is swamped: the latest cut that ingest takes.
-    pub fn swamped_until_ns(&self) -> Option<i64> {
-        self.seated.values().filter_map(|seated| seated.standing.swamped_until_ns).min()
-    }
-
-    /// Of all seats, or of all but one.
-    pub fn fronts_ns(&self, except: Option<Seat>) -> Vec<i64> {
-        let seated = self.seated().filter(|&(seat, _)| Some(seat) != except);
-        seated.flat_map(|(_, seated)| seated.standing.fronts_ns.iter().copied()).collect()
-    }
-
     pub fn knows(&self, node: NodeId, incarnation: u64) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.incarnation == incarnation)
     }

@@ -14,7 +14,7 @@ use crate::migration::Released;
 use crate::settings::Settings;
 use crate::withheld::Withheld;
 use crate::write_off::WrittenOff;
-use crate::{Feed, FeedItem, Group, Groups, Hosts, Moment, PULSE_INTERVAL, Restoring, Roster, Worker};
+use crate::{Feed, FeedItem, Group, Groups, Hosts, Moment, PULSE_INTERVAL, Restoring, Roster, Slice, Worker};
 
 const TRIM_INTERVAL_NS: i64 = SECOND_NS;
 
@@ -36,6 +36,7 @@ pub struct State {
     /// The migration is over, or there was nothing to migrate.
     pub(crate) has_moved_on: bool,
     pub(crate) now: Moment,
+    pub(crate) last_slice: Option<Slice>,
     /// In spans.
     pub(crate) sealed: u64,
     pub(crate) written_off: WrittenOff,
@@ -88,18 +89,6 @@ impl State {
     /// Whether every trace that was committed before then is visible.
     pub fn has_shown_all_before(&self, time_ns: i64) -> bool {
         self.withheld.spans() == 0 && (!self.segments.has_unpublished() || self.shown_ns > time_ns)
-    }
-
-    /// Those that their owners cannot link for want of blobs.
-    pub fn hosts_out_of_reach(&self) -> Vec<Name> {
-        if self.roster.seated().all(|(_, seated)| seated.standing.out_of_reach.is_empty()) {
-            return Vec::new();
-        }
-        let is_out_of_reach = |group: Group| {
-            let standing = self.roster.standing(self.groups.get(group).owner);
-            standing.is_some_and(|standing| standing.out_of_reach.binary_search(&group).is_ok())
-        };
-        self.hosts.iter().map(|(name, _)| name).filter(|&name| is_out_of_reach(Group::of(name))).collect()
     }
 
     /// Whether the node has worked in this cluster, under any release.
@@ -173,6 +162,7 @@ impl State {
     }
 
     pub(crate) fn decide(&mut self, decision: Decision) {
+        let view = self.roster.view().number;
         self.roster.decide(&decision, self.feed.end());
         if !decision.unseated.is_empty() {
             self.groups.open_epoch();
@@ -184,6 +174,7 @@ impl State {
                 None => self.groups.give(group, seat, self.feed.end()),
             }
         }
+        self.order_slice(decision.slice, self.roster.view().number != view);
     }
 
     fn seal(&mut self, seal: Seal, at: Applied) -> Result<(), Rejection> {

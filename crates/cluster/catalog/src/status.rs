@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::add_intake;
 use crate::write_off::WrittenOff;
-use crate::{Group, State, Worker};
+use crate::{Group, Seated, State, Worker};
 
 const LATE_AFTER_NS: i64 = 2 * SECOND_NS;
 const SILENT_AFTER_NS: i64 = 10 * SECOND_NS;
@@ -38,12 +38,26 @@ pub struct Intake {
     pub forgotten: Ledger,
     /// At least this many of their spans were pending at that position.
     pub were_pending: u64,
-    /// When the oldest unsealed batch was cut that came behind the horizon, whose age says nothing of those.
-    pub backlog_since_ns: Option<i64>,
+    pub lag: Lag,
     /// The groups whose books could not be read.
     pub unknown: BTreeSet<Group>,
     /// The workers that were asked for their accounts and gave no answer.
     pub silent: Vec<NodeId>,
+}
+
+/// The ages of the oldest batch that should be in traces by now, and is not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lag {
+    /// Since it was cut.
+    pub backlog_ns: i64,
+    /// The same, less how far its agent is behind.
+    pub cluster_ns: i64,
+}
+
+impl Lag {
+    pub fn max(self, other: Lag) -> Lag {
+        Lag { backlog_ns: self.backlog_ns.max(other.backlog_ns), cluster_ns: self.cluster_ns.max(other.cluster_ns) }
+    }
 }
 
 pub struct DraftStatus {
@@ -79,9 +93,9 @@ impl DraftStatus {
         let mut agents: Vec<_> = intake.hosts.into_iter().map(|host| self.agent_status(host)).collect();
         agents.sort_unstable_by_key(|agent| agent.host);
         agents.iter().for_each(|agent| *hosts_by_node.entry(agent.node).or_default() += 1);
-        let lag_ms =
-            self.status.lag_ms.max(intake.backlog_since_ns.map_or(0, |since_ns| age_ms(self.time_ns, since_ns)));
-        let mut status = Status { agents, unaccounted_hosts, lag_ms, ledger: total, ..self.status };
+        let [lag_ms, backlog_ms] =
+            [intake.lag.cluster_ns, intake.lag.backlog_ns].map(|age_ns| self.status.lag_ms.max(age_ms(age_ns, 0)));
+        let mut status = Status { agents, unaccounted_hosts, lag_ms, backlog_ms, ledger: total, ..self.status };
         // A node that has just ended keeps its seat for a moment, and a rolling restart waits for `working`.
         let silent = status.nodes.iter_mut().filter(|node| intake.silent.contains(&NodeId(node.id)));
         silent.for_each(|node| node.state = NodeState::Down);
@@ -128,6 +142,8 @@ impl State {
             agents: Vec::new(),
             unaccounted_hosts: Vec::new(),
             lag_ms: age_ms(self.now.time_ns, self.roster.linked_ns()),
+            backlog_ms: 0,
+            present_since_ns: self.slice().map(|slice| slice.from_ns - ahead_ns),
             ledger: Ledger { in_traces: totals.spans, expired: totals.spans_expired, ..self.hosts.forgotten.clone() },
             retention: self.retention_status(members),
             level: self.settings.level(),
@@ -171,7 +187,9 @@ impl State {
             leader: leader == Some(member.id),
             voter: member.voter,
             hosts: 0,
-            lag_ms: seated.map_or(0, |(_, seated)| age_ms(self.now.time_ns, seated.standing.linked_ns)),
+            lag_ms: seated.map_or(0, |(_, Seated { standing, .. })| {
+                age_ms(self.now.time_ns, standing.linked_ns).max(age_ms(standing.main.delay_ns, 0))
+            }),
             blob_bytes: blob_bytes.get(&member.id).copied().unwrap_or(0),
         }
     }

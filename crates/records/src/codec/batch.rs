@@ -84,7 +84,7 @@ impl Batch {
     /// Leaves as much of an encoded batch as a cluster can take that does not read sections.
     pub fn take_sections(body: &mut Bytes) -> Bytes {
         let mut input = Reader(body);
-        let mut rows = || Self::decode_rows(&mut input, Allowance::Unlimited, |_| Allowance::Unlimited, 0);
+        let mut rows = || Self::decode_rows(&mut input, Allowance::Unlimited, |_| Allowance::Unlimited, 0, |_| ());
         if !Self::has_sections(body) || rows().is_err() {
             return Bytes::new();
         }
@@ -108,17 +108,22 @@ impl Batch {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Batch, DecodeError> {
-        Ok(Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans, usize::MAX)?.0)
+        Ok(Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans, usize::MAX, |_| ())?.0)
     }
 
     /// Fails as [`decode`](Self::decode) does, but keeps only the first of `spans` and of `open`. Also counts `spans`.
     pub fn check(bytes: &[u8]) -> Result<(Batch, usize), DecodeError> {
-        Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans, 1)
+        Self::check_each(bytes, |_| ())
+    }
+
+    /// The same, and shows each of `spans`, without its facts.
+    pub fn check_each(bytes: &[u8], see: impl FnMut(&Span)) -> Result<(Batch, usize), DecodeError> {
+        Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans, 1, see)
     }
 
     /// For a batch that some node has accepted, which must not be refused because this one holds more names.
     pub fn decode_stored(bytes: &[u8]) -> Result<Batch, DecodeError> {
-        Ok(Self::decode_within(bytes, Allowance::Unlimited, |_| Allowance::Unlimited, usize::MAX)?.0)
+        Ok(Self::decode_within(bytes, Allowance::Unlimited, |_| Allowance::Unlimited, usize::MAX, |_| ())?.0)
     }
 
     fn decode_within(
@@ -126,10 +131,11 @@ impl Batch {
         for_host: Allowance,
         of_host: fn(Name) -> Allowance,
         kept_max: usize,
+        see: impl FnMut(&Span),
     ) -> Result<(Batch, usize), DecodeError> {
         check_limit(bytes.len() as u64, BATCH_BYTES_MAX, "bytes in a batch")?;
         let mut input = Reader(bytes);
-        let (mut batch, rows) = Self::decode_rows(&mut input, for_host, of_host, kept_max)?;
+        let (mut batch, rows) = Self::decode_rows(&mut input, for_host, of_host, kept_max, see)?;
         if Self::has_sections(bytes) {
             let allowance = of_host(batch.host);
             sections::read(&mut batch, rows, allowance, &mut input)?;
@@ -144,6 +150,7 @@ impl Batch {
         for_host: Allowance,
         of_host: fn(Name) -> Allowance,
         kept_max: usize,
+        see: impl FnMut(&Span),
     ) -> Result<(Batch, [usize; 2]), DecodeError> {
         input.version(input.0.first().map_or(VERSION, |&found| found.clamp(VERSION, VERSION_WITH_SECTIONS)))?;
         let host = for_host.name(input.text()?)?;
@@ -159,8 +166,8 @@ impl Batch {
         let names = Names { host, allowance: of_host(host), known: Vec::new() };
         let (shapes, peers) = Default::default();
         let mut decoder = RowDecoder { id_bytes, id_high, previous_start_ns: watermark_ns, names, shapes, peers };
-        let (spans, count) = decoder.rows(input, kept_max)?;
-        let (open, open_count) = decoder.rows(input, kept_max)?;
+        let (spans, count) = decoder.rows(input, kept_max, see)?;
+        let (open, open_count) = decoder.rows(input, kept_max, |_| ())?;
         let batch = Batch { spans, open, addresses, anchor, lossy, last, ..Batch::empty(host, watermark_ns) };
         Ok((batch, [count, open_count]))
     }
@@ -301,15 +308,21 @@ pub(super) fn read_indexed<'table, 'input, T>(
 
 impl RowDecoder {
     /// The first ones, and how many there were.
-    fn rows(&mut self, all: &mut Reader, kept_max: usize) -> Result<(Vec<Span>, usize), DecodeError> {
+    fn rows(
+        &mut self,
+        all: &mut Reader,
+        kept_max: usize,
+        mut see: impl FnMut(&Span),
+    ) -> Result<(Vec<Span>, usize), DecodeError> {
         let count = all.count(BATCH_SPANS_MAX, "spans in a batch")?;
         let (input, kept) = (&mut Reader(all.0), count.min(kept_max));
         let mut spans = Vec::with_capacity(kept.min(input.0.len() / ROW_BYTES_MIN));
         for _ in 0..kept {
             spans.push(self.row(input)?);
         }
+        spans.iter().for_each(&mut see);
         for _ in kept..count {
-            self.row(input)?;
+            see(&self.row(input)?);
         }
         all.0 = input.0;
         Ok((spans, count))

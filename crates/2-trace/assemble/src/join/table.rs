@@ -24,8 +24,6 @@ pub(super) struct Waiting {
     pub deadline_ns: i64,
     /// By the clock. One that came past its deadline waits until then too.
     pub grace_ns: i64,
-    /// It came too long after its end for a prompt span, so its deadline also waits for the backlogs of its time.
-    pub came_late: bool,
     /// Set while one of the two is in no fragment yet.
     pub partner: Option<Slot>,
     /// It has had its verdict, and stays so that a late partner can name it.
@@ -86,7 +84,6 @@ impl Table {
             stub: *stub,
             deadline_ns,
             grace_ns: i64::MIN,
-            came_late: false,
             partner: None,
             answered: false,
             unobserved: false,

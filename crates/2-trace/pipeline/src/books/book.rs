@@ -11,22 +11,24 @@ use reqpath_blobs::BlobId;
 use reqpath_catalog::{Account, Arrival, CLOCK_SLACK_NS, Moment, Taken};
 use reqpath_link::Robbed;
 use reqpath_records::status::Ledger;
-use reqpath_records::{BATCH_SPANS_MAX, SECOND_NS, Seat, Span, StreamId};
+use reqpath_records::{BATCH_SPANS_MAX, SECOND_NS, Seat, ServedByService, Span, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::doubt::Doubt;
 use super::former_clocks::FormerClocks;
 use super::given_up::GivenUp;
 use super::losses::Losses;
-use crate::linking::Work;
+use super::saved::packed;
+use crate::linking::{Marks, Work};
 use crate::ordinals::Ordinals;
 
 /// More than any packs hold that an owner had read since its checkpoint. An agent's counts can claim any number.
 const PASSED_OVER_MAX: u64 = 1 << 20;
 /// Less than this behind the horizon is only a late agent's usual delay.
-pub(crate) const OVERDUE_NS_MIN: i64 = 10 * SECOND_NS;
+const OVERDUE_NS_MIN: i64 = 10 * SECOND_NS;
 
 #[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Book {
     pub account: Account,
     pub heard: Moment,
@@ -36,42 +38,43 @@ pub(crate) struct Book {
     /// Every span that the agent was told is taken has one, even if it was refused or lost.
     pub(super) next_ordinal: u64,
     /// In committed traces, or never to be.
+    #[serde(with = "packed")]
     pub sealed: Ordinals,
     pub doubt: Doubt,
     /// With spans that may be unsealed.
+    #[serde(skip)]
     pub linked: VecDeque<Stored>,
+    #[serde(skip)]
     pub unlinked: VecDeque<Stored>,
     /// The unsealed spans of long requests, copied out of their batches so that they do not pin the feed.
+    #[serde(with = "packed")]
     pub survivors: Vec<Span>,
+    #[serde(with = "packed")]
     pub loans: Vec<Loan>,
+    #[serde(with = "packed")]
     pub given_up: GivenUp,
-    /// On its own clock, from its first recent loss to its last.
-    pub lossy_ns: Option<(i64, i64)>,
     pub models: Bytes,
     /// Of its last arrival, unless a checkpoint had that.
     #[serde(skip)]
     pub(super) heard_position: Option<u64>,
+    /// The uptime at which its agent was last told to keep its batches, unless it has caught up since.
     #[serde(skip)]
+    pub(super) refused_ns: Option<i64>,
     pub(super) first_heard_ns: Option<i64>,
     /// From the first to the last of the receipts that name ordinals which no batch here has, as after a pack is lost.
-    #[serde(skip)]
     pub(super) overrun_ns: Option<(i64, i64)>,
     /// The same, once a new stream has passed over those ordinals. What it cut by then may be in those receipts' traces.
-    #[serde(skip)]
     pub unexplained_ns: Option<(i64, i64)>,
     /// Its last owner's at the checkpoint, until it is taken over. The feed since then goes by this, as a backlog moves the
     /// horizon so fast that batches which came in time would seem overdue by today's.
     #[serde(skip)]
     pub former_horizon_ns: Option<i64>,
-    /// Its agent's latest pause, on the host's clock. A new process would not hear of it from anyone else.
-    #[serde(skip)]
-    pub paused_ns: Option<(i64, i64)>,
-    #[serde(skip)]
     pub former_clocks: FormerClocks,
-    #[serde(skip)]
     pub robbed: Robbed,
-    #[serde(skip)]
     pub losses: Losses,
+    /// Of the batches that have come since these were last collected.
+    #[serde(skip)]
+    pub(super) served: ServedByService,
     #[serde(skip)]
     pub work: Work,
 }
@@ -83,13 +86,13 @@ pub(crate) struct Stored {
     pub blob: BlobId,
     pub bytes: Range<u32>,
     pub ordinals: Range<u64>,
-    /// The owner's horizon waits here until the batch is linked. It is when the batch was cut, unless the horizon had
+    /// The owner's horizon waits here until the batch is joined. It is when the batch was cut, unless the horizon had
     /// passed that before the batch came.
     pub due_ns: i64,
-    #[serde(skip)]
     pub cut_ns: i64,
-    #[serde(skip)]
     pub stream: StreamId,
+    #[serde(skip)]
+    pub marks: Marks,
 }
 
 impl Stored {
@@ -137,6 +140,8 @@ impl Book {
         (self.heard, self.heard_position) = (at, Some(position));
         self.first_heard_ns.get_or_insert(at.time_ns);
         self.shipped_through_ns = self.shipped_through_ns(&arrival).min(at.time_ns);
+        let refused_ns = arrival.batches.is_empty().then_some(at.uptime_ns);
+        self.refused_ns = arrival.backlog_since_ns.and(refused_ns.or(self.refused_ns));
         let horizon_ns = horizon_ns.min(self.former_horizon_ns.unwrap_or(i64::MAX));
         let mut spans_before = arrival.report.acknowledged;
         let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
@@ -162,6 +167,7 @@ impl Book {
                 self.pass_over(u64::from(batch.spans).min(BATCH_SPANS_MAX as u64));
                 continue;
             };
+            self.served.add(&batch.served);
             let ordinals = self.next_ordinal..self.next_ordinal + u64::from(batch.spans);
             // A time to come says nothing of how far the host has come.
             let watermark_ns = if watermark_ns > at.time_ns + CLOCK_SLACK_NS { i64::MIN } else { watermark_ns };
@@ -170,7 +176,16 @@ impl Book {
                 (ordinals.end, self.watermark_ns.max(watermark_ns).min(at.time_ns));
             let cut_ns = batch.cluster_cut_ns().min(at.time_ns);
             let (due_ns, stream) = (cut_ns.max(horizon_ns), arrival.stream);
-            self.unlinked.push_back(Stored { position, blob, bytes, ordinals, due_ns, cut_ns, stream });
+            self.unlinked.push_back(Stored {
+                position,
+                blob,
+                bytes,
+                ordinals,
+                due_ns,
+                cut_ns,
+                stream,
+                marks: Marks::default(),
+            });
         }
     }
 
@@ -210,12 +225,6 @@ impl Book {
     /// How far it has reported. One that has only greeted owes nothing from before that.
     pub fn reported_ns(&self) -> i64 {
         if self.watermark_ns == 0 { self.first_heard_ns.unwrap_or(self.heard.time_ns) } else { self.watermark_ns }
-    }
-
-    /// When its oldest overdue batch was cut that is not yet wholly in traces.
-    pub fn backlog_since_ns(&self) -> Option<i64> {
-        let is_pending = |batch: &Stored| self.sealed.missing(batch.ordinals.clone()).next().is_some();
-        self.batches().find(|batch| batch.is_overdue() && is_pending(batch)).map(|batch| batch.cut_ns)
     }
 
     /// Gives ordinals to spans that no batch here holds.
@@ -258,7 +267,11 @@ impl Book {
     /// The spans that a new linker must leave out.
     pub fn spoken_for(&self) -> Ordinals {
         let mut all = self.sealed.clone();
-        self.loans.iter().flat_map(|loan| &loan.ordinals).for_each(|&ordinal| all.insert(ordinal));
+        self.loans
+            .iter()
+            .flat_map(|loan| &loan.ordinals)
+            .chain(&self.work.redone)
+            .for_each(|&ordinal| all.insert(ordinal));
         all
     }
 

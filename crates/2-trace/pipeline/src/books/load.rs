@@ -56,18 +56,22 @@ pub(crate) async fn load_accounts(context: &Context, resume: &Resume, groups: &[
 
 async fn load_checkpoint(context: &Context, resume: &Resume, groups: &[(Group, u64)]) -> Result<Books> {
     let mut books = Books::at(resume.packs_position, resume.receipts_position);
-    books.groups.extend(groups.iter().map(|&(group, tenure)| (group, Kept { tenure, ..Kept::default() })));
+    context.catalog.read(|state| {
+        let kept =
+            |group, tenure| Kept { tenure, counts_from: state.groups.get(group).since_position, ..Kept::default() };
+        books.groups.extend(groups.iter().map(|&(group, tenure)| (group, kept(group, tenure))));
+    });
     match &resume.start {
         Start::Beginning => released::load(context, &mut books).await?,
         Start::Checkpoint { blob, head_start, head_end } => {
             let lost = "the checkpoint was written off";
             let head = fetch_all(context, &[(*blob, *head_start..*head_end)]).await?.remove(0).context(lost)?;
-            let parts;
-            (books.lore, parts) = saved::decode_head(&head).map(|(lore, parts)| (Some((*blob, lore)), parts))?;
-            let parts = parts.into_iter().filter(|(group, _)| books.groups.contains_key(group));
+            let head = saved::Head::decode(&head)?;
+            books.lore = Some((*blob, head.lore.clone()));
+            let parts = head.parts.iter().filter(|(group, _)| books.groups.contains_key(group)).cloned();
             let (groups, pieces): (Vec<_>, Vec<_>) = parts.map(|(group, bytes)| (group, (*blob, bytes))).unzip();
             for (group, part) in groups.into_iter().zip(fetch_all(context, &pieces).await?) {
-                books.decode_part(group, &part.context(lost)?)?;
+                books.decode_part(&head, group, &part.context(lost)?)?;
             }
         }
         &Start::Loss { next_ordinal } => context.catalog.read(|state| {

@@ -18,11 +18,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use reqpath_catalog::{Arrival, FeedEntry, FeedItem, Group, Moment, QuietStream, State, add_intake};
 use reqpath_records::status::Ledger;
-use reqpath_records::{Name, SECOND_NS, Seats, Span};
+use reqpath_records::{Name, SECOND_NS, Seats, ServedByService, Span};
 use rustc_hash::FxHashMap;
 
 use self::book::Entered;
-pub(crate) use self::book::{Book, Loan, OVERDUE_NS_MIN, Stored};
+pub(crate) use self::book::{Book, Loan, Stored};
 use self::doubt::Doubt;
 pub(crate) use self::former_clocks::Dated;
 pub(crate) use self::load::{load, load_accounts, resumes};
@@ -60,6 +60,8 @@ pub(crate) struct Books {
     pub lent_doubts: FxHashMap<Name, Doubt>,
     /// Where the checkpoint that these were loaded from has its assembler's lore.
     pub lore: Option<Piece>,
+    /// Of the batches that have come during their groups' tenures, until the seat takes these away.
+    pub served: ServedByService,
     /// The latest receipts' positions, and how many pending spans each sealed.
     receipts: VecDeque<(u64, u64)>,
 }
@@ -67,6 +69,8 @@ pub(crate) struct Books {
 #[derive(Default)]
 pub(crate) struct Kept {
     pub tenure: u64,
+    /// The requests in earlier packs were its last owner's to count.
+    pub counts_from: u64,
     /// The intake of its hosts that were forgotten.
     pub forgotten: Ledger,
 }
@@ -83,6 +87,10 @@ pub(crate) struct Loading {
 impl Book {
     pub fn is_live(&self, now: Moment) -> bool {
         now.uptime_ns - self.heard.uptime_ns < HEARD_WITHIN_NS && !self.account.is_closed()
+    }
+
+    pub fn was_just_refused(&self, now: Moment) -> bool {
+        self.refused_ns.is_some_and(|refused_ns| now.uptime_ns - refused_ns < HEARD_WITHIN_NS)
     }
 
     fn is_quiet(&self, now: Moment) -> bool {
@@ -107,8 +115,12 @@ impl Books {
                 FeedItem::Pack { blob, .. } => {
                     let entered = Entered { position, blob: *blob, at, horizon_ns };
                     for arrival in content.into_iter().flatten() {
-                        if self.groups.contains_key(&Group::of(arrival.host)) {
-                            self.hosts.entry(arrival.host).or_default().hear(arrival, entered);
+                        let Some(kept) = self.groups.get(&Group::of(arrival.host)) else { continue };
+                        let book = self.hosts.entry(arrival.host).or_default();
+                        book.hear(arrival, entered);
+                        let served = std::mem::take(&mut book.served);
+                        if position >= kept.counts_from {
+                            self.served.add(&served);
                         }
                     }
                 }

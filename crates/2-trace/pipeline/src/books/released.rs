@@ -51,7 +51,16 @@ pub(super) fn book_of(host: LeftHost, checkpoint: Option<Bytes>, due_ns: i64) ->
     }
     // Position 0 is before all of the present feed, and keeps the old blobs from being released.
     let (position, cut_ns, stream) = (0, due_ns, Default::default());
-    let stored = |((blob, bytes), ordinals)| Stored { position, blob, bytes, ordinals, due_ns, cut_ns, stream };
+    let stored = |((blob, bytes), ordinals)| Stored {
+        position,
+        blob,
+        bytes,
+        ordinals,
+        due_ns,
+        cut_ns,
+        stream,
+        marks: Default::default(),
+    };
     let batches = host.batches.into_iter().map(stored).filter(|batch| batch.ordinals.start >= first_ordinal);
     Ok(Book {
         next_ordinal: host.next_ordinal,

@@ -10,7 +10,6 @@ use reqpath_platform::NodeId;
 use reqpath_records::{Batch, SpanId, StreamId, StreamReport};
 
 use super::*;
-use crate::horizon::Horizon;
 use crate::linking::tests::{call, hanging, link};
 
 const BLOB: BlobId = BlobId { writer: NodeId(1), generation: 1, number: 1 };
@@ -385,13 +384,10 @@ fn a_checkpoint_gives_back_what_is_left_to_link() {
     [0..12, 20..30].into_iter().for_each(|ordinals| books.seal("h", ordinals));
     books.book("h").forget_sealed(START_NS);
 
-    let ((bytes, head), mut restored) = (books.encode(Vec::new()), Books::at(1, 1));
-    let part = |range: Range<u32>| &bytes[range.start as usize..range.end as usize];
-    for (group, range) in saved::decode_head(part(head)).unwrap().1 {
-        restored.decode_part(group, part(range)).unwrap();
+    for mut restored in [false, true].map(|is_tagged| books.through_checkpoint_as(is_tagged)) {
+        assert_eq!((restored.ordinals("h"), restored.book("h").unlinked.len()), (vec![10, 20, 30], 3));
+        assert_eq!(restored.ledger("h"), books.ledger("h"));
     }
-    assert_eq!((restored.ordinals("h"), restored.book("h").unlinked.len()), (vec![10, 20, 30], 3));
-    assert_eq!(restored.ledger("h"), books.ledger("h"));
 }
 
 #[test]
@@ -458,37 +454,30 @@ fn doubt_lasts_until_an_agent_has_caught_up_and_been_answered() {
 }
 
 #[test]
-fn the_horizon_waits_for_a_fleet_with_a_backlog_but_only_seconds_for_one_straggler_or_the_dead() {
-    let horizon_lag_s = |behind: usize, then_silent_ms: u32| {
-        let (mut books, mut horizon) = (Books::of_all(), Horizon::new(START_NS));
-        let after_outage = |uptime_s| Moment { time_ns: at(uptime_s).time_ns + 30 * SECOND_NS, ..at(uptime_s) };
-        let ship = |host: usize| Arrival {
-            backlog_since_ns: (host < behind).then_some(START_NS),
-            ..arrival(&host.to_string(), 1, 0..1)
-        };
-        books.enter(pack(), after_outage(0.0), Some((0..40).map(ship).collect()));
-        let moments = Vec::from_iter((0..=then_silent_ms / 200).map(|step| after_outage(f64::from(step) * 0.2)));
-        moments.iter().for_each(|&now| horizon.advance(&books, now, None));
-        (moments[moments.len() - 1].time_ns - horizon.shipped_ns) / SECOND_NS
-    };
-    assert_eq!(horizon_lag_s(40, 200), 29);
-    assert_eq!(horizon_lag_s(1, 200), 29);
-    assert_eq!(horizon_lag_s(1, 9000), 0);
-    assert_eq!(horizon_lag_s(40, 9000), 0);
-}
-
-#[test]
 fn a_backlog_behind_the_horizon_counts_as_lag_until_it_is_sealed() {
     let (mut books, mut backlog) = (Books::of_all(), arrival("a", 1, 0..3));
     let cuts_ns = [-60, -30, -1].map(|seconds| START_NS + seconds * SECOND_NS);
     backlog.batches.iter_mut().zip(cuts_ns).for_each(|(batch, cut_ns)| batch.cut_ns = cut_ns);
     let reads = books.next(pack(), at(0.0), Some(vec![backlog]));
     books.take_packs(reads, books.packs_position, START_NS);
-    for (sealed, since_ns) in [(0..9, Some(cuts_ns[0])), (9..10, Some(cuts_ns[1])), (10..20, None)] {
+    for (sealed, age_s) in [(0..9, 60), (9..10, 30), (10..20, 1), (20..30, 0)] {
         books.seal("a", sealed);
-        assert_eq!(books.book("a").backlog_since_ns(), since_ns);
-        assert_eq!(books.through_checkpoint().book("a").backlog_since_ns(), since_ns, "for a next owner");
+        assert_eq!(books.book("a").lag(START_NS).cluster_ns, age_s * SECOND_NS);
+        assert_eq!(
+            books.through_checkpoint().book("a").lag(START_NS).cluster_ns,
+            age_s * SECOND_NS,
+            "for a next owner"
+        );
     }
+}
+
+#[test]
+fn what_an_agent_has_yet_to_ship_is_no_lag_of_the_cluster() {
+    let (mut books, since_ns) = (Books::of_all(), START_NS - 100 * SECOND_NS);
+    let slow = cut_from(since_ns / SECOND_NS - 2, arrival("a", 1, 0..3));
+    books.ship(Arrival { backlog_since_ns: Some(since_ns), ..slow });
+    let lag = books.book("a").lag(START_NS);
+    assert_eq!((lag.backlog_ns, lag.cluster_ns), (102 * SECOND_NS, 2 * SECOND_NS));
 }
 
 /// As [`arrival`], from a stream whose batches were cut a second apart from this time on.
@@ -503,12 +492,17 @@ fn ended(mut arrival: Arrival) -> Arrival {
 }
 
 impl Books {
+    /// As in an upgrade.
     pub fn through_checkpoint(&self) -> Books {
-        let (bytes, head) = self.encode(Vec::new());
-        let mut books = Books::of_all();
-        for (group, part) in saved::decode_head(&bytes[head.start as usize..]).unwrap().1 {
-            books.decode_part(group, &bytes[part.start as usize..part.end as usize]).unwrap();
-        }
+        self.through_checkpoint_as(false).through_checkpoint_as(true)
+    }
+
+    fn through_checkpoint_as(&self, is_tagged: bool) -> Books {
+        let ((bytes, head), mut books) = (self.encode(Vec::new(), is_tagged), Books::of_all());
+        let part = |range: &Range<u32>| &bytes[range.start as usize..range.end as usize];
+        let head = saved::Head::decode(part(&head)).unwrap();
+        head.parts.iter().for_each(|(group, range)| books.decode_part(&head, *group, part(range)).unwrap());
+        books.saved_horizon_ns = self.saved_horizon_ns;
         books
     }
 }

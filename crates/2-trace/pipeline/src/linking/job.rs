@@ -1,17 +1,18 @@
 //! One host's turn on a thread: reads its batches, links them, and does what else needs its linker.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use reqpath_link::{HostLinker, InstanceReport, Library, Options, Robbed};
 use reqpath_records::{
-    Batch, ClockAnchor, Fragment, HostProgress, Linked, Name, Parentless, SECOND_NS, Seat, Span, SpanId,
+    Batch, BatchEnd, ClockAnchor, Fragment, HostProgress, Linked, Name, Parentless, SECOND_NS, Seat, Span, SpanId,
 };
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use super::SharedLibrary;
+use super::lookahead::Lookahead;
 use super::namesakes::Namesakes;
 use super::pace::Effort;
 use crate::Context;
@@ -21,6 +22,8 @@ use crate::ordinals::Ordinals;
 
 /// By this long after a call's answer, a request that acted on it has mostly left.
 const ORPHANS_KEPT_NS: i64 = 3 * SECOND_NS;
+/// An express linker leaves what began this soon after its first batch, whose other side may be from before the slice.
+const WARM_UP_NS: i64 = SECOND_NS / 8;
 
 pub(super) struct Linker {
     pub matcher: HostLinker,
@@ -31,6 +34,9 @@ pub(super) struct Linker {
     /// Its agent's newest batch had none. The batches that are made here, as for survivors, never have one.
     lacks_anchor: bool,
     namesakes: Namesakes,
+    lookahead: Lookahead,
+    /// In an express lane: the main one answers for the spans before this ordinal, and those that began by this time.
+    foreign: Option<(u64, i64)>,
     /// Recent calls that left alone since their supposed request vanished. The true one may not have left yet.
     orphans: Vec<Fragment>,
 }
@@ -46,6 +52,11 @@ pub(super) struct Job {
     pub left_off: Option<(i64, ClockAnchor)>,
     pub survivors: Vec<Span>,
     pub batches: Vec<Stored>,
+    /// Later ones, for the [`Lookahead`].
+    pub ahead: Vec<Stored>,
+    pub is_express: bool,
+    /// As in the last [`Output`].
+    pub untold: Arc<Vec<Span>>,
     /// Traces that were committed between these times may hold some of their spans, under other ordinals.
     pub unexplained_ns: Option<(i64, i64)>,
     pub effort: f32,
@@ -57,8 +68,6 @@ pub(super) struct Job {
     pub saves: bool,
     /// It is the last before a hand-over.
     pub is_leaving: bool,
-    /// Set once its batches have been read and it has a thread.
-    pub computing_since: Arc<OnceLock<Instant>>,
 }
 
 /// A loan whose lender was lost.
@@ -81,8 +90,9 @@ pub(super) struct Output {
     /// How many were linked, and how far the last reached in cluster time.
     pub batches: usize,
     pub heard_ns: Option<i64>,
-    /// The matcher keeps those back until a batch with an anchor follows.
-    pub awaits_anchor: bool,
+    pub end: Option<BatchEnd>,
+    /// The spans that the matcher now holds, and that no assembler has heard of.
+    pub untold: Option<Vec<Span>>,
     /// The spans whose batches were written off.
     pub lost: Vec<u64>,
     /// Those that turned out to be in traces.
@@ -111,7 +121,6 @@ pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
     }
     let run_all = move || {
         let (began, library) = (Instant::now(), shared.library.copy());
-        jobs.iter().for_each(|job| _ = job.computing_since.set(began));
         let run = |(job, sealed): (Job, anyhow::Result<_>)| {
             let fetched: Vec<_> = fetched.by_ref().take(job.pieces().count()).collect();
             match sealed.and_then(|sealed| Ok((fetched.into_iter().collect::<Result<Vec<_>, _>>()?, sealed))) {
@@ -138,8 +147,25 @@ impl Linker {
             knows_open_spans: false,
             lacks_anchor: false,
             namesakes: Namesakes::default(),
+            lookahead: Lookahead::default(),
+            foreign: None,
             orphans: Vec::new(),
         })
+    }
+
+    fn note_foreign(&mut self, stored: &Stored, batch: &Batch) {
+        let (end, until_ns) = self.foreign.get_or_insert((0, batch.watermark_ns.saturating_add(WARM_UP_NS)));
+        if stored.marks.is_foreign {
+            (*end, *until_ns) = (stored.ordinals.end, batch.watermark_ns.max(*until_ns));
+        }
+    }
+
+    /// Their spans are still joined, and spoil the trees that they are part of. So those are left to the main lane.
+    fn disown_foreign(&self, fragments: &mut Vec<Fragment>) {
+        let Some((end, until_ns)) = self.foreign else { return };
+        let is_foreign = |it: &mut Fragment| it.spans().any(|span| span.ordinal < end || span.start_ns <= until_ns);
+        let foreign = Vec::from_iter(fragments.extract_if(.., is_foreign));
+        fragments.extend(foreign.iter().flat_map(Fragment::spans).map(|&span| Fragment::Unmatched { span }));
     }
 
     pub fn follow_orphans(&mut self, Linked { fragments, progress, .. }: &Linked) {
@@ -156,7 +182,8 @@ impl Job {
 
     fn pieces(&self) -> impl Iterator<Item = Piece> {
         let redone = self.redos.iter().flat_map(|redo| &redo.batches);
-        self.batches.iter().chain(redone).chain(&self.old_batches).map(|batch| (batch.blob, batch.bytes.clone()))
+        let all = self.batches.iter().chain(&self.ahead).chain(redone).chain(&self.old_batches);
+        all.map(|batch| (batch.blob, batch.bytes.clone()))
     }
 
     pub fn run(
@@ -172,6 +199,9 @@ impl Job {
             match decode(stored, &mut bodies) {
                 Some(batch) => {
                     output.dated.extend(Dated::of(stored, &batch));
+                    if self.is_express {
+                        self.linker.note_foreign(stored, &batch);
+                    }
                     batches.push(batch);
                     sources.push((stored.stream, stored.cut_ns));
                 }
@@ -185,6 +215,9 @@ impl Job {
             output.found.iter().for_each(|&ordinal| self.linker.finished.insert(ordinal));
             batches.iter_mut().for_each(|batch| batch.open.retain(|span| !sealed.contains(&span.id)));
         }
+        self.linker.lookahead.scan(self.ahead.iter().filter_map(|it| decode(it, &mut bodies)), &self.linker.finished);
+        self.linker.lookahead.apply(&mut batches);
+        output.end = batches.last().map(BatchEnd::of);
         output.heard_ns = batches.last().map(Batch::cluster_watermark_ns);
         self.linker.knows_open_spans |= !batches.is_empty();
         self.linker.lacks_anchor = batches.last().map_or(self.linker.lacks_anchor, |batch| batch.anchor.is_none());
@@ -195,7 +228,6 @@ impl Job {
             }
             batches = self.only(batches, |ordinal| !self.linker.finished.contains(ordinal));
         } else if self.batches.first().is_some_and(|first| first.ordinals.start < self.linker.finished.end()) {
-            // Their pack was written off after some of them were sealed, and they have been sent again.
             keep_wanted(&mut batches, |ordinal| !self.linker.finished.contains(ordinal));
         }
         output.effort = Effort::over(&batches, self.effort);
@@ -203,8 +235,6 @@ impl Job {
             self.linker.matcher.set_effort(self.effort);
             self.linker.namesakes.merge_all(&sources, &mut batches, self.flushes);
             let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
-            output.awaits_anchor =
-                batches.last().is_some_and(|it| it.anchor.is_none() && it.watermark_ns != linked.progress.watermark_ns);
             if !self.linker.knows_open_spans {
                 self.linker.matcher.robbed.note_unknown(&mut linked.fragments);
             }
@@ -213,10 +243,12 @@ impl Job {
                 .iter()
                 .flat_map(Fragment::spans)
                 .for_each(|span| self.linker.finished.insert(span.ordinal));
+            output.untold = Some(self.still_untold(&batches, linked.progress.linked_ns));
             for redo in &self.redos {
                 add(&mut linked, self.redo(redo, &mut bodies, library, &mut output));
             }
             self.linker.follow_orphans(&linked);
+            self.linker.disown_foreign(&mut linked.fragments);
             linked.is_undated &= self.linker.lacks_anchor;
             (output.linked, output.reports) = (Some(linked), Some(self.linker.matcher.reports()));
         }
@@ -233,6 +265,14 @@ impl Job {
             output.models = Some(self.linker.matcher.save().into());
         }
         Done { host: self.host, linker: Some(self.linker), output: Some(output) }
+    }
+
+    fn still_untold(&self, batches: &[Batch], told_ns: i64) -> Vec<Span> {
+        let earlier = self.untold.iter().filter(|span| span.end_ns.is_some());
+        let ended = earlier.chain(batches.iter().flat_map(|batch| &batch.spans));
+        let held = ended.filter(|span| !self.linker.finished.contains(span.ordinal));
+        let open = batches.last().into_iter().flat_map(|batch| &batch.open);
+        held.chain(open).filter(|span| span.start_ns >= told_ns).copied().collect()
     }
 
     fn restore(&self) -> HostLinker {
@@ -279,7 +319,7 @@ impl Job {
 }
 
 /// The others must not compete for calls while they are open.
-fn keep_wanted(batches: &mut [Batch], is_wanted: impl Fn(u64) -> bool) {
+pub(super) fn keep_wanted(batches: &mut [Batch], is_wanted: impl Fn(u64) -> bool) {
     let unwanted = batches.iter_mut().flat_map(|batch| batch.spans.extract_if(.., |span| !is_wanted(span.ordinal)));
     let unwanted: FxHashSet<SpanId> = unwanted.map(|span| span.id).collect();
     batches.iter_mut().for_each(|batch| batch.open.retain(|span| !unwanted.contains(&span.id)));
@@ -293,7 +333,7 @@ fn add(linked: &mut Linked, more: Linked) {
     linked.robbed.sort_unstable();
 }
 
-fn decode(stored: &Stored, bodies: &mut Bodies) -> Option<Batch> {
+pub(super) fn decode(stored: &Stored, bodies: &mut Bodies) -> Option<Batch> {
     let body = bodies.next().expect("each batch was fetched")?;
     let mut batch = Batch::decode_stored(&body).expect("ingest read this batch, and blobs are checksummed");
     batch.spans.iter_mut().zip(stored.ordinals.clone()).for_each(|(span, ordinal)| span.ordinal = ordinal);

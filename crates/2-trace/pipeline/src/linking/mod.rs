@@ -1,15 +1,20 @@
-//! Runs each host's linker whenever it has a batch, oldest first. Steps grow with a backlog. No host waits for another.
+//! Runs each host's linker whenever it has a batch and the credit for it, in short steps and the earliest deadline first.
 
+mod announce;
+mod backlog;
+mod credit;
+#[cfg(test)]
+mod flow_tests;
+mod horizon;
 mod job;
+mod lookahead;
 mod namesakes;
-mod overdue;
 mod pace;
 mod pin;
 #[cfg(test)]
 pub(crate) mod tests;
 mod work;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -18,32 +23,33 @@ use anyhow::Result;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use reqpath_catalog::Group;
+use reqpath_catalog::{Backlog, Group, Pacing};
 use reqpath_link::Library;
-use reqpath_records::{Name, SECOND_NS};
+use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS};
 use tokio::time::{Instant, timeout};
 
+use self::announce::{Announcement, SEAT_SPANS_MAX};
+pub(crate) use self::credit::REACH_NS;
+use self::credit::{Credit, Grant, WINDOW_NS};
 use self::job::{Done, Job};
+pub(crate) use self::lookahead::LOOKAHEAD_NS;
 use self::pace::Hurry;
-pub(crate) use self::work::Work;
+pub(crate) use self::work::{Marks, Work};
 use self::work::{Moment, announce_again};
 use crate::assemble_stage::Input;
 use crate::books::{Book, Books};
-use crate::stay::Stay;
+use crate::lane::Lane;
 
 const TURN_INTERVAL_MAX: Duration = Duration::from_millis(50);
 /// Waking a thread costs as much as linking a few spans, so small hosts share a task.
 const TASK_SPANS_MIN: u64 = 2_000;
 const TASK_HOSTS_MAX: usize = 64;
-/// Fragments wait in memory for the slowest seat's, so this bounds the memory.
-const AHEAD_OF_SLOWEST_NS_MAX: i64 = 10 * SECOND_NS;
-/// A backlog comes faster than it can be committed. So a seat that is late, and holds this many spans, links only so far
-/// past the slowest seat and past the traces that wait for its own commit.
-const CROWDED_SPANS_PER_CORE: usize = 5_000;
-const CROWDED_LEAD_NS: i64 = 3 * SECOND_NS;
 const UNACCEPTED_FRAGMENTS_PER_CORE_MAX: usize = 100_000;
-/// A host that asks for more than its share may hold the horizon back this far, and is then left behind.
-const GREEDY_HOLD_NS_MAX: i64 = 2 * SECOND_NS;
+/// The main lane gives way to an express lane whose batches wait this long.
+const EXPRESS_DELAY_NS_MAX: i64 = SECOND_NS;
+/// Each waiting batch takes room in the books and in every checkpoint. A seat's hosts share this many, and each gets
+/// between about 4 and 40 minutes' worth. The rest waits in the agents' spools.
+const QUEUED_BATCHES: (usize, [usize; 2]) = (400_000, [1_000, 10_000]);
 const LIBRARY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Steps read a copy, so that a long one keeps nobody from adding to the library.
@@ -61,90 +67,157 @@ impl SharedLibrary {
     }
 }
 
-pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
-    let (mut running, mut told, mut told_fronts_ns) = (FuturesUnordered::new(), None, Vec::new());
-    let mut hurry = Hurry::new(Instant::now(), stay.context.busy_times()[0]);
-    loop {
-        let done: Vec<Done> = tokio::select! {
-            biased;
-            Some(done) = running.next() => done,
-            _ = timeout(TURN_INTERVAL_MAX, stay.link_now.notified()) => Vec::new(),
-        };
-        let now = moment(&stay);
-        let other_fronts_ns = stay.context.catalog.read(|state| state.roster.fronts_ns(Some(stay.seat)));
-        let books = &mut *stay.books.lock();
-        done.into_iter().for_each(|done| finish(&stay, books, done, now));
-        announce_again(&stay, books);
-        books.hosts.values_mut().for_each(|book| book.give_up_on_anchor(now));
-        let fronts_ns = overdue::pace(books, &other_fronts_ns, now);
-        if fronts_ns != told_fronts_ns {
-            stay.tell_assembler(Input::Fronts(fronts_ns.clone()));
-            told_fronts_ns = fronts_ns;
-        }
-        // Each task first reads its batches, so a few more than the cores keep those busy.
-        let room = (stay.context.cores() * 3 / 2 + 1).saturating_sub(running.len());
-        running
-            .extend(choose(&stay, books, &mut hurry, now, room).into_iter().map(|jobs| job::run(&stay.context, jobs)));
-        let horizon = horizon_ns(&stay, books, now).map(|horizon_ns| (books.view, horizon_ns));
-        if let Some((_, horizon_ns)) = horizon.filter(|_| std::mem::replace(&mut told, horizon) != horizon) {
-            stay.horizon.lock().linked_ns = horizon_ns;
-            stay.tell_assembler(Input::Horizon(horizon_ns));
-        }
-        let throttled = books.hosts.iter().filter(|(_, book)| book.has_queued_enough());
-        *stay.throttled.lock() = throttled.map(|(&host, _)| host).collect();
-        *stay.out_of_reach.lock() = out_of_reach(books, now);
-        if !books.leaving.is_empty() && ready_to_leave(books).next().is_some() {
-            stay.checkpoint_now.notify_one();
-        }
+/// What the catalog says of this lane on all seats.
+struct Others {
+    median_ns: Option<i64>,
+    shipped_ns: Option<i64>,
+    /// Leaving out this seat's, of which it has `told` instead.
+    fronts_ns: Vec<i64>,
+    told: Pacing,
+    is_express_short: bool,
+}
+
+impl Others {
+    fn read(lane: &Lane) -> Self {
+        lane.context.catalog.read(|state| {
+            let pacings = state.pacings(lane.slice);
+            let own = |slice| state.pacings(slice).find(|&(seat, _)| seat == lane.seat).map(|(_, pacing)| pacing);
+            let express = state.slice().and_then(|slice| own(Some(slice)));
+            Others {
+                median_ns: state.median_ns(lane.slice),
+                shipped_ns: pacings.clone().filter_map(|(_, pacing)| pacing.shipped_ns).max(),
+                fronts_ns: pacings.filter(|&(seat, _)| seat != lane.seat).flat_map(|(_, it)| fronts_ns(it)).collect(),
+                told: own(lane.slice).cloned().unwrap_or_default(),
+                is_express_short: express.is_some_and(|pacing| pacing.delay_ns > EXPRESS_DELAY_NS_MAX),
+            }
+        })
     }
 }
 
-fn moment(stay: &Stay) -> Moment {
-    let linked_ns = stay.context.catalog.read(|state| state.roster.linked_ns());
-    let (shipped_ns, own_ns) = {
-        let horizon = stay.horizon.lock();
-        (horizon.shipped_ns, horizon.linked_ns)
-    };
-    let (slowest_ns, time_ns) = (stay.assembled.lock().slowest_ns.max(linked_ns), stay.context.catalog.now_ns());
+fn fronts_ns(pacing: &Pacing) -> impl Iterator<Item = i64> {
+    pacing.backlogs.iter().filter(|backlog| backlog.is_awaited).map(|&Backlog { front_ns, .. }| front_ns)
+}
+
+pub(crate) async fn run(lane: Arc<Lane>) -> Result<()> {
+    let (mut running, mut announcing, mut told) = (FuturesUnordered::new(), FuturesUnordered::new(), None);
+    let (mut hurry, mut credit) = (Hurry::new(Instant::now(), lane.context.busy_times()[0]), Credit::default());
+    loop {
+        let (done, announcement): (Vec<Done>, Option<Announcement>) = tokio::select! {
+            biased;
+            Some(announcement) = announcing.next() => (Vec::new(), Some(announcement)),
+            Some(done) = running.next() => (done, None),
+            _ = timeout(TURN_INTERVAL_MAX, lane.link_now.notified()) => (Vec::new(), None),
+        };
+        let (others, books) = (Others::read(&lane), &mut *lane.books.lock());
+        let now = moment(&lane, &others);
+        books.hosts.values_mut().for_each(|book| book.follow_joining(books.view, now));
+        done.into_iter().for_each(|done| finish(&lane, books, done, now));
+        announce_again(&lane, books);
+        if let Some(mut announcement) = announcement
+            && let Some(book) = books.hosts.get_mut(&announcement.host)
+        {
+            let sealed_calls =
+                announcement.sealed_calls.extract_if(.., |it| book.sealed.contains(it.ordinal)).collect();
+            lane.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
+            lane.tell_assembler(Input::Announced(book.finish_announcing(announcement, now)));
+        }
+
+        let pacing = backlog::survey(books, &unloaded_hosts(&lane, books), others.shipped_ns, now);
+        let fronts_ns = fronts_ns(&pacing).chain(others.fronts_ns.iter().copied()).collect();
+        let spans_per_s = books.hosts.values().map(|book| book.work.pace.spans_per_s()).sum();
+        let grant = credit.grant(lane.held_spans(), spans_per_s, fronts_ns, now);
+        // Each task first reads its batches, so a few more than the cores keep those busy.
+        let room = (lane.context.cores() * 3 / 2 + 1).saturating_sub(running.len());
+        let tasks = choose(&lane, books, &mut hurry, &grant, room);
+        running.extend(tasks.into_iter().map(|jobs| job::run(&lane.context, jobs)));
+        let median_ns = others.median_ns.unwrap_or(if now.is_express { now.slowest_ns } else { now.time_ns });
+        let announcements = choose_announcements(&lane, books, median_ns, now);
+        announcing.extend(announcements.into_iter().map(|announcement| announcement.make(&lane.context)));
+
+        let limit_ns = horizon::limit_ns(books, others.median_ns, now);
+        let limit_ns =
+            horizon::untold_ns(&pacing, &others.told).map_or(limit_ns, |ns| limit_ns.min(ns.max(now.slowest_ns)));
+        let horizon = horizon::horizon_ns(books, limit_ns, now).map(|horizon_ns| (books.view, horizon_ns));
+        if let Some((_, horizon_ns)) = horizon.filter(|_| std::mem::replace(&mut told, horizon) != horizon) {
+            lane.flow.lock().horizon_ns = horizon_ns;
+            lane.tell_assembler(Input::Horizon(horizon_ns));
+        }
+        publish(&lane, books, pacing, &others.told, now);
+    }
+}
+
+fn moment(lane: &Lane, others: &Others) -> Moment {
+    let (catalog, is_express) = (&lane.context.catalog, lane.slice.is_some());
+    let agreed_ns = if is_express { i64::MIN } else { catalog.read(|state| state.roster.linked_ns()) };
+    let (slowest_ns, stuck_after) = (lane.assembled.lock().slowest_ns.max(agreed_ns), lane.stuck_after());
+    let (time_ns, flow) = (catalog.now_ns(), lane.flow.lock());
     Moment {
         instant: Instant::now(),
         time_ns,
-        shipped_ns,
-        linked_ns: own_ns,
+        read_at: flow.read_at,
+        horizon_ns: flow.horizon_ns,
         slowest_ns,
-        stuck_after: stay.stuck_after(),
+        stuck_after,
+        is_express,
+        gives_way: others.is_express_short && !is_express,
+    }
+}
+
+fn unloaded_hosts(lane: &Lane, books: &Books) -> Vec<Name> {
+    let is_failing = |&host: &Name| books.loading.get(&Group::of(host)).is_some_and(|loading| loading.is_failing);
+    match books.loading.values().any(|loading| loading.is_failing) {
+        true => {
+            lane.context.catalog.read(|state| state.hosts.iter().map(|(host, _)| host).filter(is_failing).collect())
+        }
+        false => Vec::new(),
+    }
+}
+
+/// Leaves what the next pulse and checkpoint should say, and hastens those if anyone waits for it.
+fn publish(lane: &Lane, books: &Books, pacing: Pacing, told: &Pacing, now: Moment) {
+    let has_stayed = |told_ns: i64| fronts_ns(&pacing).any(|ns| ns.abs_diff(told_ns) < WINDOW_NS as u64 / 2);
+    if fronts_ns(told).any(|told_ns| told_ns < now.time_ns - FINAL_WITHIN_NS && !has_stayed(told_ns)) {
+        lane.context.pulse_now.notify_one();
+    }
+    let (shared, [least, most]) = QUEUED_BATCHES;
+    let queued_max = (shared / books.hosts.len().max(1)).clamp(least, most);
+    let throttled = books.hosts.iter().filter(|(_, book)| book.unlinked.len() > queued_max).map(|(&host, _)| host);
+    let flow = &mut *lane.flow.lock();
+    (flow.pacing, flow.throttled) = (pacing, throttled.collect());
+    if !books.leaving.is_empty() && ready_to_leave(books).next().is_some() {
+        lane.checkpoint_now.notify_one();
     }
 }
 
 /// The jobs to start now, in at most `room` tasks.
-fn choose(stay: &Stay, books: &mut Books, hurry: &mut Hurry, now: Moment, room: usize) -> Vec<Vec<Job>> {
-    let cores = stay.context.cores();
-    let is_backed_up = stay.unaccepted_fragments.load(Relaxed) > UNACCEPTED_FRAGMENTS_PER_CORE_MAX * cores;
-    if room == 0 || is_backed_up || stay.sealing.is_backed_up() {
+fn choose(lane: &Lane, books: &mut Books, hurry: &mut Hurry, grant: &Grant, room: usize) -> Vec<Vec<Job>> {
+    let (cores, now) = (lane.context.cores(), grant.now);
+    let is_backed_up = lane.unaccepted_fragments.load(Relaxed) > UNACCEPTED_FRAGMENTS_PER_CORE_MAX * cores;
+    if room == 0 || is_backed_up || lane.sealing.is_backed_up() {
         return Vec::new();
     }
-    pace::find_greedy(&mut books.hosts, cores, now);
-    let until_ns = links_until_ns(stay, now);
     let Books { hosts, leaving, seats, .. } = books;
     let is_leaving = |host| !leaving.is_empty() && leaving.contains(&Group::of(host));
-    let due = hosts.iter_mut().filter(|(host, book)| book.is_due(now, until_ns, seats, is_leaving(**host)));
+    let due = hosts.iter_mut().filter(|(host, book)| book.is_due(grant, seats, is_leaving(**host)));
     let mut due: Vec<(&Name, &mut Book)> = due.collect();
+    // A host that the horizon has passed holds up only its own traces, so it gets the threads that the others leave.
     due.sort_unstable_by_key(|(host, book)| {
-        let overdue_ns = book.unlinked.front().filter(|_| book.is_catching_up()).map(|batch| batch.cut_ns);
-        (book.work.is_greedy, book.oldest_due_ns(), overdue_ns, **host)
+        (book.position_ns() < now.slowest_ns - WINDOW_NS, book.position_ns(), **host)
     });
-    let backlogs_ns = Vec::from_iter(due.iter().filter_map(|(_, book)| Some(now.shipped_ns - book.oldest_due_ns()?)));
-    let effort_max = hurry.effort_max(now.instant, stay.context.busy_times()[0], &backlogs_ns, cores);
-    let (mut tasks, mut spans) = (Vec::<Vec<Job>>::new(), u64::MAX);
+    let mut waits_ns = Vec::from_iter(due.iter().map(|(_, book)| book.waited_ns()));
+    waits_ns.sort_unstable();
+    let effort_max = hurry.effort_max(now.instant, lane.context.busy_times()[0], &waits_ns, cores);
+    let (mut tasks, mut spans) = (Vec::<Vec<Job>>::new(), TASK_SPANS_MIN);
     for (&host, book) in due {
-        if spans >= TASK_SPANS_MIN || tasks.last().is_some_and(|jobs| jobs.len() >= TASK_HOSTS_MAX) {
+        let is_hot = book.work.pace.is_hot();
+        if is_hot || spans >= TASK_SPANS_MIN || tasks.last().is_some_and(|jobs| jobs.len() >= TASK_HOSTS_MAX) {
             if tasks.len() == room {
                 break;
             }
             tasks.push(Vec::new());
-            spans = 0;
+            spans = if is_hot { TASK_SPANS_MIN } else { 0 };
         }
-        let mut job = book.begin(host, now, seats, is_leaving(host));
+        let mut job = book.begin(host, grant, seats, is_leaving(host));
         job.effort = job.effort.min(effort_max);
         spans += job.spans();
         tasks.last_mut().expect("one was added").push(job);
@@ -152,28 +225,30 @@ fn choose(stay: &Stay, books: &mut Books, hurry: &mut Hurry, now: Moment, room: 
     tasks
 }
 
-fn links_until_ns(stay: &Stay, now: Moment) -> i64 {
-    let assembling = stay.assembled.lock().held_spans as usize;
-    let held = assembling + stay.unaccepted_fragments.load(Relaxed) + stay.sealing.spans();
-    if now.is_late() && held > CROWDED_SPANS_PER_CORE * stay.context.cores() {
-        return stay.sealing.oldest_horizon_ns().into_iter().fold(now.slowest_ns, i64::min) + CROWDED_LEAD_NS;
+fn choose_announcements(lane: &Lane, books: &mut Books, median_ns: i64, now: Moment) -> Vec<Announcement> {
+    let announced: u64 = books.hosts.values().map(|book| book.work.joined.spans()).sum();
+    if announced > SEAT_SPANS_MAX || lane.context.exchange.is_congested() || lane.sealing.is_backed_up() {
+        return Vec::new();
     }
-    now.slowest_ns + AHEAD_OF_SLOWEST_NS_MAX
+    let Books { hosts, leaving, seats, .. } = books;
+    let staying =
+        hosts.iter_mut().filter(|(host, book)| !leaving.contains(&Group::of(**host)) && !book.has_lost_lender(seats));
+    staying.filter_map(|(&host, book)| book.announce(host, median_ns, now)).collect()
 }
 
-fn finish(stay: &Stay, books: &mut Books, done: Done, now: Moment) {
+fn finish(lane: &Lane, books: &mut Books, done: Done, now: Moment) {
     // The host may have been forgotten meanwhile.
     let Some(book) = books.hosts.get_mut(&done.host).filter(|book| book.work.is_running()) else { return };
     let (linked, sealed_calls) = book.finish(done, now);
     if book.note_robbed() && book.has_been_flushed() {
         // A next owner must know of them by the time that their calls are sealed.
-        stay.checkpoint_now.notify_one();
+        lane.checkpoint_now.notify_one();
     }
     if !sealed_calls.is_empty() {
-        stay.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
+        lane.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
     }
     // The progress says that all open spans are known, so those that a new view forgot must come first.
-    let is_new_view = book.announce_again(stay, books.view);
+    let is_new_view = book.announce_again(lane, books.view);
     if let Some(mut linked) = linked {
         if is_new_view {
             linked.former_clocks.clone_from(&book.former_clocks.clocks);
@@ -181,30 +256,9 @@ fn finish(stay: &Stay, books: &mut Books, done: Done, now: Moment) {
         if book.has_lost_lender(&books.seats) {
             linked.progress.linked_ns = i64::MIN;
         }
-        stay.unaccepted_fragments.fetch_add(linked.fragments.len(), Relaxed);
-        stay.tell_assembler(Input::Linked(linked.into()));
+        lane.unaccepted_fragments.fetch_add(linked.fragments.len(), Relaxed);
+        lane.tell_assembler(Input::Linked(linked.into()));
     }
-}
-
-/// `None` until every host that counts has been heard of in the present view.
-fn horizon_ns(stay: &Stay, books: &Books, now: Moment) -> Option<i64> {
-    let counts = |book: &&Book| !book.work.is_greedy && !book.work.is_stuck(now);
-    let is_loading = books.loading.values().any(|loading| !loading.is_stuck);
-    let is_untold = |book: &Book| book.work.announced_view != books.view || book.has_lost_lender(&books.seats);
-    if books.view == 0 || is_loading || books.hosts.values().filter(counts).any(is_untold) {
-        return None;
-    }
-    let shipped_ns = stay.horizon.lock().shipped_ns.min(books.inherited_ns.unwrap_or(i64::MAX));
-    let others_ns = books.hosts.values().filter(counts).filter_map(Book::unlinked_since_ns).fold(shipped_ns, i64::min);
-    let greedy = books.hosts.values().filter(|book| book.work.is_greedy).filter_map(Book::oldest_due_ns);
-    Some(greedy.filter(|&due_ns| others_ns - due_ns < GREEDY_HOLD_NS_MAX).fold(others_ns, i64::min))
-}
-
-/// In order. A host is named before the horizon leaves it behind, so that every seat knows of it by its first deadline.
-fn out_of_reach(books: &Books, now: Moment) -> Vec<Group> {
-    let failing = books.hosts.iter().filter(|(_, book)| book.work.has_failed_for(now, now.stuck_after / 2));
-    let unloaded = books.loading.iter().filter(|(_, loading)| loading.is_failing).map(|(&group, _)| group);
-    Vec::from_iter(BTreeSet::from_iter(failing.map(|(&host, _)| Group::of(host)).chain(unloaded)))
 }
 
 /// The groups to hand over whose hosts have all stopped.

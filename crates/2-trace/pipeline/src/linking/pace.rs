@@ -1,16 +1,12 @@
 //! What each host costs, and what follows for one that costs too much.
 //!
-//! A host gives up work if its one thread cannot keep up with it. If even that is not enough, or it would crowd out the
-//! others, it is left behind. All hosts give up a little when their node is short of time.
+//! A host gives up work if its one thread cannot keep up with it. All hosts give up a little when their node is short
+//! of time.
 
 use std::time::Duration;
 
-use reqpath_records::{Batch, MILLISECOND_NS, Name, SECOND_NS};
-use rustc_hash::FxHashMap;
+use reqpath_records::{Batch, MILLISECOND_NS};
 use tokio::time::Instant;
-
-use super::work::Moment;
-use crate::books::Book;
 
 /// A backlog up to this is one long step. It absorbs bursts, and still leaves traces on time.
 const HARMLESS_BACKLOG_NS: i64 = 1250 * MILLISECOND_NS;
@@ -29,16 +25,10 @@ const BATCH_NS: i64 = 250 * MILLISECOND_NS;
 const MEMORY_NS: f32 = 2e9;
 /// What a span costs the cluster besides its linking.
 const OTHER_COST_NS: f32 = 2_000.0;
-/// A host may be greedy if it costs nearly a whole thread, or this share of the node.
-const GREEDY_CORES_MIN: f32 = 0.9;
-const GREEDY_SHARE_MIN: f32 = 0.45;
-/// And is, if it costs more than all the node's other hosts or, at its least effort, is this far behind them.
-const GREEDY_BEHIND_NS: i64 = 3 * SECOND_NS;
-/// So is one whose step has computed this long while cores are idle. Its cost is known only when that ends.
-const GREEDY_STEP: Duration = Duration::from_secs(3);
-/// While traces are late anyway, a host must seem greedy for this long. A backlog is linked at many times its own speed,
-/// so after one slow step on a busy machine the horizon would have passed the host for good.
-const GREEDY_WHILE_LATE: Duration = Duration::from_secs(15);
+/// A host that needs this much of a thread is behind through no fault of its node.
+const HOT_LOAD_MIN: f32 = 0.6;
+/// Other hosts wait for a thread while a step lasts. One batch is a step, however long it takes.
+const STEP_COST_NS_MAX: f32 = 1e8;
 
 /// While a node hurries, its hosts have at most this effort, which about halves their cost for 0.2 points of links.
 const HURRIED_EFFORT: f32 = 0.5;
@@ -126,50 +116,40 @@ impl Pace {
         (self.took_ns + self.spans * OTHER_COST_NS) / self.covered_ns.max(BATCH_NS as f32)
     }
 
+    /// The share of one thread that its linking takes.
+    fn load(&self) -> f32 {
+        self.took_ns / self.covered_ns.max(BATCH_NS as f32)
+    }
+
+    pub fn is_hot(&self) -> bool {
+        self.load() > HOT_LOAD_MIN
+    }
+
+    pub fn spans_per_s(&self) -> f32 {
+        self.spans * 1e9 / self.covered_ns.max(BATCH_NS as f32)
+    }
+
+    pub fn fills_a_step(&self, spans: u64) -> bool {
+        spans as f32 * self.took_ns > STEP_COST_NS_MAX * self.spans.max(1000.0)
+    }
+
     pub fn effort_max(&self, spans: u64) -> f32 {
         if self.covered_ns == 0.0 && spans > FIRST_STEP_SPANS_MAX { FIRST_STEP_EFFORT } else { 1.0 }
     }
 
     /// For a step whose first batch is this far behind what has been shipped.
     pub fn effort(&self, backlog_ns: i64) -> f32 {
-        let load = self.took_ns / self.covered_ns.max(BATCH_NS as f32);
+        let load = self.load();
         let factor_min = if backlog_ns > HARMLESS_BACKLOG_NS { CUT_FACTOR } else { 1.0 };
         let aim = (1.0 - backlog_ns as f32 / CATCH_UP_NS).clamp(LOAD_AIMS.0, LOAD_AIMS.1);
         (self.effort * (aim / load).clamp(factor_min, RISE_FACTOR)).clamp(EFFORT_MIN, 1.0)
     }
 }
 
-pub(super) fn find_greedy(hosts: &mut FxHashMap<Name, Book>, cores: usize, now: Moment) {
-    let has_idle_cores = hosts.values().filter(|book| book.work.is_running()).count() < cores;
-    let overruns = |book: &Book| has_idle_cores && book.work.has_computed_for(now, GREEDY_STEP);
-    let cores_min = GREEDY_CORES_MIN.min(GREEDY_SHARE_MIN * cores as f32);
-    let is_large = |book: &Book| book.work.pace.cores() > cores_min;
-    if !hosts.values().any(|book| book.work.seems_greedy_since.is_some() || is_large(book) || overruns(book)) {
-        return;
-    }
-    let total: f32 = hosts.values().map(|book| book.work.pace.cores()).sum();
-    let others_ns = hosts.values().filter(|book| !is_large(book)).filter_map(Book::oldest_due_ns).min();
-    let newest_ns = hosts.values().map(|book| book.heard.time_ns).max();
-    let behind_ns = others_ns.or(newest_ns).unwrap_or(0) - GREEDY_BEHIND_NS;
-    for (host, book) in hosts {
-        let is_behind = book.is_catching_up() || book.oldest_due_ns().is_some_and(|due_ns| due_ns < behind_ns);
-        let goes_on = book.work.is_greedy && book.shipped_through_ns < behind_ns;
-        let cannot_catch_up = is_behind && book.work.pace.effort <= EFFORT_MIN;
-        let stays = book.work.is_greedy && book.work.is_running();
-        let takes_too_much = is_large(book) && (2.0 * book.work.pace.cores() > total || cannot_catch_up || goes_on);
-        let since =
-            (stays || takes_too_much || overruns(book)).then(|| book.work.seems_greedy_since.unwrap_or(now.instant));
-        let is_sure = |since| book.work.is_greedy || !now.is_late() || now.instant - since >= GREEDY_WHILE_LATE;
-        let is_greedy = since.is_some_and(is_sure);
-        if is_greedy && !book.work.is_greedy {
-            tracing::debug!(%host, cores = book.work.pace.cores(), "left behind as greedy");
-        }
-        (book.work.is_greedy, book.work.seems_greedy_since) = (is_greedy, since);
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use reqpath_records::SECOND_NS;
+
     use super::*;
 
     /// Gives the least effort and the last backlog of a host whose load is in proportion to its effort.

@@ -53,19 +53,25 @@ pub(crate) fn hanging() -> InstanceReport {
     }
 }
 
-fn at(time_ns: i64) -> Moment {
+pub(super) fn at(time_ns: i64) -> Moment {
     Moment {
         instant: Instant::now(),
         time_ns,
-        shipped_ns: time_ns,
-        linked_ns: time_ns,
+        read_at: reqpath_catalog::Moment { time_ns, uptime_ns: time_ns },
+        horizon_ns: time_ns,
         slowest_ns: time_ns,
         stuck_after: Duration::MAX,
+        is_express: false,
+        gives_way: false,
     }
 }
 
+pub(super) fn grant(now: Moment) -> Grant {
+    Credit::default().grant(0, 0.0, Vec::new(), now)
+}
+
 fn begin(book: &mut Book) -> Job {
-    book.begin("host".into(), at(START_NS), &Seats::default(), false)
+    book.begin("host".into(), &grant(at(START_NS)), &Seats::default(), false)
 }
 
 /// Returns the given-up calls that the assemblers are told of.
@@ -134,7 +140,7 @@ fn what_was_open_stays_so_when_a_silent_host_is_flushed() {
 }
 
 /// A backlog of 300 s with 1,000 spans in each, which has all arrived behind the horizon.
-fn with_backlog() -> Book {
+pub(super) fn with_backlog() -> Book {
     let batch = |second: u64| crate::books::Stored {
         position: 0,
         blob: Default::default(),
@@ -143,51 +149,11 @@ fn with_backlog() -> Book {
         due_ns: START_NS,
         cut_ns: (100 + second as i64) * SECOND_NS,
         stream: Default::default(),
+        marks: Default::default(),
     };
     let mut book = Book::default();
     book.unlinked = (0..300).map(batch).collect();
     book
-}
-
-/// The first host that is due takes each turn, for as long as any is. Returns how many seconds each has linked.
-fn link_backlogs(books: &mut Books, other_fronts_ns: &[i64], after_s: u64) -> Vec<usize> {
-    let now = Moment { instant: Instant::now() + Duration::from_secs(after_s), ..at(2 * START_NS) };
-    while let _ = overdue::pace(books, other_fronts_ns, now)
-        && let Some(book) = books.hosts.values_mut().find(|book| book.is_due(now, i64::MAX, &Seats::default(), false))
-    {
-        let output = Some(Output { batches: begin(book).batches.len(), ..Output::default() });
-        book.finish(Done { host: "a".into(), linker: None, output }, now);
-        let counts = Vec::from_iter(books.hosts.values().map(|book| book.linked.len()));
-        assert!(counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 7, "{counts:?}");
-    }
-    books.hosts.values().map(|book| book.linked.len()).collect()
-}
-
-#[test]
-fn a_backlog_behind_the_horizon_is_linked_in_order_of_time_and_within_a_bound() {
-    let mut books = Books::default();
-    books.hosts.extend(["a", "b", "c"].map(|host| (Name::new(host), with_backlog())));
-    assert_eq!(link_backlogs(&mut books, &[], 0), [3; 3], "more agents may be about to return");
-    assert_eq!(link_backlogs(&mut books, &[110 * SECOND_NS], 5), [13; 3], "another seat is behind");
-    let linked = link_backlogs(&mut books, &[10 * SECOND_NS], 6);
-    assert!(linked.iter().all(|seconds| (22..=28).contains(seconds)), "nothing is sealed, and yet {linked:?}");
-    assert!(books.hosts.values().all(|book| book.oldest_due_ns() > Some(START_NS)), "the horizon cannot move");
-    books.hosts.values_mut().for_each(|book| book.sealed.insert_all(0..20_000));
-    assert!(link_backlogs(&mut books, &[], 7).iter().all(|&seconds| seconds > 40));
-}
-
-#[test]
-fn a_host_that_waits_for_a_blob_is_not_left_behind_as_greedy() {
-    let (mut books, host) = (Books::default(), Name::new("host"));
-    let job = begin(books.hosts.entry(host).or_insert_with(with_backlog));
-    let mut is_greedy_later = || {
-        let later = Moment { instant: Instant::now() + Duration::from_secs(4), ..at(START_NS) };
-        pace::find_greedy(&mut books.hosts, 8, later);
-        books.hosts[&host].work.is_greedy
-    };
-    assert!(!is_greedy_later());
-    job.computing_since.set(Instant::now()).unwrap();
-    assert!(is_greedy_later());
 }
 
 #[test]
@@ -210,56 +176,6 @@ fn a_next_owner_tells_of_a_former_clock_once_the_batches_of_the_jump_are_gone() 
     }
 }
 
-/// Of a host whose agent has restarted twice in an outage: where the horizon waits at the end of each step, in seconds.
-/// The steps have a batch with an anchor, this many with none, and then one more or else a flush.
-fn horizons_s(undated: i64, behind_s: i64, goes_on: bool) -> Vec<Option<i64>> {
-    let mut book = Book::default();
-    let step = |second: i64| {
-        let (time_ns, is_last) = (START_NS + second * SECOND_NS, second > undated);
-        let stored = crate::books::Stored { due_ns: time_ns, cut_ns: time_ns, ..with_backlog().unlinked[0].clone() };
-        book.unlinked.extend((goes_on || !is_last).then_some(stored));
-        book.shipped_through_ns = time_ns;
-        let anchor = (second == 0 || is_last).then_some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
-        let bodies = vec![Some(Batch { anchor, ..Batch::empty("host".into(), time_ns) }.encode())].into_iter();
-        let job = Job { flushes: is_last && !goes_on, ..begin(&mut book) };
-        let done = job.run(bodies, &FxHashSet::default(), &Library::default(), &SharedLibrary::default());
-        book.finish(done, at(time_ns + behind_s * SECOND_NS));
-        book.unlinked_since_ns().map(|ns| (ns - START_NS) / SECOND_NS)
-    };
-    (0..undated + 2).map(step).collect()
-}
-
-#[test]
-fn batches_that_wait_for_an_anchor_hold_a_horizon_that_is_catching_up() {
-    for goes_on in [true, false] {
-        assert_eq!(horizons_s(2, 30, goes_on), [None, Some(1), Some(1), None]);
-        assert_eq!(horizons_s(2, 1, goes_on), [None; 4]);
-    }
-    assert_eq!(horizons_s(15, 30, true)[15], Some(5), "ingest must take the next batch");
-}
-
-#[test]
-fn an_agent_that_dies_before_its_anchor_holds_the_horizon_only_for_seconds() {
-    let mut book = with_backlog();
-    book.unlinked.truncate(1);
-    let now = at(START_NS + 600 * SECOND_NS);
-    let Job { host, linker, .. } = begin(&mut book);
-    let output = Some(Output { batches: 1, awaits_anchor: true, ..Output::default() });
-    book.finish(Done { host, linker: Some(linker), output }, now);
-    // The horizons stand still, as they do while it holds them.
-    let holds = [5, 8].map(|seconds| {
-        book.give_up_on_anchor(Moment { instant: now.instant + Duration::from_secs(seconds), ..now });
-        book.unlinked_since_ns().is_some()
-    });
-    assert_eq!(holds, [true, false]);
-}
-
-#[test]
-#[should_panic(expected = "deadlines pass them")]
-fn known_issue_half_a_minute_of_batches_that_wait_for_an_anchor_hold_the_horizon() {
-    assert_eq!(horizons_s(30, 60, true)[30], Some(1), "deadlines pass them");
-}
-
 #[test]
 fn a_next_owner_marks_the_requests_that_may_have_made_a_call_which_went_to_a_vanished_one() {
     let span = |id, kind, [start_ns, end_ns]: [i64; 2]| {
@@ -270,7 +186,7 @@ fn a_next_owner_marks_the_requests_that_may_have_made_a_call_which_went_to_a_van
     let mut book = with_backlog();
     let fragments = vec![Fragment::Lone { call: span(2, Kind::Client, [101, 200]), why: Parentless::NotRecorded }];
     let linked = Linked { fragments, ..link(&mut book, &batch(Vec::new()), |_| unreachable!()) };
-    let mut job = book.begin("host".into(), at(START_NS), &Seats::default(), true);
+    let mut job = book.begin("host".into(), &grant(at(START_NS)), &Seats::default(), true);
     job.linker.follow_orphans(&linked);
     let done = job.run(Vec::new().into_iter(), &FxHashSet::default(), &Library::default(), &SharedLibrary::default());
     book.finish(done, at(START_NS));
@@ -295,27 +211,4 @@ fn an_agents_pause_is_told_though_its_host_moved_meanwhile() {
     assert_eq!(told(2, 8000), Some((START_NS + 4 * SECOND_NS, START_NS + 8 * SECOND_NS)));
     // The agent ran on, or the next owner links a batch again. The assemblers' lore has the earlier pause.
     assert_eq!([told(2, 4250), told(0, 0), told(1, 4000)], [None; 3]);
-}
-
-#[test]
-fn one_slow_step_does_not_leave_a_host_behind_in_a_backlog() {
-    let (mut books, host) = (Books::default(), Name::new("host"));
-    begin(books.hosts.entry(host).or_insert_with(with_backlog)).computing_since.set(Instant::now()).unwrap();
-    let is_greedy_after = |seconds| {
-        let (instant, slowest_ns) = (Instant::now() + Duration::from_secs(seconds), START_NS / 2);
-        pace::find_greedy(&mut books.hosts, 8, Moment { instant, slowest_ns, ..at(START_NS) });
-        books.hosts[&host].work.is_greedy
-    };
-    assert_eq!([4, 10, 20].map(is_greedy_after), [false, false, true]);
-}
-
-/// A step cannot be cut short, and its cost is known only when it ends.
-#[test]
-#[should_panic(expected = "holds every deadline")]
-fn known_issue_one_hot_host_does_not_delay_the_others() {
-    let (mut books, host) = (Books::default(), Name::new("host"));
-    let (job, began) = (begin(books.hosts.entry(host).or_insert_with(with_backlog)), Instant::now());
-    job.computing_since.set(began).unwrap();
-    pace::find_greedy(&mut books.hosts, 8, Moment { instant: began + Duration::from_millis(2900), ..at(START_NS) });
-    assert!(books.hosts[&host].work.is_greedy, "it still holds every deadline, with seven cores idle");
 }

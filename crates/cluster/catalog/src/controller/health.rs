@@ -6,19 +6,28 @@ use reqpath_blobs::BUCKET;
 use reqpath_platform::NodeId;
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
-use crate::{Bar, State};
+use crate::{Bar, Standing, State};
 
 /// How long complaints must last, so that both ends of each broken path have been heard.
 const COMPLAINTS_SETTLE_NS: i64 = 600 * MILLISECOND_NS;
 /// If the store fails all, each has found that out within this time of the first.
 const STORE_COMPLAINTS_SETTLE_NS: i64 = 8 * SECOND_NS;
-/// A seat trails when it is this far behind the median seat, and that one is no further behind the clock than this.
-const TRAILING_NS: i64 = 2 * SECOND_NS;
-const TRAILING_FOR_NS_MAX: i64 = 3 * SECOND_NS;
+/// A seat trails when it is this far behind the median seat. Across zones traces take 3 s anyway, and a takeover as long,
+/// so it must be judged within the next second.
+const TRAILING_NS: i64 = 1250 * MILLISECOND_NS;
+const TRAILING_FOR_NS_MAX: i64 = SECOND_NS;
+/// While the median seat is further behind the clock, the fault is not one node's.
+const MEDIAN_BEHIND_NS_MAX: i64 = 3 * SECOND_NS;
+/// For this long after its bar, a node is judged at once.
+const PROBATION_NS: i64 = 30 * SECOND_NS;
+const TRAILING_ON_PROBATION_NS_MAX: i64 = SECOND_NS / 2;
 /// Taking over hosts makes a seat trail for a while, through no fault of its own.
 const SETTLING_IN_NS: i64 = 6 * SECOND_NS;
-const ROOMY_PERCENT_MAX: u8 = 50;
+/// How busy the others may be once they have shared out its work.
+const BUSY_PERCENT_MAX: usize = 75;
 const BAR_NS_MIN: i64 = 2 * SECOND_NS;
+/// A node cannot show that it is fast again except by working, and each try that fails delays all traces.
+const SLOW_BAR_NS_MIN: i64 = 30 * SECOND_NS;
 const BAR_NS_MAX: i64 = 120 * SECOND_NS;
 
 /// Its times are uptime.
@@ -44,11 +53,12 @@ impl Health {
         if self.view.is_none_or(|(seen, _)| seen != view) {
             (self.view, self.trailing) = (Some((view, now_ns)), None);
         }
-        let node = most_cut_off(state).or_else(|| self.too_slow(state)).or_else(|| fallen_silent(state));
-        let node = node.or_else(|| without_store(state))?;
+        let cut_off = most_cut_off(state).or_else(|| fallen_silent(state));
+        let slow = cut_off.is_none().then(|| self.too_slow(state)).flatten();
+        let node = cut_off.or(slow).or_else(|| without_store(state))?;
         let last = state.roster.nodes().get(&node)?.bar;
         let length_ns = if now_ns - last.until_ns < BAR_NS_MAX { 2 * last.length_ns } else { 0 };
-        let length_ns = length_ns.clamp(BAR_NS_MIN, BAR_NS_MAX);
+        let length_ns = length_ns.clamp(if slow.is_some() { SLOW_BAR_NS_MIN } else { BAR_NS_MIN }, BAR_NS_MAX);
         Some((node, Bar { until_ns: now_ns + length_ns, length_ns }))
     }
 
@@ -56,13 +66,17 @@ impl Health {
     /// overload one node trails too, but the rest would be worse off without it.
     fn too_slow(&mut self, state: &State) -> Option<NodeId> {
         let (seated, now) = (state.roster.seated().map(|(_, seated)| seated), state.now);
-        let mut linked = Vec::from_iter(seated.clone().map(|it| (it.standing.linked_ns, it.worker.node)));
+        let reached_ns = |it: &Standing| it.linked_ns.min(now.time_ns - it.main.delay_ns);
+        let mut linked = Vec::from_iter(seated.clone().map(|it| (reached_ns(&it.standing), it.worker.node)));
         linked.sort_unstable();
         let (&(least_ns, slowest), &(median_ns, _)) = linked.first().zip(linked.get(linked.len() / 2))?;
         let mut others = seated.filter(|seated| seated.worker.node != slowest);
-        let others_cope = now.time_ns.saturating_sub(median_ns) < TRAILING_NS
-            && state.roster.swamped_until_ns().is_none()
-            && others.all(|seated| seated.standing.busy_percent <= ROOMY_PERCENT_MAX);
+        let has_room = |it: &Standing| {
+            usize::from(it.busy_percent) * linked.len() <= BUSY_PERCENT_MAX * (linked.len() - 1)
+                && it.takes_until_ns.is_none()
+        };
+        let others_cope = now.time_ns.saturating_sub(median_ns) < MEDIAN_BEHIND_NS_MAX
+            && others.all(|seated| has_room(&seated.standing));
         if linked.len() < 3 || median_ns.saturating_sub(least_ns) < TRAILING_NS || !others_cope {
             self.trailing = None;
             return None;
@@ -70,7 +84,11 @@ impl Health {
         let fresh = Trailing { node: slowest, since_ns: now.uptime_ns, linked_ns: least_ns };
         let trailing = self.trailing.filter(|trailing| trailing.node == slowest).unwrap_or(fresh);
         let (waited_ns, view_ns) = (now.uptime_ns - trailing.since_ns, now.uptime_ns - self.view?.1);
-        let judged = waited_ns > TRAILING_FOR_NS_MAX && view_ns > SETTLING_IN_NS;
+        let bar = state.roster.nodes().get(&slowest)?.bar;
+        let judged = match bar.length_ns > 0 && now.uptime_ns - bar.until_ns < PROBATION_NS {
+            true => waited_ns > TRAILING_ON_PROBATION_NS_MAX,
+            false => waited_ns > TRAILING_FOR_NS_MAX && view_ns > SETTLING_IN_NS,
+        };
         self.trailing = Some(if judged { fresh } else { trailing });
         Some(slowest).filter(|_| judged && least_ns.saturating_sub(trailing.linked_ns) < waited_ns)
     }

@@ -3,6 +3,7 @@
 
 mod health;
 mod release;
+mod slices;
 mod spread;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use reqpath_platform::NodeId;
 use reqpath_records::{SEATS, SECOND_NS, Seat};
 
 use self::health::Health;
+use self::slices::Slices;
 use self::spread::{Item, Spread};
 use crate::{Decision, Node, State, Worker};
 
@@ -29,6 +31,7 @@ type Takers = Vec<(Seat, u64)>;
 #[derive(Default)]
 pub struct Controller {
     health: Health,
+    slices: Slices,
     weigh_due_ns: Option<i64>,
     draining_since_ns: BTreeMap<Seat, i64>,
     /// The catalog's counts, and the seats that take work, when all was last found to be in its place.
@@ -89,6 +92,7 @@ impl Controller {
         decision.unseated.extend(self.drained(state, draining.iter().map(|(_, (seat, _))| *seat).collect()));
         let takers = staying.into_values().map(|(seat, node)| (seat, u64::from(node.cores.max(1)))).collect();
         self.place(state, takers, &mut decision);
+        decision.slice = self.slices.order(state);
         (decision != Decision { number: roster.decisions, ..Decision::default() }).then_some(decision)
     }
 
@@ -126,7 +130,8 @@ impl Controller {
         // Groups with no traffic are spread by their number, since new hosts fall into them.
         let (busy, idle): (Vec<_>, Vec<_>) = groups.partition(|group| group.cost > 0);
         let is_calm = weighs && is_unchanged && state.groups.iter().all(|(_, holding)| holding.heir.is_none());
-        let is_uneven = is_calm && {
+        // Each move opens an epoch, and so would end a slice.
+        let is_uneven = is_calm && state.slice().is_none() && !slices::is_behind(state, None) && {
             let mut trial = Spread::of(takers, busy.iter().copied());
             let before = trial.peak();
             trial.settle(true);

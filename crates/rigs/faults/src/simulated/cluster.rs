@@ -12,7 +12,7 @@ use reqpath_catalog::Catalog;
 use reqpath_node::operator::{Order, Outcome, obey};
 use reqpath_node::{Config, Node};
 use reqpath_platform::simulation::{Host, SimNetwork, World};
-use reqpath_records::Name;
+use reqpath_records::{Name, ServedByService};
 
 use super::door::Door;
 use super::hardware::{self, Dials};
@@ -190,6 +190,15 @@ impl Server {
     /// In traces that wait for its next commit.
     pub fn sealing_spans(&self) -> u64 {
         self.running.lock().node.as_ref().map_or(0, |node| node.pipeline.held_spans().1)
+    }
+
+    pub fn served(&self) -> ServedByService {
+        self.running.lock().node.as_ref().map(|node| node.pipeline.served()).unwrap_or_default()
+    }
+
+    /// Those that it took over unsealed with their hosts.
+    pub fn relinked_spans(&self) -> u64 {
+        self.running.lock().node.as_ref().map_or(0, |node| node.pipeline.redone()[0])
     }
 
     /// Each piece of work on its processor then takes this long.

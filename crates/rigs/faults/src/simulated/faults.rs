@@ -75,6 +75,15 @@ pub enum Fault {
     WriteOffThenResend,
     /// Three times a node is added, removed, lost or given a new disk, under a disk budget.
     NewMembers,
+
+    /// A connection between two other nodes stalls just as the node is killed.
+    StallAtALoss,
+    /// The node is short of processor time, and all are tens of milliseconds apart.
+    SlowAcrossZones,
+    /// Every node can process only half to nine tenths of what it has been given.
+    StarvedProcessors,
+    /// All agents, or a half or a third, reach no node. The present then goes ahead of their backlogs.
+    FleetCut,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -90,6 +99,8 @@ pub(super) enum Sort {
     OfAgents,
     /// Each seed from [`Scenario::ORDEALS_FROM`](super::Scenario::ORDEALS_FROM) has one.
     Ordeal,
+    /// Each seed from [`Scenario::STRAINED_FROM`](super::Scenario::STRAINED_FROM) has one or two.
+    Strain,
 }
 
 impl Fault {
@@ -103,7 +114,8 @@ impl Fault {
             _ if self < Fault::CorruptBlobs => Sort::Restart,
             _ if self < Fault::AgentCut => Sort::Singular,
             _ if self < Fault::GrowthThenOverride => Sort::OfAgents,
-            _ => Sort::Ordeal,
+            _ if self < Fault::StallAtALoss => Sort::Ordeal,
+            _ => Sort::Strain,
         }
     }
 }
@@ -229,6 +241,10 @@ impl Rig {
             Fault::GrowthThenRestore => self.grow_and_restore(lasting).await?,
             Fault::WriteOffThenResend => self.write_off_and_resend(lasting).await?,
             Fault::NewMembers => self.change_members(lasting).await?,
+            Fault::StallAtALoss => self.stall_at_a_loss(target, lasting).await,
+            Fault::SlowAcrossZones => self.slow_down_across_zones(target, lasting).await,
+            Fault::StarvedProcessors => self.starve_processors(lasting).await,
+            Fault::FleetCut => self.cut_fleet(lasting).await,
             Fault::Resends => switch(lasting, |on| self.set_resending(if on { 0.3 } else { 0.0 })).await,
             Fault::Unplugged => {
                 let door = switch(lasting, |on| target.door.lock().loses_requests = on);

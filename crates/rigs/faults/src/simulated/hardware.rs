@@ -21,6 +21,8 @@ pub(super) const BLOB_FOLDER: &str = "blobs/";
 #[derive(Default)]
 pub(super) struct Dials {
     pub compute_delay: Duration,
+    /// All but its most urgent calls to this address are held for that long, as on one stalled connection.
+    pub stall: Option<(String, Duration)>,
     pub blob_bytes_written: u64,
     pub blob_bytes_per_second: Option<f64>,
     pub disk_busy_until: Option<Instant>,
@@ -87,7 +89,12 @@ impl Network for Hardware {
         let stores_a_blob = service == Service::Blobs && request.len() > 1;
         let (meter, bytes) = (self.dials.lock().meter.clone(), request.iter().map(Bytes::len).sum());
         let metered = meter.map(|meter| (meter, Meter::kind(service, request.first().map_or(&[], |start| start))));
-        let answer = self.inner.network.call_as(class, to, service, request, limit).await?;
+        let stall = self.dials.lock().stall.clone().filter(|(address, _)| address == to && class != Class::Control);
+        let held = stall.map_or(Duration::ZERO, |(_, delay)| delay.min(limit));
+        if !held.is_zero() {
+            sleep(held).await;
+        }
+        let answer = self.inner.network.call_as(class, to, service, request, limit - held).await?;
         if let Some(((meter, from), kind)) = metered {
             meter.count([&from, to], kind, [bytes, answer.len()]);
         }

@@ -10,6 +10,7 @@ mod operator;
 mod ordeals;
 mod scenario;
 mod seeds;
+mod strains;
 mod traffic;
 mod uplink;
 

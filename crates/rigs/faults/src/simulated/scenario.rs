@@ -41,6 +41,8 @@ impl Scenario {
     pub const TROUBLED_FROM: u64 = 1_000_000;
     /// Seeds from here on draw an operator's ordeal instead.
     pub const ORDEALS_FROM: u64 = 10_000_000;
+    /// Seeds from here on draw a stall, a slow node, an overload or a backlog instead, and other faults as it ends.
+    pub const STRAINED_FROM: u64 = 20_000_000;
 
     /// Three nodes, default settings and no fault.
     pub fn calm(seed: u64) -> Self {
@@ -63,6 +65,9 @@ impl Scenario {
     /// at a follower, both mid-commit and not. Up to four more overlap with it.
     pub fn drawn(seed: u64) -> Self {
         let random = &mut SmallRng::seed_from_u64(seed);
+        if seed >= Self::STRAINED_FROM {
+            return Scenario::draw_strain(seed, random);
+        }
         if seed >= Self::ORDEALS_FROM {
             return Scenario::draw_ordeal(seed, random);
         }
@@ -107,6 +112,23 @@ impl Scenario {
         if fault == NewMembers {
             scenario.retention.disk_budget = ["210 kB", "400 kB", "100 MB"].choose(random).unwrap().parse().ok();
         }
+        scenario
+    }
+
+    fn draw_strain(seed: u64, random: &mut SmallRng) -> Self {
+        let strains = of_sort(Strain);
+        let (fault, at) = (strains[seed as usize % strains.len()], random.random_range(8 * SECOND..=14 * SECOND));
+        let lasting = random.random_range(8 * SECOND..=36 * SECOND);
+        let mut strikes = vec![Strike { at, lasting, ..draw_strike(fault, at, random) }];
+        let others = [of_sort(Passing), of_sort(Restart), of_sort(OfAgents), strains, vec![Kill, Pause]].concat();
+        for _ in 0..random.random_range(0..=2) {
+            let other = *others.choose(random).unwrap();
+            strikes.extend((other != fault).then(|| draw_strike(other, at + lasting + 3 * SECOND, random)));
+        }
+        let mut scenario = Scenario { nodes: *[3, 3, 4, 5].choose(random).unwrap(), strikes, ..Scenario::calm(seed) };
+        scenario.zones = (fault == SlowAcrossZones).then_some(3);
+        scenario.options.prompt_agents = random.random();
+        scenario.options.seconds = Some((at + lasting + 16 * SECOND).as_secs() as f64);
         scenario
     }
 

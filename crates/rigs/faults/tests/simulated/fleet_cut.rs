@@ -6,7 +6,7 @@ use reqpath_faults::simulated::{Rig, SECOND, Server};
 use reqpath_records::Name;
 use tokio::time::sleep;
 
-use crate::{WARM, lasting, survive_with};
+use crate::{WARM, lasting, list, survive_with};
 
 async fn most_held_in(rig: &Rig, time: Duration) -> u64 {
     let mut most = 0;
@@ -113,7 +113,7 @@ fn stay_whole(seed: u64, cut: Duration, spread: Duration, then: impl AsyncFnOnce
     traces.retain(|trace| trace.root().start_ns - began_ns > (WARM + SECOND).as_nanos() as i64);
     let is_gap = |code: &str| ["agent_late", "agent_silent", "sealed_apart"].contains(&code);
     traces.retain(|trace| trace.reasons.iter().any(|it| is_gap(it.code.as_str())));
-    assert!(traces.is_empty(), "{} traces are in pieces", traces.len());
+    assert!(traces.is_empty(), "{} traces are in pieces: {}", traces.len(), list(&traces, began_ns));
 }
 
 async fn restart_nodes(rig: &Rig, after: Duration, down_for: Duration) {
@@ -130,10 +130,8 @@ fn a_cut_of_about_ten_seconds_leaves_traces_whole() {
     }
 }
 
-/// The last agents are overdue and gather, while the deadlines of the first ones' newest spans run.
 #[test]
-#[should_panic(expected = "traces are in pieces")]
-fn known_issue_agents_that_return_from_ten_seconds_within_three_leave_traces_whole() {
+fn agents_that_return_from_ten_seconds_within_three_leave_traces_whole() {
     stay_whole(76, 10 * SECOND, 14 * SECOND / 5, async |_| ());
 }
 

@@ -1,12 +1,12 @@
 //! Answers go by the status to tell whether they may lack traces, so its lags must cover all that are unsealed.
 
+use reqpath_faults::History;
 use reqpath_faults::simulated::{Rig, SECOND};
 use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS, Trace};
 use tokio::time::sleep;
 
 use crate::{WARM, lasting, survive_with};
 
-/// The most traces that one status passed over, of those that ended from a cut of all agents on.
 fn most_unannounced_after_cut(cut_s: u32, seed: u64) -> usize {
     let mut cut_ns = 0;
     let (_, history) = survive_with(&lasting(55 * SECOND, seed), async |rig: &Rig| {
@@ -17,6 +17,11 @@ fn most_unannounced_after_cut(cut_s: u32, seed: u64) -> usize {
         rig.fleet.uplink.set_cut(false);
         Ok(())
     });
+    most_unannounced(&history, cut_ns)
+}
+
+/// The most traces that one status passed over, of those that ended after this time.
+pub fn most_unannounced(history: &History, cut_ns: i64) -> usize {
     let ended_ns = |trace: &Trace| trace.spans.iter().map(|span| span.last_ns()).max().unwrap();
     let times_ns = Vec::from_iter(history.traces().iter().map(|trace| (ended_ns(trace), trace.sealed_ns.unwrap())));
     let counts = history.statuses().into_iter().map(|status| {

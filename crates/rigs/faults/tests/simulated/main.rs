@@ -4,10 +4,12 @@ mod coverage;
 mod fleet_cut;
 mod full_disks;
 mod lag;
+mod local_trouble;
 mod membership;
 mod operations;
 mod out_of_reach;
 mod overload;
+mod present;
 mod recovery;
 mod regressions;
 mod seeds;
@@ -19,6 +21,7 @@ use std::time::Duration;
 
 use reqpath_faults::simulated::{Rig, Scenario, Strike};
 use reqpath_faults::{History, Verdict};
+use reqpath_records::Trace;
 use reqpath_records::status::Ledger;
 use reqpath_sim::{Options, Workload};
 
@@ -52,6 +55,16 @@ fn survive_with(
     println!("{scenario}: {verdict}");
     assert!(verdict.is_clean() && verdict.acknowledged_spans > 0);
     (verdict, history)
+}
+
+/// The first few, each with its start and its sealing in seconds after that time.
+fn list(traces: &[Trace], after_ns: i64) -> String {
+    let line = |trace: &Trace| {
+        let [began, sealed] = [trace.root().start_ns, trace.sealed_ns.unwrap()].map(|ns| (ns - after_ns) as f64 / 1e9);
+        let reasons = Vec::from_iter(trace.reasons.iter().map(ToString::to_string));
+        format!("\n{began:.2} to {sealed:.2}: {:?} {reasons:?}", trace.root().span.instance)
+    };
+    traces.iter().take(12).map(line).collect()
 }
 
 fn closing_ledger(history: &History) -> Ledger {

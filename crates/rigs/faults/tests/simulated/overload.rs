@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use reqpath_faults::Verdict;
 use reqpath_faults::simulated::{Fault, Limits, Rig, SECOND, Scenario, Server, Strike};
-use reqpath_records::FINAL_WITHIN_NS;
+use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS, Trace};
 use reqpath_sim::{Options, Window, Workload};
 use tokio::time::sleep;
 
@@ -86,11 +86,28 @@ fn a_burst_that_fills_the_processors_leaves_a_backlog_that_drains() {
 }
 
 #[test]
-#[should_panic(expected = "neither final nor marked")]
-fn known_issue_a_trace_is_final_or_marked_in_time_in_an_overload() {
+fn every_status_owns_up_to_the_traces_that_an_overload_has_deferred() {
     let (_, history) = survive(&prompt(2, &[Strike::at_worst(Fault::Overload, 10 * SECOND, 25 * SECOND)]));
-    let waits_ns = history.traces().into_iter().map(|trace| trace.sealed_ns.unwrap() - trace.root().last_ns());
-    assert!(waits_ns.max() <= Some(FINAL_WITHIN_NS), "some trace was neither final nor marked");
+    let times_ns = |trace: Trace| (trace.root().last_ns(), trace.sealed_ns.unwrap());
+    let mut deferred = Vec::from_iter(history.traces().into_iter().map(times_ns));
+    deferred.retain(|(ended_ns, sealed_ns)| sealed_ns - ended_ns > FINAL_WITHIN_NS);
+    let mut owned_up = 0;
+    for status in history.statuses() {
+        let lag_ms = status.agents.iter().map(|agent| agent.lag_ms).fold(status.backlog_ms, u64::max);
+        for (ended_ns, _) in
+            deferred.iter().filter(|it| (it.0 + FINAL_WITHIN_NS..it.1 - SECOND_NS).contains(&status.now_ns))
+        {
+            // A trace may wait for its deadline after all its batches are linked.
+            let whole_until_ns = status.now_ns - lag_ms as i64 * MILLISECOND_NS - FINAL_WITHIN_NS;
+            assert!(
+                lag_ms > 3000 && *ended_ns > whole_until_ns,
+                "{ended_ns} is unsealed at {}, {lag_ms}",
+                status.now_ns
+            );
+            owned_up += 1;
+        }
+    }
+    assert!(owned_up > 100, "the overload deferred nothing");
 }
 
 #[test]

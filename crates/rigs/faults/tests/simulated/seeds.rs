@@ -23,6 +23,11 @@ fn an_operators_ordeals_lose_only_what_was_given_up() {
 }
 
 #[test]
+fn every_promise_holds_under_stalls_overloads_and_backlogs() {
+    survive_all((Scenario::STRAINED_FROM..).take(16));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in [2, 25] {
         let [one, other] = [(); 2].map(|()| Scenario::drawn(seed).run().unwrap().1);

@@ -37,8 +37,14 @@ async fn newest_pack(rig: &Rig) -> Result<(String, u64)> {
 /// Returns the spans in the pack, and all that were pending.
 async fn lose_a_pack_and_write_it_off(rig: &Rig) -> Result<(u64, u64)> {
     sleep(WARM).await;
-    let pending = rig.cluster.any().status().await?.ledger.pending;
-    let (path, spans) = eventually("a pack", SECOND, async || newest_pack(rig).await).await?;
+    // Only while much more is pending can the loss of the pack be told from a loss of everything.
+    let choose = async || {
+        let pending = rig.cluster.any().status().await?.ledger.pending;
+        let (path, spans) = newest_pack(rig).await?;
+        ensure!(spans < pending / 2, "it has {spans} of {pending} pending spans");
+        Ok((path, spans, pending))
+    };
+    let (path, spans, pending) = eventually("a pack", 5 * SECOND, choose).await?;
     lose_and_write_off(rig, &path).await?;
     Ok((spans, pending))
 }

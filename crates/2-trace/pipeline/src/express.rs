@@ -1,0 +1,128 @@
+//! Links the present ahead of a backlog, in a lane that is thrown away when its slice ends.
+//!
+//! The lane is lent each host's batches from the start of the slice, and the main lane stops there. It commits only the
+//! trees that the main lane could not improve. When the slice has ended and its receipts are read, the main lane links
+//! what they do not cover. So one lane at a time answers for a span, and a tree across a slice's edge is still whole.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use futures::FutureExt;
+use reqpath_assemble::{Assembler, Origin};
+use reqpath_catalog::{Moment, Slice, Worker};
+use reqpath_records::{SECOND_NS, Seat, Span, Trace, View};
+use tokio::task::JoinSet;
+
+use crate::assemble_stage::Input;
+use crate::books::{Book, Books, Loading, Stored};
+use crate::lane::Lane;
+use crate::linking::{LOOKAHEAD_NS, Marks};
+use crate::receipt::SealedOrdinals;
+
+/// The main lane must find a sealed span's end within its lookahead, or it would take the span for open.
+const SPAN_NS_MAX: i64 = LOOKAHEAD_NS - 5 * SECOND_NS;
+
+pub(crate) struct Express {
+    pub lane: Arc<Lane>,
+    slice: Slice,
+    /// Until the assembler has been told.
+    view: Option<Input>,
+    stages: JoinSet<Result<()>>,
+}
+
+impl Express {
+    /// The main lane's books must have every receipt from before the slice.
+    pub fn start(main: &Lane, slice: Slice, assembler: Assembler, view: Arc<View>, peers: Vec<(Seat, Worker)>) -> Self {
+        let (place, mut stages) = ((main.context.clone(), main.seat), JoinSet::new());
+        let lane = Lane::start(place, Some(slice), Books::default(), Arc::new(assembler.into()), &mut stages);
+        Express { lane, slice, view: Some(Input::View(view, peers)), stages }
+    }
+
+    /// Fails if a stage has.
+    pub fn check(&mut self) -> Result<()> {
+        self.stages.join_next().now_or_never().flatten().map_or(Ok(()), |outcome| outcome.expect("a stage panicked"))
+    }
+
+    /// Takes the batches of the slice that have come since the last call.
+    pub fn borrow(&mut self, main: &mut Books, read_at: Moment) {
+        let books = &mut *self.lane.books.lock();
+        let horizon_ns = self.lane.flow.lock().horizon_ns;
+        self.lane.flow.lock().read_at = read_at;
+        if let Some(Input::View(view, peers)) = self.view.take() {
+            (books.view, books.seats) = (view.number, view.seats);
+            self.lane.tell_assembler(Input::View(view, peers));
+        }
+        books.loading = main.loading.iter().map(|(&group, loading)| (group, Loading { ..*loading })).collect();
+        for (&host, book) in &mut main.hosts {
+            books.hosts.entry(host).or_insert_with(|| book.for_express()).borrow(book, self.slice.from_ns, horizon_ns);
+        }
+        self.lane.link_now.notify_one();
+    }
+
+    pub fn note_sealed(&self, sealed: &SealedOrdinals) {
+        self.lane.tell_assembler(Input::Sealed(sealed.clone()));
+    }
+
+    /// The main lane's books must have every receipt from before the slice's end.
+    pub fn give_back(self, main: &mut Books) {
+        for book in main.hosts.values_mut() {
+            let copied = book.linked.iter_mut().chain(&mut book.unlinked).rev().skip_while(|it| !it.marks.is_copied);
+            copied.take_while(|batch| batch.marks.is_copied).for_each(|batch| batch.marks = Marks::default());
+        }
+    }
+}
+
+impl Book {
+    fn for_express(&self) -> Book {
+        let mut book = Book::default();
+        (book.sealed, book.models) = (self.sealed.clone(), self.models.clone());
+        book
+    }
+
+    fn borrow(&mut self, main: &mut Book, from_ns: i64, horizon_ns: i64) {
+        (self.heard, self.shipped_through_ns) = (main.heard, main.shipped_through_ns.max(from_ns));
+        self.unexplained_ns = main.unexplained_ns;
+        self.linked.clear();
+        // Once it has a batch it has all that follow, whatever their clocks say.
+        let from_ns = if self.watermark_ns == 0 { from_ns } else { i64::MIN };
+        let is_new = |batch: &&Stored| !batch.marks.is_copied && batch.cut_ns >= from_ns;
+        let (linked, all) = (main.linked.len(), main.linked.len() + main.unlinked.len());
+        for index in all - main.linked.iter().chain(&main.unlinked).rev().take_while(is_new).count()..all {
+            let is_taken = index < linked || main.has_taken(index - linked);
+            let batch = if index < linked { &mut main.linked[index] } else { &mut main.unlinked[index - linked] };
+            (batch.marks.is_copied, batch.marks.is_foreign) = (true, !is_taken);
+            let marks = Marks { is_foreign: is_taken, ..Marks::default() };
+            self.unlinked.push_back(Stored { marks, due_ns: batch.cut_ns.max(horizon_ns), ..batch.clone() });
+            self.watermark_ns = batch.cut_ns;
+        }
+    }
+}
+
+/// Takes out the trees that the main lane may yet make whole, and returns their traces.
+pub(crate) fn defer_unfinished(traces: &mut Vec<Trace>, origins: &mut Vec<Origin>) -> Vec<Trace> {
+    let mut rest = &traces[..];
+    let judge = |tree: &[Origin]| {
+        let parts = rest.split_off(..tree.len()).expect("each origin has a trace");
+        std::iter::repeat_n(parts.iter().all(is_final), tree.len())
+    };
+    let are_final = Vec::from_iter(origins.chunk_by(|one, next| one == next).flat_map(judge));
+    let (mut of_origins, mut of_traces) = (are_final.iter(), are_final.iter());
+    origins.retain(|_| of_origins.next() == Some(&true));
+    traces.extract_if(.., |_| of_traces.next() == Some(&false)).collect()
+}
+
+/// The spans whose other sides may yet come to the main lane, which must not take these for lost.
+pub(crate) fn loose_ends(trace: &Trace) -> impl Iterator<Item = Span> {
+    trace.spans.iter().take_while(|_| !trace.is_complete()).map(|placed| placed.span)
+}
+
+/// A failure at a host that has fallen silent is most likely the incident itself, so it does not wait for that host.
+fn is_final(trace: &Trace) -> bool {
+    let is_short = trace.spans.iter().all(|it| it.span.last_ns().saturating_sub(it.span.start_ns) < SPAN_NS_MAX);
+    is_short
+        && trace.reasons.iter().all(|reason| match reason.code.as_str() {
+            "agent_dropped" | "end_not_seen" => true,
+            "agent_silent" => trace.first_failure.is_some(),
+            _ => false,
+        })
+}

@@ -1,0 +1,33 @@
+//! The lag: the age of the oldest batch that should be in traces by now, and is not. Answers go by it to say whether they
+//! may lack traces, so it errs on the long side.
+
+use reqpath_catalog::Lag;
+use reqpath_records::MILLISECOND_NS;
+
+use crate::books::{Book, Stored};
+use crate::lane::Lane;
+
+/// The horizon's age stands for the batches that were linked before it was this far past them: what is unsealed of those
+/// waits for its deadline or for a request that is still open. It is more than the 5 s by which sound agents may be late.
+const LINKED_LATE_NS: i64 = 6500 * MILLISECOND_NS;
+
+impl Book {
+    pub fn lag(&self, now_ns: i64) -> Lag {
+        let linked_late = self.linked.iter().filter(|batch| batch.due_ns.saturating_sub(batch.cut_ns) > LINKED_LATE_NS);
+        let is_pending = |batch: &&Stored| self.sealed.count_missing(batch.ordinals.clone()) > self.lent_spans(batch);
+        let Some(oldest) = linked_late.chain(&self.unlinked).find(is_pending) else { return Lag::default() };
+        let backlog_ns = now_ns.saturating_sub(oldest.cut_ns);
+        // While its agent has more to ship, the cluster can be behind only what it has been sent.
+        let is_shipping = self.shipped_through_ns < self.heard.time_ns;
+        let cluster_ns = if is_shipping { self.shipped_through_ns.saturating_sub(oldest.cut_ns) } else { backlog_ns };
+        Lag { backlog_ns, cluster_ns }
+    }
+}
+
+impl Lane {
+    /// Of the traces that wait for another seat or for their commit.
+    pub fn lag(&self, now_ns: i64) -> Lag {
+        let age_ns = now_ns - self.sealing.oldest_horizon_ns().unwrap_or_else(|| self.assembled.lock().slowest_ns);
+        Lag { backlog_ns: age_ns, cluster_ns: age_ns }
+    }
+}

@@ -1,0 +1,128 @@
+//! One pass from batches to trees: a linker for each host, and an assembler.
+//!
+//! The main lane takes every host's batches in order, and answers for every span. The [express](crate::express) lane
+//! exists only while the main one is behind.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use reqpath_assemble::Assembler;
+use reqpath_catalog::{Moment, Pacing, Slice};
+use reqpath_platform::owned;
+use reqpath_records::{Name, Seat};
+use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
+
+use crate::assemble_stage::{self, Input};
+use crate::books::Books;
+use crate::seal_stage::SealQueue;
+use crate::{Context, linking};
+
+pub(crate) type SharedAssembler = Arc<tokio::sync::Mutex<Assembler>>;
+
+pub(crate) struct Lane {
+    pub context: Arc<Context>,
+    pub seat: Seat,
+    /// `None` in the main lane.
+    pub slice: Option<Slice>,
+    pub books: Mutex<Books>,
+    /// Taken after `books`, if both are.
+    pub flow: Mutex<Flow>,
+    pub assembled: Mutex<Assembled>,
+    pub sealing: SealQueue,
+    pub link_now: Notify,
+    pub checkpoint_now: Notify,
+    /// Linked, and not yet taken by the assembler.
+    pub unaccepted_fragments: AtomicUsize,
+    assembler: SharedAssembler,
+    inputs: mpsc::UnboundedSender<Input>,
+}
+
+/// As of the last turn of the linking.
+#[derive(Default)]
+pub(crate) struct Flow {
+    /// The books have all that the feed had by then.
+    pub read_at: Moment,
+    pub horizon_ns: i64,
+    pub pacing: Pacing,
+    /// The hosts whose agents should keep their batches for now.
+    pub throttled: Vec<Name>,
+}
+
+/// As of the assembler's last step.
+#[derive(Default)]
+pub(crate) struct Assembled {
+    /// Its view, the horizon that it has been given in that, and the least of all seats' horizons.
+    pub view: u64,
+    pub horizon_ns: i64,
+    pub slowest_ns: i64,
+    pub held_spans: u64,
+    /// Those of which it keeps fragments that no receipt covers.
+    pub hosts: Vec<Name>,
+}
+
+impl Lane {
+    /// Adds its stages to `stages`.
+    pub fn start(
+        (context, seat): (Arc<Context>, Seat),
+        slice: Option<Slice>,
+        books: Books,
+        assembler: SharedAssembler,
+        stages: &mut JoinSet<Result<()>>,
+    ) -> Arc<Lane> {
+        let horizon_ns = slice.map_or_else(|| context.catalog.read(|state| state.roster.linked_ns()), |it| it.from_ns);
+        let (inputs, for_assembler) = mpsc::unbounded_channel();
+        let lane = Arc::new(Lane {
+            context,
+            seat,
+            slice,
+            books: books.into(),
+            flow: Flow { horizon_ns, ..Flow::default() }.into(),
+            assembled: Assembled { horizon_ns, slowest_ns: horizon_ns, ..Assembled::default() }.into(),
+            sealing: SealQueue::default(),
+            link_now: Notify::new(),
+            checkpoint_now: Notify::new(),
+            unaccepted_fragments: AtomicUsize::new(0),
+            assembler,
+            inputs,
+        });
+        stages.spawn(owned(linking::run(lane.clone())));
+        stages.spawn(owned(assemble_stage::run(lane.clone(), for_assembler)));
+        lane
+    }
+
+    /// How long hosts whose blobs cannot be read hold the horizon. While they do, traces are late; afterwards those that
+    /// pass through them are broken up. So the wait is long, unless nothing but a write-off can end it.
+    pub fn stuck_after(&self) -> Duration {
+        let is_any_lost = self.context.catalog.read(|state| state.blobs.has_lost_any());
+        Duration::from_secs(if is_any_lost { 5 } else { 120 })
+    }
+
+    /// What its messages to other seats are filed under.
+    pub fn channel(&self) -> u64 {
+        self.slice.map_or(0, |slice| slice.epoch)
+    }
+
+    /// Inputs keep their order. Those that speak of the books are sent while the books are locked.
+    pub fn tell_assembler(&self, input: Input) {
+        // It fails only while the lane is being dropped.
+        let _ = self.inputs.send(input);
+    }
+
+    pub async fn with_assembler<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&mut Assembler) -> T + Send + 'static,
+    ) -> T {
+        let mut assembler = self.assembler.clone().lock_owned().await;
+        self.context.busy.assembling.time(self.context.platform.compute(move || work(&mut assembler))).await
+    }
+
+    /// Between the linkers and the commit, roughly.
+    pub fn held_spans(&self) -> u64 {
+        let assembling = self.assembled.lock().held_spans;
+        assembling + (self.unaccepted_fragments.load(Relaxed) + self.sealing.spans()) as u64
+    }
+}

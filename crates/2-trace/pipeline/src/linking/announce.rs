@@ -1,0 +1,194 @@
+//! Joins the spans of batches that wait for their linker, so that only their own traces wait for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqpath_records::{Announced, BatchEnd, FINAL_WITHIN_NS, MILLISECOND_NS, Name, Span};
+use tokio::time::Instant;
+
+use super::credit::{REACH_NS, WINDOW_NS};
+use super::job::{decode, keep_wanted};
+use super::work::Moment;
+use crate::Context;
+use crate::books::{Book, Stored};
+use crate::fetch::fetch_all;
+use crate::ordinals::Ordinals;
+
+/// An announcement costs a second join key for each span, which a linker that is about to take them can do without.
+const WAIT_NS_MIN: i64 = 250 * MILLISECOND_NS;
+const STEP_SPANS_MAX: u64 = 100_000;
+/// A host with more than this announced is left behind.
+const HOST_SPANS_MAX: u64 = 1_000_000;
+/// A seat with more than this holds the horizon.
+pub(super) const SEAT_SPANS_MAX: u64 = 3 * HOST_SPANS_MAX;
+const RETRY_AFTER: Duration = Duration::from_millis(200);
+
+/// Batches are counted from the first that this owner had.
+#[derive(Default)]
+pub(super) struct Joined {
+    linked: usize,
+    announced: usize,
+    announced_spans: u64,
+    view: u64,
+    /// Of the last that was linked, and of the last that was announced.
+    ends: [Option<BatchEnd>; 2],
+    has_had_anchor: bool,
+    /// What its linker holds of the linked batches, and has not announced. An announcement's progress passes these too.
+    pub untold: Arc<Vec<Span>>,
+    is_announcing: bool,
+    failed: Option<Instant>,
+    /// The horizon has gone on without it, until it has caught up.
+    is_left_behind: bool,
+}
+
+pub(super) struct Announcement {
+    pub host: Name,
+    view: u64,
+    first: usize,
+    before: Option<BatchEnd>,
+    needs_anchor: bool,
+    batches: Vec<Stored>,
+    survivors: Vec<Span>,
+    unwanted: Ordinals,
+    /// Those that their callers gave up, and whose callees may be yet to come.
+    pub sealed_calls: Vec<Span>,
+    /// One for each batch, as far as they could be read.
+    pub made: Vec<(Announced, BatchEnd)>,
+}
+
+impl Joined {
+    /// How many of the unlinked batches have been announced.
+    pub fn ahead(&self) -> usize {
+        self.announced - self.linked
+    }
+
+    pub fn spans(&self) -> u64 {
+        self.announced_spans
+    }
+
+    /// Returns whether the assemblers have heard of this progress already.
+    pub fn note_linked<'a>(&mut self, batches: impl Iterator<Item = &'a Stored>, end: Option<BatchEnd>) -> bool {
+        let was_ahead = self.ahead() > 0;
+        for batch in batches {
+            self.announced_spans -= if self.linked < self.announced { batch.spans() } else { 0 };
+            self.linked += 1;
+        }
+        self.ends[0] = end.or(self.ends[0]);
+        self.has_had_anchor |= end.is_some_and(|end| end.anchor.is_some());
+        let is_announced = was_ahead && self.linked <= self.announced;
+        if !is_announced {
+            self.forget_announced();
+        }
+        is_announced
+    }
+
+    fn forget_announced(&mut self) {
+        (self.announced, self.announced_spans, self.ends[1]) = (self.linked, 0, self.ends[0]);
+    }
+}
+
+impl Book {
+    fn next_unjoined(&self) -> Option<&Stored> {
+        self.unlinked.get(self.work.joined.ahead())
+    }
+
+    /// The horizon waits here.
+    pub(super) fn unjoined_since_ns(&self) -> Option<i64> {
+        self.next_unjoined().filter(|_| !self.work.joined.is_left_behind).map(|batch| batch.due_ns)
+    }
+
+    /// And here, since what the cluster left in a spool was offered in time.
+    pub(super) fn refused_since_ns(&self, now: Moment) -> Option<i64> {
+        let is_waited_for = self.was_just_refused(now.read_at) && !self.work.joined.is_left_behind;
+        Some(self.shipped_through_ns).filter(|&ns| is_waited_for && ns >= now.slowest_ns)
+    }
+
+    pub(super) fn follow_joining(&mut self, view: u64, now: Moment) {
+        if std::mem::replace(&mut self.work.joined.view, view) != view {
+            self.work.joined.forget_announced();
+        }
+        let is_out_of_credit =
+            |next: &Stored| self.work.joined.spans() > HOST_SPANS_MAX || next.cut_ns - REACH_NS > self.position_ns();
+        let falls_behind = self.next_unjoined().is_some_and(|next| next.is_overdue() || is_out_of_credit(next));
+        let has_caught_up = self.position_ns() > now.horizon_ns - WINDOW_NS;
+        let joined = &mut self.work.joined;
+        joined.is_left_behind = (joined.is_left_behind || falls_behind) && !has_caught_up;
+    }
+
+    /// A host that is no further behind than the middle one holds nobody up, so an overload announces little.
+    pub(super) fn announce(&mut self, host: Name, median_ns: i64, now: Moment) -> Option<Announcement> {
+        let (work, joined, due_ns) = (&self.work, &self.work.joined, self.unjoined_since_ns()?);
+        let is_wanted = match now.time_ns - median_ns > FINAL_WITHIN_NS {
+            true => due_ns < median_ns - 2 * WINDOW_NS,
+            false => due_ns < median_ns - WAIT_NS_MIN || work.pace.is_hot() && self.waited_ns() > 2 * WAIT_NS_MIN,
+        };
+        let has_failed = joined.failed.is_some_and(|at| now.instant - at < RETRY_AFTER);
+        if !is_wanted || has_failed || joined.is_announcing || work.announced_view != joined.view {
+            return None;
+        }
+        let mut spans = 0;
+        let has_room = |batch: &&Stored| {
+            spans += batch.spans();
+            spans - batch.spans() < STEP_SPANS_MAX
+        };
+        let batches = Vec::from_iter(self.own_batches().skip(joined.ahead()).take_while(has_room).cloned());
+        let announcement = (!batches.is_empty()).then(|| Announcement {
+            host,
+            view: joined.view,
+            first: joined.announced,
+            before: joined.ends[1],
+            needs_anchor: joined.has_had_anchor,
+            batches,
+            survivors: if joined.announced == 0 { self.survivors.clone() } else { Vec::new() },
+            unwanted: self.spoken_for(),
+            sealed_calls: Vec::new(),
+            made: Vec::new(),
+        });
+        self.work.joined.is_announcing = announcement.is_some();
+        announcement
+    }
+
+    /// Returns what its linker has not overtaken.
+    pub(super) fn finish_announcing(&mut self, announcement: Announcement, now: Moment) -> Vec<Announced> {
+        let (Announcement { view, first, made, .. }, joined) = (announcement, &mut self.work.joined);
+        joined.failed = made.is_empty().then_some(now.instant);
+        if !std::mem::take(&mut joined.is_announcing) || view != joined.view || first > joined.announced {
+            return Vec::new();
+        }
+        let news = made.into_iter().skip(joined.announced - first).zip(self.unlinked.range(joined.ahead()..));
+        let news = news.take_while(|(_, batch)| !batch.marks.is_lent());
+        let enter = |((mut announced, end), batch): ((Announced, BatchEnd), &Stored)| {
+            if joined.ahead() == 0 {
+                announced.spans.splice(..0, joined.untold.iter().copied());
+            }
+            (joined.announced, joined.ends[1]) = (joined.announced + 1, Some(end));
+            joined.announced_spans += batch.spans();
+            // Only the books can tell whether a farewell was the last, once it is linked.
+            announced.progress.last = false;
+            announced
+        };
+        news.map(enter).collect()
+    }
+}
+
+impl Announcement {
+    pub async fn make(mut self, context: &Arc<Context>) -> Self {
+        let pieces = Vec::from_iter(self.batches.iter().map(|batch| (batch.blob, batch.bytes.clone())));
+        let Ok(bodies) = fetch_all(context, &pieces).await else { return self };
+        let read = move || {
+            let mut bodies = bodies.into_iter();
+            let read = self.batches.iter().map_while(|stored| decode(stored, &mut bodies));
+            let mut batches = Vec::from_iter(read.take_while(|batch| batch.anchor.is_some() || !self.needs_anchor));
+            batches.first_mut().into_iter().for_each(|first| first.spans.append(&mut self.survivors));
+            let given_up = batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.went_unanswered());
+            self.sealed_calls = given_up.filter(|span| self.unwanted.contains(span.ordinal)).copied().collect();
+            keep_wanted(&mut batches, |ordinal| !self.unwanted.contains(ordinal));
+            for batch in batches.chunks(1) {
+                let end = BatchEnd::of(&batch[0]);
+                self.made.extend(Announced::of(self.before.replace(end), batch).map(|announced| (announced, end)));
+            }
+            self
+        };
+        context.platform.compute(read).await
+    }
+}

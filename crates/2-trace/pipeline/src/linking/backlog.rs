@@ -1,0 +1,126 @@
+//! Which hosts are behind, whose fault that is, and whether the others should wait for them.
+
+use reqpath_assemble::WAIT_NS;
+use reqpath_catalog::{Backlog, Cause, Pacing};
+use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS};
+
+use super::credit::WINDOW_NS;
+use super::work::Moment;
+use crate::books::{Book, Books};
+
+/// More than shipping and linking usually take.
+const BACKLOG_NS_MIN: i64 = 2 * SECOND_NS;
+/// Traces that wait this much longer than usual are about to be late.
+const BEHIND_NS: i64 = 4 * SECOND_NS;
+/// How long an agent that is behind may stall. One shipment on a narrow link takes seconds.
+const PATIENCE_NS: i64 = 10 * SECOND_NS;
+/// Agents that were cut off together are all back this long after the first.
+const GATHER_NS: i64 = 3 * SECOND_NS;
+
+/// An agent that trails the fleet is waited for while it ships a quarter faster than time passes.
+#[derive(Default)]
+pub(super) struct Patience {
+    /// It is given up past [`PATIENCE_NS`], and must gain as much again to be sure of another chance.
+    debt_ns: i64,
+    /// The uptime at the last look, how far it had shipped, and whether it was being heard.
+    seen: Option<(i64, i64, bool)>,
+    heard_ns: i64,
+    /// Once it is back from a silence: until which uptime its front stays where, so that it does not run ahead of others
+    /// that are about to return.
+    gathering: Option<(i64, i64)>,
+}
+
+impl Book {
+    /// All that was cut before this is linked.
+    pub(super) fn position_ns(&self) -> i64 {
+        self.unlinked.front().map_or(self.shipped_through_ns, |batch| batch.cut_ns)
+    }
+
+    fn follow_agent(&mut self, now: Moment, fleet_shipped_ns: i64) {
+        let seen @ (uptime_ns, shipped_ns, is_live) =
+            (now.read_at.uptime_ns, self.shipped_through_ns, self.is_live(now.read_at));
+        let is_excused = self.was_just_refused(now.read_at);
+        let (position_ns, patience) = (self.position_ns(), &mut self.work.patience);
+        let before = patience.seen.replace(seen).unwrap_or((self.heard.uptime_ns, shipped_ns, is_live));
+        let lost_ns = ((uptime_ns - before.0) / 4 * 5).saturating_sub(shipped_ns.saturating_sub(before.1).max(0));
+        let trails = shipped_ns < now.slowest_ns.min(fleet_shipped_ns - WAIT_NS) && !is_excused;
+        patience.debt_ns = if trails { patience.debt_ns.saturating_add(lost_ns).clamp(0, 2 * PATIENCE_NS) } else { 0 };
+        if is_live && !before.2 && uptime_ns - patience.heard_ns > WAIT_NS {
+            (patience.debt_ns, patience.gathering) = (0, Some((uptime_ns + GATHER_NS, position_ns)));
+        }
+        patience.heard_ns = self.heard.uptime_ns;
+        patience.gathering.take_if(|(until_ns, _)| uptime_ns >= *until_ns);
+    }
+
+    pub(super) fn backlog(&self, now: Moment) -> Option<Backlog> {
+        let Patience { debt_ns, gathering, .. } = self.work.patience;
+        let front_ns = gathering.map_or(i64::MAX, |(_, front_ns)| front_ns).min(self.position_ns());
+        let (cause, is_awaited) = match () {
+            () if front_ns > now.read_at.time_ns - BACKLOG_NS_MIN => return None,
+            () if !self.unlinked.is_empty() => (Cause::Cluster, !self.work.is_stuck(now)),
+            () if self.account.is_closed() => return None,
+            () if self.shipped_through_ns < self.heard.time_ns - BACKLOG_NS_MIN => (Cause::Agent, true),
+            () => (Cause::Silence, true),
+        };
+        let is_awaited = is_awaited && (debt_ns < PATIENCE_NS || self.waited_ns() > BEHIND_NS);
+        let is_silent = cause == Cause::Silence || cause == Cause::Agent && !self.is_live(now.read_at);
+        (is_awaited || !is_silent).then_some(Backlog { cause, is_awaited, front_ns, hosts: Vec::new() })
+    }
+
+    /// How much its agent has shipped since the next batch that is this lane's to link.
+    pub(super) fn waited_ns(&self) -> i64 {
+        self.next_batch().map_or(0, |batch| self.shipped_through_ns.saturating_sub(batch.cut_ns).max(0))
+    }
+
+    /// Whether an express lane would bring its present sooner.
+    fn is_behind(&self, backlog: &Backlog, now: Moment) -> bool {
+        let age_ns = now.time_ns.saturating_sub(self.position_ns());
+        let is_queued = self.waited_ns() > SECOND_NS && age_ns > BEHIND_NS;
+        let is_shipping =
+            self.heard.time_ns.saturating_sub(self.shipped_through_ns) > FINAL_WITHIN_NS && !now.is_express;
+        backlog.is_awaited && !self.work.pace.is_hot() && (is_queued || is_shipping)
+    }
+}
+
+/// `unloaded` are the hosts whose books cannot be read.
+pub(super) fn survey(books: &mut Books, unloaded: &[Name], fleet_shipped_ns: Option<i64>, now: Moment) -> Pacing {
+    let (mut pacing, mut positions_ns, mut shipped_ns, mut delays_ns) = (Pacing::default(), vec![], vec![], vec![]);
+    let is_catching_up = now.time_ns - now.slowest_ns > BEHIND_NS;
+    for (&host, book) in &mut books.hosts {
+        book.follow_agent(now, fleet_shipped_ns.unwrap_or(now.read_at.time_ns));
+        let (backlog, is_live) = (book.backlog(now), book.is_live(now.read_at));
+        let is_awaited = backlog.as_ref().is_some_and(|backlog| backlog.is_awaited);
+        // A fleet that falls silent must still meet its deadlines, but one that an outage has silenced gets time to return.
+        if (is_live || is_awaited && is_catching_up) && book.position_ns() > now.slowest_ns - WAIT_NS {
+            positions_ns.push(book.position_ns());
+        }
+        shipped_ns.extend(is_live.then_some(book.shipped_through_ns));
+        delays_ns.extend((is_live && !book.work.pace.is_hot()).then(|| book.waited_ns()));
+        pacing.active += u32::from(is_live);
+        pacing.behind += u32::from(backlog.as_ref().is_some_and(|backlog| is_live && book.is_behind(backlog, now)));
+        pacing.backlogs.extend(backlog.map(|backlog| Backlog { hosts: vec![Backlog::key(host)], ..backlog }));
+    }
+    let hosts = Vec::from_iter(unloaded.iter().copied().map(Backlog::key));
+    let unloaded = Backlog { cause: Cause::Cluster, is_awaited: false, front_ns: 0, hosts };
+    pacing.backlogs.extend(Some(unloaded).filter(|backlog| !backlog.hosts.is_empty()));
+    merge_neighbours(&mut pacing.backlogs);
+    (pacing.hosts, pacing.median_ns) = (positions_ns.len() as u32, median(&mut positions_ns).unwrap_or(0));
+    (pacing.shipped_ns, pacing.delay_ns) = (median(&mut shipped_ns), median(&mut delays_ns).unwrap_or(0));
+    pacing
+}
+
+fn median(values: &mut [i64]) -> Option<i64> {
+    (!values.is_empty()).then(|| *values.select_nth_unstable(values.len() / 2).1)
+}
+
+fn merge_neighbours(backlogs: &mut Vec<Backlog>) {
+    backlogs.sort_unstable_by_key(|it| (it.cause, it.is_awaited, it.front_ns, it.hosts[0]));
+    backlogs.dedup_by(|later, kept| {
+        let is_near = later.front_ns.saturating_sub(kept.front_ns) < 2 * WINDOW_NS || !kept.is_awaited;
+        let is_alike = is_near && (later.cause, later.is_awaited) == (kept.cause, kept.is_awaited);
+        if is_alike {
+            kept.hosts.append(&mut later.hosts);
+        }
+        is_alike
+    });
+}

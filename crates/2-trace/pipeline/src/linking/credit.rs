@@ -1,0 +1,63 @@
+//! Flow control: which batches may be linked now, so that what waits in memory is a few seconds of traffic.
+//!
+//! A batch that can still be in time is linked at once. A late one is in no hurry, so it keeps in step with the hosts
+//! that hold the other parts of its traces, and waits in its pack until memory has been given back.
+
+use std::time::Duration;
+
+use reqpath_records::{FINAL_WITHIN_NS, SECOND_NS};
+use tokio::time::Instant;
+
+use super::work::Moment;
+
+/// How far a host that keeps in step may be ahead of the last.
+pub(super) const WINDOW_NS: i64 = 2 * SECOND_NS;
+/// Hosts that are further apart have backlogs of their own, and neither waits for the other.
+pub(crate) const REACH_NS: i64 = 60 * SECOND_NS;
+/// What late batches may add to the spans in memory, in seconds of the seat's traffic and at least.
+const LATE_CREDIT: (f32, u64) = (1.5, 100);
+/// Past this, timely batches keep in step too: most of the seat's traces must be waiting for some slow host.
+const TIMELY_CREDIT: (f32, u64) = (10.0, 50_000);
+/// Spans that have not left by then wait for later batches, as those of a long request do.
+const PAUSE_MAX: Duration = Duration::from_millis(700);
+
+#[derive(Default)]
+pub(super) struct Credit {
+    /// The spans in memory that no pause would free.
+    standing: u64,
+    paused_since: Option<Instant>,
+}
+
+pub(super) struct Grant {
+    pub now: Moment,
+    fronts_ns: Vec<i64>,
+    admits_late: bool,
+    is_crowded: bool,
+}
+
+impl Credit {
+    /// `fronts_ns` are how far the hosts are linked that are behind and waited for, on any seat.
+    pub fn grant(&mut self, held: u64, spans_per_s: f32, fronts_ns: Vec<i64>, now: Moment) -> Grant {
+        let spans = |(seconds, least): (f32, u64)| least.max((seconds * spans_per_s) as u64);
+        let has_paused = self.paused_since.is_some_and(|since| now.instant - since > PAUSE_MAX);
+        self.standing = if has_paused { held } else { self.standing.min(held) };
+        let is_spent = held - self.standing > spans(LATE_CREDIT);
+        self.paused_since = is_spent.then(|| self.paused_since.unwrap_or(now.instant));
+        Grant { now, fronts_ns, admits_late: !is_spent && !now.gives_way, is_crowded: held > spans(TIMELY_CREDIT) }
+    }
+}
+
+impl Grant {
+    /// Whether a host that is waited for has yet to be linked up to then.
+    pub fn has_front_before(&self, time_ns: i64) -> bool {
+        self.fronts_ns.iter().any(|&front_ns| (0..REACH_NS).contains(&time_ns.saturating_sub(front_ns)))
+    }
+
+    pub fn admits(&self, cut_ns: i64) -> bool {
+        let is_in_step = || cut_ns - WINDOW_NS < self.now.slowest_ns && !self.has_front_before(cut_ns - WINDOW_NS);
+        match cut_ns < self.now.time_ns - FINAL_WITHIN_NS {
+            true => self.admits_late && is_in_step(),
+            false => !self.is_crowded || is_in_step(),
+        }
+    }
+}

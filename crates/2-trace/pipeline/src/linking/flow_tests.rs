@@ -1,0 +1,125 @@
+use reqpath_records::{Announced, Batch, BatchEnd, Fragment, Kind, Seats, Span};
+
+use super::job::Output;
+use super::tests::{at, call, grant, link, with_backlog};
+use super::*;
+
+const NOW_NS: i64 = 2000 * SECOND_NS;
+
+fn after(seconds: f64, now: Moment) -> Moment {
+    let later = at(now.time_ns + (seconds * 1e9) as i64);
+    Moment {
+        instant: now.instant + Duration::from_secs_f64(seconds),
+        time_ns: later.time_ns,
+        read_at: later.read_at,
+        ..now
+    }
+}
+
+fn shipped_through(time_ns: i64, mut book: Book) -> Book {
+    (book.heard, book.shipped_through_ns) = (at(NOW_NS).read_at, time_ns);
+    book
+}
+
+/// The first host that is due takes each turn, for as long as any is, and nothing is sealed. Returns how many seconds
+/// each has linked.
+fn link_backlogs(books: &mut Books, credit: &mut Credit, other_fronts_ns: &[i64], now: Moment) -> Vec<usize> {
+    loop {
+        let counts = Vec::from_iter(books.hosts.values().map(|book| book.linked.len()));
+        assert!(counts.iter().max().unwrap() - counts.iter().min().unwrap() <= 2, "{counts:?}");
+        let pacing = backlog::survey(books, &[], None, now);
+        let fronts_ns = fronts_ns(&pacing).chain(other_fronts_ns.iter().copied()).collect();
+        let grant = credit.grant(1000 * counts.iter().sum::<usize>() as u64, 40_000.0, fronts_ns, now);
+        let Some(book) = books.hosts.values_mut().find(|book| book.is_due(&grant, &Seats::default(), false)) else {
+            return counts;
+        };
+        let batches = book.begin("a".into(), &grant, &Seats::default(), false).batches.len();
+        book.finish(
+            Done { host: "a".into(), linker: None, output: Some(Output { batches, ..Output::default() }) },
+            now,
+        );
+    }
+}
+
+#[test]
+fn a_backlog_is_linked_in_order_of_time_and_within_its_credit() {
+    let (mut books, mut credit, now) = (Books::default(), Credit::default(), at(NOW_NS));
+    books.hosts.extend(["a", "b", "c"].map(|host| (Name::new(host), shipped_through(NOW_NS, with_backlog()))));
+    assert_eq!(link_backlogs(&mut books, &mut credit, &[110 * SECOND_NS], now), [12; 3], "another seat is behind");
+    let mut linked =
+        |seconds| link_backlogs(&mut books, &mut credit, &[10 * SECOND_NS], after(seconds, now)).iter().sum::<usize>();
+    assert_eq!([0.0, 0.5, 1.0].map(&mut linked), [61, 61, 122], "only a pause that frees nothing gives more");
+    books.hosts.values_mut().for_each(|book| book.follow_joining(0, now));
+    assert!(books.hosts.values().all(|book| book.unjoined_since_ns().is_none()), "the horizon cannot move");
+}
+
+#[test]
+fn an_agent_that_trails_the_fleet_is_waited_for_while_it_gains() {
+    let awaited_for_s = |speed: f64, fleet_speed: f64| {
+        let (mut books, host, from_ns) = (Books::default(), Name::new("host"), NOW_NS / 2);
+        books.hosts.insert(host, shipped_through(from_ns, Book::default()));
+        let is_awaited = |&second: &i32| {
+            let (now, book) = (after(second.into(), at(NOW_NS)), books.hosts.get_mut(&host).unwrap());
+            let shipped_ns = |speed: f64| from_ns + (speed * f64::from(second) * 1e9) as i64;
+            if speed > 0.0 {
+                (book.heard, book.shipped_through_ns) = (now.read_at, shipped_ns(speed));
+            }
+            fronts_ns(&backlog::survey(&mut books, &[], Some(shipped_ns(fleet_speed)), now)).count() == 1
+        };
+        (0..60).take_while(is_awaited).count()
+    };
+    assert_eq!([0.0, 0.2, 1.0, 1.5].map(|speed| awaited_for_s(speed, 10.0)), [8, 10, 40, 60]);
+    assert_eq!(awaited_for_s(0.2, 0.2), 60, "the cluster is what is slow");
+}
+
+#[test]
+fn a_hot_host_holds_no_deadline_while_its_step_lasts() {
+    let (mut book, now) = (shipped_through(NOW_NS, with_backlog()), at(NOW_NS));
+    book.unlinked.truncate(3);
+    for (batch, age_s) in book.unlinked.iter_mut().zip([3, 2, 1]) {
+        (batch.cut_ns, batch.due_ns) = (NOW_NS - age_s * SECOND_NS, NOW_NS - age_s * SECOND_NS);
+    }
+    let _job = book.begin("host".into(), &grant(now), &Seats::default(), false);
+    assert_eq!(book.unjoined_since_ns(), Some(NOW_NS - 3 * SECOND_NS));
+    assert!(book.announce("host".into(), NOW_NS - 3 * SECOND_NS, now).is_none(), "all are as far behind");
+    let (mut announcement, batch) =
+        (book.announce("host".into(), NOW_NS, now).unwrap(), [Batch::empty("host".into(), 0)]);
+    announcement.made = vec![(Announced::of(None, &batch).unwrap(), BatchEnd::of(&batch[0])); 3];
+    assert_eq!((book.finish_announcing(announcement, now).len(), book.unjoined_since_ns()), (3, None));
+}
+
+#[test]
+fn a_next_owner_takes_short_steps_and_gives_no_call_to_a_request_that_is_sealed_in_a_later_one() {
+    let (mut book, time_ns) = (with_backlog(), call(0).start_ns);
+    let request =
+        Span { kind: Kind::Server, start_ns: time_ns - 1000, end_ns: Some(time_ns + 5 * SECOND_NS), ..call(5000) };
+    book.sealed.insert(5000);
+    let job = book.begin("host".into(), &grant(at(NOW_NS)), &Seats::default(), false);
+    assert_eq!((job.batches.len(), job.ahead.len(), job.ahead[0].ordinals.start), (1, 1, 5000));
+    let (open, empty) = (vec![Span { end_ns: None, ..request }], Batch::empty("host".into(), time_ns + SECOND_NS));
+    let batches = [Batch { open, ..empty.clone() }, Batch { spans: vec![request], ..empty }];
+    let bodies = Vec::from_iter(batches.iter().map(|batch| Some(batch.encode()))).into_iter();
+    let done = job.run(bodies, &Default::default(), &Library::default(), &SharedLibrary::default());
+    assert_eq!(book.finish(done, at(NOW_NS)).0.unwrap().unfinished, []);
+    assert_eq!(link(&mut book, &batches[..1], |_| unreachable!()).unfinished, []);
+    assert_ne!(link(&mut with_backlog(), &batches[..1], |_| unreachable!()).unfinished, []);
+}
+
+#[test]
+fn an_express_linker_disowns_what_began_before_its_slice_or_is_the_main_lanes() {
+    let (mut book, time_ns) = (with_backlog(), call(0).start_ns);
+    book.unlinked[1].marks.is_foreign = true;
+    let mut is_disowned = |watermark_s: i64, start_ms: i64| {
+        let start_ns = time_ns + start_ms * 1_000_000;
+        let spans =
+            vec![Span { start_ns, end_ns: Some(time_ns + watermark_s * SECOND_NS - 1), ..call(start_ms as u64) }];
+        let body = Batch { spans, ..Batch::empty("host".into(), time_ns + watermark_s * SECOND_NS) }.encode();
+        let job =
+            book.begin("host".into(), &grant(Moment { is_express: true, ..at(NOW_NS) }), &Seats::default(), false);
+        let (job, bodies) = (Job { flushes: true, ..job }, vec![Some(body)].into_iter());
+        let done = job.run(bodies, &Default::default(), &Library::default(), &SharedLibrary::default());
+        matches!(book.finish(done, at(NOW_NS)).0.unwrap().fragments[..], [Fragment::Unmatched { .. }])
+    };
+    let batches = [(1, 500), (2, 1500), (3, 1900), (4, 2100)];
+    assert_eq!(batches.map(|(watermark_s, start_ms)| is_disowned(watermark_s, start_ms)), [true, true, true, false]);
+}

@@ -1,0 +1,61 @@
+//! Decides when the present is linked ahead of a backlog.
+//!
+//! With time to spare, one slice stays open until the main lane reaches it. In an overload each slice falls behind too,
+//! and gives way to a new one. So the first part of every ten seconds is whole and in time, and the rest is deferred.
+
+use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS};
+
+use crate::{Slice, SliceOrder, State};
+
+/// Requests that straddle the start of a slice wait for the backlog, so a few hosts' trouble must not open one.
+const BEHIND_ONE_IN: u32 = 5;
+/// A short backlog is gone by then.
+const OPEN_AFTER_NS: i64 = 1500 * MILLISECOND_NS;
+/// Long enough for every seat to have pulsed twice.
+const CLOSE_AFTER_NS: i64 = 600 * MILLISECOND_NS;
+/// A new lane begins with a backlog of its own.
+const SETTLE_NS: i64 = 5 * SECOND_NS;
+/// When a slice closes, the present waits for the main lane to pass through it. A longer one is shortened first.
+const CLOSED_SLICE_NS_MAX: i64 = 15 * SECOND_NS;
+/// A slice that takes over from another begins early enough to finish the traces that were under way.
+const OVERLAP_NS: i64 = 8 * SECOND_NS;
+/// Its edges are linked twice, so however great the overload a slice first gets this far, or lasts that long.
+const WORTHWHILE_NS: (i64, i64) = (5 * SECOND_NS / 2, 30 * SECOND_NS);
+
+#[derive(Default)]
+pub(super) struct Slices {
+    /// The open slice, whether the main lane is behind, and the uptime since which both have been so.
+    seen: Option<(Option<Slice>, bool, i64)>,
+    /// The last slice had fallen behind too.
+    is_overloaded: bool,
+}
+
+impl Slices {
+    pub fn order(&mut self, state: &State) -> Option<SliceOrder> {
+        let (slice, is_main_behind, now) = (state.slice(), is_behind(state, None), state.now);
+        let was_cut_short = slice.is_none() && matches!(self.seen, Some((Some(_), true, _)));
+        self.seen.take_if(|seen| (seen.0, seen.1) != (slice, is_main_behind));
+        let lasted_ns = now.uptime_ns - self.seen.get_or_insert((slice, is_main_behind, now.uptime_ns)).2;
+        self.is_overloaded = slice.map_or(self.is_overloaded, |_| is_behind(state, slice));
+        let open = |back_ns| Some(SliceOrder::Open { from_ns: now.time_ns - back_ns });
+        match slice {
+            _ if !state.settings.has_third_level() => None,
+            None if was_cut_short => open(if self.is_overloaded { 0 } else { OVERLAP_NS }),
+            None if is_main_behind && lasted_ns >= OPEN_AFTER_NS => open(OPEN_AFTER_NS),
+            None => None,
+            Some(Slice { from_ns, opened_ns, .. }) if self.is_overloaded => {
+                let has_paid = state.median_ns(slice) > Some(from_ns + WORTHWHILE_NS.0)
+                    || now.time_ns > opened_ns + WORTHWHILE_NS.1;
+                open(0).filter(|_| has_paid && now.time_ns >= (from_ns + FINAL_WITHIN_NS).max(opened_ns + SETTLE_NS))
+            }
+            Some(_) if is_main_behind || lasted_ns < CLOSE_AFTER_NS => None,
+            Some(slice) if now.time_ns - slice.from_ns > CLOSED_SLICE_NS_MAX => open(OVERLAP_NS),
+            Some(_) => Some(SliceOrder::Close),
+        }
+    }
+}
+
+pub(super) fn is_behind(state: &State, slice: Option<Slice>) -> bool {
+    let (behind, active) = state.pacings(slice).fold((0, 0), |sums, (_, it)| (sums.0 + it.behind, sums.1 + it.active));
+    behind > 0 && behind * BEHIND_ONE_IN >= active
+}
