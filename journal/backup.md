@@ -38,3 +38,14 @@ The restored cluster has a new Raft identity, new node ids and a new folder in t
 would be refused as another cluster's.
 
 A place takes only one cluster's backups. Otherwise a nightly job would make an empty successor's backup the newest, on the very night when the real one is needed.
+
+## A wrong turn
+
+The export asked for the cluster's id from inside a read of the catalog. That had been harmless, but the id that a restore keeps is in the catalog, and a second read waits behind a waiting writer, which waits for the first.
+Every test passed, the simulations having one thread, and so did the upgrade check. A backup under `bench` at 62,000 spans a second showed 1,857 blobs short of copies. The lease was suspected first, and then the busy machine, since the next run was clean.
+But two of five nodes then fell silent in a run with no backup at all. A nested read now fails in tests, and is safe in a release.
+
+## Figures
+
+Five nodes with TLS on 8 shared cores, under that load. A backup was paused for 35 s after its first blob, and went on with one node frozen. The restored cluster exported all 3,638,729 spans of its ledger, and all 48 failed traces from before the backup, unchanged.
+On the idle cluster, 93 MiB took 3.2 s to back up, a second backup copied 252 KiB, and 61 MiB took 3.0 s to restore.

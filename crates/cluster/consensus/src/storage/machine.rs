@@ -80,8 +80,15 @@ impl Machine {
         }))
     }
 
+    /// A read inside another would deadlock behind a waiting writer. No simulation has one, so tests fail on the nesting.
     pub fn read<T>(&self, look: impl FnOnce(&Image) -> T) -> T {
-        look(&self.0.live.read())
+        thread_local!(static READING: std::cell::RefCell<()> = Default::default());
+        READING.with(|reading| {
+            let outermost = reading.try_borrow_mut();
+            debug_assert!(outermost.is_ok(), "the state is read from inside a read");
+            let image = if outermost.is_ok() { self.0.live.read() } else { self.0.live.read_recursive() };
+            look(&image)
+        })
     }
 
     pub fn applied(&self) -> watch::Receiver<Applied> {
