@@ -28,6 +28,7 @@ What is behind an address is still learned from joins, since no agent knows it. 
 | A gap in a run's batches is the agent's loss | 6 of 16 ordeals blamed an agent that lost nothing: a restore or a write-off had made the gap | It is a lapse of its own, and blames no agent |
 | A host with no hole made no such call, so it only forwarded the request | After a write-off, whose spans leave no hole, a request passed as a user's | That holds only within the present view, or where such requests are usual |
 | A hole's time is known | Across jumps of its host's anchor it was 4 s off, and a request whose call a full spool had dropped passed as forwarded | Such a host vouches for nothing |
+| A request that passes as a user's proves its connection | In seed 6,000,037 its call was lost in a late agent's first crash, and that connection's next requests waited for nobody | No proof is taken beside a hole of a possible caller, and none holds against a host from before its first report |
 | A second after a new view, all stubs have been sent again | With one stalled connection, 17 to 50 of 3,900 traces were pieces | Each seat says when it has sent them |
 | Deadlines can run on cluster time | A leap of a year passed them all at once, and prompt agents were `agent_late` | No deadline passes for 7.2 s after a leap. The first form took every long step for a leap, and then nothing expired |
 | Anchors agree with each other | After an outage of unknown length, one host was 7 s from another by their anchors, and stored calls were denied | No side is called missing in a view's first 3.6 s, nor for up to 30 s while joined calls contradict anchors |

@@ -13,6 +13,7 @@ The aim was 5,000 on one version of the code, with no failure. The last sweep ha
 | `94fd5bf` | 300 from 200,000, and 700 from 300,000 | 300 from 1,200,000, 700 from 1,300,000 and 248 from 1,400,000 | 100 from 10,200,000, and 200 from 10,300,000 | 1,200,039, 1,300,575, 10,300,040, 10,300,089 and 10,300,136 |
 | `e7ad635` | 2,300 from 400,000 | 2,300 from 1,700,000 | 400 from 10,400,000 | The nine [below](#the-nine) |
 | Declared coverage, under the strict judge | 44 from 700,000 | 100 from 2,000,000, and 53 from 5,000,000 | 30 from 10,000,016 | None |
+| Just after it | | 40 from 6,000,000 | | 6,000,037, [mended](coverage.md#what-went-wrong-on-the-way) |
 
 | Seed | Cause | State |
 | --- | --- | --- |

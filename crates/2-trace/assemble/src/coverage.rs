@@ -81,6 +81,8 @@ struct Host {
     /// In the present view, in which some stubs may have had to be sent again.
     told: Option<Told>,
     was_ever_told: bool,
+    /// Only of a new host. Its agent may have crashed before its first batch, which leaves no hole.
+    first_report_ns: i64,
     /// Its latest report in any view, on its own clock.
     own_reported_ns: i64,
     /// The furthest that it has reported in any view, or else its first contact.
@@ -134,6 +136,7 @@ impl Host {
     const UNHEARD: Host = Host {
         told: None,
         was_ever_told: false,
+        first_report_ns: i64::MIN,
         own_reported_ns: i64::MIN,
         reached_ns: i64::MIN,
         heard_ns: i64::MIN,
@@ -180,6 +183,10 @@ impl Host {
         let unlinked_ns = i64::from(unlinked_s) * SECOND_NS;
         let linked_ns = if unlinked_s == 0 { reported_ns } else { surely_ns.saturating_sub(unlinked_ns) };
         self.told = Some(Told { reported_ns, linked_ns, stopped_ns: last.then_some(by_anchor_ns), is_declared });
+        if !self.was_ever_told && self.listing.is_some_and(|it| it.since_ns > now_ns.saturating_sub(GIVEN_UP_AFTER_NS))
+        {
+            self.first_report_ns = by_anchor_ns.min(now_ns);
+        }
         (self.own_reported_ns, self.was_ever_told) = (own_ns, true);
         self.reached_ns = self.reached_ns.max(by_anchor_ns.min(now_ns));
     }

@@ -454,7 +454,7 @@ impl<'a> LoneSpan<'a> {
         let proven_ns = match edge {
             _ if !self.has_other_side() || self.peer == Peer::Unmonitored => return None,
             _ if matches!(self.peer, Peer::Host(_)) && !self.may_be_forwarded() => return None,
-            Edge::Outside => self.is_proof_news().then(|| self.period_ns().0),
+            Edge::Outside => (self.is_proof_news() && !self.may_have_been_lost()).then(|| self.period_ns().0),
             // Or a route with both kinds of peer would learn from its joins alone for as long as any host is late.
             Edge::Broken(Gap::PeerUnproven(Some(_))) if self.peer == Peer::Front && !self.expects_agent() => None,
             Edge::Broken(Gap::PeerUnproven(None) | Gap::CalleeMissing(_) | Gap::CallerMissing(_)) => None,
@@ -465,6 +465,20 @@ impl<'a> LoneSpan<'a> {
         let outcome = Outcome::Missed { is_counted, is_claimed, proven_ns };
         let lesson = RouteLesson { key: self.key, connection: Connection::of(self.span), outcome };
         (is_counted || proven_ns.is_some()).then_some(lesson)
+    }
+
+    /// It takes less doubt to withhold a proof than to mark a trace, since all later calls of the connection go by it.
+    fn may_have_been_lost(&self) -> bool {
+        let (holes, (from_ns, until_ns)) = (&self.fleet.coverage.survey.holes, self.period_ns());
+        let has_hole = |hosts| {
+            [Why::Paused, Why::Missing, Why::Lost]
+                .into_iter()
+                .any(|why| holes.find(hosts, why, from_ns, until_ns).is_some())
+        };
+        let mut candidates = self.fleet.roles.counterparts(self.span).iter().copied().map(Hosts::Running);
+        !matches!(self.peer, Peer::Proven(_))
+            && has_hole(Hosts::All)
+            && (has_hole(Hosts::Unfamiliar) || candidates.any(has_hole))
     }
 
     fn is_proof_news(&self) -> bool {

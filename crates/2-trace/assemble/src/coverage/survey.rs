@@ -49,6 +49,11 @@ impl Host {
     fn contact_ns(&self) -> i64 {
         self.listing.map_or(i64::MIN, |listing| listing.contact_ns)
     }
+
+    /// Connections that were proven before this may lead to it.
+    fn new_until_ns(&self) -> i64 {
+        self.contact_ns().max(self.first_report_ns)
+    }
 }
 
 impl Coverage {
@@ -90,9 +95,9 @@ impl Coverage {
             let Some((cohort, told)) = cohort.zip(host.told) else { continue };
             let least_ns = watermarks.cohorts_ns[usize::from(cohort)].get_or_insert(i64::MAX);
             *least_ns = told.reported_ns.min(*least_ns);
-            if host.contact_ns() > horizon_ns.saturating_sub(GIVEN_UP_AFTER_NS) {
+            if host.new_until_ns() > horizon_ns.saturating_sub(GIVEN_UP_AFTER_NS) {
                 // Rounded up, or agents that start together and so ship in turn would each be listed.
-                watermarks.newcomers.add(host.contact_ns() | CONTACT_ROUNDING_NS, told.reported_ns);
+                watermarks.newcomers.add(host.new_until_ns() | CONTACT_ROUNDING_NS, told.reported_ns);
             }
         }
         if watermarks != self.survey.watermarks {
@@ -139,8 +144,8 @@ impl Coverage {
             let is_due = !self.is_quiet(host) && (host.heard_ns > i64::MIN || reached_ns < now_ns);
             let reported_ns = if host.told.is_some() || is_due { told_ns } else { reached_ns };
             all_reported_ns = all_reported_ns.min(reported_ns);
-            if host.contact_ns() > horizon_ns.saturating_sub(GIVEN_UP_AFTER_NS) {
-                newcomers.add(host.contact_ns(), reported_ns);
+            if host.new_until_ns() > horizon_ns.saturating_sub(GIVEN_UP_AFTER_NS) {
+                newcomers.add(host.new_until_ns(), reported_ns);
             }
         }
         (self.survey.all_reported_ns, self.survey.newcomers) = (all_reported_ns, newcomers);

@@ -451,3 +451,31 @@ fn a_request_that_calls_one_at_a_time_lost_none_while_it_waited_for_an_answer() 
         assert_eq!(marked(&assemble_declaring(visits, 1, lost_ms..lost_ms + 1, None)).len(), marks);
     }
 }
+
+/// Host 2 is 3 s late, and calls host 1 through a NAT on one connection. Its calls of the first 5 s are lost.
+#[test]
+fn requests_whose_calls_were_lost_do_not_prove_their_connection_to_have_no_agent() {
+    let sides = |number: u32| {
+        let [client, server] = behind_nat(call(number, 2, 1, 20 * i64::from(number), 20 * i64::from(number) + 5));
+        let server = Span { peer: Endpoint { port: 1, ..server.peer }, ..server };
+        [(number > 250).then(|| lone(client)), Some(request(server, &[]))]
+    };
+    for is_declared in [true, false] {
+        let (fragments, until_ns) = ((100..750).flat_map(sides).flatten().collect(), START_NS + 5 * SECOND_NS);
+        let mut inputs = shipped(fragments, |it| {
+            it.linked_ns = it.watermark_ns - 10 * MILLISECOND_NS;
+            let is_lost = it.host == host_name(2) && it.linked_ns < until_ns;
+            it.uncovered.extend(is_lost.then(|| Uncovered::declared(START_NS, until_ns)));
+            is_declared || !is_lost
+        });
+        inputs.iter_mut().filter(|it| it.1.progress.host == host_name(2)).for_each(|it| it.0 += 3 * SECOND_NS);
+        inputs.sort_by_key(|input| input.0);
+        let (mut assembler, mut sealed) = (Assembler::new(1, 0), Vec::new());
+        assembler.know(KnownHost { name: host_name(2), since_ns: START_NS, gone_ns: None, addresses: Vec::new() });
+        for (now_ns, linked) in inputs {
+            assembler.accept(&[&linked]);
+            sealed.extend(assembler.step(now_ns, now_ns).sealed);
+        }
+        assert_eq!(sealed.iter().filter(|trace| trace.spans.len() == 2).count(), 499, "{is_declared}");
+    }
+}
