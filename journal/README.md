@@ -21,6 +21,10 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Comparing values on the host](shared-values.md)
 - [The batch format](batch-format.md)
 - [Reading record files](record-files.md)
+- [Agents learn the cluster's level, and name their run, boot and last batch](agent-runs.md)
+- [A service's name comes only from a place that holds one](service-names.md)
+- [Seven more protocols, and statements](more-protocols.md)
+- [What is not read claims nothing](unread-traffic.md)
 
 ## Matching
 
@@ -58,6 +62,8 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [When to stop waiting](sealing.md)
 - [Requests whose calls were never recorded](unrecorded-calls.md)
 - [Sealing on full links](full-links.md)
+- [Completeness by declared coverage](coverage.md)
+- [Assembly in a large fleet](cohorts.md)
 
 ## The pipeline
 
@@ -65,6 +71,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Hosts' books belong to their owners](books.md)
 - [A host that holds up its node](busy-hosts.md)
 - [The urgent first, and no more work under overload](urgent-first.md)
+- [Deadlines, flow control and lag apart, and the present ahead of a backlog](present-first.md)
 
 ## The cluster
 
@@ -79,6 +86,9 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Tagged messages and feature levels](tagged-messages.md)
 - [Outages that no clock measured](unmeasured-outages.md)
 - [Zones and copy sets](zones.md)
+- [Founding by an order, and trusting a disk](founding.md)
+- [Backing up a running cluster](backup.md)
+- [Upgrading one node at a time](rolling-upgrade.md)
 
 ## Storage and queries
 
@@ -100,6 +110,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [A page that is never wrongly green, and keeps out of the way](ui-honesty.md)
 - [Blame on incidents that it had not seen](unseen-incidents.md)
 - [The web UI and the API under it](web-ui.md)
+- [One test of change, and one ranking](one-verdict.md)
 
 ## Simulators and checks
 
