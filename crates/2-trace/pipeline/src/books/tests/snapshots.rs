@@ -96,6 +96,14 @@ fn they_are_shown_as_unverified_if_the_agent_restarts_before_that_answer() {
 }
 
 #[test]
+#[should_panic(expected = "neither stored nor counted")]
+fn known_issue_they_are_counted_as_captured_if_the_agent_restarts_before_that_answer() {
+    let mut books = Books::of_all();
+    [cut_from(0, arrival("h", 1, 0..500)), ended(after_revert(2..4))].into_iter().for_each(|it| books.ship(it));
+    assert_eq!(books.ledger("h").captured, 5020, "some spans are neither stored nor counted");
+}
+
+#[test]
 fn repeats_are_not_in_doubt_once_a_later_one_is_known() {
     let mut books = Books::of_all();
     books.ship(cut_from(0, arrival("h", 1, 0..500)));
@@ -206,6 +214,12 @@ fn copies_with_lost_answers_and_held_up_shipments_have_each_span_stored_once_or_
         let seeds = Vec::from_iter(beyond_flight.map(|it| it.seed));
         assert_eq!(seeds, [47, 75, 103], "only these count held-up shipments too");
     }
+}
+
+#[test]
+#[should_panic(expected = "stored spans are counted too")]
+fn known_issue_no_span_of_a_copy_is_both_stored_and_counted() {
+    assert!(run_copies(true).iter().all(|it| it.overcount == 0), "stored spans are counted too");
 }
 
 #[test]

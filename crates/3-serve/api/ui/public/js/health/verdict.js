@@ -47,16 +47,17 @@ export function healthVerdict(status, instances, clocks, isPartial) {
 /** @param {Status} status @param {Instance[]} instances @param {Clock[]} clocks */
 function troublesOf({ nodes, agents, unaccounted_hosts = [], storage, ledger, lag_ms, now_ns }, instances, clocks) {
   const interrupted = agents.filter(({ gaps }) => gaps.some(({ until_ns }) => now_ns - until_ns < GAP_RECENT_NS));
+  const unverified = ledger.dropped_by_reason.unverified_repeats ?? 0;
   /** @type {[number, string, string][]} */
   const tallies = [
     [nodes.filter(({ state }) => state === "down" || state === "benched").length, "node", "not working"],
     [unaccounted_hosts.length, "host", "whose counts are out of reach"],
     [storage.blobs_unreachable, "file", "out of reach"],
     [storage.blobs_short_of_copies, "file", "short of copies"],
-    [ledger.dropped + ledger.refused, "span", "dropped or refused so far"],
+    [ledger.dropped - unverified + ledger.refused, "span", "dropped or refused so far"],
     [ledger.unseen.kernel_dropped_packets ?? 0, "packet", "dropped by a kernel so far"],
     [ledger.unseen.evicted_connections ?? 0, "connection", "evicted so far"],
-    [ledger.unseen.unverified_repeats ?? 0, "span", "perhaps lost as repeats so far"],
+    [unverified + (ledger.unseen.unverified_repeats ?? 0), "span", "perhaps lost as repeats so far"],
     [ledger.unseen.spool_write_errors ?? 0, "write", "to a spool failed so far"],
     [interrupted.length, "agent", "with a recent gap in capture"],
     [agents.filter(hasLatelyStopped).length, "host", "not captured since its agent stopped"],
