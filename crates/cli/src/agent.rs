@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use reqpath_agent::{Boot, HostClock, HttpTransport, Shipper, ShipperConfig, Tally, UNWRITTEN_BYTES_MAX, Urls};
-use reqpath_capture::{Options, Report, Rules, Totals, file};
+use reqpath_capture::{Labels, Options, Report, Rules, Totals, file};
+use reqpath_kubernetes::{Api, OwnNode};
 use reqpath_offline::Recording;
 use reqpath_platform::LocalDisk;
 use reqpath_records::files::{self, FileError};
@@ -44,6 +45,12 @@ pub struct Args {
     /// A TOML file that names services and routes
     #[arg(long, value_name = "FILE")]
     rules: Option<PathBuf>,
+    /// Labels for all of this host's processes, such as zone=eu-west-1a
+    #[arg(long = "label", value_name = "KEY=VALUE", value_delimiter = ',', conflicts_with = "pcap")]
+    labels: Vec<String>,
+    /// In a pod: label processes by what the API server says of this Kubernetes node and its pods
+    #[arg(long, value_name = "NAME", conflicts_with = "pcap")]
+    kubernetes_node: Option<String>,
     /// Read only connections with one of these ports at either end
     #[arg(long = "port", value_name = "PORTS", value_delimiter = ',')]
     ports: Vec<u16>,
@@ -83,10 +90,13 @@ type Source = Box<dyn FnOnce(&Flags, Option<&Tally>, Sink) -> Result<()> + Send>
 
 pub fn run(args: Args) -> Result<()> {
     let rules = args.rules.as_deref().map(Rules::read).transpose()?.unwrap_or_default();
+    let kubernetes = args.kubernetes_node.clone().map(follow_kubernetes).transpose()?;
     let options = Options {
         host: args.host_name()?,
         ports: args.ports.clone(),
         rules,
+        labels: Labels::parse(&args.labels).map_err(anyhow::Error::msg).context("--label")?,
+        kubernetes,
         marks_unknown_callers: args.out.is_none(),
         message_secret: args.credentials.message_secret()?,
     };
@@ -105,6 +115,14 @@ pub fn run(args: Args) -> Result<()> {
             }
         }
     })
+}
+
+/// On a thread of its own, so that the first list is under way while the capture opens.
+fn follow_kubernetes(name: String) -> Result<OwnNode> {
+    let (node, runtime) = (OwnNode::default(), tokio::runtime::Builder::new_current_thread().enable_all().build()?);
+    let following = node.clone().follow(Api::in_pod().context("--kubernetes-node")?, name);
+    std::thread::Builder::new().name("kubernetes".into()).spawn(move || runtime.block_on(following))?;
+    Ok(node)
 }
 
 impl Args {

@@ -11,6 +11,7 @@ mod cutter;
 mod doubts;
 pub mod file;
 mod identity;
+mod labels;
 mod late_answer;
 #[cfg(target_os = "linux")]
 pub mod live;
@@ -32,6 +33,7 @@ use std::fmt;
 
 use reqpath_records::{Batch, CaptureGap, MILLISECOND_NS, Name};
 
+pub use labels::Labels;
 pub use reqpath_wire::MessageSecret;
 pub use rules::Rules;
 
@@ -43,6 +45,9 @@ pub struct Options {
     /// Only connections with one of these ports at either end are read. Empty means all.
     pub ports: Vec<u16>,
     pub rules: Rules,
+    /// For all of the host's processes, on top of those in the rules.
+    pub labels: Labels,
+    pub kubernetes: Option<reqpath_kubernetes::OwnNode>,
     /// Whether the caller in an unknown protocol that overlaps its calls gets marks. It is off for a file of call
     /// records, whose other readers would take them for that protocol's calls (`journal/agent-parsers.md`).
     pub marks_unknown_callers: bool,
@@ -51,7 +56,15 @@ pub struct Options {
 
 impl Options {
     pub fn new(host: Name) -> Self {
-        Options { host, ports: Vec::new(), rules: Rules::default(), marks_unknown_callers: true, message_secret: None }
+        Options {
+            host,
+            ports: Vec::new(),
+            rules: Rules::default(),
+            labels: Labels::default(),
+            kubernetes: None,
+            marks_unknown_callers: true,
+            message_secret: None,
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! The user's own names for services and routes, from a TOML file.
+//! The user's own names for services and routes, and their labels, from a TOML file.
 
 use std::io::Read;
 use std::net::IpAddr;
@@ -9,11 +9,17 @@ use reqpath_records::{NAME_BYTES_MAX, Name};
 use reqpath_wire::RoutePattern;
 use serde::Deserialize;
 
+use crate::Labels;
+
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Rules {
     #[serde(default)]
     routes: Vec<Route>,
+    /// For all of the host's processes.
+    #[serde(default)]
+    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+    pub(crate) labels: Labels,
     #[serde(default, rename = "service")]
     services: Vec<toml::Spanned<ServiceRule>>,
 }
@@ -44,6 +50,8 @@ struct ServiceRule {
     command: Option<String>,
     cgroup: Option<String>,
     probes: Option<bool>,
+    #[serde(default)]
+    labels: Labels,
 }
 
 /// What is known of a process, a container, or an address in a file.
@@ -86,9 +94,19 @@ impl Rules {
         self.services.iter().map(toml::Spanned::get_ref).any(|rule| rule.name == service && rule.probes == Some(false))
     }
 
+    /// Those of the first rule that applies.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn labels_of(&self, subject: &Subject) -> Option<&Labels> {
+        self.first_for(subject).map(|rule| &rule.labels)
+    }
+
+    fn first_for(&self, subject: &Subject) -> Option<&ServiceRule> {
+        self.services.iter().map(toml::Spanned::get_ref).find(|rule| rule.applies_to(subject))
+    }
+
     /// The name from the first rule that applies.
     pub(crate) fn service(&self, subject: &Subject) -> Option<Name> {
-        self.services.iter().map(toml::Spanned::get_ref).find(|rule| rule.applies_to(subject)).map(|rule| rule.name)
+        self.first_for(subject).map(|rule| rule.name)
     }
 }
 

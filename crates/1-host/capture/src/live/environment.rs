@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use procfs::process::{MMapPath, Process};
 
 const ENTRIES_MAX: u64 = 8192;
-const ENTRY_BYTES_MAX: usize = 512;
+const ENTRY_BYTES_MAX: usize = 2048;
 const LIBRARIES: [&str; 3] = ["libc.so", "libc-2", "ld-musl"];
 
 /// The numbers are those of elf(5), for 64 bits.
@@ -35,7 +35,7 @@ pub(super) fn variables<const N: usize>(process: &Process, names: [&str; N]) -> 
     })
 }
 
-/// The beginning of each.
+/// Without the long ones, since a value that is cut would be wrong.
 fn moved_entries(process: &Process) -> Option<Vec<Vec<u8>>> {
     let (memory, program) = (Memory(process.mem().ok()?), process.exe().ok()?);
     let maps = process.maps().ok()?;
@@ -53,7 +53,8 @@ fn moved_entries(process: &Process) -> Option<Vec<Vec<u8>>> {
     let pointers = (0..ENTRIES_MAX).map_while(|index| memory.word(list.checked_add(8 * index)?).filter(|it| *it != 0));
     let entry = |pointer| {
         let mut bytes = vec![0; ENTRY_BYTES_MAX];
-        memory.0.read_at(&mut bytes, pointer).ok().map(|_| bytes)
+        memory.0.read_at(&mut bytes, pointer).ok()?;
+        Some(bytes[..bytes.iter().position(|byte| *byte == 0)?].to_vec())
     };
     Some(pointers.filter_map(entry).collect())
 }

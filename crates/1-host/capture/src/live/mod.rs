@@ -11,6 +11,7 @@ mod filter;
 mod holders;
 mod hops;
 mod interfaces;
+mod labelling;
 mod names;
 mod naming;
 mod neighbours;
@@ -307,7 +308,7 @@ impl Capture {
                 report.batch.coverage.get_or_insert_default().losses.extend(losses);
             }
         }
-        self.evidence.add_to(&mut report.batch, &parents);
+        self.evidence.add_to(&mut report.batch, &parents, |instance| self.tracker.identity.labels(instance));
         report.gap = std::mem::take(&mut self.has_dropped).then_some(CaptureGap { from_ns, until_ns });
         self.reported_ns = until_ns;
         Ok(report)

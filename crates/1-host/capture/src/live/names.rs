@@ -1,4 +1,4 @@
-//! Names are never freed, so there is a limit to those that programs bring. Services and containers each have their
+//! Names are never freed, so there is a limit to those that programs bring. Services, containers and labels each have their
 //! own, since a job's pods take a new name at every run.
 
 use std::collections::HashSet;
@@ -11,6 +11,7 @@ const NAMES_MAX: usize = 16_384;
 pub(super) struct Names {
     services: HashSet<Name>,
     containers: HashSet<Name>,
+    labels: HashSet<Name>,
     /// How often a name was over its limit.
     pub refused: u64,
 }
@@ -18,6 +19,10 @@ pub(super) struct Names {
 impl Names {
     pub fn service(&mut self, text: &str) -> Name {
         admit(&mut self.services, text, &mut self.refused).unwrap_or_else(|| "other".into())
+    }
+
+    pub fn label(&mut self, value: &str) -> Option<Name> {
+        admit(&mut self.labels, value, &mut self.refused)
     }
 
     pub fn container(&mut self, text: &str) -> Option<Name> {

@@ -15,7 +15,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use reqpath_probe::Newcomers;
-use reqpath_records::{Endpoint, Instance, Span};
+use reqpath_records::{Endpoint, Instance, Name, Span};
 use socket2::Socket;
 
 use super::actors::Actors;
@@ -135,6 +135,10 @@ impl HostOwners {
 
     pub fn unknown(&self) -> Instance {
         self.state.lock().census.programs.unknown()
+    }
+
+    pub fn labels(&self, instance: Instance) -> Vec<(Name, Name)> {
+        self.state.lock().census.programs.labels(instance)
     }
 
     pub fn holder_of(&self, socket: u64) -> Option<Instance> {

@@ -13,6 +13,7 @@ use procfs::process::{Process, StatFlags};
 use reqpath_records::{Instance, Name};
 
 use super::environment;
+use super::labelling::Labelling;
 use super::names::Names;
 use super::naming::{Facts, Pod};
 use super::processes::{self, Image};
@@ -58,6 +59,7 @@ pub(super) struct Programs {
     /// The first process of each numbered instance. A restarted service takes its old number again.
     slots: HashMap<Name, Vec<i32>>,
     pub names: Names,
+    labelling: Labelling,
     /// Instances whose processes run on, and may have another name now.
     pub renamed: Vec<Instance>,
 }
@@ -65,7 +67,14 @@ pub(super) struct Programs {
 impl Programs {
     pub fn new(options: &Options) -> Self {
         let (by_pid, slots) = Default::default();
-        Programs { options: options.clone(), by_pid, slots, names: Names::default(), renamed: Vec::new() }
+        Programs {
+            options: options.clone(),
+            by_pid,
+            slots,
+            names: Names::default(),
+            labelling: Labelling::new(options),
+            renamed: Vec::new(),
+        }
     }
 
     pub fn unknown(&self) -> Instance {
@@ -74,6 +83,11 @@ impl Programs {
 
     pub fn forget_unless(&mut self, lives: impl Fn(i32) -> bool) {
         self.by_pid.retain(|pid, _| lives(*pid));
+        self.labelling.forget_all_but(self.by_pid.values().filter_map(|(member, _)| member.program.instance()));
+    }
+
+    pub fn labels(&mut self, instance: Instance) -> Vec<(Name, Name)> {
+        self.labelling.of(instance, &mut self.names)
     }
 
     /// Forgets each process that has begun another program, or whose id has gone to another process.
@@ -147,7 +161,9 @@ impl Programs {
         let container = container.map(|name| self.apart_from_namesake(name, facts.pod.as_ref(), founder));
         // Numbers are used again, so they need no limit.
         let name = container.unwrap_or_else(|| Name::new(&format!("{service}-{}", self.slot(service, founder) + 1)));
-        Some(Program::Service(Instance::new(self.options.host, service, name)))
+        let instance = Instance::new(self.options.host, service, name);
+        self.labelling.note(instance, &facts, self.options.rules.labels_of(&subject), &mut self.names);
+        Some(Program::Service(instance))
     }
 
     /// Two pods may have one name if their namespaces are unknown.
@@ -206,7 +222,8 @@ fn cluster_primary(process: &Process) -> Option<Process> {
 
 fn facts_of(process: &Process) -> Option<Facts> {
     let stat = process.stat().ok()?;
-    let [declared_name, hostname] = environment::variables(process, ["OTEL_SERVICE_NAME", "HOSTNAME"]);
+    let [declared_name, attributes, hostname] =
+        environment::variables(process, ["OTEL_SERVICE_NAME", "OTEL_RESOURCE_ATTRIBUTES", "HOSTNAME"]);
     let executable = process.exe().ok().and_then(|path| Some(path.file_name()?.to_str()?.replace(" (deleted)", "")));
     // A script that is run by its own name, or a link to a program with many uses, is better known by that name.
     let is_abridged = |executable: &String| executable.starts_with(&stat.comm) || stat.comm.ends_with("MainThread");
@@ -225,6 +242,7 @@ fn facts_of(process: &Process) -> Option<Facts> {
         cgroup,
         started_by_systemd: parent.is_ok_and(|parent| parent.comm == "systemd"),
         declared_name,
+        attributes: attributes.unwrap_or_default(),
         stands_for_container: false,
     })
 }

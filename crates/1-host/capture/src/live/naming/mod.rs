@@ -28,8 +28,9 @@ pub(super) struct Facts {
     pub working_folder: PathBuf,
     pub cgroup: String,
     pub started_by_systemd: bool,
-    /// `OTEL_SERVICE_NAME` from its environment.
+    /// `OTEL_SERVICE_NAME` and `OTEL_RESOURCE_ATTRIBUTES` from its environment.
     pub declared_name: Option<String>,
+    pub attributes: String,
     pub pod: Option<Pod>,
     /// Its container's other processes get no names of their own.
     pub stands_for_container: bool,
@@ -45,9 +46,12 @@ impl Facts {
 
     /// The pod's name, or the container's short id.
     pub fn container(&self) -> Option<String> {
+        self.pod.as_ref().map(|pod| self.qualify(&pod.name)).or(self.container_id())
+    }
+
+    pub fn container_id(&self) -> Option<String> {
         let mut words = self.cgroup.split(|letter: char| !letter.is_ascii_alphanumeric());
-        let id = words.rfind(|word| word.len() == 64).map(|id| id[..12].to_owned());
-        self.pod.as_ref().map(|pod| self.qualify(&pod.name)).or(id)
+        words.rfind(|word| word.len() == 64).map(|id| id[..12].to_owned())
     }
 
     /// What an interpreter or an application server runs.
