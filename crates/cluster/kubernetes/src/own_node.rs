@@ -80,10 +80,18 @@ impl OwnNode {
         self.zone.borrow().as_ref()?.values().next()?.clone()
     }
 
-    /// For a process in the pod of this UID, written without dashes, and in the container whose id begins so.
-    pub fn labels(&self, uid: &str, container: &str) -> Option<Vec<(&'static str, String)>> {
+    /// For a process in the container whose id begins so. Its pod is known by its UID without dashes, or else by name.
+    pub fn labels(
+        &self,
+        uid: &str,
+        (namespace, name): (&str, &str),
+        container: &str,
+    ) -> Option<Vec<(&'static str, String)>> {
         let pods = self.pods.borrow();
-        let pod = pods.as_ref()?.get(uid)?;
+        let pod = match uid {
+            "" => pods.as_ref()?.values().find(|pod| pod.namespace == namespace && pod.name == name)?,
+            _ => pods.as_ref()?.get(uid)?,
+        };
         let is_own = |id: &String| !container.is_empty() && id.starts_with(container);
         let own = pod.tags.iter().find(|(id, _)| pod.tags.len() == 1 || id.as_ref().is_some_and(is_own));
         // Until its container is known, any other answer would soon change, and look like a release.

@@ -55,8 +55,9 @@ async fn an_agent_follows_only_its_own_pods_and_lists_them_again_when_its_place_
     ["ca.crt", "token"].iter().for_each(|file| std::fs::write(account.path().join(file), "").unwrap());
     let node = OwnNode::default();
     tokio::spawn(node.clone().follow(Api::new(url, account.path()).unwrap(), "app-2".into()));
-    let labels =
-        |uid, container| Some(Vec::from_iter(node.labels(uid, container)?.into_iter().map(|it| it.1)).join(" "));
+    let labels = |uid, container| {
+        Some(Vec::from_iter(node.labels(uid, ("prod", "cart-1"), container)?.into_iter().map(|it| it.1)).join(" "))
+    };
     let until_known = async |uid| {
         while labels(uid, "").is_none() || node.zone().is_none() {
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -70,7 +71,7 @@ async fn an_agent_follows_only_its_own_pods_and_lists_them_again_when_its_place_
     assert_eq!((labels("b1", "abc"), labels("c1", "abc").unwrap()), (None, "prod cart-1 shop 8".into()));
     open.add_permits(1);
     until_known("d1").await;
-    assert_eq!(labels("a1", "abc"), None);
+    assert_eq!((labels("a1", "abc"), labels("", "abc").unwrap()), (None, "prod cart-1 7".into()));
     let asked = asked.lock().unwrap();
     let versions = asked.iter().filter_map(|it| it.strip_prefix("pods spec.nodeName=app-2 "));
     assert_eq!(Vec::from_iter(versions.take(4)), ["0", "1", "4", "0"]);

@@ -7,7 +7,7 @@ use reqpath_kubernetes::OwnNode;
 use reqpath_records::{Instance, Name};
 
 use super::names::Names;
-use super::naming::Facts;
+use super::naming::{Facts, Pod};
 use crate::Options;
 use crate::labels::{Labels, is_value};
 
@@ -34,8 +34,8 @@ pub(super) struct Labelling {
 #[derive(Default)]
 struct Origin {
     declared: Set,
-    /// The pod's UID and the container's id.
-    pod: Option<(String, String)>,
+    /// With the container's id.
+    pod: Option<(Pod, String)>,
     /// As last heard, since the pod may be deleted before its last spans are cut.
     of_pod: Set,
 }
@@ -63,7 +63,7 @@ impl Labelling {
         let place = facts.pod.iter().flat_map(|pod| [("pod", Some(&pod.name)), ("namespace", pod.namespace.as_ref())]);
         let mut declared = named(names, found.chain(place.filter_map(|(key, value)| Some((key, value?.clone())))));
         declared.extend(of_rule.into_iter().flat_map(|labels| &labels.0));
-        let pod = facts.pod.as_ref().map(|pod| (pod.uid.clone(), facts.container_id().unwrap_or_default()));
+        let pod = facts.pod.clone().map(|pod| (pod, facts.container_id().unwrap_or_default()));
         self.instances.insert(instance, Origin { declared, pod, of_pod: Set::new() });
     }
 
@@ -77,7 +77,9 @@ impl Labelling {
         let mut labels = named(names, self.node.as_ref().and_then(OwnNode::zone).map(|zone| ("zone", zone)));
         labels.extend(&self.of_host);
         if let Some(Origin { declared, pod, of_pod }) = self.instances.get_mut(&instance) {
-            let heard = self.node.as_ref().zip(pod.as_ref()).and_then(|(node, (uid, id))| node.labels(uid, id));
+            let heard = self.node.as_ref().zip(pod.as_ref()).and_then(|(node, (pod, id))| {
+                node.labels(&pod.uid, (pod.namespace.as_deref().unwrap_or_default(), &pod.name), id)
+            });
             heard.into_iter().for_each(|heard| *of_pod = named(names, heard));
             labels.extend(of_pod.iter().chain(&*declared));
         }
@@ -87,7 +89,6 @@ impl Labelling {
 
 #[cfg(test)]
 mod tests {
-    use super::super::naming::Pod;
     use super::*;
 
     fn labels(facts: Facts, of_host: &str, of_rule: &str) -> String {
