@@ -85,17 +85,17 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 133 | Calls to dead machines are lost or misdated | open | |
-| 135 | A stray copy on a bridge loses a span | open | |
-| 136 | A virtual IP into the host's namespace | open | |
-| 137 | Old translated connections | open | |
-| 139 | False outcomes behind source NAT | open | |
-| 140 | A call that is given up takes the late answer | open | |
-| 141 | A large request that wants no answer fails | open | |
-| N9 | A NodePort hides failures | open | |
-| N10 | An ingress in the host's network | open | |
-| N11 | Unix sockets | open | |
-| N12 | A socket that is bound to a device | open | |
+| 133 | Calls to dead machines are lost or misdated | right with probes; said without | [Probes](probes.md) show the attempt. `a_client_gives_up_behind_a_dead_gateway`, `a_containers_neighbour_is_dead`, `a_request_that_shows_only_in_an_icmp_error_has_a_span`, `an_attempt_that_shows_only_in_an_icmp_error_has_its_true_start_in_a_loss` |
+| 135 | A stray copy on a bridge loses a span | right | `a_stray_copy_that_is_reset_leaves_the_servers_spans_alone` |
+| 136 | A virtual IP into the host's namespace | right | `a_server_whose_address_shows_on_requests_only_has_its_answers`, `a_pod_calls_its_host_through_a_virtual_address` |
+| 137 | Old translated connections | right | `an_old_connection_that_is_translated_within_its_host_has_its_answers`, `a_host_that_only_forwards_has_no_span_for_a_pools_call_after_the_servers_close` |
+| 139 | False outcomes behind source NAT | right | `so_has_one_behind_its_hosts_source_nat`, `an_attempt_that_is_answered_after_its_client_has_left_has_failed` |
+| 140 | A call that is given up takes the late answer | right or said; open if the connection stays open | `a_call_that_was_given_up_in_a_cut_does_not_take_the_late_answer`, `a_large_request_that_was_read_late_has_no_outcome_if_its_client_has_left`, `large_requests_to_a_frozen_callee`. gRPC's cancel during a cut is untested |
+| 141 | A large request that wants no answer fails | limit | [It makes the same system calls as one that gives up](probes.md#what-no-observer-can-tell) |
+| N9 | A NodePort hides failures | right | `a_node_port_has_one_span`, also without probes |
+| N10 | An ingress in the host's network | right | `an_ingress_in_the_hosts_network_keeps_its_calls`, also without probes |
+| N11 | Unix sockets | right with probes; said without | `a_unix_hop_is_traced_or_missed_openly` |
+| N12 | A socket that is bound to a device | right | `sockets_are_bound_to_a_device`, also without probes |
 
 ## Unread traffic
 

@@ -111,14 +111,18 @@ impl Rules {
 }
 
 impl ServiceRule {
+    fn has_condition(&self) -> bool {
+        self.address.is_some() || self.port.is_some() || self.command.is_some() || self.cgroup.is_some()
+    }
+
+    /// One with no condition only turns the probes off for a service that has its name already.
     fn is_complete(&self) -> bool {
-        let has_condition =
-            self.address.is_some() || self.port.is_some() || self.command.is_some() || self.cgroup.is_some();
-        has_condition && !self.name.as_str().is_empty()
+        (self.has_condition() || self.probes.is_some()) && !self.name.as_str().is_empty()
     }
 
     fn applies_to(&self, subject: &Subject) -> bool {
-        self.address.is_none_or(|address| subject.addresses.contains(&address.to_canonical()))
+        self.has_condition()
+            && self.address.is_none_or(|address| subject.addresses.contains(&address.to_canonical()))
             && self.port.is_none_or(|port| subject.listening_ports.contains(&port))
             && self.command.as_ref().is_none_or(|text| subject.command.contains(text))
             && self.cgroup.as_ref().is_none_or(|text| subject.cgroup.contains(text))

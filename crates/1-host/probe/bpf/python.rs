@@ -40,8 +40,8 @@ unsafe fn own_state(task: Task, thread: &mut Thread, layout: &Layout, now_ns: i6
 }
 
 program! {
-    /// On the return of `PyContext_CopyCurrent`.
-    "uretprobe" fn python_copy_context(task, registers) {
+    /// On the return of `PyContext_CopyCurrent`, and of `Context()`.
+    "uretprobe" fn python_make_context(task, registers) {
         let event = &mut Event::default();
         task.begin(event, Action::Spawn)?;
         (event.parent, event.task) = (event.task, registers.register(machine::RESULT));

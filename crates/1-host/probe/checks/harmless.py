@@ -35,14 +35,14 @@ def a_process_outside_the_namespace_is_left_alone(lab: Lab, relay: Process) -> N
 
 
 def a_rule_turns_probes_off(lab: Lab, relay: Process) -> None:
-    (rules := lab.folder / "rules.toml").write_text("[[service]]\nname = 'shy'\nport = 8000\nprobes = false\n")
+    (rules := lab.folder / "rules.toml").write_text("[[service]]\nname = 'relay'\nprobes = false\n")
     agent = lab.relay.start_agent(REQPATH, "--out", lab.folder / "spans.jsonl", "--rules", rules)
     time.sleep(3)
     expect(has_uprobes(relay), False, "uprobes")
     agent.stop()
     spans = read_spans(lab.folder / "spans.jsonl")
     found = {(span["service"], "start_lag_us" in span) for span in spans[len(spans) // 2 :]}
-    expect(found, {("shy", False)}, "services, and whether their spans had events")
+    expect(found, {("relay", False)}, "services, and whether their spans had events")
 
 
 def agents_come_and_go(lab: Lab, relay: Process) -> str:

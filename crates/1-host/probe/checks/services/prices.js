@@ -2,6 +2,7 @@
 const server = require("http2").createServer({ maxSessionMemory: 1000 });
 server.on("stream", (stream) => {
   const answer = () => {
+    if (stream.closed || stream.destroyed) return;
     stream.respond({ "content-type": "application/grpc" }, { waitForTrailers: true });
     stream.on("wantTrailers", () => stream.sendTrailers({ "grpc-status": 0 })).end(Buffer.alloc(5));
   };

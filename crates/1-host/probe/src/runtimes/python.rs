@@ -21,6 +21,8 @@ const INTERPRETER: u64 = 16;
 /// How far into `_PyRuntime` its interpreter is sought, and into that its threads.
 const RUNTIME_WORDS: u64 = 256;
 const INTERPRETER_WORDS: u64 = 1024;
+/// `offsetof(PyTypeObject, tp_new)`.
+const TYPE_CONSTRUCTOR: u64 = 312;
 const STATE_WORDS: usize = 26;
 const THREADS_MAX: usize = 10_000;
 
@@ -55,6 +57,7 @@ fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
     let name = std::fs::read_link(&image.path).unwrap_or_else(|_| image.path.clone());
     let (_, context) = CONTEXT_OFFSETS.iter().find(|(known, _)| Some(*known) == version(&name))?;
     let state = main_thread(process, image.mapped(elf, symbol(elf, "_PyRuntime")?)?)?;
+    let makers = [symbol(elf, "PyContext_CopyCurrent")?, context_constructor(process, image, elf)?];
     Some(Plan {
         pid: process.pid as u32,
         layout: Layout {
@@ -64,8 +67,19 @@ fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
             ..Layout::default()
         },
         file: image.path.clone(),
-        uprobes: vec![("python_copy_context", file_offset(elf, symbol(elf, "PyContext_CopyCurrent")?)?)],
+        uprobes: makers
+            .iter()
+            .map(|maker| Some(("python_make_context", file_offset(elf, *maker)?)))
+            .collect::<Option<_>>()?,
     })
+}
+
+/// What `contextvars.Context()` runs. It has no symbol.
+fn context_constructor(process: &Process, image: &Image, elf: &Elf) -> Option<u64> {
+    let (class, mut slot) = (symbol(elf, "PyContext_Type")?, [0; 8]);
+    let mapped = image.mapped(elf, class)?;
+    process.mem().ok()?.read_exact_at(&mut slot, mapped + TYPE_CONSTRUCTOR).ok()?;
+    u64::from_ne_bytes(slot).checked_sub(mapped - class)
 }
 
 /// Since 3.11, a state has its thread's `pthread_t` and then its id.

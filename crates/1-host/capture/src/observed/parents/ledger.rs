@@ -42,6 +42,10 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
+    pub fn new(proof: Proof) -> Self {
+        Ledger { proof, ..Ledger::default() }
+    }
+
     pub fn see(&mut self, event: &Event, act: Act, messages: &[Message]) {
         for request in messages.iter().filter(|_| act == Act::TakeRequests) {
             self.requests.get_or_insert_with(request.id, || Request { read_ns: event.time_ns, has_called: false });

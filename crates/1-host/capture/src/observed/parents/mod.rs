@@ -21,6 +21,7 @@ use reqpath_records::{Instance, Rule, SECOND_NS, SpanId};
 use self::ancestry::Ancestry;
 use self::last_read::LastRead;
 use self::ledger::Ledger;
+use self::proof::Proof;
 use self::tasks::Tasks;
 use self::threads::Threads;
 use super::Relay;
@@ -48,6 +49,11 @@ pub(super) enum Act {
 
 trait Follow {
     fn rule(&self) -> Rule;
+
+    /// A rule that follows causes, and not a mere order, may begin on trust.
+    fn first_proof(&self) -> Proof {
+        Proof::default()
+    }
 
     /// It tells the ledger of every response, and of each call whose work it can name, at once or later.
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger);
@@ -108,7 +114,7 @@ impl Parents {
 
     pub fn relays(&self) -> impl Iterator<Item = Relay> {
         self.processes.iter().filter_map(|(&pid, process)| {
-            let rule = process.trials.iter().find(|(_, ledger)| ledger.proof.holds()).map(|(it, _)| it.rule());
+            let rule = process.trials.iter().find(|(_, ledger)| ledger.proof.is_earned()).map(|(it, _)| it.rule());
             let (has_event_loop, spawns) = (process.has_event_loop, process.spawns.0);
             Some(Relay { pid, instance: process.caller?, rule, has_event_loop, spawns })
         })
@@ -119,7 +125,13 @@ impl Process {
     fn see(&mut self, event: &Event, act: Act, messages: &[Message]) {
         self.active_ns = event.time_ns;
         if self.runtime.replace(event.runtime) != Some(event.runtime) {
-            self.trials = rules(event.runtime).into_iter().map(|rule| (rule, Ledger::default())).collect();
+            self.trials = rules(event.runtime)
+                .into_iter()
+                .map(|rule| {
+                    let ledger = Ledger::new(rule.first_proof());
+                    (rule, ledger)
+                })
+                .collect();
         }
         self.has_event_loop |= act != Act::Other && event.round > 0 && event.thread == event.pid;
         if let (Act::Call, [call, ..]) = (act, messages) {

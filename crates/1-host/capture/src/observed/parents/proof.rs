@@ -17,6 +17,8 @@ const OWN_PASSES_MIN: u32 = 2;
 #[derive(Default)]
 pub(super) struct Proof {
     credit: u32,
+    /// What a new kind of work begins with.
+    advance: u32,
     /// A process may serve one route from its event loop, and hand another to a pool.
     by_kind: Recent<(Name, bool), u32, 4096>,
 }
@@ -26,6 +28,15 @@ fn kind_of(work: &Work) -> (Name, bool) {
 }
 
 impl Proof {
+    /// It holds until its first failure. A saturated process may take many seconds to give its first responses.
+    pub fn on_trust() -> Self {
+        Proof { credit: PASSES_MIN, advance: OWN_PASSES_MIN, ..Proof::default() }
+    }
+
+    fn first_credit(&self, (_, is_unclaimed): (Name, bool)) -> u32 {
+        if is_unclaimed { 0 } else { self.advance }
+    }
+
     /// For a response's own work, and the work that the rule gave it to.
     pub fn record(&mut self, works: [&Work; 2], has_passed: bool) {
         let update = |credit: &mut u32| match has_passed {
@@ -35,15 +46,21 @@ impl Proof {
         update(&mut self.credit);
         let [own, given] = works.map(kind_of);
         for kind in [own].into_iter().chain(Some(given).filter(|given| *given != own)) {
-            update(self.by_kind.get_or_insert_with(kind, || 0));
+            let first = self.first_credit(kind);
+            update(self.by_kind.get_or_insert_with(kind, || first));
         }
     }
 
-    pub fn holds(&self) -> bool {
+    pub fn is_earned(&self) -> bool {
+        self.credit > PASSES_MIN
+    }
+
+    fn holds(&self) -> bool {
         self.credit >= PASSES_MIN
     }
 
     pub fn holds_for(&self, work: &Work) -> bool {
-        self.holds() && self.by_kind.get(kind_of(work)).is_some_and(|credit| *credit >= OWN_PASSES_MIN)
+        let kind = kind_of(work);
+        self.holds() && self.by_kind.get(kind).copied().unwrap_or(self.first_credit(kind)) >= OWN_PASSES_MIN
     }
 }

@@ -7,6 +7,7 @@ use reqpath_probe::{Action, Event};
 use reqpath_records::Rule;
 
 use super::ledger::{Ledger, Work};
+use super::proof::Proof;
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
 
@@ -106,6 +107,10 @@ impl Follow for Tasks {
 
     fn pause(&mut self, ledger: &mut Ledger) {
         self.works.retain(|work| ledger.is_open(work));
+    }
+
+    fn first_proof(&self) -> Proof {
+        Proof::on_trust()
     }
 
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {

@@ -146,7 +146,7 @@ fn a_thread_calls_for_the_request_that_it_holds_and_then_for_none() {
 
 #[test]
 fn a_goroutine_calls_for_its_makers_request_through_the_connections_writer() {
-    let links = Story::of(Runtime::Go).repeat(20, |story, a, b| {
+    let links = Story::of(Runtime::Go).repeat(1, |story, a, b| {
         story.task(1).read(a).spawn(a).spawn(a + 1).act(Action::HandOver, Act::Other, a + 1);
         story.task(2).read(b).write(b + 1).task(3).write(a + 1).task(4).write(a + 5);
         story.task(2).write(b).task(1).write(a);

@@ -4,6 +4,7 @@ use reqpath_probe::Event;
 use reqpath_records::Rule;
 
 use super::ledger::{Ledger, Work};
+use super::proof::Proof;
 use super::{Act, Follow, LINGERING_KEPT, Message};
 use crate::recent::Recent;
 
@@ -30,6 +31,10 @@ impl Follow for Threads {
         Rule::Thread
     }
 
+    fn first_proof(&self) -> Proof {
+        Proof::on_trust()
+    }
+
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {
         let thread =
             self.0.get_or_insert_with(event.thread, || Thread { rounds: [event.round; 2], ..Thread::default() });
@@ -45,6 +50,8 @@ impl Follow for Threads {
                 Act::Call if thread.work.is_none() && thread.is_handed_requests => {
                     ledger.call(message, *thread.work.insert(Work::begun_by(message, event.time_ns)));
                 }
+                // A loop's first call for a request shows nothing amiss, and its response is never put to the test.
+                Act::Call if event.round > 0 && !ledger.proof.is_earned() => {}
                 Act::Call => work.into_iter().for_each(|work| ledger.call(message, work)),
                 Act::Respond => {
                     let has_read = thread.work.take().is_some_and(|work| work.unclaimed_since_ns.is_none());

@@ -1,0 +1,60 @@
+# Socket events beside packets
+
+## The problem
+
+From packets alone, Express, FastAPI and Go with 500 users on one core got 0.1 to 1.9% of links. A packet's time says little of when a
+process took it up. Owners were guessed too: of 400 brief connections, 124 to 189 had their true process. And what sent no packet was unseen.
+
+## Choices
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Bytes | From packets. Probes copy only what has no packet | Copying all in the probe would mean a second path for every protocol, and files and old kernels need packets anyway |
+| Hooks | Tracepoints | A locked-down kernel refuses fentry |
+| The join | Sequence numbers | Addresses differ between a socket and the wire behind translation |
+| Pollers | Kept, only for hosts without probes | |
+| Copies behind translation | One connection, with aliases | A connection for each copy, of which one spoke, lost outcomes whenever the directions differed |
+| Go's ancestry | A uprobe where `newproc` queues a goroutine | `g.parentGoid` costs nothing, but is absent before 1.21, and misses a maker that uses no socket |
+| Offsets | Go's from its reflection data, Python's thread from a search of its state | Tables of versions. One is left, for `context` |
+| The ring | 8 MiB, and bytes give way to events | With 16 MiB and larger notes, a flood of Redis calls took the agent to 270 MiB. It is now 212 to 226, and 181 without probes |
+
+## An event loop's rule
+
+The plain rule, "a write is for the last read", got 100% on Express with `http`. On the shop's Express it gave nearly nothing: node-redis and grpc-js
+write a whole round's calls at its end, and one read brings many requests' replies. So outputs are dealt out in order among the inputs,
+by the forward-backward algorithm over each situation's learned count of outputs.
+
+These are replays of two recordings of 30 s on a starved machine, from a cold start, before the proof. Each is the share of calls
+that got their request, and then a wrong one.
+
+| Change | 130 visits a second | 230 |
+| --- | --- | --- |
+| Dealing out | 43%, 3.6% | |
+| A read of an `eventfd` ends the last read (simulated in the replay), and timers' share is capped | 48%, 0.02% | 96%, 0.05% |
+| A prior of 0.05 occasions, not 0.45, alone | 49%, 0.01% | 97%, 0.1% |
+| Doubtful occasions erode a habit's memory (at 0.3 of today's rate), alone | 72%, 0.05% | 97%, 0.05% |
+| Both, at today's rate | 91%, 0.1% | 97%, 0.1% |
+
+The wrong links were connects that followed a DNS look-up in another thread. My first guess for the missing ones, that timers took them all,
+was wrong. Plain EM stalls when every round has many inputs, since each update mostly repeats the prior. What is still missing is
+the first 6 s, and fan-outs that wait for look-ups while a pool grows.
+
+## The proof
+
+A rule is tested at each response. Demanding 20 passes first failed on Starlette with httpx, which was written after the rules: its first responses took 30 s,
+and 17% of calls had a parent. Rules that follow tasks or threads now begin on trust. An order of reads proves nothing by itself, so that rule does not.
+
+Two other mistakes showed only live. Go 1.26 has a second structure with a `stackguard0`. And a socket was forgotten as its packets closed it, 5 ms before its last events were
+replayed, which cost 2% of responses their thread.
+
+## What no observer can tell
+
+| One truth | The other | The same evidence |
+| --- | --- | --- |
+| A client wants no answer to a large request, pauses, and closes | It waits for the answer, and gives up | A write, a pause, and a close with bytes unsent. An event loop makes no other call. It counts as given up |
+
+## Not solved
+
+- **Node's full pool.** 15 to 37% of calls get a parent before the rule fails, and 1 to 2% a wrong one.
+- **A call between two timers** in Node, and asynchronous Java: nothing is observed. Node's async ids count up, so the counter at each read would date any later callback's creation.
+- **Without probes,** a call whose owner was not found is taken for a Unix hop's only on a quiet host.
