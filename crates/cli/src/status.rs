@@ -1,10 +1,12 @@
-//! `reqpath status`: nodes, agents, lag and the ledger.
+//! `reqpath status`: nodes, agents, lag, evidence and the ledger.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::time::Duration;
 
-use reqpath_api::text::{count, counted, duration};
+
+use reqpath_api::text::{count, counted, duration, percent};
+use reqpath_api::v1::InstanceHealth;
 use reqpath_records::MILLISECOND_NS;
 use reqpath_records::status::{AgentState, Ledger, NodeState, RetentionStatus, Status};
 use tabwriter::TabWriter;
@@ -12,6 +14,9 @@ use tabwriter::TabWriter;
 use crate::remote::Remote;
 
 const TROUBLED_AGENTS_SHOWN: usize = 10;
+const SERVICES_NAMED: usize = 4;
+/// The rest of the status is needed most when a node does not answer.
+const EVIDENCE_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -20,19 +25,34 @@ pub struct Args {
     /// Print everything as JSON, with each agent's own ledger
     #[arg(long)]
     json: bool,
+    /// List each instance, with its evidence and its expected accuracy
+    #[arg(long)]
+    instances: bool,
 }
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let mut status = args.remote.client()?.partial_status().await?;
-    excuse_idle_release(&mut status);
+    let client = args.remote.client()?;
     let mut out = TabWriter::new(std::io::stdout().lock());
+    if args.instances {
+        match (client.instances().await?, args.json) {
+            (instances, true) => writeln!(out, "{}", serde_json::to_string(&instances)?)?,
+            (instances, false) => write_instances(&mut out, &instances)?,
+        }
+        return Ok(out.flush()?);
+    }
+    let mut status = client.partial_status().await?;
+    excuse_idle_release(&mut status);
     if args.json {
         writeln!(out, "{}", serde_json::to_string(&status)?)?;
     } else {
         write_nodes(&mut out, &status)?;
         write_retention(&mut out, &status.retention)?;
         write_agents(&mut out, &status)?;
+        match tokio::time::timeout(EVIDENCE_WAIT, client.instances()).await {
+            Ok(Ok(instances)) => write_evidence(&mut out, &instances)?,
+            _ => writeln!(out, "The instances' evidence is out of reach just now")?,
+        }
         write_ledger(&mut out, &status.ledger)?;
     }
     Ok(out.flush()?)
@@ -138,6 +158,35 @@ fn write_agents(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
     }
     for agent in having(AgentState::Silent).chain(having(AgentState::Late)).take(TROUBLED_AGENTS_SHOWN) {
         writeln!(out, "  {}\t{} behind", agent.host.as_str().escape_debug(), lag(agent.lag_ms))?;
+    }
+    Ok(())
+}
+
+fn write_evidence(out: &mut impl Write, instances: &[InstanceHealth]) -> std::io::Result<()> {
+    let mut services_by_state = BTreeMap::<_, Vec<&str>>::new();
+    for InstanceHealth { service, evidence, .. } in instances {
+        evidence.iter().for_each(|state| services_by_state.entry(state).or_default().push(service));
+    }
+    if !services_by_state.is_empty() {
+        writeln!(out, "\nEVIDENCE\tINSTANCES\tSERVICES")?;
+    }
+    for ((kind, state), services) in services_by_state {
+        let (instances, services) = (count(services.len() as u64), Vec::from_iter(BTreeSet::from_iter(services)));
+        let (named, others) = services.split_at(services.len().min(SERVICES_NAMED));
+        let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        let (state, named) = (format!("{kind}: {state}"), named.join(", "));
+        writeln!(out, "{}\t{instances}\t{}{others}", state.escape_debug(), named.escape_debug())?;
+    }
+    Ok(())
+}
+
+fn write_instances(out: &mut impl Write, instances: &[InstanceHealth]) -> std::io::Result<()> {
+    writeln!(out, "INSTANCE\tSERVICE\tHOST\tLINKS RIGHT\tEVIDENCE")?;
+    for it in instances {
+        let accuracy = it.expected_accuracy.map_or("-".into(), |share| percent(share.into()));
+        let evidence = Vec::from_iter(it.evidence.iter().map(|(kind, state)| format!("{kind}: {state}"))).join("; ");
+        let cells = [&it.instance, &it.service, &it.host, &accuracy, &evidence];
+        writeln!(out, "{}", cells.map(|cell| cell.escape_debug().to_string()).join("\t"))?;
     }
     Ok(())
 }

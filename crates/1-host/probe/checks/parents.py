@@ -95,6 +95,7 @@ def main() -> None:
     served(lab.start_users(50, options.warm_up, options.shapes))
     since_ns = time.time_ns()
     served(lab.start_users(500, options.seconds, options.shapes))
+    status = run(REQPATH, "status") if options.cluster else ""
     summary = agent.stop()
     recorder.stop()
     if options.cluster:
@@ -117,6 +118,8 @@ def main() -> None:
     print(f"{options.runtime} {options.load} {','.join(options.shapes)}: {len(truth)} calls, {shares}")
     if not options.no_probes and (trouble := re.findall(".*(?:probing|following|lost_probe_events).*", summary)):
         sys.exit("\n".join(trouble))
+    if status and options.right >= 99 and not re.search(r"^parents: (?!timing)\w+ +1 +relay$", status, re.MULTILINE):
+        sys.exit(f"the status does not name the rule:\n{status}")
     if len(truth) < 500 or 100 * counts["right"] < options.right * len(truth):
         sys.exit(f"at least 500 calls are needed, and {options.right}% of them must be right")
     if counts["surely wrong"] > max(0.05 * counts["sure"], 0.001 * len(truth)):

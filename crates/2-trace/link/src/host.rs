@@ -241,6 +241,11 @@ impl HostLinker {
         for span in &newest.open {
             self.arrivals_of(span.instance, &mut arrivals).open.push(span);
         }
+        for process in batches.iter().flat_map(|batch| &batch.processes).filter(|it| !it.evidence.is_empty()) {
+            if let Some(&place) = self.places.get(&process.instance) {
+                self.instances[place].evidence.clone_from(&process.evidence);
+            }
+        }
         self.robbed.note_unlisted(batches);
         let horizon = self.horizon(newest.watermark_ns, is_final);
         let moved_ns = if self.rounds == 0 { 0 } else { horizon.watermark_ns - clamp_time(self.progress.watermark_ns) };

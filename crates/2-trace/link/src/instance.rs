@@ -1,6 +1,6 @@
 //! One process: its spans in custody, and the matcher that decides them.
 
-use reqpath_records::{Instance, Kind, Span, Stuck};
+use reqpath_records::{Instance, Name, Kind, Span, Stuck};
 
 use crate::abandoned::Abandoned;
 use crate::blind::Blind;
@@ -69,6 +69,7 @@ pub struct InstanceLinker {
     overflowed: bool,
     /// How far the watermark has moved since it last had a span.
     pub idle_ns: i64,
+    pub evidence: Vec<(Name, Name)>,
     failures: u64,
     /// The watermark when its matcher last panicked.
     failed_ns: Option<i64>,
@@ -91,6 +92,7 @@ impl InstanceLinker {
             stuck,
             overflowed,
             idle_ns,
+            evidence: Vec::new(),
             failures,
             failed_ns,
         }
@@ -185,6 +187,7 @@ impl InstanceLinker {
             linked_calls: tally.linked_calls,
             lone_calls: tally.lone_calls,
             matcher_failures: self.failures,
+            evidence: self.evidence.clone(),
             plans: if with_plans { self.decider.engine().describe_plans() } else { Vec::new() },
         }
     }

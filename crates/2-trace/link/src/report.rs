@@ -25,6 +25,9 @@ pub struct InstanceReport {
     pub lone_calls: u64,
     /// How often its matcher has panicked, and been replaced.
     pub matcher_failures: u64,
+    /// What its agent last said that its spans rest on, as [`Process::evidence`](reqpath_records::Process::evidence).
+    #[serde(default)]
+    pub evidence: Vec<(Name, Name)>,
     /// Empty unless plans were asked for.
     pub plans: Vec<PlanReport>,
 }

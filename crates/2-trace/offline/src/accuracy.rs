@@ -65,6 +65,7 @@ mod tests {
                 linked_calls,
                 lone_calls,
                 matcher_failures: 0,
+evidence: Vec::new(),
                 plans,
             });
         }

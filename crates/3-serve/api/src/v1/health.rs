@@ -1,3 +1,5 @@
+use std::collections::BTreeMap;
+
 use axum::Json;
 use axum::extract::State;
 use nix::sys::resource::{UsageWho, getrusage};
@@ -48,6 +50,10 @@ pub struct InstanceHealth {
     /// How often its matcher broke and started afresh. The spans that it held are marked `matcher_failed`.
     #[serde(default)]
     pub matcher_failures: u64,
+    /// What its spans rest on, as its agent last said: `sockets` is `probed` or why not, and `parents` is a rule that
+    /// has proved itself or `timing`. Empty for an agent that does not say.
+    #[serde(default)]
+    pub evidence: BTreeMap<String, String>,
     /// Empty unless a host was asked for.
     pub plan_steps: Vec<PlanStep>,
 }
@@ -91,6 +97,7 @@ impl From<InstanceReport> for InstanceHealth {
             linked_calls: report.linked_calls,
             lone_calls: report.lone_calls,
             matcher_failures: report.matcher_failures,
+            evidence: report.evidence.iter().map(|(kind, state)| (kind.to_string(), state.to_string())).collect(),
             plan_steps: plan_steps.collect(),
         }
     }

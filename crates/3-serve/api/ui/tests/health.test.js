@@ -50,6 +50,12 @@ function openHealth(t, cluster, query = "") {
   return open(t, `${server.url}/#/health${query}`, { prepare });
 }
 
+test("an instance shows what its links rest on", async (t) => {
+  const cluster = healthyCluster();
+  cluster.instances[0].evidence = { parents: "goroutine", sockets: "probed" };
+  await see(await openHealth(t, cluster), "parents: goroutine; sockets: probed");
+});
+
 test("a node's death shows, although the reader came from a fixed period", async (t) => {
   const cluster = healthyCluster();
   const page = await openHealth(t, cluster, "?since=2020-01-01T00:00:00Z&until=2020-01-02T00:00:00Z");

@@ -7,7 +7,7 @@ import { count, duration } from "../format.js";
 import { card, empty, line, stack, toned } from "../widgets/blocks.js";
 import { logScale } from "../widgets/plot.js";
 import { figure, table } from "../widgets/table.js";
-import { accuracy } from "./tables.js";
+import { accuracy, evidenceOf } from "./tables.js";
 
 /** @typedef {import("schema").PlanStep} Step */
 
@@ -28,6 +28,7 @@ function instanceCards(report) {
     {},
     h("h1", {}, h("strong", {}, instance), ` of ${service}, on ${host}`),
     line(toned("muted", `${count(concurrency)} requests at once. Expected accuracy:`), accuracy(report)),
+    toned("muted", evidenceOf(report)),
   );
   const heading = h(
     "div",

@@ -46,6 +46,13 @@ export function accuracy({ expected_accuracy, below_floor }) {
   ];
 }
 
+/** @param {import("schema").InstanceHealth} instance */
+export function evidenceOf({ evidence = {} }) {
+  return Object.entries(evidence)
+    .map(([kind, state]) => `${kind}: ${state}`)
+    .join("; ");
+}
+
 /** @param {import("schema").InstanceHealth[]} instances */
 export function instancesTable(instances) {
   if (instances.length === 0) return toned("muted", "No instances.");
@@ -63,6 +70,7 @@ export function instancesTable(instances) {
       (_, row) => accuracy(row),
       "The share of recent inferred links expected to be right",
     ),
+    { title: "Evidence", sortBy: evidenceOf, cell: (instance) => evidenceOf(instance) || toned("muted", "not said") },
     figure("Requests at once", ({ concurrency }) => concurrency, count),
     figure("Calls linked", ({ linked_calls }) => linked_calls, count),
     figure("With no parent", ({ lone_calls }) => lone_calls, count),
