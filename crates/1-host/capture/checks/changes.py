@@ -2,6 +2,7 @@
 
 import json
 import re
+import subprocess
 import sys
 import time
 from collections import Counter
@@ -54,6 +55,21 @@ import socket, sys
 with socket.socket() as line:
     line.settimeout(2)
     line.connect_ex((sys.argv[1], 80))
+"""
+CHANNEL_SERVER = """
+import concurrent.futures, grpc
+server = grpc.server(concurrent.futures.ThreadPoolExecutor(4))
+methods = dict.fromkeys(["Before", "Left", "Held", "After"], grpc.unary_unary_rpc_method_handler(lambda body, _: body))
+server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("test.Peer", methods)])
+server.add_insecure_port("0.0.0.0:50051"), server.start(), server.wait_for_termination()
+"""
+CHANNEL_CLIENT = """
+import contextlib, grpc, sys
+channel = grpc.insecure_channel("198.18.0.2:50051", [("grpc.http2.bdp_probe", 0)])
+for method, seconds in map(str.split, sys.stdin):
+    with contextlib.suppress(grpc.RpcError):
+        channel.unary_unary("/test.Peer/" + method)(b"", timeout=float(seconds))
+    print(method, flush=True)
 """
 SLOW_SYNC = """
 #include <unistd.h>
@@ -226,6 +242,41 @@ def a_client_gives_up_while_the_path_is_cut(hosts: dict[str, Host]) -> None:
     )
 
 
+def calls_are_cancelled_while_their_channel_is_cut(hosts: dict[str, Host]) -> None:
+    """The first is answered before its reset can leave, and the second stays in its socket."""
+    client, server, spans = hosts["client"], hosts["server"], hosts["client"].folder / "spans.jsonl"
+    callee = server.serve("channel", 50051, sys.executable, "-c", CHANNEL_SERVER)
+    caller = client.start("caller", sys.executable, "-c", CHANNEL_CLIENT, stdin=subprocess.PIPE)
+
+    def ask(method: str, seconds: int) -> None:
+        assert caller.child.stdin
+        caller.child.stdin.write(f"{method} {seconds}\n".encode())
+        caller.child.stdin.flush()
+        caller.wait_to_say(method)
+
+    def cut(packets: str) -> None:
+        server.run("nft", "add table ip cut; add chain ip cut out { type filter hook output priority 0; }")
+        server.run("nft", f"flush chain ip cut out; add rule ip cut out tcp sport 50051 {packets} drop")
+
+    with serving(client, {}):
+        ask("Before", 30)
+        time.sleep(1)
+        cut("")
+        ask("Left", 2)
+        ask("Held", 1)
+        left_ns = time.time_ns() + 500_000_000
+        time.sleep(1)
+        cut("tcp flags & psh == 0")
+        ask("After", 30)
+        server.run("nft", "delete table ip cut")
+    caller.stop()
+    callee.stop()
+    found = {span["method"].split("/")[-1]: span for span in read_spans(spans)}
+    failed = {method: span.get("error") for method, span in found.items()}
+    expect(failed, {"Before": False, "Left": True, "Held": True, "After": False}, "failures")
+    expect(found["Held"]["end_ns"] < left_ns and found["Left"]["end_ns"] < left_ns, HAS_PROBES, "true ends")
+
+
 def a_client_posts_and_leaves_over_a_long_path(hosts: dict[str, Host]) -> None:
     """Its FIN waits behind its request, whose acknowledgement is late but not overdue."""
     client, server, spans = hosts["client"], hosts["server"], hosts["client"].folder / "spans.jsonl"
@@ -384,6 +435,7 @@ def main() -> None:
         "a dead gateway": lambda: attempts_overflow_the_queue_of_a_dead_gateway(hosts),
         "a dead neighbour, unheard": lambda: a_socket_passes_over_the_error_for_a_dead_neighbour(hosts["client"]),
         "a cut path": lambda: a_client_gives_up_while_the_path_is_cut(hosts),
+        "a cut channel": lambda: calls_are_cancelled_while_their_channel_is_cut(hosts),
         "a long path": lambda: a_client_posts_and_leaves_over_a_long_path(hosts),
         "a late neighbour": lambda: a_neighbour_answers_late(hosts),
         "a late neighbour, behind translation": lambda: a_neighbour_answers_late_behind_translation(hosts),

@@ -357,10 +357,12 @@ impl Connection {
                 .open_calls()
                 .next()
                 .is_some_and(|it| segment.time_ns - it.start_ns >= FIRST_TIMEOUT_NS);
-            self.late_answer.see_request(is_overdue, self.directions[from].is_beyond(seq), self.backlog.is_large());
+            let is_repeat = self.directions[from].is_beyond(seq);
+            self.late_answer.see_request(is_overdue, is_repeat, self.backlog.is_large(), segment.time_ns);
         }
         if sender != self.conversation.client() {
             self.unheard_ns = None;
+            self.late_answer.see_server();
         } else if has_data {
             self.unheard_ns.get_or_insert(segment.time_ns + FIRST_TIMEOUT_NS);
         }
@@ -517,6 +519,12 @@ impl Connection {
         {
             self.conversation.end(Ending::Closed(self.conversation.client()), waited_ns, findings);
         }
+    }
+
+    /// The client of a channel whose path is cut. It goes on making calls, which no packet shows until the path is back.
+    pub fn client_with_unseen_calls(&self) -> Option<Instance> {
+        let is_channel = || self.conversation.open_calls().any(|call| call.stream() != 0);
+        self.owners.filter(|_| self.late_answer.is_cut() && is_channel())?.0.client
     }
 
     fn is_client_waiting(&self) -> bool {

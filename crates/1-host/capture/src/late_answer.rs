@@ -2,6 +2,7 @@
 //!
 //! A FIN waits behind bytes that are stuck, and an attempt to connect has none. But the client's host meets an answer
 //! to a closed socket with a reset that acknowledges nothing (RFC 9293, 3.10.7.1, and RFC 1122, 4.2.2.13).
+//! In HTTP/2 the connection stays open, and the reset of the stream follows the answer once the path is back.
 
 use reqpath_records::{Breakdown, Exchange, Span, SpanId};
 
@@ -9,6 +10,8 @@ use crate::packet::Segment;
 
 /// The reset follows within microseconds, so its span is among the last.
 const LATEST_SPANS: usize = 1024;
+/// Only the calls of a cut's first moment leave their host, and can be answered before their resets.
+const LATE_STREAMS_MAX: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Stall {
@@ -25,17 +28,37 @@ pub(crate) struct LateAnswer {
     stall: Option<Stall>,
     /// The stalled call has just been answered, and the client's host has said nothing since.
     answered: Option<(SpanId, Stall)>,
+    /// When the client last repeated overdue bytes, and whether the server has been silent since.
+    repeated: Option<(i64, bool)>,
+    /// The latest streams that were open then, and have been answered.
+    late_streams: Vec<(u32, SpanId)>,
 }
 
 impl LateAnswer {
-    pub fn see_request(&mut self, is_overdue: bool, is_repeat: bool, is_large: bool) {
+    pub fn see_request(&mut self, is_overdue: bool, is_repeat: bool, is_large: bool, time_ns: i64) {
+        if is_overdue && is_repeat {
+            self.repeated = Some((time_ns, true));
+        }
         let stall =
             if is_repeat && !self.is_socket_in_view { Some(Stall::Unheard) } else { is_large.then_some(Stall::Unread) };
         self.stall = self.stall.max(stall.filter(|_| is_overdue));
     }
 
+    pub fn see_server(&mut self) {
+        self.repeated.iter_mut().for_each(|(_, is_unheard)| *is_unheard = false);
+    }
+
+    /// What the client writes meanwhile stays in its socket.
+    pub fn is_cut(&self) -> bool {
+        self.repeated.is_some_and(|(_, is_unheard)| is_unheard)
+    }
+
     /// For a client's span that has ended.
-    pub fn see_span(&mut self, span: &Span) {
+    pub fn see_span(&mut self, span: &Span, stream: u32) {
+        if stream != 0 && !span.failed() && self.repeated.is_some_and(|(repeated_ns, _)| span.start_ns < repeated_ns) {
+            self.late_streams.truncate(LATE_STREAMS_MAX - 1);
+            self.late_streams.insert(0, (stream, span.id));
+        }
         let is_connect = span.req_bytes == 0 && span.exchange() == Exchange::Connect;
         let stall = self.stall.take().or(is_connect.then_some(Stall::Unheard));
         self.answered = stall.filter(|_| !span.failed()).map(|stall| (span.id, stall));
@@ -45,10 +68,20 @@ impl LateAnswer {
     pub fn see_client<'a>(&mut self, segment: &Segment, ended: &'a mut [Span]) -> Option<&'a Span> {
         let (id, stall) = self.answered.take_if(|_| !segment.fin && !segment.syn)?;
         (segment.reset && segment.ack.is_none()).then_some(())?;
+        take_answer(id, stall, ended)
+    }
+
+    /// The same for the client's reset of a stream that has ended.
+    pub fn see_reset<'a>(&self, stream: u32, ended: &'a mut [Span]) -> Option<&'a Span> {
+        let &(_, id) = self.late_streams.iter().find(|(late, _)| *late == stream)?;
+        take_answer(id, Stall::Unheard, ended)
+    }
+}
+
+fn take_answer(id: SpanId, stall: Stall, ended: &mut [Span]) -> Option<&Span> {
         let span = ended.iter_mut().rev().take(LATEST_SPANS).find(|span| span.id == id)?;
         let status = if span.exchange() == Exchange::Connect { Breakdown::TimedOut.status() } else { 0 };
         let error = (stall == Stall::Unheard && !span.opaque).then_some(true);
         *span = Span { end_ns: span.end_ns, status, error, ..span.reopened() };
         Some(span)
     }
-}

@@ -215,6 +215,11 @@ impl<I: Identity> Tracker<I> {
             self.cutter.extend(spans.filter(|span| self.marks.admit(span)));
         }
         collector!(self).collect(connection);
+        for stream in self.harvest.findings.late_resets.drain(..) {
+            if let Some(span) = connection.late_answer.see_reset(stream, &mut self.cutter.waiting) {
+                self.doubts.add([span.instance], span.start_ns, span.last_ns());
+            }
+        }
         self.load.add(connection);
         if self.harvest.findings.losses.multiplexed_connections > multiplexed {
             let server = connection.pair().server;
@@ -293,6 +298,7 @@ impl<I: Identity> Tracker<I> {
             connection.watch_attempt(now_ns, &mut self.identity);
             connection.watch_unheard_call(now_ns, &mut self.identity, &mut self.harvest.findings);
             connection.watch_backlog(now_ns, &mut self.identity, &mut self.harvest.findings);
+            self.doubts.add(connection.client_with_unseen_calls(), self.cutter.watermark_ns(), now_ns);
             let is_kept = connection.tick(now_ns, &mut self.harvest);
             collector!(self).collect(connection);
             if !is_kept || connection.is_closed() {
@@ -399,7 +405,7 @@ impl Collector<'_> {
             for span in spans_of(&call, connection, owners, self.first_id) {
                 events::place(&call, &span, connection, self.observer);
                 if span.kind == Kind::Client {
-                    connection.late_answer.see_span(&span);
+                    connection.late_answer.see_span(&span, call.stream());
                     if owners.guesses_client {
                         self.doubts.add(self.identity.rival_callers(&span), span.start_ns, span.last_ns());
                     }

@@ -15,7 +15,7 @@ from harness.sandbox import Host, Word, wait_for
 
 # It serves on a port or a Unix socket, and calls the server that follows, if any.
 APP = """
-import os, socket, sys, urllib.request
+import os, socket, sys, time, urllib.request
 is_unix = not sys.argv[1].isdigit()
 server = socket.socket(socket.AF_UNIX if is_unix else socket.AF_INET)
 server.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, os.environb.get(b"DEVICE", b""))
@@ -34,6 +34,18 @@ line.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, os.environb.get(b"DEV
 line.connect((sys.argv[1], int(sys.argv[2])))
 for _ in range(3):
     line.sendall(b"GET /orders HTTP/1.1\\r\\nHost: shop\\r\\n\\r\\n"), line.recv(4096), time.sleep(0.3)
+"""
+# It answers 502 if its callee refuses.
+COPY = APP.replace("[urllib.request.urlopen(url).read() for url in sys.argv[2:]]", "refused = call()").replace(
+    'b"HTTP/1.1 200 OK', 'b"HTTP/1.1 " + (b"502" if refused else b"200") + b" X'
+)
+CALL = """
+import urllib.request
+def call():
+    try:
+        urllib.request.urlopen("http://198.18.0.2:8009/orders").read()
+    except OSError:
+        return True
 """
 CHATTER = """
 import socket
@@ -90,6 +102,28 @@ def a_unix_hop_is_traced_or_missed_openly(hosts: dict[str, Host], *options: str)
     wanted = dict.fromkeys(parts if options else [("GET /track", 4, "complete")], 20)
     reasons = {reason for trace in traces for reason in trace.get("reasons", [])}
     expect(found, Counter({**wanted, ("GET /static", 1, "complete"): 5}), f"traces, with the reasons {reasons}")
+
+
+def a_refused_call_is_in_its_trace_or_missed_openly(hosts: dict[str, Host], *options: str) -> None:
+    """Its socket is gone at once, and three copies of one service may have made it."""
+    web, ports = hosts["web"], range(8010, 8013)
+    callee = hosts["pod"].serve("slow", 8009, *python("stock", APP.replace("[urllib", "time.sleep(0.3), [urllib"), 8009))
+    copies = [web.serve(f"copy-{port}", port, *python("copy", CALL + COPY, port)) for port in ports]
+    agent = web.start_agent(REQPATH, "--to", "127.0.0.1:7700", *options)
+    time.sleep(2)
+    hosts["users"].run("curl", "--silent", "web:[8010-8012]/warm")
+    callee.stop()
+    since = int(time.time()) + 1
+    time.sleep(1)
+    hosts["users"].run("curl", "--silent", "--rate", "10/s", "web:{8010,8011,8012}/copy?[1-5]")
+    export = (REQPATH, "export", "--since", since, "--entry-method", "GET /copy", "--out", "-")
+    wait_for("the traces", lambda: sandbox.run(*export).count("\n") >= 15)
+    traces = [json.loads(line) for line in sandbox.run(*export).splitlines()]
+    for process in (agent, *copies):
+        process.stop()
+    found = Counter((len(trace["spans"]), trace["state"]) for trace in traces)
+    allowed = {(2, "complete")} | ({(1, "incomplete"), (2, "incomplete")} if options else set())
+    expect(set(found) - allowed, set(), f"traces, of {found}")
 
 
 def sockets_are_bound_to_a_device(hosts: dict[str, Host], *options: str) -> None:
@@ -168,6 +202,7 @@ def main() -> None:
     start_servers(hosts, folder)
     either_way: dict[str, Callable[..., None]] = {
         "a Unix hop": a_unix_hop_is_traced_or_missed_openly,
+        "a refused call": a_refused_call_is_in_its_trace_or_missed_openly,
         "bound sockets": sockets_are_bound_to_a_device,
         "a NodePort": a_node_port_has_one_span,
         "an ingress in the host's network": an_ingress_in_the_hosts_network_keeps_its_calls,

@@ -26,6 +26,8 @@ pub struct Findings {
     pub losses: Losses,
     /// Set as an alert ends a TLS handshake.
     pub is_handshake_broken: bool,
+    /// The streams that a client has reset after their end. The caller takes them.
+    pub late_resets: Vec<u32>,
     /// Calls that began before this time may have been reported as open.
     pub(crate) reported_ns: i64,
     /// Without it, messages get no keys that are made from their content.

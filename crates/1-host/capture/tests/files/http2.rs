@@ -1,6 +1,7 @@
 use reqpath_records::Kind;
 
-use crate::recording::{CLIENT, Recording, SERVER, assert_calls_however_split};
+use crate::recording::{CLIENT, Packet, Recording, SERVER, assert_calls_however_split};
+use crate::tcp::idle;
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const END_STREAM: u8 = 1;
@@ -75,6 +76,25 @@ fn eight_streams_in_one_write_are_answered_in_reverse() {
         &[(CLIENT, &requests.concat()), (SERVER, &responses)],
         &expected.each_ref().map(|call| &**call),
     );
+}
+
+#[test]
+fn a_stream_that_was_cancelled_in_a_cut_does_not_take_the_late_answer() {
+    for (is_cut, outcome) in [(true, "failed"), (false, "ok")] {
+        let (mut client, mut server, mut recording) = (Encoder::default(), Encoder::default(), Recording::connected());
+        let calls = [1, 3].map(|stream| client.call(stream, "/shop.Cart/Add")).concat();
+        let request = recording.ask([PREFACE, &calls].concat()).packets.last().unwrap().clone();
+        idle(&mut recording, 10);
+        recording.packets.extend(is_cut.then_some(Packet { time_ns: recording.now_ns, ..request }));
+        idle(&mut recording, 20);
+        let held_ns = recording.now_ns - 1_000_000_000;
+        recording.answer([frame(4, 0, 0, &[]), server.reply(1, "0"), server.reply(3, "0")].concat());
+        let found = recording.ask(frame(3, 0, 1, &[0, 0, 0, 8])).read();
+        assert_eq!(found.calls(), [outcome, "ok"].map(|outcome| format!("/shop.Cart/Add 0 {outcome}")));
+        let mut losses = found.batches.iter().take_while(|it| it.spans.is_empty()).flat_map(|it| &it.coverage);
+        let may_lack_calls = losses.any(|it| it.losses.iter().any(|it| (it.from_ns..it.until_ns).contains(&held_ns)));
+        assert_eq!(may_lack_calls, is_cut);
+    }
 }
 
 #[test]

@@ -231,6 +231,9 @@ impl Parser for Http2 {
                 self.last_served_stream = Some(last);
                 self.fail_unserved(calls);
             }
+            RST_STREAM if role == Role::Client && index_of(frame.stream, calls).is_none() => {
+                calls.findings.late_resets.push(frame.stream);
+            }
             _ => {}
         }
         self.directions[role as usize].data = (frame.stream, 0);
