@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::time::Duration;
 
-
 use reqpath_api::text::{count, counted, duration, percent};
 use reqpath_api::v1::InstanceHealth;
 use reqpath_records::MILLISECOND_NS;

@@ -79,9 +79,9 @@ impl LateAnswer {
 }
 
 fn take_answer(id: SpanId, stall: Stall, ended: &mut [Span]) -> Option<&Span> {
-        let span = ended.iter_mut().rev().take(LATEST_SPANS).find(|span| span.id == id)?;
-        let status = if span.exchange() == Exchange::Connect { Breakdown::TimedOut.status() } else { 0 };
-        let error = (stall == Stall::Unheard && !span.opaque).then_some(true);
-        *span = Span { end_ns: span.end_ns, status, error, ..span.reopened() };
-        Some(span)
-    }
+    let span = ended.iter_mut().rev().take(LATEST_SPANS).find(|span| span.id == id)?;
+    let status = if span.exchange() == Exchange::Connect { Breakdown::TimedOut.status() } else { 0 };
+    let error = (stall == Stall::Unheard && !span.opaque).then_some(true);
+    *span = Span { end_ns: span.end_ns, status, error, ..span.reopened() };
+    Some(span)
+}

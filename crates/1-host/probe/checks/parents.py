@@ -18,6 +18,8 @@ from relays import COMMANDS, Lab, served
 
 MARK = re.compile(rb"mk[0-9a-f]{16}")
 SURE = 0.9
+# Of all calls. Where timing has no signal, two runs of the matcher differ by this much.
+NOISE = 0.01
 
 
 def marks(spans: list[Span], pcap: Path) -> dict[str, Span]:
@@ -68,6 +70,32 @@ def export(traces: Path) -> None:
     run(REQPATH, "export", "--out", traces)
 
 
+def score(title: str, records: Path, since_ns: int) -> Counter[str]:
+    """Of the live cluster's traces, if there are no records."""
+    traces, warnings = records.with_suffix(".traces.jsonl"), ""
+    if records.exists():
+        linker = Process(records.with_suffix(".log"), REQPATH, "reconstruct", records, "--out", traces)
+        linker.child.wait()
+        warnings = linker.log.read_text()
+    else:
+        export(traces)
+    linked = {span["id"]: span for line in traces.read_text().splitlines() for span in json.loads(line)["spans"]}
+    spans = read_spans(records) if records.exists() else list(linked.values())
+    truth, observed = true_parents(spans, records.parent, since_ns), observed_parents(spans)
+    rows = (json.dumps({"id": call, "parent": request}) + "\n" for call, request in truth.items())
+    records.with_suffix(".truth.jsonl").write_text("".join(rows))
+    counts: Counter[str] = Counter()
+    for call, request in truth.items():
+        is_right, is_sure = linked[call]["parent"] == request, linked[call].get("confidence", 0) >= SURE
+        counts.update({"right": is_right, "sure": is_sure, "surely wrong": is_sure and not is_right})
+        if records.exists():
+            counts.update({"observed": call in observed, "wrongly observed": observed.get(call, request) != request})
+    shares = ", ".join(f"{100 * count / len(truth):.2f}% {what}" for what, count in counts.items())
+    is_flagged = "warning: only about" in warnings
+    print(f"{title}: {len(truth)} calls, {shares}{', flagged' * is_flagged}", flush=True)
+    return counts + Counter(calls=len(truth), flagged=is_flagged)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("runtime", choices=COMMANDS)
@@ -77,12 +105,12 @@ def main() -> None:
     parser.add_argument("--warm-up", type=float, default=2, help="seconds with a few users, which are not scored")
     parser.add_argument("--right", type=float, default=0, help="the percentage of links that must be right")
     parser.add_argument("--cluster", action="store_true", help="link in a live cluster")
-    parser.add_argument("--no-probes", action="store_true")
+    parser.add_argument("--against-packets", action="store_true", help="also run an agent without probes, and compare")
     parser.add_argument("--keep", type=Path, help="a new folder for the records and the truth")
     options = parser.parse_args()
     sandbox.enter(own_loopback=True)
     lab = Lab(folder := sandbox.make_folder(options.keep))
-    records, traces = folder / "spans.jsonl", folder / "traces.jsonl"
+    records = folder / "spans.jsonl"
     if options.cluster:
         start_cluster(folder)
     recorder = lab.relay.start_tcpdump(folder / "truth.pcap", "-i", "eth0")
@@ -91,39 +119,34 @@ def main() -> None:
     else:
         lab.start(options.runtime, options.shapes, 5, "taskset", "-c", min(os.sched_getaffinity(0)))
     output = ["--to", "127.0.0.1:7700"] if options.cluster else ["--out", str(records)]
-    agent = lab.relay.start_agent(REQPATH, *output, *["--no-probes"] * options.no_probes)
+    agent = lab.relay.start_agent(REQPATH, *output)
+    if options.against_packets:
+        rival = lab.relay.start_agent(REQPATH, "--out", folder / "packets.jsonl", "--no-probes", log="rival")
     served(lab.start_users(50, options.warm_up, options.shapes))
     since_ns = time.time_ns()
     served(lab.start_users(500, options.seconds, options.shapes))
     status = run(REQPATH, "status") if options.cluster else ""
     summary = agent.stop()
+    if options.against_packets:
+        rival.stop()
     recorder.stop()
-    if options.cluster:
-        export(traces)
-    else:
-        run(REQPATH, "reconstruct", records, "--out", traces)
 
-    linked = {span["id"]: span for line in traces.read_text().splitlines() for span in json.loads(line)["spans"]}
-    spans = list(linked.values()) if options.cluster else read_spans(records)
-    truth, observed = true_parents(spans, folder, since_ns), observed_parents(spans)
-    rows = (json.dumps({"id": call, "parent": request}) + "\n" for call, request in truth.items())
-    (folder / "truth.jsonl").write_text("".join(rows))
-    counts: Counter[str] = Counter()
-    for call, request in truth.items():
-        is_right, is_sure = linked[call]["parent"] == request, linked[call].get("confidence", 0) >= SURE
-        counts.update({"right": is_right, "sure": is_sure, "surely wrong": is_sure and not is_right})
-        if not options.cluster:
-            counts.update({"observed": call in observed, "wrongly observed": observed.get(call, request) != request})
-    shares = ", ".join(f"{100 * count / len(truth):.2f}% {what}" for what, count in counts.items())
-    print(f"{options.runtime} {options.load} {','.join(options.shapes)}: {len(truth)} calls, {shares}")
-    if not options.no_probes and (trouble := re.findall(".*(?:probing|following|lost_probe_events).*", summary)):
-        sys.exit("\n".join(trouble))
+    title = f"{options.runtime} {options.load} {','.join(options.shapes)}"
+    counts, faults = score(title, records, since_ns), re.findall(".*(?:probing|following|lost_probe_events).*", summary)
     if status and options.right >= 99 and not re.search(r"^parents: (?!timing)\w+ +1 +relay$", status, re.MULTILINE):
-        sys.exit(f"the status does not name the rule:\n{status}")
-    if len(truth) < 500 or 100 * counts["right"] < options.right * len(truth):
-        sys.exit(f"at least 500 calls are needed, and {options.right}% of them must be right")
-    if counts["surely wrong"] > max(0.05 * counts["sure"], 0.001 * len(truth)):
-        sys.exit("sure links must be 95% right")
+        faults.append(f"the status does not name the rule:\n{status}")
+    if counts["calls"] < 500 or 100 * counts["right"] < options.right * counts["calls"]:
+        faults.append(f"at least 500 calls are needed, and {options.right}% of them must be right")
+    if counts["surely wrong"] > max(0.05 * counts["sure"], 0.001 * counts["calls"]):
+        faults.append("sure links must be 95% right")
+    if options.against_packets:
+        plain = score(f"{title}, without probes", folder / "packets.jsonl", since_ns)
+        if any(counts[what] < plain[what] - NOISE * counts["calls"] for what in ("right", "sure")):
+            faults.append("probes must leave no fewer links right or sure")
+        if counts["right"] < 0.9 * counts["calls"] and not counts["flagged"]:
+            faults.append("an instance under 90% must be flagged")
+    if faults:
+        sys.exit("\n".join(f"{title}: FAILED: {fault}" for fault in faults))
 
 
 if __name__ == "__main__":

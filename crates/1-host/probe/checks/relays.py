@@ -13,6 +13,7 @@ from harness.servers import start_postgres, start_redis
 
 SERVICES = Path(__file__).resolve().with_name("services")
 INSTALLED = Path(os.environ["RELAYS"])
+OTHERS = INSTALLED / "others"
 GUNICORN = "-m gunicorn --bind :8000 --threads 512 --keep-alive 60 --timeout 90 --log-level error relay_threads:app"
 COMMANDS: dict[str, list[Word]] = {
     "go-old": [INSTALLED / "relay-old"],
@@ -28,7 +29,18 @@ COMMANDS: dict[str, list[Word]] = {
     "java": ["java", "-cp", INSTALLED, "Relay"],
     "java-async": ["java", "-cp", INSTALLED, "Relay", "async"],
     "nginx": ["nginx", "-e", "stderr", "-c", SERVICES / "nginx.conf"],
+    # `others.sh` installs the rest.
+    "jetty": ["java", "Others", "jetty"],
+    "netty": ["java", "Others", "netty"],
+    "tokio": [OTHERS / "tokio_relay"],
 }
+for age, node in [("", INSTALLED / "node"), ("-old", Path("node"))]:
+    for name in ("fastify", "koa"):
+        COMMANDS[name + age] = [f"NODE_PATH={OTHERS}/node_modules", node, "others/relay.js", name]
+    for name in ("gin", "fasthttp"):
+        COMMANDS[name + age] = [OTHERS / f"relay{age}", name]
+    for name in ("tornado", "sanic", "quart", "django"):
+        COMMANDS[name + age] = [OTHERS / f"python{age}/bin/python", "relay_others.py", name]
 
 
 class Lab:

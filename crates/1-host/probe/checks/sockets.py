@@ -107,7 +107,9 @@ def a_unix_hop_is_traced_or_missed_openly(hosts: dict[str, Host], *options: str)
 def a_refused_call_is_in_its_trace_or_missed_openly(hosts: dict[str, Host], *options: str) -> None:
     """Its socket is gone at once, and three copies of one service may have made it."""
     web, ports = hosts["web"], range(8010, 8013)
-    callee = hosts["pod"].serve("slow", 8009, *python("stock", APP.replace("[urllib", "time.sleep(0.3), [urllib"), 8009))
+    callee = hosts["pod"].serve(
+        "slow", 8009, *python("stock", APP.replace("[urllib", "time.sleep(0.3), [urllib"), 8009)
+    )
     copies = [web.serve(f"copy-{port}", port, *python("copy", CALL + COPY, port)) for port in ports]
     agent = web.start_agent(REQPATH, "--to", "127.0.0.1:7700", *options)
     time.sleep(2)

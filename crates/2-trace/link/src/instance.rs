@@ -1,6 +1,6 @@
 //! One process: its spans in custody, and the matcher that decides them.
 
-use reqpath_records::{Instance, Name, Kind, Span, Stuck};
+use reqpath_records::{Instance, Kind, Name, Span, Stuck};
 
 use crate::abandoned::Abandoned;
 use crate::blind::Blind;

@@ -65,7 +65,7 @@ mod tests {
                 linked_calls,
                 lone_calls,
                 matcher_failures: 0,
-evidence: Vec::new(),
+                evidence: Vec::new(),
                 plans,
             });
         }

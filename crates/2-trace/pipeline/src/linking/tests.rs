@@ -49,7 +49,7 @@ pub(crate) fn hanging() -> InstanceReport {
         linked_calls: 0,
         lone_calls: 0,
         matcher_failures: 0,
-evidence: Vec::new(),
+        evidence: Vec::new(),
         plans: Vec::new(),
     }
 }

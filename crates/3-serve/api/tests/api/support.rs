@@ -104,7 +104,7 @@ impl Health for Cluster {
             stuck: Vec::new(),
             cut_short: false,
             matcher_failures: 0,
-evidence: Vec::new(),
+            evidence: Vec::new(),
             linked_calls: 7,
             lone_calls: 1,
             plans: vec![PlanReport { method: "GET /".into(), steps: vec![step] }],
