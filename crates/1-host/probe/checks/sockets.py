@@ -211,8 +211,9 @@ def main() -> None:
         "a server on the host": a_pod_calls_its_host_through_a_virtual_address,
     }
     run_all({
-        **{name: partial(check, hosts) for name, check in either_way.items()},
+        # These go first. A cluster that has seen a process make calls doubts its requests when it shows none.
         **{f"{name}, without probes": partial(check, hosts, "--no-probes") for name, check in either_way.items()},
+        **{name: partial(check, hosts) for name, check in either_way.items()},
         "a sidecar": partial(a_sidecar_calls_its_app_on_loopback, hosts),
         "a look-up": partial(a_quick_look_up_has_its_process_and_its_request, hosts),
         "lost events": partial(lost_events_are_counted, hosts["web"]),

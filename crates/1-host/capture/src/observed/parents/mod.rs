@@ -100,14 +100,14 @@ impl Parents {
         for (follower, ledger) in &mut process.trials {
             ledger.see(event, act, messages);
             follower.handle(event, act, messages, ledger);
-            ledger.links.drain(..).for_each(|[span, first]| link(span, (first, follower.rule())));
         }
+        process.give_links(link);
     }
 
     pub fn pause(&mut self, now_ns: i64, link: &mut dyn FnMut(SpanId, Link)) {
-        for (follower, ledger) in self.processes.values_mut().flat_map(|process| &mut process.trials) {
-            follower.pause(ledger);
-            ledger.links.drain(..).for_each(|[span, first]| link(span, (first, follower.rule())));
+        for process in self.processes.values_mut() {
+            process.trials.iter_mut().for_each(|(follower, ledger)| follower.pause(ledger));
+            process.give_links(link);
         }
         self.processes.retain(|_, process| now_ns.saturating_sub(process.active_ns) < IDLE_NS_MAX);
     }
@@ -122,6 +122,15 @@ impl Parents {
 }
 
 impl Process {
+    /// A rule that is seldom put to the test stays on trust for long, so it gives way to one that has been.
+    fn give_links(&mut self, link: &mut dyn FnMut(SpanId, Link)) {
+        let has_proof = self.trials.iter().any(|(_, ledger)| ledger.proof.is_earned());
+        for (follower, ledger) in &mut self.trials {
+            let is_heard = ledger.proof.is_earned() || !has_proof;
+            ledger.links.drain(..).filter(|_| is_heard).for_each(|[span, first]| link(span, (first, follower.rule())));
+        }
+    }
+
     fn see(&mut self, event: &Event, act: Act, messages: &[Message]) {
         self.active_ns = event.time_ns;
         if self.runtime.replace(event.runtime) != Some(event.runtime) {
