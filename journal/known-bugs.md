@@ -90,7 +90,7 @@ or **limit**, where two truths leave the same evidence.
 | 136 | A virtual IP into the host's namespace | right | `a_server_whose_address_shows_on_requests_only_has_its_answers`, `a_pod_calls_its_host_through_a_virtual_address` |
 | 137 | Old translated connections | right | `an_old_connection_that_is_translated_within_its_host_has_its_answers`, `a_host_that_only_forwards_has_no_span_for_a_pools_call_after_the_servers_close` |
 | 139 | False outcomes behind source NAT | right | `so_has_one_behind_its_hosts_source_nat`, `an_attempt_that_is_answered_after_its_client_has_left_has_failed` |
-| 140 | A call that is given up takes the late answer | right or said; open if the connection stays open | `a_call_that_was_given_up_in_a_cut_does_not_take_the_late_answer`, `a_large_request_that_was_read_late_has_no_outcome_if_its_client_has_left`, `large_requests_to_a_frozen_callee`. gRPC's cancel during a cut is untested |
+| 140 | A call that is given up takes the late answer | right or said; limit | `a_call_that_was_given_up_in_a_cut_does_not_take_the_late_answer`, `a_large_request_that_was_read_late_has_no_outcome_if_its_client_has_left`, `large_requests_to_a_frozen_callee`. On a channel that stays open: `a_stream_that_was_cancelled_in_a_cut_does_not_take_the_late_answer`, `calls_are_cancelled_while_their_channel_is_cut`. A client that [gives up and tells nobody](probes.md#what-no-observer-can-tell) is a limit |
 | 141 | A large request that wants no answer fails | limit | [It makes the same system calls as one that gives up](probes.md#what-no-observer-can-tell) |
 | N9 | A NodePort hides failures | right | `a_node_port_has_one_span`, also without probes |
 | N10 | An ingress in the host's network | right | `an_ingress_in_the_hosts_network_keeps_its_calls`, also without probes |
@@ -106,7 +106,7 @@ or **limit**, where two truths leave the same evidence.
 | 121 | A failed handshake gives no span | right | The client has a failed call with its reason. `a_failed_handshake_is_a_failed_call_with_its_reason` |
 | 122 | Errors in TLS keep the all-clear | said | Calls that an unread service leaves out withhold the all-clear. `hidden_errors_of_a_usual_size_get_no_all_clear`, `a_rare_routes_errors_behind_tls_get_no_all_clear`. An error with the usual size, time and calls is a limit |
 | 123 | A change of size passes for failure | said | Sizes alone withhold the all-clear and accuse nobody. `a_new_field_behind_tls_accuses_nobody` |
-| 131 | False spans on old TLS connections; guessed owners | limit; open | Even overlaps have a twin with the same records: [unread-traffic.md](unread-traffic.md) |
+| 131 | False spans on old TLS connections; guessed owners | limit; right with probes, said without | Even overlaps have a twin with the same records: [unread-traffic.md](unread-traffic.md). Owners: `refused_attempts_go_to_their_own_copy`, `a_refused_call_is_in_its_trace_or_missed_openly` |
 | 132 | Tickets and certificates are misread | limit | Each has a twin with the same records: [unread-traffic.md](unread-traffic.md) |
 | 138 | Goodbyes are misread | right; says so | `a_databases_last_word_is_no_call_if_the_close_is_slow`. A connection's first request of two bytes leaves a mark, and later ones are calls: `requests_of_two_bytes_are_calls_once_one_has_proved_to_be_no_goodbye` |
 | N13 | An unanswered message starts the next call | right | `mysqls_close_of_a_statement_starts_no_call_inside_tls`, `any_other_message_that_gets_no_answer_is_learned_from_its_first_time` |

@@ -44,6 +44,9 @@ the first 6 s, and fan-outs that wait for look-ups while a pool grows.
 A rule is tested at each response. Demanding 20 passes first failed on Starlette with httpx, which was written after the rules: its first responses took 30 s,
 and 17% of calls had a parent. Rules that follow tasks or threads now begin on trust. An order of reads proves nothing by itself, so that rule does not.
 
+Trust had a cost. On aiohttp the rule for uvicorn seldom names any work, so it was seldom tested, stayed on trust, and overruled the rule that did hold: 0.12% of calls were wrong.
+A rule on trust now gives way to one that has passed.
+
 Two other mistakes showed only live. Go 1.26 has a second structure with a `stackguard0`. And a socket was forgotten as its packets closed it, 5 ms before its last events were
 replayed, which cost 2% of responses their thread.
 
@@ -52,6 +55,7 @@ replayed, which cost 2% of responses their thread.
 | One truth | The other | The same evidence |
 | --- | --- | --- |
 | A client wants no answer to a large request, pauses, and closes | It waits for the answer, and gives up | A write, a pause, and a close with bytes unsent. An event loop makes no other call. It counts as given up |
+| A Redis client's timer rejects its promise, and it later drops the reply | It waits for the reply | A write, a pause and a read, on a connection that stays open. The call takes the reply's outcome, and outlives its request if that has responded |
 
 ## Not solved
 
