@@ -98,7 +98,7 @@ pub fn run(args: Args) -> Result<()> {
         labels: Labels::parse(&args.labels).map_err(anyhow::Error::msg).context("--label")?,
         kubernetes,
         marks_unknown_callers: args.out.is_none(),
-        message_secret: args.credentials.message_secret()?,
+        hash_key: Some(args.credentials.hash_key(args.to.as_ref())?),
     };
     let host = options.host;
     let (source, clock) = match args.pcap.clone() {
@@ -150,7 +150,11 @@ pub fn read_recording(path: &Path, rules: Option<&Path>) -> Result<Recording> {
         return Recording::read(path);
     }
     let rules = rules.map(Rules::read).transpose()?.unwrap_or_default();
-    let options = Options { rules, ..Options::new(Name::new(&last_part(path))) };
+    let options = Options {
+        rules,
+        hash_key: Some(reqpath_access::machine_hash_key()),
+        ..Options::new(Name::new(&last_part(path)))
+    };
     let (sender, received) = std::sync::mpsc::sync_channel::<Report>(WAITING_REPORTS_MAX);
     std::thread::scope(|scope| {
         let send = move |report| Ok(sender.send(report)?);

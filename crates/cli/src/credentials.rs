@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use reqpath_access::ClientCredentials;
+use reqpath_access::{ClientCredentials, machine_hash_key};
 use reqpath_agent::{Urls, http_client, http_client_with};
+use reqpath_records::HashKey;
 
 #[derive(clap::Args)]
 pub struct Credentials {
@@ -14,10 +15,12 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// All agents of a cluster have one token, which is in nothing that it stores.
-    pub fn message_secret(&self) -> Result<Option<reqpath_capture::MessageSecret>> {
-        let credentials = self.credentials.as_deref().map(ClientCredentials::load).transpose()?;
-        Ok(credentials.map(|credentials| reqpath_capture::MessageSecret::derive(credentials.token.as_bytes())))
+    /// The key for spans that go to these nodes, or to a file. Plain addresses are of a cluster without credentials.
+    pub fn hash_key(&self, urls: Option<&Urls>) -> Result<HashKey> {
+        let is_secured = urls.is_none_or(|urls| urls.as_slice().iter().any(|url| url.starts_with("https:")));
+        let credentials =
+            self.credentials.as_deref().filter(|_| is_secured).map(ClientCredentials::load).transpose()?;
+        Ok(credentials.map_or_else(machine_hash_key, |credentials| credentials.hash_key()))
     }
 
     /// A token is never sent in the clear, so plain addresses get a client without one.

@@ -1,4 +1,4 @@
-//! `reqpath search`: traces by service, method, time, duration and outcome.
+//! `reqpath search`: traces by id, label, service, method, time, duration and outcome.
 
 use reqpath_api::text::{count, duration, period, time};
 use reqpath_api::v1::{Order, Selection, TraceSummary};
@@ -20,7 +20,7 @@ pub struct Args {
     /// Print the API's answer
     #[arg(long)]
     json: bool,
-    #[command(flatten, next_help_heading = "Which traces (of the last 15 minutes, unless --since is given)")]
+    #[command(flatten, next_help_heading = "Which traces (of the last 15 minutes, unless --since or --id is given)")]
     selection: Selection,
 }
 
@@ -35,7 +35,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return print_json(&found);
     }
     let mut page = Page::default();
-    if found.traces.is_empty() {
+    if let Some(absence) = &found.absence {
+        page.line(absence.explanation.clone());
+    } else if found.traces.is_empty() {
         page.line(format!("No trace from {} matches.", period(found.period)));
     } else {
         page.row(["TRACE", "START", "DURATION", "SPANS", "REQUEST", "OUTCOME"]);

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use reqpath_access::Server;
+use reqpath_access::{ClientCredentials, Server, machine_hash_key};
+use reqpath_api::HashKeys;
 use reqpath_api::text::counted;
 use reqpath_records::files::FileError;
 use reqpath_records::lines::LineReader;
@@ -22,6 +23,9 @@ pub struct Args {
     /// The port to serve on, on loopback; 0 takes any free one
     #[arg(long, default_value_t = 7690)]
     port: u16,
+    /// To search by id in traces from a cluster with credentials: its agent's or operator's file
+    #[arg(long, value_name = "FILE", env = "REQPATH_CREDENTIALS")]
+    credentials: Option<PathBuf>,
 }
 
 #[tokio::main]
@@ -30,7 +34,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (store, traces) =
         load(&args.traces).context("cannot read a trace file, as `export` or `reconstruct` writes it")?;
     ensure!(traces > 0, "{} holds no traces", args.traces.display());
-    let router = reqpath_api::router_without_cluster(Arc::new(store));
+    let credentials = args.credentials.as_deref().map(ClientCredentials::load).transpose()?;
+    let keys = HashKeys::new(credentials.map(|it| it.hash_key()).into_iter().chain([machine_hash_key()]));
+    let router = keys.give_to(reqpath_api::router_without_cluster(Arc::new(store)));
     println!("Serving {} at http://{}/ until interrupted.", counted(traces, "trace"), server.address()?);
     match server.serve(router).await {}
 }

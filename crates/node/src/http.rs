@@ -12,8 +12,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
-use reqpath_access::{Keys, READY_PATH, Server};
-use reqpath_api::Problem;
+use reqpath_access::{Keys, READY_PATH, Server, machine_hash_key};
+use reqpath_api::{HashKeys, Problem};
 use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
 use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
@@ -41,6 +41,7 @@ pub async fn serve(mut config: Config, founding: Founding, on_backlog: impl FnMu
     let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
     let keys = config.credentials.as_deref().map(|file| Keys::follow(file, &config.peer_address)).transpose()?;
     let network = TcpNetwork::bind_with(&config.peer_listen, keys.as_ref().map(|keys| keys.peers())).await?;
+    let hash_keys = HashKeys::new(keys.as_ref().map_or_else(|| vec![machine_hash_key()], |keys| keys.hash_keys()));
     let server = Server::bind(&config.listen, keys).await?;
     let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: Arc::new(disk) };
     let catalog = Node::open_catalog(&platform, &config);
@@ -55,7 +56,7 @@ pub async fn serve(mut config: Config, founding: Founding, on_backlog: impl FnMu
     };
     tokio::select! {
         biased;
-        never = server.serve(routes) => match never {},
+        never = server.serve(hash_keys.give_to(routes)) => match never {},
         never = follow_backlog(catalog.clone(), on_backlog) => match never {},
         () = catalog.abandoned() => Ok(Abandoned),
         worked = work => worked.map(|never| match never {}),

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::text::{Text, parse_hex, serialize_as_text, with_hex};
 use crate::wire::{Reader, Writer};
-use crate::{DecodeError, Endpoint, Exchange, Name, Outcome, Protocol, Rule, Span, SpanId};
+use crate::{DecodeError, Endpoint, Exchange, Labels, Name, Outcome, Protocol, Rule, Span, SpanId};
 
 /// What an agent observed of a span beyond its packets' times and sizes. Each is absent where it is unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,6 +48,9 @@ pub struct Facts {
     pub message_key: Option<Fingerprint>,
     #[serde(skip_serializing_if = "Ids::is_empty")]
     pub ids: Ids,
+    /// Of its instance. Batches, messages and segments write each instance's once.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::labels::deserialize_some")]
+    pub labels: Option<Labels>,
 }
 
 impl Facts {
@@ -87,19 +90,23 @@ macro_rules! repeating {
 }
 
 /// A field's tag is its place here.
-const REPEATING: [Repeating; 6] = [
+const REPEATING: [Repeating; 7] = [
     repeating!(protocol),
     repeating!(outcome),
     repeating!(exchange),
     repeating!(observed_by),
     repeating!(real_peer, Writer::endpoint, |input, _| input.endpoint()?),
     repeating!(statement, Writer::name, |input, intern| intern(input.text()?)?),
+    repeating!(labels, |out: &mut Writer, it: Labels| out.name(it.name()), |input, intern| Labels::of_name(intern(
+        input.text()?
+    )?)),
 ];
 
 /// A field that differs from span to span, as a number. Both functions are given the span's id.
 struct Number {
     take: fn(&mut Facts, u64) -> Option<i64>,
     set: fn(&mut Facts, u64, i64),
+    is_hash: bool,
 }
 
 macro_rules! number {
@@ -107,10 +114,14 @@ macro_rules! number {
         Number {
             take: |facts, id| facts.$($field)+.take().map(|value| $to(value, id)),
             set: |facts, id, number| facts.$($field)+ = Some($from(number, id)),
+            is_hash: false,
         }
     };
     (fingerprint $($field:tt)+) => {
-        number!([$($field)+], |key: Fingerprint, _| key.bits() as i64, |number, _| Fingerprint::of(number as u64))
+        Number {
+            is_hash: true,
+            ..number!([$($field)+], |key: Fingerprint, _| key.bits() as i64, |number, _| Fingerprint::of(number as u64))
+        }
     };
     ($field:ident) => {
         number!([$field], |value, _| i64::from(value), |number, _| number as _)
@@ -118,7 +129,7 @@ macro_rules! number {
 }
 
 /// A field's tag is its place here.
-const NUMBERS: [Number; 9] = [
+const NUMBERS: [Number; 11] = [
     number!([observed], |SpanId(other), id: u64| id.wrapping_sub(other) as i64, |back, id: u64| SpanId(
         id.wrapping_sub(back as u64)
     )),
@@ -130,6 +141,8 @@ const NUMBERS: [Number; 9] = [
     number!(fingerprint ids.0[1]),
     number!(fingerprint ids.0[2]),
     number!(fingerprint ids.0[3]),
+    number!(fingerprint ids.0[4]),
+    number!(fingerprint ids.0[5]),
 ];
 
 /// What many spans' facts have in common: the repeating fields, and which numbers they have.
@@ -142,6 +155,12 @@ pub struct Form {
 
 impl Form {
     pub const TAGS: usize = u64::BITS as usize;
+
+    /// Such a number cannot be packed, but often repeats within a trace.
+    #[inline]
+    pub fn is_hash(tag: usize) -> bool {
+        NUMBERS[tag].is_hash
+    }
 
     /// A span's form, and its numbers with their tags, in order.
     #[inline]
@@ -251,7 +270,7 @@ serialize_as_text!(Fingerprint, u64, Fingerprint::bits, Fingerprint::of);
 pub struct Ids([Option<Fingerprint>; Ids::MAX]);
 
 impl Ids {
-    pub const MAX: usize = 4;
+    pub const MAX: usize = 6;
 
     pub fn iter(&self) -> impl Iterator<Item = Fingerprint> + use<> {
         self.0.into_iter().flatten()

@@ -38,7 +38,12 @@ impl Recorder {
             let earlier_ns = self.lossy_ns.map(|untold| untold.0).into_iter().chain(missed_since_ns);
             self.lossy_ns = Some((earlier_ns.fold(began_ns, i64::min), batch.watermark_ns));
         }
-        batch.spans.iter().map(|&span| Record { lossy_ns: self.lossy_ns.take(), ..Record::of(span) }).collect()
+        let labels = batch.labels();
+        let record = |mut span: Span| {
+            span.facts.labels = labels.get(&span.instance).copied().or(span.facts.labels);
+            Record { lossy_ns: self.lossy_ns.take(), ..Record::of(span) }
+        };
+        batch.spans.iter().copied().map(record).collect()
     }
 }
 

@@ -31,10 +31,9 @@ mod unsent;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use reqpath_records::{Batch, CaptureGap, MILLISECOND_NS, Name};
+use reqpath_records::{Batch, CaptureGap, HashKey, MILLISECOND_NS, Name};
 
 pub use labels::Labels;
-pub use reqpath_wire::MessageSecret;
 pub use rules::Rules;
 
 const BATCH_NS: i64 = 250 * MILLISECOND_NS;
@@ -51,7 +50,8 @@ pub struct Options {
     /// Whether the caller in an unknown protocol that overlaps its calls gets marks. It is off for a file of call
     /// records, whose other readers would take them for that protocol's calls (`journal/agent-parsers.md`).
     pub marks_unknown_callers: bool,
-    pub message_secret: Option<MessageSecret>,
+    /// Without it, spans get no ids.
+    pub hash_key: Option<HashKey>,
 }
 
 impl Options {
@@ -63,7 +63,7 @@ impl Options {
             labels: Labels::default(),
             kubernetes: None,
             marks_unknown_callers: true,
-            message_secret: None,
+            hash_key: None,
         }
     }
 }

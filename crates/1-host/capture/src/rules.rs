@@ -6,7 +6,7 @@ use std::path::Path;
 
 use reqpath_records::files::{self, FileError};
 use reqpath_records::{NAME_BYTES_MAX, Name};
-use reqpath_wire::RoutePattern;
+use reqpath_wire::{IdRules, RoutePattern};
 use serde::Deserialize;
 
 use crate::Labels;
@@ -20,6 +20,8 @@ pub struct Rules {
     #[serde(default)]
     #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
     pub(crate) labels: Labels,
+    #[serde(default)]
+    ids: OwnIds,
     #[serde(default, rename = "service")]
     services: Vec<toml::Spanned<ServiceRule>>,
 }
@@ -37,6 +39,26 @@ impl TryFrom<String> for Route {
             true => route.parse().map(Route),
             false => Err(format!("a route must fit in {} bytes", NAME_BYTES_MAX / 2)),
         }
+    }
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct OwnIds {
+    routes: Vec<IdRoute>,
+    parameters: Vec<String>,
+    headers: Vec<String>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "Route")]
+struct IdRoute(RoutePattern);
+
+impl TryFrom<Route> for IdRoute {
+    type Error = &'static str;
+
+    fn try_from(Route(route): Route) -> Result<Self, Self::Error> {
+        route.has_named_variable().then_some(IdRoute(route)).ok_or("an id's route needs a variable, as in /orders/{id}")
     }
 }
 
@@ -77,6 +99,11 @@ impl Rules {
             }
             None => Ok(rules),
         }
+    }
+
+    pub(crate) fn ids(&self) -> IdRules {
+        let OwnIds { routes, parameters, headers } = self.ids.clone();
+        IdRules { routes: routes.into_iter().map(|route| route.0).collect(), parameters, headers }
     }
 
     pub(crate) fn routes(&self) -> Vec<RoutePattern> {

@@ -119,7 +119,7 @@ impl<I: Identity> Tracker<I> {
             first_packets: HashMap::default(),
             sightings: Sightings::default(),
             harvest: Harvest {
-                findings: Findings::new(names, options.message_secret),
+                findings: Findings::new(names, options.hash_key, options.rules.ids()),
                 missed_bytes: 0,
                 missed_since_ns: None,
             },

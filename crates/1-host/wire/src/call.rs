@@ -1,6 +1,6 @@
 //! One call, from its request's first byte to its response's last.
 
-use reqpath_records::{Breakdown, Exchange, Facts, Fingerprint, Kind, Name, Outcome, Protocol};
+use reqpath_records::{Breakdown, Exchange, Facts, Fingerprint, Ids, Kind, Name, Outcome, Protocol};
 
 use crate::calls::QUIET_NS;
 use crate::routes::Ticket;
@@ -26,6 +26,7 @@ pub struct Call {
     pub(crate) outcome: Option<Outcome>,
     pub(crate) statement: Option<Name>,
     pub(crate) message_key: Option<Fingerprint>,
+    pub(crate) ids: Ids,
     pub req_bytes: u32,
     pub resp_bytes: u32,
     /// Whose span this is. The two part when a caller gives up and its callee works on.
@@ -91,6 +92,7 @@ impl Call {
             exchange: Some(self.exchange).filter(|exchange| *exchange != Exchange::Call),
             statement: self.statement,
             message_key: self.message_key,
+            ids: self.ids,
             ..Facts::default()
         }
     }

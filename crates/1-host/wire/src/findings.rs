@@ -2,13 +2,13 @@
 
 use std::any::{Any, TypeId};
 
-use reqpath_records::{Breakdown, Exchange, Kind, Name, Protocol};
+use reqpath_records::{Breakdown, Exchange, HashKey, Ids, Kind, Name, Protocol};
 use rustc_hash::FxHashMap;
 
 use crate::call::Stage;
 use crate::opening::Greeters;
 use crate::values::{Searched, Values};
-use crate::{Call, MessageSecret, Names, Position};
+use crate::{Call, IdRules, Names, Position};
 
 /// What could not be turned into calls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -30,8 +30,9 @@ pub struct Findings {
     pub late_resets: Vec<u32>,
     /// Calls that began before this time may have been reported as open.
     pub(crate) reported_ns: i64,
-    /// Without it, messages get no keys that are made from their content.
-    pub(crate) message_secret: Option<MessageSecret>,
+    /// Without it, calls get no ids, and messages no keys that are made from their content.
+    pub(crate) hash_key: Option<HashKey>,
+    pub(crate) id_rules: IdRules,
     pub(crate) greeters: Greeters,
     shared: FxHashMap<TypeId, Box<dyn Any + Send>>,
     pub(crate) values: Values,
@@ -39,8 +40,8 @@ pub struct Findings {
 }
 
 impl Findings {
-    pub fn new(names: Names, message_secret: Option<MessageSecret>) -> Self {
-        Findings { names, message_secret, ..Findings::default() }
+    pub fn new(names: Names, hash_key: Option<HashKey>, id_rules: IdRules) -> Self {
+        Findings { names, hash_key, id_rules, ..Findings::default() }
     }
 
     /// What a parser remembers across connections, by its type.
@@ -109,6 +110,7 @@ impl Findings {
             outcome: None,
             statement: None,
             message_key: None,
+            ids: Ids::default(),
             req_bytes: 0,
             resp_bytes: 0,
             for_client: true,

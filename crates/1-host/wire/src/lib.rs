@@ -1,6 +1,6 @@
 //! Finds the calls in the two byte streams of a TCP connection. It reads no clock and touches no socket.
 //!
-//! Payload goes in, and only a [`Call`] comes out: a bounded name, times, a status, sizes, and which
+//! Payload goes in, and only a [`Call`] comes out: a bounded name, times, a status, sizes, hashes of ids, and which
 //! other call it shares a value with.
 
 mod call;
@@ -9,6 +9,7 @@ mod conversation;
 mod cursor;
 mod findings;
 mod framer;
+mod ids;
 mod names;
 mod opening;
 mod parser;
@@ -24,10 +25,10 @@ mod web;
 pub use call::Call;
 pub use conversation::{Conversation, Ending};
 pub use findings::{Findings, Losses};
+pub use ids::IdRules;
 pub use names::Names;
 pub use opening::SLOW_CONNECT_NS;
 pub use protocols::dns::DnsMessage;
-pub use queues::MessageSecret;
 pub use routes::RoutePattern;
 pub use values::Shared;
 

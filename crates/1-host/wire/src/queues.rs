@@ -1,10 +1,6 @@
 //! The two sides of a queue: `send TOPIC` at a producer, and `process TOPIC` at a consumer.
 
-use std::fmt;
-use std::hash::Hasher;
-
-use reqpath_records::{Exchange, Fingerprint};
-use siphasher::sip128::{Hasher128, SipHasher24};
+use reqpath_records::Exchange;
 
 use crate::calls::Calls;
 use crate::names::Subject;
@@ -14,24 +10,6 @@ use crate::{Call, Position, Role};
 pub(crate) const KEYED_BYTES: u64 = 1024;
 /// A consumer may be given any number of messages ahead. Later ones are not followed to their acknowledgement.
 pub(crate) const AWAITED_MAX: usize = 2048;
-
-/// What all agents of a cluster share, so that they give a message one key from which its content cannot be guessed.
-#[derive(Clone, Copy)]
-pub struct MessageSecret([u8; 16]);
-
-impl MessageSecret {
-    pub fn derive(credential: &[u8]) -> Self {
-        let mut hasher = SipHasher24::new();
-        hasher.write(credential);
-        MessageSecret(hasher.finish128().as_bytes())
-    }
-}
-
-impl fmt::Debug for MessageSecret {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("MessageSecret(..)")
-    }
-}
 
 impl Calls<'_> {
     /// One that the broker does not confirm has a span only at its producer, and ends with its last byte.
@@ -55,10 +33,10 @@ impl Calls<'_> {
     pub fn read_message(&mut self, index: usize, route: u64, start: &[u8], bytes: u64) {
         self.search_in(index, Role::Client, |scanner| scanner.body(start));
         let keyed = start.get(..bytes.min(KEYED_BYTES) as usize);
-        self.open[index].message_key = self.findings.message_secret.zip(keyed).map(|(MessageSecret(secret), keyed)| {
-            let mut hasher = SipHasher24::new_with_key(&secret);
-            [&route.to_le_bytes(), &bytes.to_le_bytes(), keyed].into_iter().for_each(|part| hasher.write(part));
-            Fingerprint::of(hasher.finish())
-        });
+        self.open[index].message_key = self
+            .findings
+            .hash_key
+            .zip(keyed)
+            .map(|(key, keyed)| key.of_parts(&[&route.to_le_bytes(), &bytes.to_le_bytes(), keyed]));
     }
 }

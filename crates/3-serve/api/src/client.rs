@@ -173,9 +173,11 @@ impl Client {
         read: fn(Bytes) -> Result<T, String>,
     ) -> Result<T, ClientError> {
         let (urls, latest) = (self.urls.as_slice(), AtomicUsize::new(0));
+        let query = serde_html_form::to_string(query).expect("questions are flat");
+        let mark = if query.is_empty() { "" } else { "?" };
         let attempt = |index: usize| {
             latest.store(index, Relaxed);
-            let request = self.http.get(format!("{}/api/v1/{route}", urls[index])).query(query);
+            let request = self.http.get(format!("{}/api/v1/{route}{mark}{query}", urls[index]));
             let answer = async move {
                 match ask(request, media_type).await.and_then(|body| read(body).map_err(Miss::NoAnswer)) {
                     Ok(answer) => Ok(Ok(answer)),

@@ -2,6 +2,7 @@
 
 mod assets;
 mod client;
+mod hash_keys;
 mod health;
 mod isolation;
 mod jaeger;
@@ -22,6 +23,7 @@ use tower_http::CompressionLevel;
 use tower_http::compression::CompressionLayer;
 
 pub use client::{Client, ClientError, Export};
+pub use hash_keys::HashKeys;
 pub use health::{Health, Measure, MeasureKind};
 pub use problem::Problem;
 pub use time::{Length, Moment, Period, wall_ns};

@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use reqpath_records::{Name, SpanId, Trace, TraceId};
 use reqpath_store::{
-    ExportPage, ExportQuery, LinkedTraces, Operation, Partial, QueryError, Rollup, RollupQuery, Search, SearchAnswer,
-    Traces,
+    ExportPage, ExportQuery, KeyQuery, LinkedTraces, Operation, Partial, QueryError, Rollup, RollupQuery, Search,
+    SearchAnswer, Traces,
 };
 
 type Read<T> = Result<T, QueryError>;
@@ -58,6 +58,10 @@ impl Reads {
 
     pub async fn search(&self, search: &Search) -> Read<Part<SearchAnswer>> {
         self.0.search(search).await.map(|mut found| Part { partial: found.partial.take(), found })
+    }
+
+    pub async fn keyed(&self, query: &KeyQuery) -> Read<Part<Vec<Trace>>> {
+        self.0.keyed(query).await.map(|it| Part { partial: it.partial, found: it.traces })
     }
 
     pub async fn rollup(&self, query: &RollupQuery) -> Read<Part<Rollup>> {

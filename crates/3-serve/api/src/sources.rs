@@ -149,6 +149,10 @@ pub(crate) struct Removals {
 }
 
 impl Removals {
+    pub fn all_kept_since_ns(&self) -> Option<i64> {
+        self.kept_since_ns.into_iter().max().flatten()
+    }
+
     /// Says so if a search that went back to this time passed traces that retention has removed.
     pub fn of_search(&self, from_ns: i64, filter: &Filter) -> Option<String> {
         let [all, failed] = self.kept_since_ns.map(|since_ns| since_ns.filter(|&since_ns| since_ns > from_ns));

@@ -8,10 +8,19 @@ use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, Instrumentati
 use opentelemetry_proto::tonic::resource::v1::Resource;
 use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
 use opentelemetry_proto::tonic::trace::v1::{self as otlp, ResourceSpans, ScopeSpans};
-use reqpath_records::{Facts, Instance, Kind, PlacedSpan, Span, SpanId, Trace};
+use reqpath_records::{Facts, Instance, Kind, Member, PlacedSpan, Span, SpanId, Trace};
 use rustc_hash::FxHashMap;
 
 use crate::conventions;
+
+const LABEL_ATTRIBUTES: [(&str, &str); 5] = [
+    ("host", "host.name"),
+    ("version", "service.version"),
+    ("zone", "cloud.availability_zone"),
+    ("namespace", "k8s.namespace.name"),
+    ("pod", "k8s.pod.name"),
+];
+const OTHER_LABEL: &str = "reqpath.label.";
 
 /// Each span, as its trace and its index there.
 pub fn spans_of(traces: &[Trace]) -> impl Iterator<Item = (&Trace, usize)> {
@@ -20,17 +29,17 @@ pub fn spans_of(traces: &[Trace]) -> impl Iterator<Item = (&Trace, usize)> {
 
 /// One resource for each instance.
 pub fn resource_spans<'a>(spans: impl IntoIterator<Item = (&'a Trace, usize)>) -> Vec<ResourceSpans> {
-    let mut by_instance = FxHashMap::<Instance, Vec<otlp::Span>>::default();
+    let mut by_instance = FxHashMap::<Member, Vec<otlp::Span>>::default();
     for (trace, index) in spans {
-        by_instance.entry(trace.spans[index].span.instance).or_default().push(span(trace, index));
+        by_instance.entry(trace.spans[index].span.member()).or_default().push(span(trace, index));
     }
     let scope = InstrumentationScope {
         name: "reqpath".into(),
         version: env!("CARGO_PKG_VERSION").into(),
         ..Default::default()
     };
-    let resources = by_instance.into_iter().map(|(instance, spans)| ResourceSpans {
-        resource: Some(Resource { attributes: resource_attributes(instance), ..Default::default() }),
+    let resources = by_instance.into_iter().map(|(member, spans)| ResourceSpans {
+        resource: Some(Resource { attributes: resource_attributes(member), ..Default::default() }),
         scope_spans: vec![ScopeSpans { scope: Some(scope.clone()), spans, ..Default::default() }],
         ..Default::default()
     });
@@ -42,12 +51,20 @@ pub fn instance_id(instance: Instance) -> String {
     format!("{}/{}", instance.host(), instance.name())
 }
 
-pub fn resource_attributes(instance: Instance) -> Vec<KeyValue> {
-    vec![
-        text("service.name", instance.service()),
-        text("service.instance.id", instance_id(instance)),
-        text("host.name", instance.host()),
-    ]
+pub fn resource_attributes(member: Member) -> Vec<KeyValue> {
+    let label = |(key, value)| match LABEL_ATTRIBUTES.iter().find(|known| known.0 == key) {
+        Some((_, attribute)) => text(attribute, value),
+        None => text(&format!("{OTHER_LABEL}{key}"), value),
+    };
+    let instance = member.instance;
+    let names = [text("service.name", instance.service()), text("service.instance.id", instance_id(instance))];
+    names.into_iter().chain(member.labels().map(label)).collect()
+}
+
+/// The key of the label that a resource's attribute holds.
+pub fn label_of_attribute(attribute: &str) -> Option<&str> {
+    let known = LABEL_ATTRIBUTES.iter().find(|known| known.1 == attribute);
+    known.map(|known| known.0).or(attribute.strip_prefix(OTHER_LABEL))
 }
 
 /// An id of all zeros is invalid in OTLP, so it becomes all ones.

@@ -8,5 +8,7 @@ mod grpc;
 mod http;
 
 pub use collector::{Collector, CollectorError, Delivery, Protocol, Settings};
-pub use convert::{instance_id, resource_attributes, resource_spans, span, span_id, spans_of, texts};
+pub use convert::{
+    instance_id, label_of_attribute, resource_attributes, resource_spans, span, span_id, spans_of, texts,
+};
 pub use opentelemetry_proto::tonic as proto;

@@ -31,6 +31,7 @@ def rows_of(trace: Row) -> Iterator[Row]:
             row |= {f"{side}_address": address.strip("[]"), f"{side}_port": int(port)}
         yield row | {
             "span_id": span["id"],
+            "labels": span.get("labels", {}),
             "ids": span.get("ids", []),
             "parent_id": span["parent"],
             "runner_up_ids": [other["parent"] for other in others],

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::sync::Arc;
 
-use arrow_array::builder::{ListBuilder, StringBuilder};
+use arrow_array::builder::{ListBuilder, MapBuilder, StringBuilder};
 use arrow_array::types::Float32Type;
 use arrow_array::{
     ArrayRef, BooleanArray, Float32Array, Int32Array, Int64Array, ListArray, RecordBatch, StringArray, UInt16Array,
@@ -14,7 +14,7 @@ use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use reqpath_records::{
-    Exchange, Facts, FirstFailure, Kind, Name, Outcome, PlacedSpan, Protocol, Reason, Rule, RunnerUp, Trace,
+    Exchange, Facts, FirstFailure, Kind, Labels, Name, Outcome, PlacedSpan, Protocol, Reason, Rule, RunnerUp, Trace,
 };
 use reqpath_store::critical_path_ns;
 
@@ -153,7 +153,20 @@ fn fact_columns(rows: &[Row]) -> Vec<Column> {
         ("end_lag_us", column::<Int32Array, _>(rows, |row| row.placed.span.facts.end_lag_us)),
         ("message_key", texts(rows, |row| row.placed.span.facts.message_key)),
         ("ids", lists(rows, |row| row.placed.span.facts.ids.iter().map(|id| id.to_string()).collect())),
+        ("labels", labels(rows)),
     ]
+}
+
+fn labels(rows: &[Row]) -> ArrayRef {
+    let mut maps = MapBuilder::new(None, StringBuilder::new(), StringBuilder::new());
+    for row in rows {
+        for (key, value) in row.placed.span.facts.labels.into_iter().flat_map(Labels::iter) {
+            maps.keys().append_value(key);
+            maps.values().append_value(value);
+        }
+        maps.append(true).expect("each key has a value");
+    }
+    Arc::new(maps.finish())
 }
 
 fn trace_columns(rows: &[Row]) -> Vec<Column> {

@@ -10,7 +10,10 @@ use futures::future::{BoxFuture, join_all};
 use reqpath_blobs::{Peer, Registry};
 use reqpath_platform::hedge::Hedge;
 use reqpath_platform::{Class, NetError, NodeId, Service, tagged};
-use reqpath_store::{Backend, Effort, Outcome, QueryError, Segment, SegmentTable, Task, digest_number};
+use reqpath_records::Fingerprint;
+use reqpath_store::{
+    Backend, Effort, Located, Outcome, QueryError, RunStamp, Segment, SegmentTable, Task, digest_number,
+};
 use tokio::time::{sleep, timeout};
 
 use crate::listing::{Listing, OUTDATED};
@@ -49,6 +52,10 @@ impl Backend for Cluster {
 
     fn cluster(&self) -> u64 {
         self.0.cluster_id
+    }
+
+    async fn locate(&self, keys: &[Fingerprint], runs: &[RunStamp]) -> Vec<Located> {
+        self.0.locate(keys, runs).await
     }
 
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {

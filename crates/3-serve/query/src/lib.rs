@@ -3,6 +3,7 @@
 mod budget;
 mod dispatch;
 mod listing;
+mod locate;
 mod saved;
 mod upkeep;
 mod warm;

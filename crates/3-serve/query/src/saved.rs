@@ -1,4 +1,4 @@
-//! Digests on the node's own disk. Hours of them would not fit in memory, and would take minutes to make again.
+//! Digests and locators on the node's own disk. Hours of them would not fit in memory, and would take minutes to make again.
 
 use std::collections::BTreeSet;
 
@@ -6,31 +6,38 @@ use bytes::Bytes;
 use reqpath_platform::Disk;
 use reqpath_store::Run;
 
-const FOLDER: &str = "digests";
+pub(crate) const DIGESTS: Folder = Folder("digests");
+pub(crate) const LOCATORS: Folder = Folder("locators");
+
+/// It has a file for each run.
+#[derive(Clone, Copy)]
+pub(crate) struct Folder(&'static str);
 
 fn name_of(run: u64) -> String {
     format!("{run:016x}")
 }
 
-pub(crate) async fn read(disk: &dyn Disk, run: u64) -> Option<Bytes> {
-    disk.read(&format!("{FOLDER}/{}", name_of(run))).await.ok()
+impl Folder {
+    pub fn path(self, run: u64) -> String {
+        format!("{}/{}", self.0, name_of(run))
+    }
 }
 
 /// The names of the files.
-pub(crate) struct SavedDigests(BTreeSet<String>);
+pub(crate) struct Saved(BTreeSet<String>, Folder);
 
-impl SavedDigests {
-    pub async fn list(disk: &dyn Disk) -> Self {
-        SavedDigests(disk.list(FOLDER).await.unwrap_or_default().into_iter().map(|(name, _)| name).collect())
+impl Saved {
+    pub async fn list(disk: &dyn Disk, folder: Folder) -> Self {
+        Saved(disk.list(folder.0).await.unwrap_or_default().into_iter().map(|(name, _)| name).collect(), folder)
     }
 
     pub fn has(&self, run: u64) -> bool {
         self.0.contains(&name_of(run))
     }
 
-    pub async fn save(&mut self, disk: &dyn Disk, run: u64, digests: Bytes) -> std::io::Result<()> {
+    pub async fn save(&mut self, disk: &dyn Disk, run: u64, bytes: Bytes) -> std::io::Result<()> {
         self.0.insert(name_of(run));
-        disk.write(&format!("{FOLDER}/{}", name_of(run)), vec![digests]).await
+        disk.write(&self.1.path(run), vec![bytes]).await
     }
 
     /// The runs are newest first.
@@ -38,7 +45,7 @@ impl SavedDigests {
         let is_listed = |number: u64| runs.binary_search_by(|run| number.cmp(&run.number)).is_ok();
         let unwanted = self.0.iter().filter(|name| !u64::from_str_radix(name, 16).is_ok_and(is_listed));
         for name in Vec::from_iter(unwanted.cloned()) {
-            if disk.remove(&format!("{FOLDER}/{name}")).await.is_ok() {
+            if disk.remove(&format!("{}/{name}", self.1.0)).await.is_ok() {
                 self.0.remove(&name);
             }
         }

@@ -1,4 +1,4 @@
-//! Keeps digests, sieves and the list of names ready, so that the first question in an incident does not wait for them.
+//! Keeps digests, locators, sieves and the list of names ready, so that the first question in an incident does not wait for them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::saved::SavedDigests;
+use crate::saved::{DIGESTS, LOCATORS, Saved};
 use crate::worker::Request;
 use crate::{ClusterTraces, Node};
 
@@ -26,6 +26,7 @@ const URGENT_NS: i64 = 16 * 60 * SECOND_NS;
 const DEPUTY_WAIT_NS: i64 = 8 * SECOND_NS;
 const COPY_LIMIT: Duration = Duration::from_secs(1);
 const OLDER_SIEVES_PER_TURN: usize = 40;
+const OLDER_LOCATORS_PER_TURN: usize = 2;
 const OLDER_DIGESTS_PER_TURN: usize = 1;
 
 /// The node that keeps the digest of this number. When a node comes or goes, only its own share moves.
@@ -60,14 +61,17 @@ struct Warmer {
     node: Arc<Node>,
     peers: Vec<Peer>,
     now_ns: i64,
-    saved: SavedDigests,
+    saved: Saved,
+    locators: Saved,
     sieved: Done,
     digested: Done,
+    located: Done,
 }
 
 pub(crate) async fn run(node: Arc<Node>) {
-    let (saved, (peers, sieved, digested)) = (SavedDigests::list(&*node.platform.disk).await, Default::default());
-    let mut warmer = Warmer { node: node.clone(), peers, now_ns: 0, saved, sieved, digested };
+    let (disk, (peers, sieved, digested, located)) = (&*node.platform.disk, Default::default());
+    let (saved, locators) = (Saved::list(disk, DIGESTS).await, Saved::list(disk, LOCATORS).await);
+    let mut warmer = Warmer { node: node.clone(), peers, now_ns: 0, saved, locators, sieved, digested, located };
     loop {
         sleep(INTERVAL).await;
         let (peers, now_ns) = (node.catalog.peers(), node.catalog.now_ns() - node.catalog.ahead_ns());
@@ -80,10 +84,12 @@ pub(crate) async fn run(node: Arc<Node>) {
         let runs: Vec<Run> =
             node.catalog.read(|state| state.segments.runs().rev().take_while(is_wanted).cloned().collect());
         warmer.make_digests(&runs).await;
+        warmer.make_locators(&runs).await;
         warmer.make_sieves(&runs[..runs.iter().take_while(|run| is_recent(run)).count()]).await;
         // A catalog that is still catching up may lack runs that it will list.
         if node.catalog.readiness().is_ok() {
-            warmer.saved.keep_only(&*node.platform.disk, &runs).await;
+            warmer.saved.keep_only(disk, &runs).await;
+            warmer.locators.keep_only(disk, &runs).await;
         }
     }
 }
@@ -119,6 +125,33 @@ impl Warmer {
         }
     }
 
+    fn is_kept_here(&self, run: &Run) -> bool {
+        let digester = digester_of(run.number, &self.peers, None);
+        self.is_mine(digester) || self.is_mine(digester_of(run.number, &self.peers, digester))
+    }
+
+    /// The digester and its deputy each make their own, which takes a fiftieth of the run's bytes.
+    async fn make_locators(&mut self, runs: &[Run]) {
+        let (node, mut older) = (self.node.clone(), 0);
+        for run in self.located.left_of(runs) {
+            if !self.is_kept_here(run) || older >= OLDER_LOCATORS_PER_TURN {
+                continue;
+            }
+            let slot = node.sum_slots.acquire().await;
+            let made = node.reader.make_locator(run).await;
+            drop(slot);
+            older += usize::from(!self.is_urgent(run) && !matches!(made, Ok(None)));
+            let is_done = match made {
+                Ok(Some(bytes)) => {
+                    node.count("locators_made", 1);
+                    self.locators.save(&*node.platform.disk, run.number, bytes.into()).await.is_ok()
+                }
+                unmade => unmade.is_ok(),
+            };
+            if is_done { self.located.add(run) } else { node.count("locators_failed", 1) }
+        }
+    }
+
     /// Whatever does not arrive, or is not sound, is made here instead.
     async fn copy_digests(&mut self, run: u64, digester: usize) {
         let (platform, request) = (&self.node.platform, vec![tagged::encode(&Request::Digests(run)).into()]);
@@ -135,8 +168,7 @@ impl Warmer {
         for run in self.digested.left_of(runs) {
             let digester = digester_of(run.number, &self.peers, None);
             let is_urgent = self.is_urgent(run) && self.is_mine(digester);
-            let is_kept_here = self.is_mine(digester) || self.is_mine(digester_of(run.number, &self.peers, digester));
-            if !is_kept_here || (!is_urgent && older >= OLDER_DIGESTS_PER_TURN) {
+            if !self.is_kept_here(run) || (!is_urgent && older >= OLDER_DIGESTS_PER_TURN) {
                 continue;
             }
             if let Some(digester) = digester.filter(|_| !self.is_mine(digester) && !self.saved.has(run.number)) {

@@ -8,7 +8,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use reqpath_blobs::{BlobId, Blobs, Registry};
 use reqpath_platform::{Disk, Handler, owned, reading_threads, tagged};
-use reqpath_store::{Effort, Outcome, Segment, Source, Task};
+use reqpath_records::Fingerprint;
+use reqpath_store::{Effort, Outcome, RunStamp, Segment, Source, Task};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinSet;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Node;
 use crate::listing::{Listing, OUTDATED};
+use crate::saved::{DIGESTS, LOCATORS};
 
 /// Segments that are still unread after this long are reported so.
 pub(crate) const TASK_LIMIT: Duration = Duration::from_secs(4);
@@ -33,6 +35,8 @@ pub(crate) enum Request {
     Ping,
     /// Answered with the saved digests of the run of this number, or with nothing.
     Digests(u64),
+    /// Answered with a `Located` for each run.
+    Locate(Vec<Fingerprint>, Vec<RunStamp>),
 }
 
 pub(crate) struct Server(pub Weak<Node>);
@@ -41,15 +45,20 @@ pub(crate) struct Server(pub Weak<Node>);
 impl Handler for Server {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
         let node = self.0.upgrade().ok_or("the node is stopping")?;
-        let (task, listing) = match tagged::decode(&request).map_err(|cause| cause.to_string())? {
-            Request::Run(task, listing) | Request::RunAtLevel3(task, listing) => (task, listing),
+        let (mut answering, runtime) = (JoinSet::new(), node.runtime());
+        match tagged::decode(&request).map_err(|cause| cause.to_string())? {
+            Request::Run(task, listing) | Request::RunAtLevel3(task, listing) => {
+                answering.spawn_on(owned(node.answer(task, listing)), &runtime)
+            }
+            Request::Locate(keys, runs) => {
+                let answer = async move { Ok(tagged::encode_compressed(&node.locate_here(&keys, &runs).await).into()) };
+                answering.spawn_on(owned(answer), &runtime)
+            }
             Request::Ping => return Ok(Bytes::new()),
             Request::Digests(run) => {
-                return Ok(crate::saved::read(&*node.platform.disk, run).await.unwrap_or_default());
+                return Ok(node.platform.disk.read(&DIGESTS.path(run)).await.unwrap_or_default());
             }
         };
-        let (mut answering, runtime) = (JoinSet::new(), node.runtime());
-        answering.spawn_on(owned(node.answer(task, listing)), &runtime);
         answering.join_next().await.expect("a task was started").map_err(|_| FAILED)?
     }
 
@@ -67,7 +76,11 @@ impl Source for BlobSource {
     }
 
     async fn read_digests(&self, run: u64) -> Option<Bytes> {
-        crate::saved::read(&*self.1, run).await
+        self.1.read(&DIGESTS.path(run)).await.ok()
+    }
+
+    async fn read_locator(&self, run: u64, range: Range<u64>) -> Option<Bytes> {
+        self.1.read_range(&LOCATORS.path(run), range).await.ok()
     }
 }
 

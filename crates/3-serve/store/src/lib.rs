@@ -23,7 +23,9 @@ pub use memory::{MemoryBackend, MemoryTraces};
 pub use merge::{Merger, outlasts};
 pub use pieces::Pieces;
 pub use plan::{Action, Job, Limits, plan};
-pub use query::{Backend, Effort, Engine, Outcome, ReadError, Reader, Source, Task, Warmed, digest_number};
+pub use query::{
+    Backend, Effort, Engine, Located, Outcome, ReadError, Reader, RunStamp, Source, Task, Warmed, digest_number,
+};
 pub use reqpath_segments::{
     Bounds, Coverage, Cut, Effects, EncodedSegment, ExportCursor, RetentionClock, Run, Segment, SegmentCommand,
     SegmentSummary, SegmentTable, SegmentTotals,

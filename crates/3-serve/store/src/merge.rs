@@ -10,6 +10,7 @@ use crate::format::body::{Dictionary, encode_part};
 use crate::format::draft::{Draft, PART_SPANS, sorted};
 use crate::format::head::Head;
 use crate::format::index::{Field, Term};
+use crate::format::keys::for_each_key;
 use crate::format::rows::Row;
 use crate::format::{Corrupt, read_page};
 use crate::rollup::Scope;
@@ -97,6 +98,9 @@ impl Merger {
         if !self.thin {
             for (_, extent) in &head.index {
                 self.draft.postings.add_page(bytes.get(extent)?, self.row_count)?;
+            }
+            for (_, extent) in &head.keys {
+                for_each_key(bytes.get(extent)?, |prefix, row| self.draft.keys.add(prefix, self.row_count + row))?;
             }
             self.draft.operations.extend(read_page::<Vec<Operation>>(bytes.get(&head.operations)?)?.0);
         }

@@ -7,9 +7,11 @@ use anyhow::{Context, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
+use reqpath_records::HashKey;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{self, ClientCredentials, NodeCredentials, Role};
+use crate::hash_keys::implied_by;
 
 #[derive(Serialize, Deserialize)]
 pub struct Authority {
@@ -19,6 +21,8 @@ pub struct Authority {
     pub founders: usize,
     /// For their files. Earlier releases drew none.
     pub origin: Option<u32>,
+    /// It outlasts every generation, so that stored ids are still found. Earlier releases drew none.
+    hash_key: Option<HashKey>,
     current: Generation,
     /// Trusted already, but not yet shown by nodes.
     next: Option<Generation>,
@@ -77,11 +81,14 @@ impl Generation {
 impl Authority {
     pub fn new() -> Result<Self> {
         let (origin, current) = (Some(rand::random()), Generation::new()?);
-        Ok(Self { nodes: Vec::new(), founders: 0, origin, current, next: None, previous: None })
+        let hash_key = Some(HashKey::derive(&rand::random::<[u8; 32]>()));
+        Ok(Self { nodes: Vec::new(), founders: 0, origin, hash_key, current, next: None, previous: None })
     }
 
     pub fn load(path: &Path) -> Result<Self> {
-        files::load(path, "an authority's")
+        let authority: Self = files::load(path, "an authority's")?;
+        let implied = implied_by(&files::digest(authority.token(Role::Agent)?));
+        Ok(Self { hash_key: authority.hash_key.or(Some(implied)), ..authority })
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
@@ -110,9 +117,14 @@ impl Authority {
         self.trusted().map(|generation| generation.certificate.as_str()).collect()
     }
 
+    /// The one that clients show.
+    fn token(&self, role: Role) -> Result<&String> {
+        self.next.as_ref().unwrap_or(&self.current).tokens.get(&role).context("a token is missing")
+    }
+
     pub fn issue_client(&self, role: Role) -> Result<ClientCredentials> {
-        let token = self.next.as_ref().unwrap_or(&self.current).tokens.get(&role).context("a token is missing")?;
-        Ok(ClientCredentials { token: token.clone(), authorities: self.certificates() })
+        let hash_key = self.hash_key.filter(|_| role != Role::Reader);
+        Ok(ClientCredentials { token: self.token(role)?.clone(), authorities: self.certificates(), hash_key })
     }
 
     /// `host` is a DNS name or an IP address. The certificate never expires, so that no date or wrong clock can stop
@@ -130,6 +142,7 @@ impl Authority {
             certificate: params.signed_by(&key, &issuer)?.pem(),
             key: key.serialize_pem(),
             authorities: self.certificates(),
+            hash_key: self.hash_key,
             token_digests: tokens.map(|(role, token)| (files::digest(token), *role)).collect(),
         })
     }

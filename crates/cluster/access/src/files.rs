@@ -5,6 +5,7 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use reqpath_records::HashKey;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::de::DeserializeOwned;
@@ -40,6 +41,8 @@ pub struct ClientCredentials {
     pub token: String,
     /// In PEM. The client trusts these and no others.
     pub authorities: String,
+    /// Only for those who ship spans. Read it by [`Self::hash_key`].
+    pub hash_key: Option<HashKey>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -47,6 +50,7 @@ pub struct NodeCredentials {
     pub(crate) certificate: String,
     pub(crate) key: String,
     pub(crate) authorities: String,
+    pub(crate) hash_key: Option<HashKey>,
     /// The role of each token, by its [`digest`].
     pub(crate) token_digests: BTreeMap<String, Role>,
 }

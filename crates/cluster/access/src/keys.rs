@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::RwLock;
 use reqpath_platform::PeerTls;
+use reqpath_records::HashKey;
 use rustls::client::verify_server_name;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -59,6 +60,10 @@ impl Keys {
 
     pub fn peers(&self) -> watch::Receiver<PeerTls> {
         self.peers.subscribe()
+    }
+
+    pub fn hash_keys(&self) -> Vec<HashKey> {
+        self.current.read().file.hash_keys()
     }
 
     pub(crate) fn https(&self) -> TlsAcceptor {

@@ -74,7 +74,7 @@ async fn each_role_can_do_only_its_own_job() {
     let authority = Authority::new().unwrap();
     let node = Node::start(&authority, "127.0.0.1").await;
     let [agent, reader, operator] = Role::ALL.map(|role| authority.issue_client(role).unwrap());
-    let stranger = ClientCredentials { token: "guess".into(), authorities: authority.certificates() };
+    let stranger = ClientCredentials { token: "guess".into(), authorities: authority.certificates(), hash_key: None };
     for (credentials, expected) in
         [(&agent, [200, 403, 403]), (&reader, [403, 200, 403]), (&operator, [200; 3]), (&stranger, [401; 3])]
     {

@@ -82,6 +82,10 @@ impl Run {
         }
     }
 
+    pub fn get(&self, place: u32) -> Option<Segment> {
+        (place < self.segment_count).then(|| self.segment(place))
+    }
+
     /// Oldest first.
     pub fn segments(&self) -> impl DoubleEndedIterator<Item = Segment> {
         (0..self.segment_count).map(|place| self.segment(place))

@@ -10,7 +10,7 @@ use super::DecodeError;
 use super::allowance::Allowance;
 use super::batch::{checked_time, read_indexed, write_index};
 use super::wire::{Reader, Writer};
-use crate::{Batch, Coverage, Form, Instance, Loss, Name, Process, SpanId};
+use crate::{Batch, Coverage, Form, Instance, Labels, Loss, Name, Process, SpanId};
 
 const COVERAGE: usize = 0;
 const PROCESSES: usize = 1;
@@ -135,7 +135,9 @@ impl Names {
     fn process(&self, input: &mut Reader) -> Result<Process, DecodeError> {
         let instance = self.instance(input)?;
         let mut pairs = || input.list(PROCESS_LABELS_MAX, "labels of a process", |input| self.pair(input));
-        Ok(Process { instance, labels: pairs()?, evidence: pairs()? })
+        let process = Process { instance, labels: pairs()?, evidence: pairs()? };
+        // The set becomes a name too.
+        self.allowance.name(&Labels::text_of(process.label_texts())).map(|_| process)
     }
 
     fn instance(&self, input: &mut Reader) -> Result<Instance, DecodeError> {

@@ -1,7 +1,7 @@
 //! Every protocol parser. The first byte picks an opening that selects one; the rest is cut into chunks.
 #![no_main]
 
-use reqpath_wire::{Chunk, Conversation, Ending, Findings, MessageSecret, Names, Side};
+use reqpath_wire::{Chunk, Conversation, Ending, Findings, IdRules, Names, Side};
 
 const OPENINGS: [(Side, &[u8]); 19] = [
     (Side::First, b""),
@@ -27,7 +27,8 @@ const OPENINGS: [(Side, &[u8]); 19] = [
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let [choice, rest @ ..] = input else { return };
-    let (mut rest, mut findings) = (rest, Findings::new(Names::default(), Some(MessageSecret::derive(b""))));
+    let rules = IdRules { routes: vec!["/a/{id}".parse().unwrap()], parameters: vec!["a".into()], headers: Vec::new() };
+    let (mut rest, mut findings) = (rest, Findings::new(Names::default(), Some(reqpath_records::HashKey::derive(b"")), rules));
     let mut conversation = Conversation::new(Side::First, ["10.0.0.1:40000", "10.0.0.2:80"].map(|end| end.parse().unwrap()), choice & 0x80 == 0);
     let owner = Some(reqpath_records::Instance::named("host", "service", "instance"));
     conversation.set_owners(owner, owner);

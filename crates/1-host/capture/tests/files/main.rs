@@ -5,6 +5,7 @@ mod databases;
 mod formats;
 mod http1;
 mod http2;
+mod ids;
 mod limits;
 mod lookups;
 mod opaque;

@@ -19,6 +19,7 @@ fn no_secret_reaches_a_batch_wherever_its_packet_is_cut() {
         get("http://user:CANARY@host/doc").into(),
         get("http://user:pass/CANARY@host/doc").into(),
         "CANARY / HTTP/1.1\r\nCookie: CANARY\r\nContent-Length: 6\r\n\r\nCANARY".into(),
+        "GET / HTTP/1.1\r\nX-Request-Id: CANARY\r\nX-Forwarded-For: CANARY\r\n\r\n".into(),
         [PREFACE, &Encoder::default().headers(1, 1, &fields)].concat(),
         redis(&["AUTH", "u", "CANARY"]).into(),
         "AUTH u CANARY\r\nCANARY\r\n".into(),

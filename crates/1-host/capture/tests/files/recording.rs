@@ -10,7 +10,7 @@ use pcap_file::DataLink;
 use pcap_file::pcap::{PcapHeader, PcapPacket, PcapTsResolution, PcapWriter};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use reqpath_capture::{MessageSecret, Options, Report, Totals, file};
+use reqpath_capture::{Options, Report, Totals, file};
 use reqpath_records::{Batch, Exchange, Kind, MILLISECOND_NS, SECOND_NS, Span};
 
 pub const START_NS: i64 = 1_800_000_000 * SECOND_NS;
@@ -137,8 +137,8 @@ impl Recording {
     }
 
     pub fn read(&self) -> Found {
-        let message_secret = Some(MessageSecret::derive(b"a token"));
-        Found::in_file(&self.raw_pcap(), &Options { message_secret, ..Options::new("host".into()) }).unwrap()
+        let hash_key = Some(reqpath_records::HashKey::derive(b"a token"));
+        Found::in_file(&self.raw_pcap(), &Options { hash_key, ..Options::new("host".into()) }).unwrap()
     }
 }
 

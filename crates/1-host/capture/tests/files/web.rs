@@ -59,7 +59,7 @@ fn graphql_is_named_by_its_operation_and_fails_by_its_errors() {
     }
 }
 
-fn record(kind: u8, content: &[u8]) -> Vec<u8> {
+pub fn record(kind: u8, content: &[u8]) -> Vec<u8> {
     [&[1, kind, 0, 1, 0, content.len() as u8, 3, 0], content, &[0; 3]].concat()
 }
 

@@ -5,6 +5,7 @@ use reqpath_records::{Outcome, Protocol};
 use crate::call::Stage;
 use crate::calls::Calls;
 use crate::cursor::{Cursor, require};
+use crate::ids::Holds;
 use crate::names::UNKNOWN;
 use crate::parser::{Head, Match, Parser, Recognise, Sample, Step};
 use crate::web::{self, Bodies};
@@ -131,6 +132,9 @@ impl Fastcgi {
         if web::is_graphql_endpoint(target) && index == calls.open.len() - 1 {
             self.bodies.expect_graphql(target, calls);
         }
+        calls.note_ids(index, Holds::Target, target);
+        let headers = parameters(&gathered).filter_map(|(name, value)| Some((name.strip_prefix(b"HTTP_")?, value)));
+        calls.note_ids_in_headers(index, headers);
         calls.search_in(index, Role::Client, |scanner| {
             scanner.text(target);
             let custom =
@@ -163,6 +167,10 @@ impl Parser for Fastcgi {
             if let Some((status, length)) = (record.kind == STDOUT).then(|| status_of(gathered)).flatten() {
                 call.stage = Stage::Streaming;
                 call.set_http_status(status);
+                let lines = gathered[..length].split(|byte| *byte == b'\n');
+                let headers =
+                    lines.filter_map(|line| memchr::memchr(b':', line).map(|at| (&line[..at], &line[at + 1..])));
+                calls.note_ids_in_headers(index, headers);
                 self.bodies.read(index, role, &std::mem::take(gathered)[length..], calls);
             }
         } else if matches!(record.kind, STDIN | STDOUT) {

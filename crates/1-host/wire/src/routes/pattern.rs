@@ -12,6 +12,7 @@ enum Part {
         before: String,
         shown: String,
         after: String,
+        is_named: bool,
     },
     /// One or more segments, up to the end.
     Rest,
@@ -78,6 +79,7 @@ impl Part {
             before: before.into(),
             shown,
             after: after.into(),
+            is_named: !name.is_empty(),
         })
     }
 
@@ -107,12 +109,28 @@ impl RoutePattern {
         for part in &self.0 {
             match part {
                 Part::Literal(text) => template.extend(["/", text]),
-                Part::Variable { before, shown, after } => template.extend(["/", before, shown, after]),
+                Part::Variable { before, shown, after, .. } => template.extend(["/", before, shown, after]),
                 Part::Rest => template.extend(["/", REST]),
             }
         }
         template.extend((bare.is_some() && !takes_rest).then_some('/'));
         true
+    }
+
+    /// What stands for its named variables, if the path begins as it does.
+    pub(crate) fn values<'a>(&'a self, path: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+        let pairs = self.0.iter().zip(path[1..].split(|byte| *byte == b'/'));
+        let fits = pairs.clone().filter(|(part, segment)| part.fits(segment)).count() == self.0.len();
+        pairs.take(if fits { usize::MAX } else { 0 }).filter_map(|(part, segment)| match part {
+            Part::Variable { before, after, is_named: true, .. } => {
+                segment.get(before.len()..segment.len() - after.len())
+            }
+            _ => None,
+        })
+    }
+
+    pub fn has_named_variable(&self) -> bool {
+        self.0.iter().any(|part| matches!(part, Part::Variable { is_named: true, .. }))
     }
 
     /// Whether it says that this segment is a value, however the path goes on.

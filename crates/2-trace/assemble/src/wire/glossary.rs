@@ -1,6 +1,6 @@
 //! What spans have in common, as numbers. Each shard numbers its own, and tells every seat once.
 
-use reqpath_records::{DecodeError, Instance, Kind, Name, Seat, Seats, Span};
+use reqpath_records::{DecodeError, Facts, Instance, Kind, Labels, Name, Seat, Seats, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
@@ -21,6 +21,9 @@ pub(crate) struct Site {
     pub server_port: u16,
     pub status: u16,
     pub base: Base,
+    /// They follow in an entry of their own, which the previous release is never sent.
+    #[serde(skip)]
+    pub labels: Option<Labels>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -28,6 +31,7 @@ pub(crate) enum Entry {
     Site(u32, Site),
     /// With the service that serves or calls it, and whether it was read.
     Method(u32, Use, bool),
+    Labels(u32, Labels),
 }
 
 /// A service, its side and a method.
@@ -52,6 +56,9 @@ impl Glossary {
                 Entry::Site(number, site) => {
                     define(&mut self.sites, number, site);
                     roles.note_service(site.instance.host(), site.instance.service());
+                }
+                Entry::Labels(number, labels) => {
+                    self.sites.get_mut(number as usize).into_iter().for_each(|site| site.labels = Some(labels));
                 }
                 Entry::Method(number, (service, kind, method), is_read) => {
                     define(&mut self.methods, number, method);
@@ -107,7 +114,7 @@ pub(crate) struct Encoder {
     sites: Slab<Site>,
     methods: Slab<()>,
     /// Each number is with the first sweep after its last use.
-    site_numbers: FxHashMap<(Instance, Kind), (u32, i64)>,
+    site_numbers: FxHashMap<(Instance, Kind, Option<Labels>), (u32, i64)>,
     method_numbers: FxHashMap<Use, (u32, i64)>,
     log: Log,
     /// How many entries had been made when each seat was last told.
@@ -148,12 +155,13 @@ impl Encoder {
 
     #[inline]
     pub(super) fn site_of(&mut self, span: &Span) -> (u32, &Site) {
-        let &Span { instance, kind, local, status, .. } = span;
-        let (number, used_ns) = self.site_numbers.entry((instance, kind)).or_insert_with(|| {
+        let &Span { instance, kind, local, status, facts: Facts { labels, .. }, .. } = span;
+        let (number, used_ns) = self.site_numbers.entry((instance, kind, labels)).or_insert_with(|| {
             let (address, server_port, base) = (local.octets, ports(span)[1], Base::of(span));
-            let site = Site { instance, kind, address, server_port, status, base };
+            let site = Site { instance, kind, address, server_port, status, base, labels };
             let number = self.sites.insert(site) as u32;
             self.log.add(Entry::Site(number, site));
+            labels.into_iter().for_each(|labels| self.log.add(Entry::Labels(number, labels)));
             (number, JUST_USED)
         });
         *used_ns = JUST_USED;
@@ -175,7 +183,7 @@ impl Encoder {
         self.site_numbers.extract_if(|_, it| is_stale(it)).for_each(|(_, it)| _ = self.sites.remove(it.0 as usize));
         self.method_numbers.extract_if(|_, it| is_stale(it)).for_each(|(_, it)| self.methods.remove(it.0 as usize));
         self.log.entries.retain(|&(_, entry)| match entry {
-            Entry::Site(number, _) => self.sites.contains(number as usize),
+            Entry::Site(number, _) | Entry::Labels(number, _) => self.sites.contains(number as usize),
             Entry::Method(number, ..) => self.methods.contains(number as usize),
         });
     }

@@ -3,7 +3,7 @@
 //! A core opens with what both sides of a call usually agree on, so a callee can be sent to its root without that part.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{Endpoint, Inference, Kind, RunnerUp, Span, SpanId};
+use reqpath_records::{Endpoint, Facts, Inference, Kind, RunnerUp, Span, SpanId};
 
 use super::glossary::Site;
 use super::{Encoder, Glossary, Result, read_change, skip_unknown, write_change};
@@ -110,7 +110,7 @@ pub(super) fn read_core(input: &mut Reader, glossary: &Glossary, twin: Option<&S
         None => (glossary.method(input.number()?)?, input.fixed(6)?, read_peer(input)?),
     };
     let [has_ended, has_outcome, failed, opaque, has_own_address, has_own_status, has_own_port] = input.flags()?;
-    let &Site { instance, kind, address, server_port, status, base } = glossary.site(input.number()?)?;
+    let &Site { instance, kind, address, server_port, status, base, labels } = glossary.site(input.number()?)?;
     let end_ns = if has_ended { Some(input.number()? as i64) } else { None };
     let local = if has_own_address { input.address()? } else { address };
     let peer = (u128::from_be_bytes(address) & kept ^ flipped).to_be_bytes();
@@ -138,7 +138,7 @@ pub(super) fn read_core(input: &mut Reader, glossary: &Glossary, twin: Option<&S
         thread: 0,
         end_thread: 0,
         shares: None,
-        facts: Default::default(),
+        facts: Facts { labels, ..Facts::default() },
     };
     Ok((span, base))
 }
@@ -154,7 +154,9 @@ pub(super) fn begin_at(span: &mut Span, start_ns: i64) {
 pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, previous: &mut Base, out: &mut Writer) {
     let (has_sizes, has_threads) = (span.req_bytes | span.resp_bytes != 0, span.thread | span.end_thread != 0);
     let runners_up = inference.map(|inference| &inference.runners_up).filter(|runners_up| !runners_up.is_empty());
-    let has_facts = !span.facts.is_empty();
+    // Its site has the labels.
+    let facts = Facts { labels: None, ..span.facts };
+    let has_facts = !facts.is_empty();
     // The fifth flag is for a later build: it says that a length and that many extra bytes end the details.
     out.flags([has_sizes, has_threads, inference.is_some(), runners_up.is_some(), false, has_facts]);
     write_change(id_less_ordinal(span), &mut previous.id_less_ordinal, out);
@@ -169,7 +171,7 @@ pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, previous
         out.number((span.thread ^ span.end_thread).into());
     }
     if has_facts {
-        span.write_facts(out);
+        Span { facts, ..*span }.write_facts(out);
     }
     if let Some(inference) = inference {
         write_confidence(inference.confidence, out);
@@ -216,7 +218,9 @@ pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut S
         span.end_thread = span.thread ^ input.narrow::<u32>()?;
     }
     if has_facts {
+        let labels = span.facts.labels;
         span.read_facts(input)?;
+        span.facts.labels = labels;
     }
     let confidence = if is_inferred { Some(read_confidence(input)?) } else { None };
     let mut runners_up = Box::default();

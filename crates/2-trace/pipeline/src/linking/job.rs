@@ -337,6 +337,7 @@ pub(super) fn decode(stored: &Stored, bodies: &mut Bodies) -> Option<Batch> {
     let body = bodies.next().expect("each batch was fetched")?;
     let mut batch = Batch::decode_stored(&body).expect("ingest read this batch, and blobs are checksummed");
     batch.spans.iter_mut().zip(stored.ordinals.clone()).for_each(|(span, ordinal)| span.ordinal = ordinal);
+    batch.label_spans();
     Some(batch)
 }
 

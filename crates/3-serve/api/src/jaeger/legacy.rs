@@ -11,12 +11,13 @@ use reqpath_blame::Directory;
 use reqpath_otlp::proto::common::v1::KeyValue;
 use reqpath_otlp::proto::common::v1::any_value::Value as Attribute;
 use reqpath_otlp::{resource_attributes, span_id};
-use reqpath_records::{Instance, Kind, MILLISECOND_NS, Name, SpanId, Trace, TraceId};
+use reqpath_records::{Instance, Kind, MILLISECOND_NS, Member, Name, SpanId, Trace, TraceId};
 use reqpath_store::RollupQuery;
 use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{Parameters, declaring, trace_id};
+use crate::HashKeys;
 use crate::problem::{Path, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
@@ -51,21 +52,25 @@ async fn trace(State(sources): Shared, Path(id): Path<String>) -> Response {
     reply(async { Ok([JaegerTrace::of(&sources.trace(trace_id(&id)?).await?, &[])]) }.await)
 }
 
-async fn traces(State(sources): Shared, Query(parameters): Query<Parameters>) -> Response {
-    let found = search(&sources, parameters).await;
+async fn traces(State(sources): Shared, keys: HashKeys, Query(parameters): Query<Parameters>) -> Response {
+    let found = search(&sources, parameters, &keys).await;
     let partial_because = found.as_ref().map_or(Vec::new(), |(_, partial_because)| partial_because.clone());
     let traces = found.map(|(traces, _)| Vec::from_iter(traces.iter().map(|it| JaegerTrace::of(it, &partial_because))));
     declaring(&partial_because, reply(traces))
 }
 
-async fn search(sources: &Sources, parameters: Parameters) -> Result<(Vec<Trace>, Vec<String>), Problem> {
+async fn search(
+    sources: &Sources,
+    parameters: Parameters,
+    keys: &HashKeys,
+) -> Result<(Vec<Trace>, Vec<String>), Problem> {
     // Jaeger UI's comparison asks for several traces by id.
     let ids = parameters.all(&["traceid"]).map(trace_id).collect::<Result<Vec<_>, _>>()?;
     if !ids.is_empty() {
         return Ok((sources.traces.traces(&ids).await?, Vec::new()));
     }
     let unread = Unread::default();
-    let (traces, partial_because) = super::search(sources, &parameters, &unread).await?;
+    let (traces, partial_because) = super::search(sources, &parameters, keys, &unread).await?;
     // It takes a trace to carry a warning.
     if traces.is_empty() {
         unread.refuse()?;
@@ -184,8 +189,8 @@ fn process_id(instance: Instance) -> String {
 impl JaegerTrace {
     fn of(trace: &Trace, search_partial_because: &[String]) -> Self {
         let mut processes = BTreeMap::new();
-        for instance in trace.spans.iter().map(|placed| placed.span.instance) {
-            let process = || Process { service_name: instance.service(), tags: tags(resource_attributes(instance)) };
+        for member @ Member { instance, .. } in trace.spans.iter().map(|placed| placed.span.member()) {
+            let process = || Process { service_name: instance.service(), tags: tags(resource_attributes(member)) };
             processes.entry(process_id(instance)).or_insert_with(process);
         }
         JaegerTrace {

@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use reqpath_assemble::explain_reason;
 use reqpath_records::{Trace, TraceId};
 
+use crate::HashKeys;
 use crate::problem::Problem;
 use crate::reads::Unread;
 use crate::sources::Sources;
@@ -43,9 +44,10 @@ fn declaring(partial_because: &[String], answer: impl IntoResponse) -> Response 
 async fn search(
     sources: &Sources,
     parameters: &Parameters,
+    keys: &HashKeys,
     unread: &Unread,
 ) -> Result<(Vec<Trace>, Vec<String>), Problem> {
-    let found = sources.search(&parameters.selection()?, unread).await?;
+    let found = sources.search(&parameters.selection()?, keys, unread).await?;
     let mut spans = 0;
     let fitting = found.traces.iter().take_while(|trace| {
         let has_room = spans < SEARCH_SPANS_MAX;

@@ -10,7 +10,7 @@ use serde_json::Value;
 
 use crate::Length;
 use crate::problem::Problem;
-use crate::v1::Selection;
+use crate::v1::{Label, Selection};
 
 const INSTANCE_ID: &str = "service.instance.id";
 /// Passing over these would give traces that do not match, or the same page for ever.
@@ -105,8 +105,12 @@ fn narrow(selection: &mut Selection, tag: &str, value: String) -> Result<(), Pro
         INSTANCE_ID => selection.instance = Some(value.split_once('/').map_or(&*value, |(_, name)| name).into()),
         "failure_service" => selection.failure_service = Some(value),
         "failure_method" => selection.failure_method = Some(value),
+        "id" => selection.id = Some(value),
+        _ if let Some(key) = reqpath_otlp::label_of_attribute(tag) => {
+            selection.label.push(Label { key: key.into(), value });
+        }
         _ => {
-            let known = "error, complete, client, instance, failure_service and failure_method";
+            let known = "error, complete, client, instance, failure_service, failure_method, id and those of labels";
             return Err(Problem::invalid(format!("the tag {tag:?} cannot be searched; those that can are {known}")));
         }
     }

@@ -14,6 +14,7 @@ use reqpath_records::{Name, Trace};
 use serde_json::{Value, json};
 
 use super::{Parameters, declaring, trace_id};
+use crate::HashKeys;
 use crate::problem::{Path, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
@@ -56,20 +57,24 @@ async fn operations(State(sources): Shared, Query(parameters): Query<Parameters>
     Ok(Json(json!({ "operations": of_kind.collect::<Vec<_>>() })))
 }
 
-async fn search(sources: &Sources, parameters: &Parameters) -> Result<(Vec<Trace>, Vec<String>), Problem> {
+async fn search(
+    sources: &Sources,
+    parameters: &Parameters,
+    keys: &HashKeys,
+) -> Result<(Vec<Trace>, Vec<String>), Problem> {
     let unread = Unread::default();
-    let found = super::search(sources, parameters, &unread).await?;
+    let found = super::search(sources, parameters, keys, &unread).await?;
     unread.refuse()?;
     Ok(found)
 }
 
-async fn summaries(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer<Response> {
-    let (traces, partial_because) = search(&sources, &parameters).await?;
+async fn summaries(State(sources): Shared, keys: HashKeys, Query(parameters): Query<Parameters>) -> Answer<Response> {
+    let (traces, partial_because) = search(&sources, &parameters, &keys).await?;
     Ok(declaring(&partial_because, Json(json!({ "summaries": traces.iter().map(summary).collect::<Vec<_>>() }))))
 }
 
-async fn traces(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer<Response> {
-    let (traces, partial_because) = search(&sources, &parameters).await?;
+async fn traces(State(sources): Shared, keys: HashKeys, Query(parameters): Query<Parameters>) -> Answer<Response> {
+    let (traces, partial_because) = search(&sources, &parameters, &keys).await?;
     // That there are none can be said only of a whole search.
     if traces.is_empty() && partial_because.is_empty() {
         return Err(Problem::not_found("No traces found").into());

@@ -6,6 +6,7 @@ use reqpath_records::TraceLine;
 use reqpath_store::{ExportPage, ExportQuery};
 
 use super::Selection;
+use crate::HashKeys;
 use crate::problem::{Problem, Query};
 use crate::sources::Shared;
 
@@ -32,6 +33,7 @@ const USUAL_SPANS: usize = 50_000;
 pub(super) async fn export(
     State(sources): Shared,
     headers: HeaderMap,
+    keys: HashKeys,
     Query(selection): Query<Selection>,
 ) -> Result<Response, Problem> {
     if selection.order.is_some() {
@@ -43,7 +45,7 @@ pub(super) async fn export(
     // An export asks often, and with fixed times it need not wait for the cluster's status.
     let now_ns = if selection.is_relative() { sources.pulse().await?.now_ns } else { 0 };
     let query = ExportQuery {
-        filter: selection.filter(now_ns)?,
+        filter: selection.filter(now_ns, &keys)?,
         after: selection.cursor()?.unwrap_or_default(),
         spans: selection.limit.unwrap_or(USUAL_SPANS),
     };

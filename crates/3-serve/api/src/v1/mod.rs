@@ -3,12 +3,14 @@
 //! JavaScript cannot hold a Unix time in nanoseconds, so answers made for programs in any language give times in
 //! milliseconds, as offsets, or as text. Only the status and the trace file format keep their 64-bit integers.
 
+mod absence;
 mod comparison;
 mod example;
 mod export;
 mod finding;
 mod health;
 mod inquest;
+mod labels;
 mod map;
 mod names;
 mod overview;
@@ -31,11 +33,13 @@ use utoipa::openapi::RefOr;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use absence::{Absence, AbsenceCause};
 pub use comparison::{FailureGroup, Slowdown};
 pub(crate) use export::BINARY_PAGE;
 pub use finding::{Finding, Mood};
 pub(crate) use health::StatusQuery;
 pub use health::{Clock, InstanceHealth, ProcessUse};
+pub use labels::Label;
 pub use map::ServiceMap;
 pub use overview::{Overview, OverviewQuery};
 pub use search::{Found, TraceSummary};

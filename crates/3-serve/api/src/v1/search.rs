@@ -4,18 +4,18 @@ use std::net::IpAddr;
 use axum::Json;
 use axum::extract::State;
 use futures::future::OptionFuture;
-use reqpath_records::{MILLISECOND_NS, SECOND_NS, TraceId};
-use reqpath_store::{Filter, Partial, SEARCH_LIMIT_MAX, Search, SearchAnswer};
+use reqpath_records::{MILLISECOND_NS, SECOND_NS, Trace, TraceId};
+use reqpath_store::{Filter, KeyQuery, Partial, SEARCH_LIMIT_MAX, Search, SearchAnswer};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::related::Related;
 use super::tally::whole;
-use super::{Coverage, Order, Place, Selection};
+use super::{Absence, Coverage, Order, Place, Selection};
 use crate::problem::{Answer, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
-use crate::{Length, Period};
+use crate::{HashKeys, Length, Period};
 
 const USUAL_PERIOD: Length = Length(15 * 60 * SECOND_NS);
 const USUAL_LIMIT: usize = 100;
@@ -29,6 +29,9 @@ pub struct Found {
     /// If more may match, the `after` of the next page.
     pub next: Option<String>,
     pub coverage: Coverage,
+    /// Why an `id` found nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub absence: Option<Absence>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -85,18 +88,31 @@ impl From<reqpath_store::TraceSummary> for TraceSummary {
 
 /// Search for traces
 ///
-/// A trace must meet every condition. With no `since`, the last 15 minutes are searched.
+/// A trace must meet every condition. With no `since`, the last 15 minutes are searched, or for an `id` all that is stored.
 #[utoipa::path(get, path = "/api/v1/traces", params(Selection),
     responses((status = OK, body = Found), (status = "default", body = Problem)))]
-pub(super) async fn search(State(sources): Shared, Query(selection): Query<Selection>) -> Answer<Found> {
-    sources.search(&selection, &Unread::default()).await.map(Json)
+pub(super) async fn search(
+    State(sources): Shared,
+    keys: HashKeys,
+    Query(selection): Query<Selection>,
+) -> Answer<Found> {
+    sources.search(&selection, &keys, &Unread::default()).await.map(Json)
 }
 
 impl Sources {
-    pub(crate) async fn search(&self, selection: &Selection, unread: &Unread) -> Result<Found, Problem> {
+    pub(crate) async fn search(
+        &self,
+        selection: &Selection,
+        keys: &HashKeys,
+        unread: &Unread,
+    ) -> Result<Found, Problem> {
         let pulse = self.pulse().await?;
-        let period = Period::asked(selection.since, selection.until, USUAL_PERIOD, pulse.now_ns)?;
-        let asked = selection.filter(pulse.now_ns)?;
+        let mut period = Period::asked(selection.since, selection.until, USUAL_PERIOD, pulse.now_ns)?;
+        let asked = selection.filter(pulse.now_ns, keys)?;
+        if selection.id.is_some() && selection.since.is_none() {
+            period.since_ms =
+                self.stored().await?.map_or(period.since_ms, |stored| stored.since_ms.min(period.since_ms));
+        }
         let filter = Filter { from_ns: asked.from_ns.or(Some(period.since_ns())), ..asked };
         let search = Search {
             filter: filter.clone(),
@@ -107,9 +123,21 @@ impl Sources {
             Some(true) => Related::of(self, &filter, period, &pulse, unread).await?,
             _ => Related::default(),
         };
+        let named = self.named_trace(selection).await?;
         let answer = match selection.order {
+            _ if let Some(trace) = &named => {
+                let is_wanted = Filter { keys: Vec::new(), ..filter.clone() }.holds(trace) && search.after.is_none();
+                let traces = Vec::from_iter(is_wanted.then(|| reqpath_store::TraceSummary::of(trace)));
+                SearchAnswer { traces, ..SearchAnswer::default() }
+            }
             Some(Order::Slowest) => self.slowest(search, &related, unread).await?,
             Some(Order::Newest) | None => related.search(self, &search, unread).await?,
+        };
+        let absence = match &selection.id {
+            Some(_) if !answer.traces.is_empty() || selection.after.is_some() => None,
+            Some(_) if named.is_some() => Some(Absence::filtered_out()),
+            Some(id) => Some(self.absence(id, selection, &filter, pulse.now_ns, unread).await?),
+            None => None,
         };
         // Asking who was silent in the past is worth its cost only for an empty answer, or one with calls that lack a side.
         let may_lack = answer.traces.is_empty() || related.has_calls();
@@ -125,6 +153,35 @@ impl Sources {
             traces: answer.traces.into_iter().map(Into::into).collect(),
             next: answer.next.map(String::from),
             coverage,
+            absence,
+        })
+    }
+
+    /// The trace whose own id is asked for.
+    async fn named_trace(&self, selection: &Selection) -> Result<Option<Trace>, Problem> {
+        let Some(id) = selection.id.as_deref().and_then(|id| id.trim().parse().ok()) else { return Ok(None) };
+        Ok(self.traces.trace(id).await?)
+    }
+
+    async fn absence(
+        &self,
+        id: &str,
+        selection: &Selection,
+        filter: &Filter,
+        now_ns: i64,
+        unread: &Unread,
+    ) -> Result<Absence, Problem> {
+        let bare = Filter { keys: filter.keys.clone(), ..Filter::default() };
+        let from_ns = filter.from_ns.filter(|_| selection.since.is_some());
+        if (Filter { from_ns, ..filter.clone() }) != bare {
+            let anywhere = KeyQuery { keys: bare.keys, limit: 1, ..KeyQuery::default() };
+            if !self.traces.keyed(&anywhere).await?.noting(unread).is_empty() {
+                return Ok(Absence::filtered_out());
+            }
+        }
+        Ok(match unread.cause() {
+            Some(_) => Absence::out_of_reach(),
+            None => Absence::of(id, from_ns, self.removals(now_ns).all_kept_since_ns(), now_ns),
         })
     }
 

@@ -5,8 +5,9 @@ use reqpath_store::Filter;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::Label;
 use crate::problem::Problem;
-use crate::{Length, Moment};
+use crate::{HashKeys, Length, Moment};
 
 /// Which traces to search or export. The same words are parameters of the API and options of the commands.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams, clap::Args)]
@@ -21,6 +22,15 @@ pub struct Selection {
     #[arg(long, value_name = "TIME")]
     #[param(value_type = Option<String>)]
     pub until: Option<Moment>,
+    /// Has this trace id, request or correlation id, `traceparent`, forwarded address, or id of a rule. With no `since`,
+    /// all that is stored is searched
+    #[arg(long, value_name = "VALUE")]
+    pub id: Option<String>,
+    /// Passes through an instance with this label, such as `version=2`, in `service` if that is given. Repeat it for more
+    #[arg(long, value_name = "KEY=VALUE")]
+    #[serde(default)]
+    #[param(value_type = Option<Vec<String>>)]
+    pub label: Vec<Label>,
     /// Passes through this service
     #[arg(long)]
     pub service: Option<String>,
@@ -86,7 +96,7 @@ impl Selection {
         [self.since, self.until].iter().any(|time| matches!(time, Some(Moment::Ago(_))))
     }
 
-    pub(crate) fn filter(&self, now_ns: i64) -> Result<Filter, Problem> {
+    pub(crate) fn filter(&self, now_ns: i64, keys: &HashKeys) -> Result<Filter, Problem> {
         let Selection {
             service, method, entry_service, entry_method, instance, failure_service, failure_method, ..
         } = self.clone();
@@ -114,6 +124,8 @@ impl Selection {
             failure_method,
             client: self.client.map(|address| address.to_canonical()),
             complete: self.complete,
+            keys: self.id.as_deref().map(|id| keys.of_id(id)).transpose()?.unwrap_or_default(),
+            labels: Label::pairs(&self.label),
         })
     }
 

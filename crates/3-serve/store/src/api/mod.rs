@@ -31,6 +31,8 @@ pub trait Traces: Send + Sync + 'static {
 
     async fn search(&self, search: &Search) -> Result<SearchAnswer, QueryError>;
 
+    async fn keyed(&self, query: &KeyQuery) -> Result<Keyed, QueryError>;
+
     /// The services and methods of stored spans. It may name a few from just outside the range.
     async fn services(&self, from_ns: i64, until_ns: i64) -> Result<Services, QueryError>;
 

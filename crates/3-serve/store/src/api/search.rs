@@ -1,6 +1,6 @@
 use std::net::IpAddr;
 
-use reqpath_records::{Name, TraceId};
+use reqpath_records::{Fingerprint, Name, Trace, TraceId};
 use serde::{Deserialize, Serialize};
 
 use super::{Operation, Partial};
@@ -31,6 +31,10 @@ pub struct Filter {
     /// The address that called the root.
     pub client: Option<IpAddr>,
     pub complete: Option<bool>,
+    /// Some span has one of these as an id or a message key.
+    pub keys: Vec<Fingerprint>,
+    /// Some one span has all of these labels, and `service` if that is given.
+    pub labels: Vec<(String, String)>,
 }
 
 impl Filter {
@@ -71,6 +75,24 @@ pub struct Search {
     pub limit: usize,
     /// The `next` of the previous page.
     pub after: Option<SearchCursor>,
+}
+
+/// The traces in which some span has one of the keys as an id or a message key.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeyQuery {
+    pub keys: Vec<Fingerprint>,
+    pub from_ns: Option<i64>,
+    pub until_ns: Option<i64>,
+    /// From 1 to [`SEARCH_LIMIT_MAX`].
+    pub limit: usize,
+    pub oldest_first: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Keyed {
+    /// The first so many, in the order asked for.
+    pub traces: Vec<Trace>,
+    pub partial: Option<Partial>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::body::{EncodedPart, encode_part};
 use super::head::{Extent, Head, Part, RollupPage, RowPage};
 use super::index::{Field, Postings, Term};
+use super::keys::{KeyList, keys_of, prefix_of};
 use super::packing::Numbering;
 use super::rows::{ROWS_PER_PAGE, Row, encode_rows};
 use super::write_page;
@@ -51,6 +52,7 @@ pub(crate) struct Draft {
     head: Head,
     rows: Vec<Row>,
     pub postings: Postings,
+    pub keys: KeyList,
     pub cells: Cells,
     pub operations: FxHashSet<Operation>,
     pub hosts: FxHashMap<Name, u64>,
@@ -69,6 +71,7 @@ impl Draft {
         for (number, (trace, row)) in (first_row..).zip(traces.iter().zip(rows)) {
             postings.add_summary(&row.summary, number);
             trace.caused_by.into_iter().for_each(|cause| postings.add(Term::cause(cause.span), number));
+            keys_of(trace).for_each(|key| self.keys.add(prefix_of(key), number));
         }
         let mut add = |term, rows: &[u32]| postings.add_all(term, rows.iter().map(|row| first_row + row));
         for (service, rows) in &part.services {
@@ -101,7 +104,7 @@ impl Draft {
     }
 
     pub fn finish(self) -> EncodedSegment {
-        let Draft { mut bytes, mut head, rows, postings, cells, operations, hosts, mut coverage } = self;
+        let Draft { mut bytes, mut head, rows, postings, keys, cells, operations, hosts, mut coverage } = self;
         let mut sorts = Numbering::default();
         for page in rows.chunks(ROWS_PER_PAGE) {
             let covered = page.iter().fold(Coverage::default(), |all, row| all.union(row.summary.coverage()));
@@ -113,6 +116,9 @@ impl Draft {
         head.sorts = append(&mut bytes, &write_page(&sorts.list, &[]));
         for (terms, page) in postings.encode() {
             head.index.push((terms, append(&mut bytes, &page)));
+        }
+        for (prefixes, page) in keys.encode() {
+            head.keys.push((prefixes, append(&mut bytes, &page)));
         }
         for (detail, start_ns, page) in cells.encode() {
             head.rollups.push(RollupPage { extent: append(&mut bytes, &page), detail, start_ns });

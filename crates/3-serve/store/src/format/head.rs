@@ -6,6 +6,7 @@ use reqpath_records::TraceId;
 use serde::{Deserialize, Serialize};
 
 use super::index::Terms;
+use super::keys::Prefixes;
 use super::{Corrupt, read_page, write_page};
 use crate::rollup::Detail;
 use crate::{Bounds, Coverage};
@@ -28,6 +29,15 @@ pub(crate) struct Head {
     pub operations: Extent,
     /// A page with the number of spans from each host.
     pub hosts: Extent,
+    #[serde(skip)]
+    pub keys: Vec<(Prefixes, Extent)>,
+}
+
+/// A second page, which release 0.1.0 passes over.
+#[derive(Default, Serialize, Deserialize)]
+struct Addendum {
+    keys: Vec<(Prefixes, Extent)>,
+    rollups: Vec<RollupPage>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,13 +62,22 @@ pub(crate) struct RollupPage {
 }
 
 impl Head {
-    pub fn encode(&self) -> Vec<u8> {
-        write_page(self, &[MAGIC.as_slice(), &[VERSION]].concat())
+    pub fn encode(mut self) -> Vec<u8> {
+        let rollups = self.rollups.extract_if(.., |page| page.detail > Detail::Operations).collect();
+        let addendum = Addendum { keys: std::mem::take(&mut self.keys), rollups };
+        write_page(&self, &write_page(&addendum, &[MAGIC.as_slice(), &[VERSION]].concat()))
+    }
+
+    fn read(pages: &[u8]) -> Result<Self, Corrupt> {
+        let (mut head, rest) = read_page::<Head>(pages)?;
+        let Addendum { keys, rollups } = if rest == MAGIC { Addendum::default() } else { read_page(rest)?.0 };
+        head.rollups.extend(rollups);
+        Ok(Head { keys, ..head })
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Corrupt> {
         match bytes.split_last() {
-            Some((1..=VERSION, rest)) if rest.ends_with(&MAGIC) => Ok(read_page(rest)?.0),
+            Some((1..=VERSION, rest)) if rest.ends_with(&MAGIC) => Self::read(rest),
             Some((version, rest)) if rest.ends_with(&MAGIC) => {
                 Err(Corrupt::new(format!("its format has version {version}, and this build reads up to {VERSION}")))
             }

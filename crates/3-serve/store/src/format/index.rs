@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use reqpath_records::SpanId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Corrupt;
 use super::bits::{BitReader, BitWriter};
@@ -39,6 +39,8 @@ pub(crate) enum Field {
     Duration,
     Cause,
     Client,
+    /// In no index, only in sieves.
+    Label,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,6 +74,10 @@ impl Term {
     /// In no index. It stands for the rows of calls that release 0.1.0 wrote, whose clients only their bodies have.
     pub fn unknown_client() -> Self {
         Self::new(Field::Client, HASH_MAX)
+    }
+
+    pub fn label(key: &str, value: &str) -> Self {
+        Self::new(Field::Label, xxh3_64_with_seed(value.as_bytes(), hash_text(key)))
     }
 
     /// Eight terms to each doubling, in order.

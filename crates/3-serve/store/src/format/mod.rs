@@ -4,6 +4,7 @@ pub(crate) mod body;
 pub(crate) mod draft;
 pub(crate) mod head;
 pub(crate) mod index;
+pub(crate) mod keys;
 pub(crate) mod names;
 pub(crate) mod rows;
 pub(crate) mod travelling;

@@ -47,11 +47,15 @@ impl Names {
 
     #[inline]
     pub fn get(&self, number: u32) -> Result<Name, Corrupt> {
-        let (start, name) = self.names.get(number as usize).ok_or(Corrupt::BAD_REFERENCE)?;
+        let (_, name) = self.names.get(number as usize).ok_or(Corrupt::BAD_REFERENCE)?;
         if let Some(&name) = name.get() {
             return Ok(name);
         }
-        let text = self.text.get(*start as usize..(start + self.lengths[number as usize]) as usize);
-        text.map(|text| *name.get_or_init(|| Name::new(text))).ok_or(Corrupt::BAD_REFERENCE)
+        self.text(number).map(|text| *name.get_or_init(|| Name::new(text)))
+    }
+
+    pub fn text(&self, number: u32) -> Result<&str, Corrupt> {
+        let (start, _) = self.names.get(number as usize).ok_or(Corrupt::BAD_REFERENCE)?;
+        self.text.get(*start as usize..(start + self.lengths[number as usize]) as usize).ok_or(Corrupt::BAD_REFERENCE)
     }
 }

@@ -80,6 +80,10 @@ fn is_closed(run: &[Segment], sequences: u64) -> bool {
     run.iter().any(|segment| (segment.last_sequence + 1) / sequences > segment.first_sequence / sequences)
 }
 
+pub(super) fn is_closed_run(run: &[Segment]) -> bool {
+    is_closed(run, RUN_SEQUENCES)
+}
+
 /// When nearly all of a run's traces began. Only long requests began earlier.
 fn usual_start_ns(run: &[Segment]) -> Bounds {
     let newest = run.iter().map(|segment| Bounds::at(segment.summary.coverage.start_ns.max));

@@ -1,8 +1,9 @@
 //! A filter as conditions on the index and a check of each row.
 
-use reqpath_records::Name;
+use reqpath_records::{Labels, Name, Trace};
 
 use crate::format::index::{Field, Term, Terms, hash_text};
+use crate::format::keys::keys_of;
 use crate::{Bounds, Filter, TraceSummary};
 
 impl Filter {
@@ -37,6 +38,36 @@ impl Filter {
         ];
         let client = self.client.map(|client| vec![Term::client(client).alone(), Term::unknown_client().alone()]);
         client.into_iter().chain(conditions.into_iter().flatten().map(|terms| vec![terms])).collect()
+    }
+
+    /// For sieves alone. They know no hosts, which would double their size.
+    pub(super) fn label_conditions(&self) -> impl Iterator<Item = Vec<Terms>> {
+        self.labels.iter().filter(|(key, _)| key != Labels::HOST).map(|(key, value)| {
+            let instance = (key == Labels::POD).then(|| Term::new(Field::Instance, hash_text(value)));
+            instance.into_iter().chain([Term::label(key, value)]).map(Term::alone).collect()
+        })
+    }
+
+    /// Whether the index only narrows it, so that a trace must also pass [`admits_spans`](Self::admits_spans).
+    pub(super) fn needs_spans(&self) -> bool {
+        !self.keys.is_empty() || !self.labels.is_empty()
+    }
+
+    pub(super) fn admits_spans(&self, trace: &Trace) -> bool {
+        let in_service = |service: Name| self.service.as_ref().is_none_or(|wanted| wanted == service.as_str());
+        let mut members = trace.spans.iter().map(|placed| placed.span.member());
+        (self.keys.is_empty() || keys_of(trace).any(|key| self.keys.contains(&key)))
+            && members.any(|member| in_service(member.instance.service()) && member.has_all(&self.labels))
+    }
+
+    /// For a trace that no index has passed.
+    pub fn holds(&self, trace: &Trace) -> bool {
+        let is = |wanted: &Option<String>, name: Name| wanted.as_ref().is_none_or(|wanted| wanted == name.as_str());
+        let mut spans = trace.spans.iter().map(|placed| &placed.span);
+        self.admits(&TraceSummary::of(trace))
+            && self.admits_spans(trace)
+            && spans.clone().any(|span| is(&self.service, span.instance.service()) && is(&self.method, span.method))
+            && spans.any(|span| is(&self.instance, span.instance.name()))
     }
 
     /// Checks all but what only spans can tell.

@@ -5,6 +5,8 @@ mod digest;
 mod directory;
 mod export;
 mod filter;
+mod keyed;
+mod locator;
 mod reader;
 mod sieve;
 mod task;
@@ -13,7 +15,7 @@ use std::cmp::Reverse;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS, SpanId, Trace, TraceId};
+use reqpath_records::{Fingerprint, MILLISECOND_NS, Name, SECOND_NS, SpanId, Trace, TraceId};
 use rustc_hash::FxHashMap;
 
 use crate::format::draft::sorted;
@@ -23,6 +25,7 @@ use directory::Directory;
 use task::{ANSWER_SPANS_MAX, EFFECTS_MAX, Work};
 
 pub use digest::{Warmed, digest_number};
+pub use locator::{Located, RunStamp};
 pub use reader::{ReadError, Reader, Source};
 pub use task::{Effort, Outcome, Task};
 
@@ -54,6 +57,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Tells this store from every other, so that it takes no other's cursor for its own.
     fn cluster(&self) -> u64 {
         0
+    }
+
+    /// Calls [`Reader::locate`] for each run, where its locator is kept.
+    async fn locate(&self, _keys: &[Fingerprint], runs: &[RunStamp]) -> Vec<Located> {
+        vec![None; runs.len()]
     }
 
     /// Calls [`Task::run`] for each [batch](Task::batches), or notes it as unread. Segments that share an outcome keep their order.
@@ -124,11 +132,12 @@ impl<B: Backend> Engine<B> {
         let (limit, after, mut filter) = (search.limit, search.after, search.filter.clone());
         let task = |filter: &Filter| Task::for_search(filter, limit, after);
         let mut runs = self.backend.table(|table| task(&filter).select(table)).await?;
+        let mut segments = self.locate(&task(&filter), &filter.keys, &mut runs).await;
         // Long requests make later segments overlap the range's end, but most traces there are in the first that do.
         let end_ns = after.map_or(i64::MAX, |after| after.start_ns).min(filter.start_ns().max);
         let remoteness = |coverage: &Coverage| (coverage.start_ns.max < end_ns, coverage.start_ns.max.abs_diff(end_ns));
         runs.sort_by_key(|run| Reverse(remoteness(&run.coverage)));
-        let (mut outcome, mut segments, mut segments_read) = (Outcome::default(), Vec::new(), 0);
+        let (mut outcome, mut segments_read) = (Outcome::default(), 0);
         while segments.len() + runs.len() > 0
             && outcome.unread.len() < UNREAD_MAX
             && segments_read < SEARCH_SEGMENTS_MAX
@@ -239,6 +248,11 @@ impl<B: Backend> Traces for Engine<B> {
         let (outcome, ()) = self.insist(|| self.search_in_rounds(search)).await?;
         let next = outcome.summaries.get(search.limit - 1).map(TraceSummary::cursor);
         Ok(SearchAnswer { partial: outcome.partial(), traces: outcome.summaries, next })
+    }
+
+    async fn keyed(&self, query: &KeyQuery) -> Result<Keyed, QueryError> {
+        check_limit("the limit", query.limit, SEARCH_LIMIT_MAX)?;
+        Ok(Keyed::of(self.insist(|| self.keyed_in_rounds(query)).await?.0, query))
     }
 
     async fn services(&self, from_ns: i64, until_ns: i64) -> Result<Services, QueryError> {

@@ -8,16 +8,18 @@ use bytes::Bytes;
 use futures::future::try_join;
 use parking_lot::Mutex;
 use reqpath_blobs::BlobId;
-use reqpath_records::{Name, Trace};
+use reqpath_records::{Fingerprint, Name, Trace};
 
 use super::cache::Cache;
 use super::sieve::Sieves;
 use crate::format::body::Dictionary;
-use crate::format::head::{Extent, Head, slice};
-use crate::format::index::{Term, Terms, for_each_list};
+use crate::format::draft::sorted;
+use crate::format::head::{Extent, Head, Part, slice};
+use crate::format::index::{Field, Term, Terms, for_each_list, hash_text};
+use crate::format::keys;
 use crate::format::rows::{ROWS_PER_PAGE, Row, Selection, Sort, decode_rows};
 use crate::format::{Corrupt, read_page};
-use crate::{Segment, TraceSummary};
+use crate::{Filter, Segment, TraceSummary};
 
 /// Bodies that lie closer together than this are fetched in one read.
 const READ_GAP_BYTES: u32 = 64 << 10;
@@ -31,6 +33,11 @@ pub trait Source: Send + Sync + 'static {
 
     /// What [`Reader::warm`] gave to be saved for the run of this number.
     async fn read_digests(&self, _run: u64) -> Option<Bytes> {
+        None
+    }
+
+    /// Likewise, a part of what [`Reader::make_locator`] gave.
+    async fn read_locator(&self, _run: u64, _range: Range<u64>) -> Option<Bytes> {
         None
     }
 }
@@ -49,18 +56,22 @@ pub struct Reader {
     /// Apart from the pages, since look-ups churn through them in a second.
     dictionaries: Cache,
     pub(super) digests: Cache,
+    /// Their directories, of about 24 KB at the peak.
+    pub(super) locators: Cache,
     pub(super) sieves: Mutex<Sieves>,
 }
 
 impl Reader {
     pub fn new(source: Arc<dyn Source>, cache_bytes_max: usize) -> Self {
         let eighths = |count: usize| cache_bytes_max / 8 * count;
-        let [pages, dictionaries, digests] = [2, 1, 2].map(eighths).map(Cache::new);
-        Reader { source, pages, dictionaries, digests, sieves: Mutex::new(Sieves::new(eighths(3))) }
+        let [pages, dictionaries, digests, locators] =
+            [eighths(3) / 2, eighths(1), eighths(2), eighths(1) / 2].map(Cache::new);
+        Reader { source, pages, dictionaries, digests, locators, sieves: Mutex::new(Sieves::new(eighths(3))) }
     }
 
     pub fn cached_bytes(&self) -> usize {
-        self.pages.bytes() + self.dictionaries.bytes() + self.digests.bytes() + self.sieves.lock().bytes()
+        let caches = [&self.pages, &self.dictionaries, &self.digests, &self.locators];
+        caches.into_iter().map(Cache::bytes).sum::<usize>() + self.sieves.lock().bytes()
     }
 
     /// A segment's spans by host.
@@ -115,6 +126,14 @@ fn has_any(bitmap: &[u8]) -> bool {
 }
 
 impl RowSet {
+    fn add(&mut self, row: u32) {
+        self.0.get_mut(row as usize / 8).into_iter().for_each(|byte| *byte |= 1 << (row % 8));
+    }
+
+    fn keep(&mut self, bitmap: &[u8]) {
+        self.0.iter_mut().zip(bitmap).for_each(|(byte, kept)| *byte &= kept);
+    }
+
     /// `None` if it has no row of the page.
     pub fn in_page(&self, page: usize) -> Option<Selection<'_>> {
         let places = &self.0[page * ROWS_PER_PAGE / 8..][..ROWS_PER_PAGE / 8];
@@ -169,9 +188,17 @@ impl OpenSegment<'_> {
         self.reader.cached(&self.reader.pages, self.segment.blob, extent, 1, |page| Ok(page.to_vec())).await
     }
 
-    /// They lie side by side, and are read at once.
     pub async fn index_pages(&self) -> Result<Vec<Bytes>, ReadError> {
-        let Some(((_, first), (_, last))) = self.head.index.first().zip(self.head.index.last()) else {
+        self.neighbours(&self.head.index).await
+    }
+
+    pub async fn key_pages(&self) -> Result<Vec<Bytes>, ReadError> {
+        self.neighbours(&self.head.keys).await
+    }
+
+    /// They lie side by side, and are read at once.
+    async fn neighbours<T>(&self, pages: &[(T, Extent)]) -> Result<Vec<Bytes>, ReadError> {
+        let Some(((_, first), (_, last))) = pages.first().zip(pages.last()) else {
             return Ok(Vec::new());
         };
         let all = self.read(&(first.start..last.end)).await?;
@@ -181,13 +208,52 @@ impl OpenSegment<'_> {
                 &(extent.start.wrapping_sub(first.start)..extent.end.wrapping_sub(first.start)),
             )?))
         };
-        self.head.index.iter().map(page).collect()
+        pages.iter().map(page).collect()
+    }
+
+    fn no_rows(&self) -> RowSet {
+        RowSet(vec![0; self.head.rows.len() * ROWS_PER_PAGE / 8])
+    }
+
+    /// The rows that may have one of the keys.
+    pub async fn holding(&self, wanted: &[Fingerprint]) -> Result<RowSet, ReadError> {
+        let (wanted, mut rows) = (keys::prefixes_of(wanted), self.no_rows());
+        for (prefixes, extent) in &self.head.keys {
+            if keys::may_hold(prefixes, &wanted) {
+                keys::find(&self.read(extent).await?, &wanted, |row| rows.add(row))?;
+            }
+        }
+        Ok(rows)
+    }
+
+    /// The rows that may pass. Labels are not indexed, but stand for the instances that have them.
+    pub async fn passing(&self, filter: &Filter) -> Result<RowSet, ReadError> {
+        let mut rows =
+            if filter.keys.is_empty() { self.matching(&[]).await? } else { self.holding(&filter.keys).await? };
+        if has_any(&rows.0) {
+            rows.keep(&self.matching(&filter.conditions(self.segment.hides_lateness())).await?.0);
+        }
+        if has_any(&rows.0) && !filter.labels.is_empty() {
+            let mut terms = Vec::new();
+            for part in &self.head.parts {
+                let dictionary = self.dictionary(part).await?;
+                let names = dictionary.instances_with(&filter.labels, filter.service.as_deref())?;
+                terms.extend(names.into_iter().map(|name| Term::new(Field::Instance, hash_text(name))));
+            }
+            rows.keep(&self.matching(&[sorted(terms).into_iter().map(Term::alone).collect()]).await?.0);
+        }
+        Ok(rows)
+    }
+
+    async fn dictionary(&self, part: &Part) -> Result<Arc<Dictionary>, ReadError> {
+        let (reader, blob) = (self.reader, self.segment.blob);
+        reader.cached(&reader.dictionaries, blob, &part.dictionary, DECODED_BYTES_PER_BYTE, Dictionary::decode).await
     }
 
     /// The rows that meet all conditions. A row meets a condition by having a term in any of its sorted ranges.
     pub async fn matching(&self, conditions: &[Vec<Terms>]) -> Result<RowSet, ReadError> {
         let bytes = self.head.rows.len() * ROWS_PER_PAGE / 8;
-        let mut matching = vec![u8::MAX; bytes];
+        let mut matching = RowSet(vec![u8::MAX; bytes]);
         for ranges in conditions {
             let wanted = |terms: &Terms| {
                 let first = ranges.get(ranges.partition_point(|range| range.end() < terms.start()));
@@ -207,28 +273,21 @@ impl OpenSegment<'_> {
                     })?;
                 }
             }
-            matching.iter_mut().zip(met).for_each(|(byte, met)| *byte &= met);
-            if !has_any(&matching) {
+            matching.keep(&met);
+            if !has_any(&matching.0) {
                 break;
             }
         }
-        Ok(RowSet(matching))
+        Ok(matching)
     }
 
     /// The published traces of these rows, which are in the segment's order.
     /// In one read, so there must be rows, and each [near](are_near) the next.
     pub async fn traces(&self, rows: &[Row]) -> Result<Vec<Trace>, ReadError> {
-        let (blob, part) = (self.segment.blob, self.head.part(rows[0].part)?);
-        let dictionary = self.reader.cached(
-            &self.reader.dictionaries,
-            blob,
-            &part.dictionary,
-            DECODED_BYTES_PER_BYTE,
-            Dictionary::decode,
-        );
+        let part = self.head.part(rows[0].part)?;
         let (start, end) = (u64::from(rows[0].body.start), u64::from(rows[rows.len() - 1].body.end));
         let extent = part.bodies.start + start..part.bodies.start + end;
-        let (dictionary, bodies) = try_join(dictionary, self.read(&extent)).await?;
+        let (dictionary, bodies) = try_join(self.dictionary(part), self.read(&extent)).await?;
         let trace = |row: &Row| {
             let body = slice(&bodies, &(u64::from(row.body.start) - start..u64::from(row.body.end) - start))?;
             let mut trace = dictionary.trace(row.summary.id, row.summary.spans, body)?;

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use reqpath_blobs::BlobId;
 
 use super::reader::{OpenSegment, ReadError, Reader};
+use crate::format::body::Dictionary;
 use crate::format::index::{Field, Term, Terms, for_each_list};
 use crate::format::rows::{Row, Selection};
 use crate::{Filter, Segment, TraceSummary};
@@ -59,7 +60,8 @@ impl Probe {
         // A range of methods begins with its unqualified term, which has a key of its own.
         let keys = |ranges: &Vec<Terms>| ranges.iter().map(|terms| key_of(*terms.start())).collect();
         let marks = Marks::new(filter.duration_ns_min, filter.failed == Some(true), filter.complete == Some(false));
-        Probe { conditions: conditions.iter().filter_map(keys).collect(), marks }
+        let labels = Vec::from_iter(filter.label_conditions());
+        Probe { conditions: conditions.iter().chain(&labels).filter_map(keys).collect(), marks }
     }
 }
 
@@ -98,7 +100,13 @@ impl Sieve {
                 entries.extend(key_of(term.unqualified()).filter(|&wider| wider != key).map(|wider| (wider, marks)));
             })?;
         }
-        Ok(Sieve::new(entries, rows.into_iter().fold(Marks::default(), Marks::union), false))
+        let all = rows.into_iter().fold(Marks::default(), Marks::union);
+        for part in &open.head.parts {
+            let dictionary = Dictionary::decode(&open.read(&part.dictionary).await?)?;
+            let keys = dictionary.labels().filter_map(|(key, value)| key_of(Term::label(key, value)));
+            entries.extend(keys.map(|key| (key, all)));
+        }
+        Ok(Sieve::new(entries, all, false))
     }
 
     fn folded<'a>(sieves: impl Iterator<Item = &'a Sieve> + Clone) -> Self {

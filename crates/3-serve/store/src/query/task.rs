@@ -7,18 +7,21 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::digest::digestible_batches;
-use super::reader::{OpenSegment, ReadError, Reader, are_near};
+use super::reader::{OpenSegment, ReadError, Reader, RowSet, are_near};
 use super::sieve::Probe;
 use crate::format::draft::sorted;
 use crate::format::index::{Field, Term, Terms};
 use crate::format::rows::{Row, Selection};
 use crate::rollup::{Cells, Window};
-use crate::{Bounds, Coverage, Filter, Operation, Partial, Run, SearchCursor, Segment, SegmentTable, TraceSummary};
+use crate::{
+    Bounds, Coverage, Filter, KeyQuery, Operation, Partial, Run, SearchCursor, Segment, SegmentTable, TraceSummary,
+};
 
 /// A trace's effects are listed up to this many.
 pub(super) const EFFECTS_MAX: usize = 1_000;
 /// No further trace joins an answer that has this many spans.
 pub(super) const ANSWER_SPANS_MAX: usize = 500_000;
+const CHECKED_AT_ONCE_MIN: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Task(pub(super) Work);
@@ -52,6 +55,7 @@ pub(super) enum Work {
     Rollup(Window),
     /// With the table's first run that may still lack its digest.
     Operations(u64),
+    Keyed(KeyQuery),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,6 +149,7 @@ impl Task {
     pub fn suits_previous_release(&self) -> bool {
         match &self.0 {
             Work::Search { filter, .. } | Work::Export { filter, .. } => filter.suits_previous_release(),
+            Work::Keyed(_) => false,
             Work::LookUp(_) | Work::Effects { .. } | Work::Holder { .. } | Work::Rollup(_) | Work::Operations(_) => {
                 true
             }
@@ -165,7 +170,7 @@ impl Task {
 
     /// Whether it gives nearly every trace that it reads. Those are ten times smaller before they are decoded.
     pub fn gives_all(&self) -> bool {
-        matches!(&self.0, Work::Export { filter, .. } if filter.conditions(false).is_empty())
+        matches!(&self.0, Work::Export { filter, .. } if filter.conditions(false).is_empty() && !filter.needs_spans())
     }
 
     /// Whether a segment or a page that covers this much can matter.
@@ -184,6 +189,7 @@ impl Task {
             }
             Work::Export { filter, .. } => coverage.start_ns.overlaps(filter.start_ns()),
             Work::Rollup(window) => coverage.start_ns.overlaps(window.start_ns()),
+            Work::Keyed(query) => coverage.start_ns.overlaps(query.start_ns()),
             Work::Operations(_) => true,
         }
     }
@@ -253,6 +259,7 @@ impl Task {
             Work::Effects { .. } => outcome.traces.len() > EFFECTS_MAX || self.spans_left(outcome) == 0,
             Work::Holder { .. } => !outcome.traces.is_empty(),
             Work::Search { limit, .. } => outcome.keep_newest(*limit) > Some(segment.summary.coverage.start_ns.max),
+            Work::Keyed(query) => query.is_settled(&segment.summary.coverage, outcome),
             Work::Export { .. } => self.spans_left(outcome) == 0,
             Work::Rollup(_) | Work::Operations(_) => false,
         }
@@ -266,21 +273,29 @@ impl Task {
     async fn visit(&self, reader: &Reader, segment: &Segment, outcome: &mut Outcome) -> Result<(), ReadError> {
         let open = &reader.open(segment).await?;
         match &self.0 {
-            Work::LookUp(_) => self.fetch(open, &[], outcome, |_| true, |_| true).await,
+            Work::LookUp(_) => self.fetch(open, open.matching(&[]).await?, outcome, |_| true, |_| true).await,
             Work::Effects { spans, .. } => {
                 let is_effect =
                     |trace: &Trace| trace.caused_by.is_some_and(|cause| spans.binary_search(&cause.span).is_ok());
-                self.fetch(open, &[causes(spans)], outcome, |_| true, is_effect).await
+                self.fetch(open, open.matching(&[causes(spans)]).await?, outcome, |_| true, is_effect).await
             }
             Work::Holder { span, instance, .. } => {
                 let terms = vec![Term::new(Field::Instance, instance.stable_hash()).alone()];
                 let holds = |trace: &Trace| trace.spans.iter().any(|placed| placed.span.id == *span);
-                self.fetch(open, &[terms], outcome, |row| self.concerns(&row.summary.coverage()), holds).await
+                self.fetch(
+                    open,
+                    open.matching(&[terms]).await?,
+                    outcome,
+                    |row| self.concerns(&row.summary.coverage()),
+                    holds,
+                )
+                .await
             }
             Work::Export { filter, from, .. } => {
                 let wanted = |row: &Row| (row.sequence, row.summary.id) >= *from && filter.admits(&row.summary);
-                self.fetch(open, &filter.conditions(open.segment.hides_lateness()), outcome, wanted, |_| true).await
+                self.fetch(open, open.passing(filter).await?, outcome, wanted, |it| filter.admits_spans(it)).await
             }
+            Work::Keyed(query) => query.visit(open, outcome).await,
             Work::Search { filter, limit, after } => self.search(open, filter, *limit, *after, outcome).await,
             Work::Rollup(_) | Work::Operations(_) => self.sum(reader, &[*segment], outcome).await,
         }
@@ -318,12 +333,11 @@ impl Task {
     async fn fetch(
         &self,
         open: &OpenSegment<'_>,
-        conditions: &[Vec<Terms>],
+        matching: RowSet,
         outcome: &mut Outcome,
         wants_row: impl Fn(&Row) -> bool,
         wants_trace: impl Fn(&Trace) -> bool,
     ) -> Result<(), ReadError> {
-        let matching = open.matching(conditions).await?;
         for (number, page) in open.head.rows.iter().enumerate() {
             let last = (page.last.0.max(open.segment.first_sequence), page.last.1);
             let exported = matches!(&self.0, Work::Export { from, .. } if last < *from);
@@ -363,7 +377,7 @@ impl Task {
         after: Option<SearchCursor>,
         outcome: &mut Outcome,
     ) -> Result<(), ReadError> {
-        let matching = open.matching(&filter.conditions(open.segment.hides_lateness())).await?;
+        let matching = open.passing(filter).await?;
         let pages = open.head.rows.iter().enumerate().filter(|(_, page)| self.concerns(&page.coverage));
         let pages =
             pages.filter_map(|(number, page)| Some((page.coverage.start_ns.max, number, matching.in_page(number)?)));
@@ -376,16 +390,36 @@ impl Task {
                 break;
             }
             let start_ns = Some(Bounds { min: oldest_ns.map_or(min, |oldest_ns| min.max(oldest_ns)), max });
-            let (before, rows) =
-                (outcome.summaries.len(), self.rows(open, number, Selection { start_ns, ..selection }));
-            let summaries = rows.await?.into_iter().map(|row| row.summary);
-            let wanted =
-                |summary: &TraceSummary| filter.admits(summary) && after.is_none_or(|after| summary.cursor() < after);
-            outcome.summaries.extend(summaries.filter(wanted));
-            if outcome.summaries.len() > before {
+            let mut rows = self.rows(open, number, Selection { start_ns, ..selection }).await?;
+            rows.retain(|row| filter.admits(&row.summary) && after.is_none_or(|after| row.summary.cursor() < after));
+            if filter.needs_spans() {
+                rows = newest_admitted(open, filter, rows, limit).await?;
+            }
+            if !rows.is_empty() {
+                outcome.summaries.extend(rows.into_iter().map(|row| row.summary));
                 oldest_ns = outcome.keep_newest(limit);
             }
         }
         Ok(())
     }
+}
+
+/// Decodes no more traces than it takes to find so many.
+async fn newest_admitted(
+    open: &OpenSegment<'_>,
+    filter: &Filter,
+    mut rows: Vec<Row>,
+    limit: usize,
+) -> Result<Vec<Row>, ReadError> {
+    rows.sort_by_key(|row| row.summary.cursor());
+    let mut admitted = Vec::new();
+    while !rows.is_empty() && admitted.len() < limit {
+        let mut newest = rows.split_off(rows.len().saturating_sub(limit.max(CHECKED_AT_ONCE_MIN)));
+        newest.sort_by_key(|row| (row.part, row.body.start));
+        for near in newest.chunk_by(are_near) {
+            let traces = near.iter().zip(open.traces(near).await?);
+            admitted.extend(traces.filter(|(_, trace)| filter.admits_spans(trace)).map(|(row, _)| row.clone()));
+        }
+    }
+    Ok(admitted)
 }

@@ -2,6 +2,7 @@
 
 mod fixtures;
 mod format;
+mod keys;
 mod queries;
 mod retention;
 mod rollups;

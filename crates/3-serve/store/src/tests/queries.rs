@@ -15,6 +15,16 @@ fn meets(trace: &Trace, filter: &Filter) -> bool {
     filter.from_ns.is_none_or(|from_ns| root.start_ns >= from_ns)
         && filter.until_ns.is_none_or(|until_ns| root.start_ns < until_ns)
         && spans.clone().any(|span| is(&filter.service, span.instance.service()) && is(&filter.method, span.method))
+        && spans.clone().any(|span| {
+            let label = |key: &str| {
+                if key == "host" { Some(span.instance.host().as_str()) } else { span.facts.labels?.get(key) }
+            };
+            is(&filter.service, span.instance.service())
+                && filter.labels.iter().all(|(key, value)| label(key) == Some(value))
+        })
+        && filter.keys.iter().all(|&key| {
+            spans.clone().any(|span| span.facts.message_key == Some(key) || span.facts.ids.iter().any(|id| id == key))
+        })
         && spans.any(|span| is(&filter.instance, span.instance.name()))
         && is(&filter.entry_service, root.span.instance.service())
         && is(&filter.entry_method, root.span.method)
@@ -26,6 +36,9 @@ fn meets(trace: &Trace, filter: &Filter) -> bool {
         && filter.client.is_none_or(|client| client == root.span.peer.ip())
         && filter.complete.is_none_or(|complete| complete == trace.is_complete())
 }
+
+const LABELS: [(&str, &str); 6] =
+    [("version", "1"), ("version", "2"), ("pod", "s1-1"), ("pod", "other"), ("host", "h1"), ("host", "h2")];
 
 fn some_filter(random: &mut SmallRng) -> Filter {
     let mut number = |below: i64| random.random_ratio(1, 6).then(|| random.random_range(0..below));
@@ -45,6 +58,11 @@ fn some_filter(random: &mut SmallRng) -> Filter {
         failure_method: number(3).map(method),
         client: number(40).map(|number| [10, 1, 0, number as u8].into()),
         complete: number(2).map(|complete| complete == 1),
+        keys: Vec::from_iter(number(800).filter(|&number| number < 400).map(|number| traffic::key(number as u64))),
+        labels: [number(12), number(12)]
+            .into_iter()
+            .filter_map(|number| LABELS.get(number? as usize).map(|&(key, value)| (key.into(), value.into())))
+            .collect(),
     }
 }
 

@@ -70,6 +70,7 @@ impl Traffic {
         let end_ns = start_ns + (1 << self.random.random_range(16..30)) + self.random.random_range(0..99_999);
         let mut spans = Vec::new();
         self.grow(&mut spans, None, start_ns, end_ns, 0);
+        tag(&mut spans);
         let mut trace = Self::of_spans(spans, now_ns - self.random.random_range(0..SECOND_NS / 2));
         if self.rarely() {
             trace.spans = breadth_first(&trace.spans);
@@ -155,4 +156,23 @@ fn breadth_first(spans: &[PlacedSpan]) -> Vec<PlacedSpan> {
     order.sort_by_key(|&at| depth(at));
     let place = |old: u32| order.iter().position(|&at| at == old as usize).unwrap() as u32;
     order.iter().map(|&at| PlacedSpan { parent: spans[at].parent.map(place), ..spans[at].clone() }).collect()
+}
+
+/// Neighbours differ only in the bits that an index leaves out.
+pub fn key(number: u64) -> Fingerprint {
+    Fingerprint::of(((number / 2).wrapping_mul(0x9e37_79b9_7f4a_7c15) & !1) | (number % 2))
+}
+
+fn tag(spans: &mut [PlacedSpan]) {
+    let first = spans[0].span.id.0 >> 20;
+    for PlacedSpan { span, .. } in spans {
+        let (number, name) = (span.id.0 >> 20, span.instance.name().as_str());
+        if !first.is_multiple_of(3) && !number.is_multiple_of(4) {
+            span.facts.ids.insert(key(first % 400));
+        }
+        span.facts.message_key = (number % 41 == 0).then(|| key(number % 400));
+        let (version, pod) =
+            (if first.is_multiple_of(9) { "2" } else { "1" }, if name.ends_with('1') { name } else { "other" });
+        span.facts.labels = Labels::new([("version", version), ("pod", pod)]).filter(|_| !name.ends_with('2'));
+    }
 }

@@ -11,6 +11,7 @@ use self::head::{Layout, may_begin_request, sniff, split_request_line, status_of
 use crate::Role;
 use crate::call::Stage;
 use crate::calls::{Calls, Handover};
+use crate::ids::Holds;
 use crate::parser::{Head, Match, Parser, Recognise, Sample, Step};
 use crate::web::{self, Bodies, Framing, grpc};
 
@@ -58,6 +59,10 @@ impl Recognise for Http1 {
 }
 
 type Unit = Result<(u64, Expect), Step>;
+
+fn pairs<'a>(headers: &'a [Header]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+    headers.iter().map(|header| (header.name.as_bytes(), header.value))
+}
 
 impl Http1 {
     fn message(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Unit {
@@ -109,6 +114,9 @@ impl Http1 {
         if web::is_graphql_endpoint(target) {
             self.bodies.expect_graphql(target, calls);
         }
+        // A target that was cut off ends in part of a value.
+        calls.note_ids(calls.open.len() - 1, Holds::Target, if rest.is_empty() { b"" } else { target });
+        calls.note_ids_in_headers(calls.open.len() - 1, pairs(headers));
         calls.search(Role::Client, |scanner| {
             scanner.text(target);
             headers.iter().for_each(|header| scanner.header(header.name.as_bytes(), header.value));
@@ -144,6 +152,9 @@ impl Http1 {
         });
         if let Some(layout) = layout.as_ref().filter(|_| tag == FRAMED) {
             self.framed_response(status, layout.headers, calls);
+        }
+        if let Some(layout) = layout.as_ref().filter(|_| calls.answering().is_some()) {
+            calls.note_ids_in_headers(0, pairs(layout.headers));
         }
         let call = calls.answering();
         if status == 101 {

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use httlib_huffman::DecoderSpeed;
 
-use crate::decimal;
+use crate::ids::{Holds, looks_like_id};
 use crate::web::Framing;
+use crate::{IdRules, decimal};
 
 const STATIC_ENTRIES: usize = 61;
 /// As many as a table of 64 KiB can hold. Entries that the encoder evicted are never asked for again.
@@ -37,6 +38,8 @@ enum Key {
     Caller(u8),
     /// The application's own, which may hold an id.
     Custom,
+    /// One that people search by.
+    Id(Holds),
     Other,
     Unknown,
 }
@@ -64,6 +67,7 @@ pub(super) struct Fields {
     pub nameless_code: Option<u16>,
     of_caller: [Option<Arc<[u8]>>; CALLER_HEADERS.len()],
     pub custom: Vec<Arc<[u8]>>,
+    pub ids: Vec<(Holds, Arc<[u8]>)>,
     /// Some field was in the unknown part of the table.
     pub partial: bool,
 }
@@ -94,8 +98,16 @@ impl Fields {
                 self.partial = true;
                 let code = number().filter(|code| *code <= GRPC_STATUS_MAX).map(|code| code as u16);
                 self.nameless_code = self.nameless_code.or(code);
+                self.ids.extend(value.filter(|value| looks_like_id(value)).map(|value| (Holds::Id, value)));
             }
-            Key::Caller(index) => self.of_caller[usize::from(index)] = value,
+            Key::Caller(index) => {
+                self.ids.extend(value.clone().filter(|_| index >= 2).map(|value| (Holds::Addresses, value)));
+                self.of_caller[usize::from(index)] = value;
+            }
+            Key::Id(holds) => {
+                self.custom.extend(value.clone().filter(|value| holds == Holds::Id && value.len() < CUSTOM_BYTES_MAX));
+                self.ids.extend(value.filter(|value| value.len() < VALUE_BYTES_MAX).map(|value| (holds, value)));
+            }
             Key::Custom => self.custom.extend(value),
             Key::Other => {}
         }
@@ -126,11 +138,11 @@ impl Decoder {
     }
 
     /// Reads as far as it can. A block that is cut off or malformed leaves the table unknown.
-    pub fn decode(&mut self, mut block: &[u8], whole: bool) -> Fields {
+    pub fn decode(&mut self, mut block: &[u8], whole: bool, rules: &IdRules) -> Fields {
         let mut fields = Fields::default();
         let mut sound = true;
         while sound && !block.is_empty() {
-            sound = self.field(&mut block, &mut fields).is_some();
+            sound = self.field(&mut block, &mut fields, rules).is_some();
         }
         if !sound || !whole {
             self.forget();
@@ -139,11 +151,11 @@ impl Decoder {
         fields
     }
 
-    fn field(&mut self, block: &mut &[u8], fields: &mut Fields) -> Option<()> {
+    fn field(&mut self, block: &mut &[u8], fields: &mut Fields, rules: &IdRules) -> Option<()> {
         let entry = match block[0] {
             0x80.. => self.entry(integer(block, 7)?)?,
             0x40.. => {
-                let entry = self.literal(block, 6)?;
+                let entry = self.literal(block, 6, rules)?;
                 self.insert(entry.clone());
                 entry
             }
@@ -151,7 +163,7 @@ impl Decoder {
                 self.entries_max = self.entries_max.max(integer(block, 5)? / ENTRY_OVERHEAD_BYTES).min(ENTRIES_MAX);
                 return Some(());
             }
-            _ => self.literal(block, 4)?,
+            _ => self.literal(block, 4, rules)?,
         };
         fields.add(entry);
         Some(())
@@ -175,6 +187,7 @@ impl Decoder {
             23 => (Key::Caller(0), ""),
             32 => (Key::Caller(1), ""),
             31 => (Key::ContentType, ""),
+            46 => (Key::Id(Holds::Target), ""),
             _ if index <= STATIC_ENTRIES => return Some(Entry { key: Key::Other, value: None }),
             _ => {
                 let known = self.entries.get(index - STATIC_ENTRIES - 1).cloned();
@@ -184,7 +197,7 @@ impl Decoder {
         Some(Entry { key, value: Some(value.as_bytes().into()) })
     }
 
-    fn literal(&self, block: &mut &[u8], prefix_bits: u32) -> Option<Entry> {
+    fn literal(&self, block: &mut &[u8], prefix_bits: u32, rules: &IdRules) -> Option<Entry> {
         let key = match integer(block, prefix_bits)? {
             0 => match &*Text::take(block)?.decode()? {
                 b":method" => Key::Method,
@@ -198,13 +211,14 @@ impl Decoder {
                     Key::Caller(index as u8)
                 }
                 name if name.starts_with(b"grpc-") || name.starts_with(b":") => Key::Other,
-                _ => Key::Custom,
+                name => rules.what_is_in(name).map_or(Key::Custom, Key::Id),
             },
             index => self.entry(index)?.key,
         };
         let text = Text::take(block)?;
         let value = match (key, text.bytes.len()) {
-            (Key::Other, _) | (Key::Unknown, 3..) | (Key::Custom, CUSTOM_BYTES_MAX..) => None,
+            // A nameless value may be a status, or an id of 32 to 55 characters.
+            (Key::Other, _) | (Key::Unknown, 3..20 | 56..) | (Key::Custom, CUSTOM_BYTES_MAX..) => None,
             // Tokens differ most in their signatures.
             (Key::Caller(0 | 1), length) => Some(text.bytes[length.saturating_sub(CUSTOM_BYTES_MAX)..].into()),
             _ => Some(text.decode().map(|value| value[..value.len().min(VALUE_BYTES_MAX)].into())?),

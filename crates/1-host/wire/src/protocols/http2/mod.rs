@@ -9,10 +9,11 @@ use self::frame::{CONTINUATION, DATA, END_HEADERS, END_STREAM, Frame, GOAWAY, HE
 use self::hpack::{Decoder, Fields};
 use crate::call::Stage;
 use crate::calls::Calls;
+use crate::ids::Holds;
 use crate::names::UNKNOWN;
 use crate::parser::{Head, Match, Parser, Recognise, Sample, Step};
 use crate::web::{self, Bodies, Framing, grpc};
-use crate::{Call, Position, Role};
+use crate::{Call, IdRules, Position, Role};
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
@@ -67,7 +68,7 @@ fn sniff(bytes: &[u8]) -> Option<Option<Role>> {
     let frames = || frame::chain(bytes).take(16);
     let mut blocks = frames().filter(|(frame, _)| frame.kind == HEADERS);
     let sender = blocks.find_map(|(frame, bytes)| {
-        let fields = Decoder::default().decode(frame.block(bytes), true);
+        let fields = Decoder::default().decode(frame.block(bytes), true, &IdRules::default());
         fields.method.map(|_| Role::Client).or(fields.status.map(|_| Role::Server))
     });
     (sender.is_some() || frames().any(|(frame, _)| frame.is_ping_or_settings())).then_some(sender)
@@ -120,7 +121,7 @@ impl Http2 {
         let direction = &mut self.directions[role as usize];
         let (part, whole) = (frame.block(head.bytes), head.bytes.len() >= frame.length);
         let (first, at, fields) = if frame.kind != CONTINUATION && frame.has(END_HEADERS) {
-            (frame, head.at, direction.decoder.decode(part, whole))
+            (frame, head.at, direction.decoder.decode(part, whole, &calls.findings.id_rules))
         } else {
             if frame.kind != CONTINUATION {
                 direction.block = Some(Box::new(Block { first: frame, at: head.at, bytes: Vec::new(), whole: true }));
@@ -131,7 +132,7 @@ impl Http2 {
             }
             block.whole &= whole && block.bytes.len() < BLOCK_BYTES_MAX;
             let Some(block) = direction.block.take_if(|_| frame.has(END_HEADERS)) else { return };
-            (block.first, block.at, direction.decoder.decode(&block.bytes, block.whole))
+            (block.first, block.at, direction.decoder.decode(&block.bytes, block.whole, &calls.findings.id_rules))
         };
         match role {
             _ if first.kind == PUSH_PROMISE => {}
@@ -156,6 +157,13 @@ impl Http2 {
             if let Some(path) = fields.path.as_deref().filter(|path| web::is_graphql_endpoint(path)) {
                 self.bodies.expect_graphql(path, calls);
             }
+            let index = calls.open.len() - 1;
+            calls.note_ids(
+                index,
+                Holds::Target,
+                fields.path.as_deref().filter(|_| !fields.path_is_cut()).unwrap_or(b""),
+            );
+            fields.ids.iter().for_each(|(holds, value)| calls.note_ids(index, *holds, value));
             calls.search(Role::Client, |scanner| {
                 // A method's name is no value.
                 scanner.text(fields.path.as_deref().filter(|_| fields.is_grpc != Some(true)).unwrap_or_default());
@@ -171,6 +179,7 @@ impl Http2 {
             calls.findings.losses.stray_responses += u64::from(fields.status.is_some());
             return;
         };
+        fields.ids.iter().for_each(|(holds, value)| calls.note_ids(index, *holds, value));
         let call = &mut calls.open[index];
         call.stage = Stage::Streaming;
         if let Some(status @ 200..) = fields.status.filter(|_| fields.is_grpc.is_some() || !fields.partial) {

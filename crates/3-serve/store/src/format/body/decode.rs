@@ -1,7 +1,8 @@
 use std::sync::OnceLock;
 
 use reqpath_records::{
-    Cause, Endpoint, Facts, FirstFailure, Inference, Instance, PlacedSpan, RunnerUp, Span, SpanId, Trace, TraceId,
+    Cause, Endpoint, Facts, FirstFailure, Inference, Instance, Labels, PlacedSpan, RunnerUp, Span, SpanId, Trace,
+    TraceId,
 };
 
 use super::facts::FactsDictionary;
@@ -26,6 +27,33 @@ impl Dictionary {
         Ok(*known.get_or_init(|| instance))
     }
 
+    /// The names of the instances that have all of these labels, in this service if one is given.
+    pub fn instances_with(&self, labels: &[(String, String)], service: Option<&str>) -> Result<Vec<&str>, Corrupt> {
+        let mut names = Vec::new();
+        for (number, instances) in (0..).zip(&self.instances_by_service) {
+            if service.is_some() && service != Some(self.services.text(number)?) {
+                continue;
+            }
+            for &instance in instances {
+                let (host, name) = (self.hosts.text(instance)?, self.instance_names.text(instance)?);
+                let texts = || self.facts.iter().flat_map(|facts| facts.labels.texts_of(instance));
+                let has = |(key, value): &(String, String)| match key.as_str() {
+                    Labels::HOST => host == value,
+                    _ => texts().flat_map(Labels::stored_pairs).any(|(stored_key, stored)| {
+                        stored_key == key && value == if stored.is_empty() { name } else { stored }
+                    }),
+                };
+                names.extend(labels.iter().all(has).then_some(name));
+            }
+        }
+        Ok(names)
+    }
+
+    /// With repeats. A pod that is named as its instance has no value.
+    pub fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.facts.iter().flat_map(|facts| facts.labels.pairs())
+    }
+
     /// The trace as it was given to the encoder, without its stamp.
     pub fn trace(&self, id: TraceId, spans: u32, body: &[u8]) -> Result<Trace, Corrupt> {
         let mut values = self.codes.unpack(body);
@@ -43,7 +71,7 @@ impl Dictionary {
         let has = |flag| header.flags & flag != 0;
         let confidence = has(Header::HAS_CONFIDENCE).then(|| confidence_of(values.get(OfPart::Doubt as u32)));
         let decoder =
-            Decoder { dictionary: self, values, spans: Vec::with_capacity(spans as usize), operations: Vec::new() };
+            Decoder { dictionary: self, values, spans: Vec::with_capacity(spans as usize), numbers: Vec::new() };
         let spans = decoder.tree(spans as usize, has(Header::REORDERED))?;
         Ok(Trace { id, sealed_ns, confidence, reasons: header.reasons.clone(), caused_by, first_failure, spans })
     }
@@ -54,7 +82,8 @@ struct Decoder<'a> {
     values: Unpacker<'a>,
     /// Depth first.
     spans: Vec<PlacedSpan>,
-    operations: Vec<u32>,
+    /// Each span's operation and instance.
+    numbers: Vec<(u32, u32)>,
 }
 
 impl Decoder<'_> {
@@ -70,7 +99,7 @@ impl Decoder<'_> {
                 let last_ns = self.leave(&frame);
                 let Some((parent, children)) = path.last_mut() else {
                     if let Some(facts) = &self.dictionary.facts {
-                        facts.fill(&mut self.spans, &self.operations, self.values.rest())?;
+                        facts.fill(&mut self.spans, &self.numbers, self.values.rest())?;
                     }
                     return if reordered { reorder(self.spans, &places) } else { Ok(self.spans) };
                 };
@@ -109,7 +138,7 @@ impl Decoder<'_> {
         let inference = shape.has(flag::INFERRED).then(|| self.inference(&frame));
         let (parent, unobserved_beyond) = (parent.map(|parent| parent.at), shape.has(flag::UNOBSERVED_BEYOND));
         self.spans.push(PlacedSpan { span, parent, start_ns, end_ns: None, inference, unobserved_beyond });
-        self.operations.push(shape.operation);
+        self.numbers.push((shape.operation, instance));
         Ok((frame, children))
     }
 

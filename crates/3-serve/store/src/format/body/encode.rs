@@ -192,7 +192,7 @@ impl Encoder {
         let frame = Frame::new(at, shape, instance, placed.start_ns, shift_ns);
         self.endpoints(span, &frame);
         self.numbers(span, &frame);
-        self.facts.iter_mut().for_each(|facts| facts.span(span, shape.operation));
+        self.facts.iter_mut().for_each(|facts| facts.span(span, shape.operation, instance));
         placed.inference.iter().for_each(|inference| self.inference(inference, &frame));
         frame
     }
@@ -268,7 +268,8 @@ impl Encoder {
 
     /// `turns` says for each trace when it was encoded.
     fn finish(self, turns: &[usize]) -> EncodedPart {
-        let (packed, facts) = (self.packer.finish(), self.facts.map(FactsEncoder::finish));
+        let instance_names = self.instances.iter().map(|(instance, _)| instance.name());
+        let (packed, facts) = (self.packer.finish(), self.facts.map(|facts| facts.finish(instance_names)));
         let mut methods = Numbering::default();
         let operation =
             |(operation, service): (&Operation, u32)| (service, methods.number(operation.method), operation.kind);

@@ -1,16 +1,29 @@
-//! The spans' [`Facts`](reqpath_records::Facts). They follow each trace's tree, and their dictionary follows the
-//! part's, where a reader that knows nothing of them does not look.
+//! The spans' [`Facts`]. They follow each trace's tree, and their dictionary follows the part's, where a reader that
+//! knows nothing of them does not look.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{Form, PlacedSpan, Span};
+use reqpath_records::{Facts, Form, Name, PlacedSpan, Span};
 use serde::{Deserialize, Serialize};
 
+use super::labels::{LabelsDictionary, LabelsEncoder};
 use super::occurrences::run;
 use crate::format::packing::{Codes, Menus, Numbering, Packer, menu};
 use crate::format::{Corrupt, read_page, write_page};
 
-/// An operation's choice of a form, or one of its numbers by tag.
-type Context = (u32, Option<u8>);
+/// A hash that is among the last so many of its trace is written as its place there.
+const RECALLED_MAX: usize = 16;
+
+/// What one of an operation's values is. The numbers are tags.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Field {
+    Form,
+    Number(u8),
+    /// For a hash: how far back it was written, or zero if it follows.
+    Recall(u8),
+    Labels,
+}
+
+type Context = (u32, Field);
 
 #[derive(Serialize, Deserialize)]
 struct Page {
@@ -18,6 +31,7 @@ struct Page {
     contexts: Vec<Context>,
     forms: Vec<u8>,
     forms_by_operation: Vec<Vec<u32>>,
+    labels: LabelsDictionary,
 }
 
 #[derive(Default)]
@@ -26,6 +40,9 @@ pub(super) struct FactsEncoder {
     contexts: Numbering<Context>,
     forms: Numbering<Form>,
     forms_by_operation: Menus<u32>,
+    labels: LabelsEncoder,
+    /// Of this trace.
+    hashes: Vec<i64>,
 }
 
 pub(super) struct EncodedFacts {
@@ -35,23 +52,40 @@ pub(super) struct EncodedFacts {
 }
 
 impl FactsEncoder {
-    pub fn span(&mut self, span: &Span, operation: u32) {
-        let (form, numbers) = Form::split(&Span { facts: span.facts.stored(), ..*span });
-        let place = self.forms_by_operation.place(operation, self.forms.number(form));
-        self.packer.put(self.contexts.number((operation, None)), place);
-        numbers.for_each(|(tag, value)| self.packer.put(self.contexts.number((operation, Some(tag as u8))), value));
+    pub fn span(&mut self, span: &Span, operation: u32, instance: u32) {
+        let (form, numbers) = Form::split(&Span { facts: Facts { labels: None, ..span.facts.stored() }, ..*span });
+        let mut put = |field, value: i64| self.packer.put(self.contexts.number((operation, field)), value);
+        put(Field::Form, self.forms_by_operation.place(operation, self.forms.number(form)).into());
+        put(Field::Labels, self.labels.place(instance, span.facts.labels).into());
+        for (tag, value) in numbers {
+            if Form::is_hash(tag) {
+                let back = self.hashes.iter().rev().take(RECALLED_MAX).position(|&earlier| earlier == value);
+                put(Field::Recall(tag as u8), back.map_or(0, |back| back as i64 + 1));
+                if back.is_some() {
+                    continue;
+                }
+                self.hashes.push(value);
+            }
+            put(Field::Number(tag as u8), value);
+        }
     }
 
     pub fn end_trace(&mut self) {
         self.packer.mark();
+        self.hashes.clear();
     }
 
-    pub fn finish(self) -> EncodedFacts {
+    pub fn finish(self, instance_names: impl Iterator<Item = Name>) -> EncodedFacts {
         let (packed, mut forms) = (self.packer.finish(), Writer::default());
         forms.list(&self.forms.list, Form::write);
-        let (contexts, forms_by_operation) = (self.contexts.list, self.forms_by_operation.lists);
-        let page = write_page(&Page { codes: packed.codes, contexts, forms: forms.0, forms_by_operation }, &[]);
-        EncodedFacts { page, bytes: packed.bytes, ends: packed.ends }
+        let page = Page {
+            codes: packed.codes,
+            contexts: self.contexts.list,
+            forms: forms.0,
+            forms_by_operation: self.forms_by_operation.lists,
+            labels: self.labels.finish(instance_names),
+        };
+        EncodedFacts { page: write_page(&page, &[]), bytes: packed.bytes, ends: packed.ends }
     }
 }
 
@@ -63,32 +97,39 @@ impl EncodedFacts {
 
 pub(super) struct FactsDictionary {
     codes: Codes,
-    /// Each context's tag and number.
-    contexts_by_operation: Vec<Vec<(Option<u8>, u32)>>,
+    /// Each context's field and number.
+    contexts_by_operation: Vec<Vec<(Field, u32)>>,
     forms: Vec<Form>,
     forms_by_operation: Vec<Vec<u32>>,
+    pub labels: LabelsDictionary,
 }
 
 impl FactsDictionary {
     pub fn decode(page: &[u8]) -> Result<Self, Corrupt> {
-        let (Page { codes, contexts, forms, forms_by_operation }, _) = read_page(page)?;
+        let (Page { codes, contexts, forms, forms_by_operation, labels }, _) = read_page(page)?;
         let forms = Reader(&forms).list(usize::MAX, "forms", Form::read).map_err(Corrupt::new)?;
         let mut contexts_by_operation = vec![Vec::new(); forms_by_operation.len()];
-        for (number, (operation, tag)) in (0..).zip(contexts) {
-            contexts_by_operation.get_mut(operation as usize).ok_or(Corrupt::BAD_REFERENCE)?.push((tag, number));
+        for (number, (operation, field)) in (0..).zip(contexts) {
+            contexts_by_operation.get_mut(operation as usize).ok_or(Corrupt::BAD_REFERENCE)?.push((field, number));
         }
-        Ok(FactsDictionary { codes, contexts_by_operation, forms, forms_by_operation })
+        Ok(FactsDictionary { codes, contexts_by_operation, forms, forms_by_operation, labels: labels.opened()? })
     }
 
-    /// The spans are depth first, and `operations` has the number of each one's.
-    pub fn fill(&self, spans: &mut [PlacedSpan], operations: &[u32], bytes: &[u8]) -> Result<(), Corrupt> {
-        let mut values = self.codes.unpack(bytes);
-        for (PlacedSpan { span, .. }, &operation) in spans.iter_mut().zip(operations) {
+    /// The spans are depth first, and `numbers` has each one's operation and instance.
+    pub fn fill(&self, spans: &mut [PlacedSpan], numbers: &[(u32, u32)], bytes: &[u8]) -> Result<(), Corrupt> {
+        let (mut values, mut hashes) = (self.codes.unpack(bytes), Vec::new());
+        for (PlacedSpan { span, .. }, &(operation, instance)) in spans.iter_mut().zip(numbers) {
             let contexts = menu(&self.contexts_by_operation, operation);
-            let context = |tag| contexts.iter().find(|it| it.0 == tag).map(|it| it.1).ok_or(Corrupt::BAD_REFERENCE);
-            let form = *values.pick(context(None)?, menu(&self.forms_by_operation, operation))?;
+            let context = |field| contexts.iter().find(|it| it.0 == field).map(|it| it.1).ok_or(Corrupt::BAD_REFERENCE);
+            let form = *values.pick(context(Field::Form)?, menu(&self.forms_by_operation, operation))?;
             let form = self.forms.get(form as usize).ok_or(Corrupt::BAD_REFERENCE)?;
-            span.facts = form.fill(span.id, |tag| Ok(values.get(context(Some(tag as u8))?)))?;
+            let labels = *values.pick(context(Field::Labels)?, self.labels.sets(instance, span.instance.name()))?;
+            let number = |tag| match context(Field::Recall(tag as u8)).map(|recall| values.get(recall) as usize) {
+                Err(_) => Ok(values.get(context(Field::Number(tag as u8))?)),
+                Ok(0) => Ok(*hashes.push_mut(values.get(context(Field::Number(tag as u8))?))),
+                Ok(back) => hashes.get(hashes.len().wrapping_sub(back)).copied().ok_or(Corrupt::BAD_REFERENCE),
+            };
+            span.facts = Facts { labels, ..form.fill(span.id, number)? };
         }
         Ok(())
     }

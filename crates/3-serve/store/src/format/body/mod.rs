@@ -7,6 +7,7 @@
 mod decode;
 mod encode;
 mod facts;
+mod labels;
 mod occurrences;
 
 use std::sync::OnceLock;
