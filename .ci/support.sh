@@ -2,7 +2,7 @@
 set -euo pipefail
 
 scratch=$(mktemp -d)
-trap 'jobs -p | xargs -r kill 2>/dev/null; wait; rm -rf "$scratch"' EXIT
+trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -rf "$scratch"' EXIT
 
 # Tools and earlier releases, which no commit changes. It is safe to delete.
 cache=${XDG_CACHE_HOME:-/var/tmp}/reqpath-ci-$UID

@@ -67,19 +67,19 @@ or **limit**, where two truths leave the same evidence.
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
 | 93 | A request is sure without its optional call | open | |
-| 107 | Under 90% at 500 requests at once | open | |
-| 108 | Late calls pass for background work | open | |
-| 109 | A right event loop is flagged | open | |
+| 107 | Under 90% at 500 requests at once | right with probes; open from timing | `the_loops_of_a_saturated_process_are_right_and_sure`. From timing, [the flow](matcher-flow.md) passes 90% on a loop of 12 and a fan-out to 50, but not on a loop of 40, like calls or slow reactions |
+| 108 | Late calls pass for background work | right with probes; open from timing | `a_call_that_is_seconds_late_goes_to_its_request_from_the_first_on`, where the rule follows work past its response |
+| 109 | A right event loop is flagged | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 110 | The flag misses bad seconds | open | |
-| 111 | Requests adopt background calls | open | |
-| 112 | A job that waits for a lock is adopted | open | |
+| 111 | Requests adopt background calls | right with probes; open from timing | `observed::background_calls_to_a_callee_of_the_requests_are_left_alone` |
+| 112 | A job that waits for a lock is adopted | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 113 | Rare late calls are not linked | open | |
-| 116 | Timers pass for late calls | open | |
+| 116 | Timers pass for late calls | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 117 | An overloaded pool loses links | open | |
-| 118 | Loops on one connection, and polling | open | |
-| N7 | Lone calls of a cold process are sure | open | |
-| N8 | Traces are rated too high | open | |
-| N33 | Requests adopt a queue's jobs | open | |
+| 118 | Loops on one connection, and polling | right with probes; open from timing | `requests_that_poll_for_a_minute_keep_their_calls` |
+| N7 | Lone calls of a cold process are sure | said | They say `parent_not_found`. `no_call_of_a_short_capture_of_a_saturated_process_passes_for_background_work` |
+| N8 | Traces are rated too high | open | The shop's recording is within 5 points with evidence and 7 from timing, but was in the fit. A new, starved one is 22 and 13 off |
+| N33 | Requests adopt a queue's jobs | right | `the_jobs_that_requests_put_in_a_queue_are_not_their_late_calls` |
 
 ## Packets in place of sockets
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use reqpath_records::{Call, Fragment, Kind, Parentless, SECOND_NS, Span, SpanId};
+use reqpath_records::{Fragment, Kind, Parentless, SECOND_NS, Span, SpanId};
 use rustc_hash::FxHashMap;
 
 use crate::engine::{Engine, Round};
@@ -31,13 +31,15 @@ const AUDIT_NS: i64 = 2 * SECOND_NS;
 const CHALLENGE_NS_MAX: i64 = 120 * SECOND_NS;
 /// The lead changes by this share of the calls, beyond so many standard deviations.
 const MARGIN: f32 = 0.002;
-const DEVIATIONS: f32 = 3.0;
-/// Timing overrules a probe's rule if it is surer than this where the two differ.
-const OBSERVED_CONFIDENCE: f32 = 0.85;
+const DEVIATIONS: f32 = 2.0;
+/// Timing overrules a probe's rule if it is surer than this where the two differ, and that outweighs a head start for each call.
+const OBSERVED_CONFIDENCE: f32 = 0.88;
+const AUDITOR_ACCURACY_MIN: f32 = 0.93;
+const OBSERVED_HEAD_START: f32 = 0.006;
 /// By how much a challenger may expect less than the leader does.
 const SHORTFALL_MAX: f32 = 0.12;
-/// Ratings can be this far off where the engines differ. The search knows more patterns, so it gets the benefit of that doubt.
-const HANDICAP: f32 = 0.12;
+/// A search in doubt may still be learning a pattern that the flow lacks. So its doubt counts in its favour, up to this.
+const HANDICAP_MAX: f32 = 0.12;
 /// What a round leaves of the score, as long as that covers this many calls.
 const KEPT: f32 = 0.5;
 const MEMORY_CALLS: f32 = 1000.0;
@@ -55,6 +57,9 @@ struct Score {
     /// The calls that only one has decided.
     pending: FxHashMap<SpanId, Answer>,
     compared: u64,
+    handicap: f32,
+    /// Only the observed calls count.
+    is_audit: bool,
     /// Fading sums: of calls, of the flow's lead in expected right links, and of its square.
     calls: f32,
     lead: f32,
@@ -63,10 +68,6 @@ struct Score {
 
 impl Score {
     fn note(&mut self, fragments: &[Fragment], are_flows: bool) {
-        let confidence = |call: &Call| {
-            let is_on_trial = are_flows && call.span.facts.observed.is_some();
-            call.inference.confidence.min(if is_on_trial { OBSERVED_CONFIDENCE } else { 1.0 })
-        };
         for fragment in fragments {
             let mut compare = |call: &Span, answer: Answer| {
                 let Some(other) = self.pending.remove(&call.id) else {
@@ -74,23 +75,29 @@ impl Score {
                     return 0.0;
                 };
                 (self.compared, self.calls) = (self.compared + 1, self.calls + 1.0);
-                if answer.0 == other.0 {
-                    0.0
-                } else {
-                    answer.1 - other.1 + if are_flows { -HANDICAP } else { HANDICAP }
+                let (flow, search) = if are_flows { (answer, other) } else { (other, answer) };
+                let differ = f32::from(flow.0 != search.0);
+                match call.facts.observed {
+                    // A hot key makes the search sure, and says less than a probe does.
+                    Some(_) if call.shares.is_some() && search.0 == call.shares => OBSERVED_HEAD_START,
+                    Some(_) => OBSERVED_HEAD_START + differ * (flow.1.min(OBSERVED_CONFIDENCE) - search.1),
+                    None if self.is_audit => 0.0,
+                    None => differ * (flow.1 - self.handicap - search.1),
                 }
             };
             // A request's links are right or wrong together, so they count as one draw.
             let lead: f32 = match fragment {
                 Fragment::Request { request, calls, .. } => {
-                    calls.iter().map(|call| compare(&call.span, (Some(request.id), confidence(call)))).sum()
+                    calls.iter().map(|call| compare(&call.span, (Some(request.id), call.inference.confidence))).sum()
                 }
-                Fragment::Detached { call, cause, .. } => compare(&call.span, (Some(*cause), confidence(call))),
+                Fragment::Detached { call, cause, .. } => {
+                    compare(&call.span, (Some(*cause), call.inference.confidence))
+                }
                 // A step that an engine has failed to learn looks just like background work to it.
                 Fragment::Lone { call, why } => compare(call, (None, 0.5 * f32::from(*why == Parentless::Background))),
                 Fragment::Unmatched { .. } => 0.0,
             };
-            (self.lead, self.squares) = (self.lead + if are_flows { lead } else { -lead }, self.squares + lead * lead);
+            (self.lead, self.squares) = (self.lead + lead, self.squares + lead * lead);
         }
     }
 
@@ -178,7 +185,8 @@ impl Contest {
         let is_resting = self.rest_ns.contains(&horizon.watermark_ns);
         let has_fallen = accuracy < self.best_accuracy - FALL_MIN;
         let is_in_doubt = self.observing_flow().map_or(is_in_doubt, |flow| flow.needs_audit() && !horizon.is_hurried());
-        !self.is_fixed && is_in_doubt && (!is_resting || has_fallen)
+        let ignores_probes = self.is_observed && !self.flow_leads;
+        !self.is_fixed && (is_in_doubt || ignores_probes) && (!is_resting || has_fallen)
     }
 
     /// Runs both engines. If the lead changes, the old leader's round is taken back. Returns the challenge if it goes on.
@@ -191,6 +199,8 @@ impl Contest {
         let earlier_fragments = copy.fragments.len();
         self.engine(!flow_led).advance(copy, Round { changes: &changes, ..round });
         self.engine(flow_led).advance(window, round);
+        it.score.handicap = HANDICAP_MAX.min(1.0 - self.search.expected_accuracy());
+        it.score.is_audit = self.flow.as_ref().is_some_and(|flow| flow.is_observed());
         it.score.fade();
         it.score.note(&copy.fragments[earlier_fragments..], !flow_led);
         it.score.note(&window.fragments[before.fragments.len()..], flow_led);
@@ -206,7 +216,10 @@ impl Contest {
         if lead > 0.0 {
             it.ahead_ns = now_ns;
         }
-        let has_had_its_time = now_ns >= it.ahead_ns + self.patience_ns() && it.score.compared >= CHALLENGE_CALLS;
+        // A flow that has begun with a wrong plan keeps it, and a new one may do better.
+        let is_far_behind = !flow_led && lead < -SHORTFALL_MAX * it.score.calls;
+        let has_had_its_time =
+            (is_far_behind || now_ns >= it.ahead_ns + self.patience_ns()) && it.score.compared >= CHALLENGE_CALLS;
         let is_needless =
             !self.flow_leads && lead < 0.0 && it.score.compared >= CALLS_MIN && self.expected_accuracy() > CONTENT_MIN;
         let is_overdue = !(0..CHALLENGE_NS_MAX).contains(&(now_ns - it.began_ns));
@@ -215,7 +228,8 @@ impl Contest {
         }
         if !is_needless {
             self.challenges = DOUBLINGS_MAX.min(self.challenges + 1);
-            let lasted_ns = (now_ns - it.began_ns).clamp(CHALLENGE_NS, CHALLENGE_NS_MAX);
+            let lasted_ns =
+                (now_ns - it.began_ns).clamp(if is_far_behind { 0 } else { CHALLENGE_NS }, CHALLENGE_NS_MAX);
             (self.rest_ns, self.best_accuracy) = (now_ns..now_ns + (lasted_ns << self.challenges), 0.0);
         }
         self.dismiss_challenger();
@@ -226,7 +240,11 @@ impl Contest {
     fn is_challenger_fit(&mut self) -> bool {
         let [leader, challenger] =
             [self.flow_leads, !self.flow_leads].map(|is_flow| self.engine(is_flow).expected_accuracy());
-        let least = if self.is_observed && self.flow_leads { HURRIED_CONTENT_MIN } else { 0.0 };
+        let least = match self.observing_flow() {
+            Some(_) => AUDITOR_ACCURACY_MIN,
+            None if self.is_observed && self.flow_leads => HURRIED_CONTENT_MIN,
+            None => 0.0,
+        };
         challenger > least.max(leader - SHORTFALL_MAX)
     }
 

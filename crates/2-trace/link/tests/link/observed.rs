@@ -19,6 +19,13 @@ pub fn observed(mut process: Process, share: f64) -> Process {
     process
 }
 
+/// For each call: the request that arrived last before it.
+fn newest_requests(process: &Process) -> BTreeMap<SpanId, SpanId> {
+    let of_kind = |kind| process.spans.iter().filter(move |span| span.kind == kind);
+    let arrivals = BTreeMap::from_iter(of_kind(Kind::Server).map(|request| (request.start_ns, request.id)));
+    of_kind(Kind::Client).map(|call| (call.id, *arrivals.range(..=call.start_ns).next_back().unwrap().1)).collect()
+}
+
 fn saturated_loops() -> Process {
     let mut process = Process::new(1);
     process.gap_ms = 30.0;
@@ -65,16 +72,24 @@ fn timing_links_the_calls_that_were_not_observed_and_learns_from_those_that_were
 fn a_rule_that_names_the_wrong_requests_is_overruled_by_timing() {
     let mut process = Process::new(3);
     serve_shop(&mut process, 300.0, 0.0..10.0);
-    let mut arrivals =
-        Vec::from_iter(process.spans.iter().filter(|it| it.kind == Kind::Server).map(|it| (it.start_ns, it.id)));
-    arrivals.sort_unstable();
-    for call in process.spans.iter_mut().filter(|span| span.kind == Kind::Client) {
-        let newest = arrivals[arrivals.partition_point(|it| it.0 <= call.start_ns) - 1];
-        observe(call, Some(newest.1));
-    }
+    let newest = newest_requests(&process);
+    process.spans.iter_mut().for_each(|span| observe(span, newest.get(&span.id).copied()));
     let outcome = process.link();
     assert_at_least(outcome.percent_right_during(5.0..10.0), 95.0);
     assert_at_least(outcome.percent_exact_if_sure_from(2.0), 90.0);
+}
+
+#[test]
+fn a_hot_key_does_not_overrule_a_rule_that_timing_cannot_bear_out() {
+    let mut process = Process::new(7);
+    process.serve("GET /page", 100.0, 0.0..20.0, |handler| {
+        handler.wait(30.0);
+        handler.call("query", 0.3);
+        handler.wait(300.0);
+    });
+    let newest = newest_requests(&process);
+    process.spans.iter_mut().for_each(|span| span.shares = newest.get(&span.id).copied());
+    observed(process, 1.0).link().assert_right_and_sure_from(0.0);
 }
 
 #[test]
