@@ -18,4 +18,26 @@ Assembly cannot help, since the request may be sealed before the call comes.
 Even in a quiet process, a request is not doubted if it has another call of that method, if its method makes that call in 5% of requests or fewer, or if such calls often have no taker.
 
 **Tests.** `a_request_that_pauses_after_its_call_is_not_sure_without_it`, seen to fail without the fix: of its 12 such requests two lose their call, and one was at 0.997.
-`known_issue_a_request_that_pauses_after_its_call_in_a_crowd_...` shows the first case that is left. The seed is in `seeds_that_once_failed_pass_with_true_reasons`.
+The first case that was left is mended [below](#in-crowds). The seed is in `seeds_that_once_failed_pass_with_true_reasons`.
+
+## In crowds
+
+The strict judge then failed two simulated bursts and three scenarios of real nodes on `busy`, with 2 to 276 traces each. We guessed at slices and takeovers, but the linker alone shows it.
+
+**Bursts,** with 150 to 600 requests a second in a process. Each row is 40 seeds of the fault tests' mesh, or 1.4 million requests, unless said.
+
+| Rule | Requests over 0.99 that later lost a call | Rated over 0.9 |
+| --- | --- | --- |
+| As above | 24 calls | 98.66% |
+| No limit on the spans in hand | No change in 6 seeds: the other exceptions hid them | |
+| Open requests and repeated methods count too, with weights | 4 calls | 98.63% |
+| Also calls that a staying request only half believes in. **Taken** | 2 calls of one request, probably the flow engine's, and none in 60 fresh seeds | 98.61% |
+| The same with no weights | None in those 60 | 98.53% |
+
+With half the usual doubt for a class that often has no taker, sure requests beside background calls fell from over 97% to 94.8%. That doubt is now at most 0.05.
+
+**`busy`,** with 500 requests at once. There the victim has taken another's call, so it is not short of one, and a lost call lies in hundreds of requests. `link/src/lost_calls.rs` holds all of a
+crowd's requests at 0.99 while their process loses calls, for every engine. Of 166,000 requests, victims over 0.99 fell from 0, 25 and 29 at efforts of 1, 0.5 and 0.2 to none.
+
+That is blunt. The share rated over 0.99 fell from 82% to 30%, though only 0.03% of those had a wrong link; the share over 0.9 is unchanged. Holding each request until all calls within it are decided
+would be exact, but adds half a second to every busy trace, and does not cover a rival that another linker takes up after a slice or a node's loss. It was not built.

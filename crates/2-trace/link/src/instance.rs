@@ -10,6 +10,7 @@ use crate::engine::{Engine, Round};
 use crate::greedy::Greedy;
 use crate::horizon::Horizon;
 use crate::late_calls::LateCalls;
+use crate::lost_calls::LostCalls;
 use crate::model::Model;
 use crate::orphans::Orphans;
 use crate::tiers::Tiers;
@@ -64,6 +65,7 @@ pub struct InstanceLinker {
     abandoned: Abandoned,
     blind: Blind,
     orphans: Orphans,
+    lost_calls: LostCalls,
     concurrency: f32,
     stuck: Vec<Stuck>,
     overflowed: bool,
@@ -78,7 +80,7 @@ pub struct InstanceLinker {
 impl InstanceLinker {
     pub fn new(instance: Instance, matcher: Matcher, model: Model) -> Self {
         let (window, concurrency, stuck, overflowed, idle_ns, failures, failed_ns) = Default::default();
-        let (late_calls, abandoned, blind, orphans) = Default::default();
+        let (late_calls, abandoned, blind, orphans, lost_calls) = Default::default();
         InstanceLinker {
             instance,
             window,
@@ -88,6 +90,7 @@ impl InstanceLinker {
             abandoned,
             blind,
             orphans,
+            lost_calls,
             concurrency,
             stuck,
             overflowed,
@@ -149,6 +152,7 @@ impl InstanceLinker {
             self.late_calls.follow([finished, open], fragments, tally, horizon.watermark_ns);
             self.abandoned.follow(finished, fragments);
             self.blind.follow([finished, open], fragments, horizon.watermark_ns);
+            self.lost_calls.follow(fragments, horizon.watermark_ns, open_requests);
             let reach_ns = || contest.search.belief.model.shapes.reaction.quantile_ns(0.99) as i64;
             self.orphans.follow(fragments, horizon.watermark_ns, reach_ns, &mut self.window.robbed);
         }

@@ -32,6 +32,7 @@ mod host;
 mod instance;
 mod late_calls;
 mod library;
+mod lost_calls;
 mod model;
 mod orphans;
 mod rating;

@@ -8,7 +8,7 @@ use super::event::Event;
 use super::lattice::Claim;
 use super::search::DEPTH_MAX;
 use crate::horizon::Horizon;
-use crate::unwanted::doubt_requests_around;
+use crate::unwanted::{doubt_requests_around, is_in_doubt};
 use crate::window::{Phase, Slot, Window};
 
 /// An open request's calls are decided when they are this old.
@@ -46,8 +46,11 @@ impl Belief {
         let first = window.fragments.len();
         self.send_off(window);
         let calls = self.board.offers.iter().map(|&(_, call)| call).filter(|&call| !self.board[call].decided);
-        let unwanted = calls.filter(|&call| self.is_unclaimed(call) && !self.is_background_work(call));
-        doubt_requests_around(unwanted.map(|call| (call, self.board[call].class)), &self.model, window, first);
+        let stays = |&(request, _): &(Slot, f32)| !self.board[request].decided;
+        let taken = |call: Slot| self.leaders[call as usize].into_iter().filter(stays).map(|it| it.1).sum();
+        let in_doubt = calls.map(|call| (call, self.board[call].class, taken(call))).filter(|it| is_in_doubt(it.2));
+        let in_doubt = in_doubt.filter(|&(call, ..)| !self.board[call].is_kept && !self.is_background_work(call));
+        doubt_requests_around(in_doubt, &self.model, window, first);
         self.tracks.retain(|track| !track.has_left);
         for track in self
             .tracks

@@ -12,7 +12,7 @@ use crate::belief::TRAILING_NS;
 use crate::health::Health;
 use crate::horizon::Horizon;
 use crate::model::Model;
-use crate::unwanted::doubt_requests_around;
+use crate::unwanted::{doubt_requests_around, is_in_doubt};
 use crate::window::{Phase, Window};
 
 /// A request that expects fewer wrong links than this leaves at once.
@@ -111,11 +111,14 @@ impl Decider<'_> {
     }
 
     /// For the requests that have just left, and the calls from `first` on.
-    pub fn doubt_beside_unwanted(&mut self, first: CallId, first_fragment: usize) {
-        let calls = (first..self.timeline.calls.end()).map(|id| &self.timeline.calls[id]);
-        let unwanted = calls.filter(|call| !call.is_decided && call.price < UNWANTED_PRICE_MAX);
-        let unwanted = unwanted.filter(|call| !self.model.callee(call.class).may_be_background());
-        doubt_requests_around(unwanted.map(|call| (call.slot, call.class)), self.model, self.window, first_fragment);
+    pub fn doubt_beside_unwanted(&mut self, first: CallId, first_fragment: usize, are_leaving: &[bool]) {
+        let (calls, leaders, model) = (&self.timeline.calls, self.leaders, &*self.model);
+        let stays = |&(place, _): &(u32, f32)| place != NONE && !are_leaving[place as usize];
+        let taken = |id| leaders[calls.place(id)].into_iter().filter(stays).map(|it| it.1).sum();
+        let undecided = (first..calls.end()).filter(|&id| !calls[id].is_decided);
+        let in_doubt = undecided.map(|id| (calls[id].slot, calls[id].class, taken(id)));
+        let in_doubt = in_doubt.filter(|it| is_in_doubt(it.2) && !model.callee(it.1).may_be_background());
+        doubt_requests_around(in_doubt, model, self.window, first_fragment);
     }
 
     /// Lets go the calls from `first` on that no request will take. Returns the first that is still undecided.

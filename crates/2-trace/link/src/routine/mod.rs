@@ -242,7 +242,7 @@ impl Routine {
                 teacher.teach(place, track, decider.timeline, decider.model, pace);
             }
         }
-        decider.doubt_beside_unwanted(self.undecided, first_fragment);
+        decider.doubt_beside_unwanted(self.undecided, first_fragment, are_leaving);
         let first = decider.timeline.requests.iter().zip(&*are_leaving).find(|(_, is_leaving)| !**is_leaving);
         let end_ns = if horizon.is_final { NEVER_NS } else { horizon.watermark_ns };
         self.undecided = decider.release_lone_calls(self.undecided, first.map_or(end_ns, |it| it.0.start_ns), horizon);

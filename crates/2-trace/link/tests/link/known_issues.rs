@@ -132,23 +132,3 @@ fn known_issue_the_first_long_requests_that_lose_their_calls_are_not_sure() {
 fn known_issue_bursts_of_requests_with_parallel_calls_are_always_flagged() {
     assert_at_least(100.0 * crate::honesty::flagged_share_in_bursts_with_parallel_calls(), 95.0);
 }
-
-#[test]
-#[should_panic(expected = "a sure request lacks")]
-fn known_issue_a_request_that_pauses_after_its_call_in_a_crowd_is_not_sure_without_it() {
-    let mut process = Process::new(1);
-    process.serve("GET /bill", 100.0, 0.0..30.0, |handler| {
-        handler.wait(30.0);
-        if handler.chance(0.3) {
-            handler.call("stock", 40.0);
-            if handler.chance(0.03) {
-                handler.wait(25.0);
-            }
-        }
-    });
-    let outcome = process.link();
-    let lost = process.truth.iter().filter(|(call, _)| !outcome.links.contains_key(call));
-    let robbed: Vec<_> = lost.filter_map(|(_, request)| *request).collect();
-    let is_sound = |(request, confidence): (&Span, f32)| confidence < 0.9 || !robbed.contains(&request.id);
-    assert!(outcome.requests_from(0.0).all(is_sound), "a sure request lacks its call");
-}

@@ -1,8 +1,10 @@
 //! Rare pauses, after which some inputs wait while their neighbours do not.
 
 use rand::Rng;
+use reqpath_link::{HostLinker, Library, Options};
+use reqpath_records::{Fragment, Parentless, Span};
 
-use crate::process::{EPOCH_NS, Process, assert_at_least, ms};
+use crate::process::{EPOCH_NS, Process, assert_at_least, ms, serve_shop};
 
 /// As when one thread accepts requests, and each response wakes a thread of its own.
 #[test]
@@ -25,4 +27,38 @@ fn a_request_that_waits_while_returns_are_served_keeps_its_calls() {
         .collect();
     let is_of_paused = |call| process.truth[&call].is_some_and(|request| paused.contains(&request));
     assert_at_least(process.link().percent_right(|call| is_of_paused(call.id)), 90.0);
+}
+
+#[test]
+fn a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it() {
+    let mut process = Process::new(1);
+    process.serve("GET /bill", 100.0, 0.0..30.0, |handler| {
+        handler.wait(30.0);
+        if handler.chance(0.3) {
+            handler.call("stock", 40.0);
+            if handler.chance(0.03) {
+                handler.wait(25.0);
+            }
+        }
+    });
+    let outcome = process.link();
+    let lost = process.truth.iter().filter(|(call, _)| !outcome.links.contains_key(call));
+    let robbed: Vec<_> = lost.filter_map(|(_, request)| *request).collect();
+    let is_sound = |(request, confidence): (&Span, f32)| confidence < 0.9 || !robbed.contains(&request.id);
+    assert!(outcome.requests_from(0.0).all(is_sound), "a sure request lacks its call");
+}
+
+#[test]
+fn no_request_of_a_hurried_crowd_is_certain_without_its_call() {
+    let mut process = Process::new(4);
+    serve_shop(&mut process, 2500.0, 0.0..8.0);
+    let mut linker = HostLinker::new(process.spans[0].instance.host(), Options::default());
+    linker.set_effort(0.2);
+    let outcome = process.link_with(linker, &Library::default());
+    let victims = std::collections::BTreeSet::from_iter(outcome.fragments.iter().filter_map(|it| match it {
+        Fragment::Lone { call, why: Parentless::NotFound } => process.truth[&call.id],
+        _ => None,
+    }));
+    let certain = outcome.requests_from(0.0).filter(|it| it.1 > 0.99 && victims.contains(&it.0.id)).count();
+    assert!(victims.len() >= 5 && certain == 0, "{certain} of {} are certain without a call", victims.len());
 }
