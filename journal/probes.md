@@ -50,6 +50,29 @@ A rule on trust now gives way to one that has passed.
 Two other mistakes showed only live. Go 1.26 has a second structure with a `stackguard0`. And a socket was forgotten as its packets closed it, 5 ms before its last events were
 replayed, which cost 2% of responses their thread.
 
+## Node's queues
+
+In a full `http.Agent`, a freed connection sends another request's call, so the last read is wrong for nearly every call: 35% of links, 1 to 2% surely wrong.
+Node numbers every callback as it is scheduled, hooks or not, and keeps the counter, the running number and its trigger in one array. A queued call runs under the number that it
+was given as it was queued. So each event carries all three, and the counter at each read dates any number.
+
+| Change | Case | Links right |
+| --- | --- | --- |
+| Dating by numbers, with a uprobe where timers begin | Express, 50 connections for 500 users | 100%, from 13% without probes |
+| | Koa with undici 7.30, written after the rules | 6%, from 1% |
+| A uprobe where immediates begin, too | The same | 100% |
+
+That undici defers every write by `setImmediate`, so the plain rule saw nothing. A number is not dated while a request is being handled, since its connection's parser has an old one;
+the second uprobe says when that has ended. The array is found from the timer's own address, since a search of the heap would depend on the allocator.
+
+A promise has no number, and a timer's is gone by the time its promise's continuation runs. I found no native function that runs in between. So `await sleep()` is still not followed.
+
+`pg` and undici's `Pool` keep plain queues. There a hand-over looks just like a request's own next call. Responses refuted the rule only after every request in flight had been mixed up: 3.1% of calls
+were wrong, and 12% of sure links. Now hand-overs have their own proof for each port, and three inputs that lack their usual call end it at once. That gave 0.3% wrong, and 74% of links in place of 50%.
+Counting through the queue was weighed and not built: a transaction's next statement and a waiter's first look alike, and one slip shifts all later links.
+
+On Netty and Tokio the last read is right about nine times in ten, and runs of 20 passes kept bringing it back. Credit can now fall below zero.
+
 ## What no observer can tell
 
 | One truth | The other | The same evidence |

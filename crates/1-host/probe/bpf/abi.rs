@@ -23,6 +23,8 @@ pub enum Action {
     Ask,
     /// `parent` has made `task`.
     Spawn,
+    /// An event loop turns to its timers, its deferred callbacks, or to what another thread has finished.
+    Turn,
 }
 
 /// Whose tasks an event names.
@@ -33,6 +35,8 @@ pub enum Runtime {
     Unknown,
     Go,
     Python,
+    /// Its events are not marked, since its rule is that of any event loop.
+    Node,
 }
 
 /// Something that a watched thread did.
@@ -45,7 +49,9 @@ pub struct Event {
     pub task: u64,
     pub parent: u64,
     /// How often the thread's event loop has read a counter, as it does when another thread wakes it.
-    pub wakeups: u64,
+    pub wakeups: u32,
+    /// The last number that Node has given to a callback. `task` is then the running one, and `parent` its trigger.
+    pub tasks_made: u32,
     /// The socket's own, then its peer's. IPv4 is in its IPv6-mapped form.
     pub addresses: [[u8; 16]; 2],
     pub ports: [u16; 2],

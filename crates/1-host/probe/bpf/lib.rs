@@ -10,6 +10,7 @@ mod dns;
 mod go;
 mod kernel;
 mod machine;
+mod node;
 mod payload;
 mod python;
 mod sockets;

@@ -8,6 +8,7 @@ pub const EPOLL_PWAIT2: u32 = 441;
 mod of_target {
     pub const CALL_NUMBER: u64 = 120;
     pub const CALL_ARGUMENTS: [u64; 5] = [112, 104, 96, 56, 72];
+    pub const C_ARGUMENT: u64 = 112;
     pub const RESULT: u64 = 80;
     pub const GO_ARGUMENTS: [u64; 2] = [80, 40];
     pub const GOROUTINE: u64 = 8;
@@ -27,6 +28,7 @@ mod of_target {
 mod of_target {
     pub const CALL_NUMBER: u64 = 280;
     pub const CALL_ARGUMENTS: [u64; 5] = [272, 8, 16, 24, 32];
+    pub const C_ARGUMENT: u64 = 0;
     pub const RESULT: u64 = 0;
     pub const GO_ARGUMENTS: [u64; 2] = [0, 8];
     pub const GOROUTINE: u64 = 224;

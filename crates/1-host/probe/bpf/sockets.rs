@@ -5,7 +5,7 @@ use crate::abi::{Action, Event};
 use crate::kernel::{ktime_get_boot_ns, offset, read};
 use crate::machine::*;
 use crate::watch::{Task, emit};
-use crate::{dns, payload, program, tcp, unix};
+use crate::{dns, node, payload, program, tcp, unix};
 
 /// `MSG_OOB`, `MSG_PEEK` and `MSG_ERRQUEUE` take nothing from the stream.
 const BESIDE_STREAM: u64 = 0x2003;
@@ -106,7 +106,9 @@ program! {
             thread.round = thread.round.wrapping_add(1);
         } else if call == READ && context.argument(1) == COUNTER_BYTES {
             let thread = task.known_thread()?;
-            thread.wakeups = thread.wakeups.wrapping_add((thread.round > 0 && subject(task).is_none()).into());
+            (thread.round > 0 && subject(task).is_none()).then_some(())?;
+            thread.wakeups = thread.wakeups.wrapping_add(1);
+            node::report_turn(task);
         } else if call == CONNECT {
             tcp::report_connect(task);
             task.thread()?.is_held_up = false;

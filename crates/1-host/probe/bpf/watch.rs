@@ -8,7 +8,7 @@ use core::ptr::read_volatile;
 use crate::abi::Field::*;
 use crate::abi::{Action, Event, Layout, Network};
 use crate::kernel::*;
-use crate::{go, machine, map, program, python};
+use crate::{go, machine, map, node, program, python};
 
 map!(NETWORKS: HASH<u32, Network>, 4096);
 map!(LAYOUTS: HASH<u32, Layout>, 4096);
@@ -38,7 +38,9 @@ pub struct Thread {
     /// Its `PyThreadState`, and when that was last sought.
     pub python_state: u64,
     pub sought_ns: i64,
-    pub wakeups: u64,
+    /// Its `async_id_fields`, once its timers have run.
+    pub node_ids: u64,
+    pub wakeups: u32,
     pub pid: u32,
     id: u32,
     pub round: u32,
@@ -133,6 +135,7 @@ impl Task {
             (layout.is_muted == 0 || !matches!(action, Action::Read | Action::Write)).then_some(())?;
             go::name_task(self, layout, event);
             python::name_task(self, thread, layout, event);
+            node::name_task(thread, event);
         }
         Some(())
     }

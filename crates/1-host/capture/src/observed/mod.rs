@@ -46,7 +46,7 @@ impl Observer {
     pub fn handle(&mut self, event: &Event, payload: &[u8]) {
         if event.action == Action::Ask {
             self.queries.handle(event);
-        } else if !matches!(event.action, Action::HandOver | Action::Spawn) {
+        } else if !matches!(event.action, Action::HandOver | Action::Spawn | Action::Turn) {
             self.sockets.handle(event);
             self.signals.handle(event, payload, &self.sockets);
         }

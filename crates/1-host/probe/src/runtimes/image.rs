@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use memmap2::Mmap;
-use object::{Object, ObjectSegment};
+use object::{Object, ObjectSegment, ObjectSymbol};
 use procfs::process::{MMapPath, Process};
 
 pub(super) type Elf<'a> = object::read::elf::ElfFile64<'a>;
@@ -49,6 +49,11 @@ impl Image {
     pub fn mapped(&self, elf: &Elf, address: u64) -> Option<u64> {
         address.checked_sub(elf.segments().next()?.address())?.checked_add(self.start)
     }
+}
+
+/// One that it exports.
+pub(super) fn symbol(elf: &Elf, name: &str) -> Option<u64> {
+    elf.dynamic_symbols().find(|symbol| symbol.is_definition() && symbol.name() == Ok(name)).map(|it| it.address())
 }
 
 pub(super) fn file_offset(elf: &Elf, address: u64) -> Option<u64> {

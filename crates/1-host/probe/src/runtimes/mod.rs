@@ -4,6 +4,7 @@
 
 mod go;
 mod image;
+mod node;
 mod python;
 
 use std::path::PathBuf;
@@ -16,7 +17,8 @@ use crate::abi::{Layout, Runtime};
 /// Gives `None` for a program of another runtime.
 type Inspect = fn(&Process) -> Option<Result<Plan, Error>>;
 
-const RUNTIMES: [(Runtime, Inspect); 2] = [(Runtime::Go, go::inspect), (Runtime::Python, python::inspect)];
+const RUNTIMES: [(Runtime, Inspect); 3] =
+    [(Runtime::Go, go::inspect), (Runtime::Python, python::inspect), (Runtime::Node, node::inspect)];
 
 /// How to follow one process.
 #[derive(Debug)]

@@ -3,12 +3,11 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use object::{Object, ObjectSymbol};
 use procfs::KernelVersion;
 use procfs::process::Process;
 
 use super::Plan;
-use super::image::{Elf, Image, file_offset};
+use super::image::{Elf, Image, file_offset, symbol};
 use crate::Error;
 use crate::abi::Layout;
 
@@ -47,10 +46,6 @@ fn dies_of_return_probes(process: &Process) -> bool {
 fn version(path: &Path) -> Option<&str> {
     let name = path.file_name()?.to_str()?.trim_end_matches(" (deleted)");
     name.trim_start_matches("lib").strip_prefix("python")?.split(".so").next()
-}
-
-fn symbol(elf: &Elf, name: &str) -> Option<u64> {
-    elf.dynamic_symbols().find(|symbol| symbol.is_definition() && symbol.name() == Ok(name)).map(|it| it.address())
 }
 
 fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {

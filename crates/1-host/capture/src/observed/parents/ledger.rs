@@ -64,7 +64,8 @@ impl Ledger {
     /// Tests the rule, if it names any work.
     pub fn respond(&mut self, response: &Message, work: Option<Work>) {
         let fits = work.is_some_and(|work| self.fits(response, work));
-        let Some((request, work)) = self.requests.remove(response.id).zip(work) else { return };
+        let Some(request) = self.requests.remove(response.id) else { return };
+        let Some(work) = work else { return self.proof.record_unnamed(&Work::of_request(response)) };
         // Any rule is right about a request that is answered at once.
         if request.has_called || work.first != response.id {
             self.proof.record([&Work::of_request(response), &work], fits);

@@ -66,7 +66,7 @@ trait Follow {
 fn rules(runtime: Runtime) -> Vec<Box<dyn Follow>> {
     let (threads, last_read) = (Box::<Threads>::default(), Box::<LastRead>::default());
     match runtime {
-        Runtime::Unknown => vec![threads, last_read],
+        Runtime::Unknown | Runtime::Node => vec![threads, last_read],
         Runtime::Go => vec![Box::new(Tasks::new(Rule::Goroutine))],
         Runtime::Python => vec![threads, Box::new(Tasks::new(Rule::Context)), Box::<Ancestry>::default(), last_read],
     }

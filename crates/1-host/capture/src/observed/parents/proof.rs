@@ -6,21 +6,39 @@ use super::ledger::Work;
 use crate::recent::Recent;
 
 /// A rule that errs once in ten passes this many in a row one time in eight, and then fails within a few more.
-const PASSES_MIN: u32 = 20;
+const PASSES_MIN: i32 = 20;
 /// A failure takes back this many passes, so a rule holds only while it errs less than about once in twenty.
-const FAILURE_COST: u32 = 20;
+const FAILURE_COST: i32 = 20;
 /// So four failures in quick succession end any rule, however long it has held.
-const CREDIT_MAX: u32 = PASSES_MIN + 4 * FAILURE_COST - 1;
+const CREDIT_MAX: i32 = PASSES_MIN + 4 * FAILURE_COST - 1;
+/// A rule that errs once in ten sinks this far, and no run of luck brings it back.
+const CREDIT_MIN: i32 = -10 * FAILURE_COST;
 /// For one kind of work, in a process on which the rule holds.
-const OWN_PASSES_MIN: u32 = 2;
+const OWN_PASSES_MIN: i32 = 2;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Credit(i32);
+
+impl Credit {
+    /// It holds until its first failure.
+    pub const TRUST: Credit = Credit(PASSES_MIN);
+
+    pub fn record(&mut self, has_passed: bool) {
+        self.0 = (self.0 + if has_passed { 1 } else { -FAILURE_COST }).clamp(CREDIT_MIN, CREDIT_MAX);
+    }
+
+    pub fn holds(self) -> bool {
+        self >= Credit::TRUST
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Proof {
-    credit: u32,
+    credit: Credit,
     /// What a new kind of work begins with.
-    advance: u32,
+    advance: Credit,
     /// A process may serve one route from its event loop, and hand another to a pool.
-    by_kind: Recent<(Name, bool), u32, 4096>,
+    by_kind: Recent<(Name, bool), Credit, 4096>,
 }
 
 fn kind_of(work: &Work) -> (Name, bool) {
@@ -28,39 +46,40 @@ fn kind_of(work: &Work) -> (Name, bool) {
 }
 
 impl Proof {
-    /// It holds until its first failure. A saturated process may take many seconds to give its first responses.
+    /// A saturated process may take many seconds to give its first responses.
     pub fn on_trust() -> Self {
-        Proof { credit: PASSES_MIN, advance: OWN_PASSES_MIN, ..Proof::default() }
+        Proof { credit: Credit::TRUST, advance: Credit(OWN_PASSES_MIN), ..Proof::default() }
     }
 
-    fn first_credit(&self, (_, is_unclaimed): (Name, bool)) -> u32 {
-        if is_unclaimed { 0 } else { self.advance }
+    fn first_credit(&self, (_, is_unclaimed): (Name, bool)) -> Credit {
+        if is_unclaimed { Credit(0) } else { self.advance }
     }
 
     /// For a response's own work, and the work that the rule gave it to.
     pub fn record(&mut self, works: [&Work; 2], has_passed: bool) {
-        let update = |credit: &mut u32| match has_passed {
-            true => *credit = CREDIT_MAX.min(*credit + 1),
-            false => *credit = credit.saturating_sub(FAILURE_COST),
-        };
-        update(&mut self.credit);
+        self.credit.record(has_passed);
         let [own, given] = works.map(kind_of);
         for kind in [own].into_iter().chain(Some(given).filter(|given| *given != own)) {
             let first = self.first_credit(kind);
-            update(self.by_kind.get_or_insert_with(kind, || first));
+            self.by_kind.get_or_insert_with(kind, || first).record(has_passed);
+        }
+    }
+
+    /// For a response that the rule gave to no work. If that is usual on a route, the few that pass do so by chance.
+    pub fn record_unnamed(&mut self, own: &Work) {
+        if self.advance == Credit(0) {
+            let Credit(credit) = self.by_kind.get_or_insert_with(kind_of(own), Credit::default);
+            *credit = CREDIT_MIN.max(*credit - 1);
         }
     }
 
     pub fn is_earned(&self) -> bool {
-        self.credit > PASSES_MIN
-    }
-
-    fn holds(&self) -> bool {
-        self.credit >= PASSES_MIN
+        self.credit > Credit::TRUST
     }
 
     pub fn holds_for(&self, work: &Work) -> bool {
         let kind = kind_of(work);
-        self.holds() && self.by_kind.get(kind).copied().unwrap_or(self.first_credit(kind)) >= OWN_PASSES_MIN
+        self.credit.holds()
+            && self.by_kind.get(kind).copied().unwrap_or(self.first_credit(kind)) >= Credit(OWN_PASSES_MIN)
     }
 }

@@ -128,6 +128,62 @@ fn a_call_after_a_wakeup_is_not_for_the_last_read() {
 }
 
 #[test]
+fn a_call_that_waited_for_a_connection_is_for_the_input_that_scheduled_its_callback() {
+    let links = Story::of(Runtime::Unknown).repeat(40, |story, a, b| {
+        let schedule = |story: &mut Story| {
+            story.now.tasks_made += 1;
+            u64::from(story.now.tasks_made)
+        };
+        let write = |story: &mut Story, id, trigger| {
+            (story.now.task, story.now.parent) = (schedule(story), trigger);
+            story.write(id).task(0).now.parent = 0;
+        };
+        schedule(story);
+        write(story.round().read(a), a + 1, 0);
+        let first_of_b = schedule(story.read(b));
+        let second_of_a = schedule(story.round().read(a + 1));
+        write(story, b + 1, first_of_b);
+        write(story.round().read(b + 1), a + 2, second_of_a);
+        story.write(b).round().read(a + 2).write(a);
+    });
+    assert_eq!(links, [[11, 10], [12, 10], [21, 20]]);
+}
+
+#[test]
+fn a_full_pool_ends_the_trust_in_its_connections_before_any_response_could() {
+    const REPLY: Act = Act::TakeReplies { are_whole: true };
+    let query = |story: &mut Story, id| _ = story.act_together(Action::Write, Act::Call, 7, &[id]);
+    let mut story = Story::of(Runtime::Unknown);
+    let reused = |story: &mut Story, a, _| {
+        query(story.round().read(a), a + 1);
+        query(story.round().act_together(Action::Read, REPLY, 7, &[a + 1]), a + 2);
+        story.round().act_together(Action::Read, REPLY, 7, &[a + 2]).write(a);
+    };
+    assert_eq!(story.repeat(100, reused), [[11, 10], [12, 10]]);
+    let queued = story.repeat(1, |story, a, b| {
+        query(story.round().read(a), a + 1);
+        story.round().read(b).read(b + 10).read(b + 20);
+        query(story.round().act_together(Action::Read, REPLY, 7, &[a + 1]), b + 1);
+    });
+    assert_eq!(queued, [[11, 10]]);
+    story.now.time_ns += 1000;
+    assert_eq!(story.repeat(30, reused), [[11, 10], [12, 10]]);
+}
+
+#[test]
+fn a_rule_that_errs_once_in_ten_is_not_brought_back_by_a_run_of_luck() {
+    let mut story = Story::of(Runtime::Unknown);
+    for _ in 0..10 {
+        story.repeat(9, interleave);
+        story.repeat(1, |story, a, b| {
+            story.round().read(a).write(b + 1).read(b).write(a + 1).round().read(b + 1).write(b).read(a + 1).write(a);
+        });
+    }
+    assert!(story.repeat(30, interleave).is_empty());
+    assert_eq!(story.repeat(100, interleave), [[11, 10], [21, 20]]);
+}
+
+#[test]
 fn a_thread_that_is_handed_requests_calls_for_the_next_that_it_answers() {
     let links = Story::of(Runtime::Unknown).repeat(20, |story, a, b| {
         story.thread(1).read(a).read(b).thread(3).write(b + 1).thread(2).write(a + 1).write(a).thread(3).write(b);

@@ -18,6 +18,10 @@ const TIMERS_PRIOR: f64 = 0.02;
 /// Timers could explain every batch, so the likelihood of each call that they add to one is kept low.
 const BATCHED_TIMERS_MAX: f64 = 0.15;
 
+/// An input that is quiet less often than this is expected to have an output.
+const QUIET_SHARE_MAX: f64 = 0.1;
+const EXPECTING_OCCASIONS_MIN: f64 = 20.0;
+
 struct Tally<Value>(Vec<(Value, f64)>);
 
 impl<Value: PartialEq> Tally<Value> {
@@ -161,6 +165,13 @@ impl Habits {
                 self.learn(None, channel, rest, step.probability);
             }
         }
+    }
+
+    /// The call that such an input nearly always makes at once.
+    pub fn expected_call(&self, situation: Situation) -> Option<Name> {
+        let habit = self.0.get((Some(situation), Channel::Calls))?;
+        (habit.occasions > EXPECTING_OCCASIONS_MIN && habit.quiet < QUIET_SHARE_MAX * habit.occasions).then_some(())?;
+        habit.names.0.iter().max_by(|one, other| one.1.total_cmp(&other.1)).map(|(name, _)| *name)
     }
 
     fn learn(&mut self, situation: Option<Situation>, channel: Channel, outputs: &[Output], weight: f64) {

@@ -7,7 +7,9 @@
 //! A call whose cause is in doubt begins a chain of its own, which a response may claim.
 
 mod align;
+mod callbacks;
 mod habits;
+mod handovers;
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -17,7 +19,9 @@ use reqpath_probe::{Action, Event};
 use reqpath_records::{Name, Rule, SpanId};
 
 use self::align::Alignment;
+use self::callbacks::{Callbacks, OwnNumbers};
 use self::habits::{Habits, Window};
+use self::handovers::Handovers;
 use super::ledger::{Ledger, Work};
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
@@ -47,6 +51,8 @@ struct Course {
     request: Option<(SpanId, Name)>,
     calls: Cell<u8>,
     unanswered: Cell<u32>,
+    /// The server's port, for the last connection that it took over from its own reply.
+    handover: Cell<Option<u16>>,
 }
 
 /// What an input's effects may depend on.
@@ -64,12 +70,17 @@ struct Situation {
 struct Cause {
     work: Option<Work>,
     course: Option<Rc<Course>>,
+    /// The call that it is the reply to.
+    call: Option<SpanId>,
+    own_numbers: Option<OwnNumbers>,
 }
 
 struct Output {
     /// `None` for a connect, which stands for its socket's first call.
     message: Option<Message>,
     socket: u32,
+    /// The peer's.
+    port: u16,
     time_ns: i64,
 }
 
@@ -91,7 +102,8 @@ struct Batcher {
 #[derive(Default)]
 struct Round {
     number: u32,
-    wakeups: u64,
+    wakeups: u32,
+    callbacks: Callbacks,
     situations: Vec<Situation>,
     causes: Vec<Cause>,
     /// The first input of the last read, and its socket.
@@ -107,6 +119,7 @@ struct Round {
 struct Memory {
     habits: Habits,
     alignment: Alignment,
+    handovers: Handovers,
     /// Those whose replies are still to be read.
     calls: Recent<SpanId, Cause, KEPT>,
     /// By socket.
@@ -146,15 +159,16 @@ impl Follow for LastRead {
         }
         // What another thread has finished for the loop is an input too, of unknown work.
         if std::mem::replace(&mut round.wakeups, event.wakeups) != event.wakeups {
-            round.read(0, Act::Other, &[], memory, ledger);
+            round.read(&Event { socket: 0, ..*event }, Act::Other, &[], memory, ledger);
         }
-        let output = |message| Output { message, socket: event.socket, time_ns: event.time_ns };
+        let output = |message| Output { message, socket: event.socket, port: event.ports[1], time_ns: event.time_ns };
         let outputs = messages.iter().copied().map(Some).map(output);
         match act {
-            _ if event.action == Action::Read => round.read(event.socket, act, messages, memory, ledger),
+            _ if event.action == Action::Read => round.read(event, act, messages, memory, ledger),
+            _ if event.action == Action::Turn => round.callbacks.begin_input(event, Cause::default, false),
             _ if event.action == Action::Connect => round.calls.push(output(None)),
             Act::Respond => round.responses.extend(outputs),
-            Act::Call if !messages.is_empty() => round.write(event.socket, outputs, memory, ledger),
+            Act::Call if !messages.is_empty() => round.write(event, outputs, memory, ledger),
             _ => {}
         }
     }
@@ -165,28 +179,31 @@ impl Follow for LastRead {
 }
 
 impl Round {
-    fn read(&mut self, socket: u32, act: Act, messages: &[Message], memory: &mut Memory, ledger: &mut Ledger) {
+    fn read(&mut self, event: &Event, act: Act, messages: &[Message], memory: &mut Memory, ledger: &mut Ledger) {
         self.settle_read(Next::Read, memory, ledger);
         // A client may also write as soon as it has handled its own socket's replies.
         for flushed in self.flushed.drain(..).filter(|flushed| *flushed != self.last_read.1) {
             self.batchers.iter_mut().filter(|it| it.socket == flushed).for_each(|it| it.batches -= 1);
             self.batchers.retain(|batcher| batcher.batches > 0);
         }
-        self.last_read = (self.causes.len(), socket);
+        self.last_read = (self.causes.len(), event.socket);
         let inputs = messages.iter().map(|message| memory.recall(act, message));
         for (situation, cause) in inputs.chain(messages.is_empty().then(Default::default)) {
             self.situations.push(situation);
             self.causes.push(cause);
         }
+        let only_cause = || if let [only] = &self.causes[self.last_read.0..] { only.clone() } else { Cause::default() };
+        self.callbacks.begin_input(event, only_cause, act == Act::TakeRequests);
     }
 
     fn write(
         &mut self,
-        socket: u32,
+        event: &Event,
         mut calls: impl ExactSizeIterator<Item = Output>,
         memory: &mut Memory,
         ledger: &mut Ledger,
     ) {
+        let socket = event.socket;
         if let Some(cause) = memory.connects.remove(socket) {
             // The others have waited for the connection.
             let causes = std::iter::once(cause).chain(std::iter::repeat_with(Cause::default));
@@ -201,7 +218,10 @@ impl Round {
             self.batchers.insert(0, Batcher { socket, batches: 0, since: 0 });
         }
         let Some(batcher) = self.batchers.iter_mut().find(|batcher| batcher.socket == socket) else {
-            return self.calls.extend(calls);
+            return match self.callbacks.earlier_cause(event) {
+                Some(cause) => calls.for_each(|call| memory.record(&call, cause.clone(), ledger)),
+                None => self.calls.extend(calls),
+            };
         };
         batcher.batches = BATCHES_MAX.min(batcher.batches + u8::from(is_batch));
         let since = std::mem::replace(&mut batcher.since, self.causes.len());
@@ -227,6 +247,14 @@ impl Round {
         if self.causes.is_empty() && self.calls.is_empty() && self.responses.is_empty() {
             return;
         }
+        if let [only] = self.situations[self.last_read.0..]
+            && next != Next::Unknown
+            && self.calls.is_empty()
+            && self.responses.is_empty()
+            && let Some(call) = memory.habits.expected_call(only)
+        {
+            memory.handovers.miss(call);
+        }
         self.settle_responses(next, memory, ledger);
         self.settle_calls(Channel::Calls, self.last_read.0, &self.calls, next, memory, ledger);
         if next != Next::Unknown {
@@ -250,10 +278,14 @@ impl Round {
     ) {
         memory.habits.align(&Self::window(channel, &self.situations[since..], calls, next), &mut memory.alignment);
         for (index, call) in calls.iter().enumerate() {
-            let cause = weighed(&self.causes[since..], memory.alignment.causes[index]);
+            let mut cause = weighed(&self.causes[since..], memory.alignment.causes[index]);
+            // A connection that many share is in no pool.
+            cause.call.take_if(|_| channel != Channel::Calls);
             if next != Next::Unknown {
                 memory.record(call, cause, ledger);
-            } else if let Some((message, work)) = call.message.zip(cause.work) {
+            } else if let Some((message, work)) = call.message.zip(cause.work)
+                && memory.handovers.trust(call, cause.call) != Some(false)
+            {
                 ledger.link(&message, work);
             }
         }
@@ -269,12 +301,17 @@ impl Round {
             let is_for_it = |course: &Rc<Course>| course.request.is_some_and(|(id, _)| id == response.id);
             let own = causes.iter().rposition(|cause| cause.course.as_ref().is_some_and(is_for_it));
             let (input, probability) = own.map_or(likeliest, |input| (input, 1.0));
-            let work = weighed(causes, (input, probability)).work;
+            let Cause { work, course, .. } = weighed(causes, (input, probability));
             if probability > 0.5 {
                 situations[input].has_responded = true;
             }
             if next != Next::Unknown {
                 ledger.respond(response, work);
+                if let Some(course) = course.filter(|course| course.request.is_some())
+                    && let Some(port) = course.handover.get()
+                {
+                    memory.handovers.record(port, is_for_it(&course));
+                }
             } else if let Some(work) = work.filter(|work| ledger.fits(response, *work)) {
                 ledger.link(response, work);
             }
@@ -284,14 +321,15 @@ impl Round {
 
 fn weighed(causes: &[Cause], (input, probability): (usize, f64)) -> Cause {
     let cause = causes.get(input).filter(|_| probability > 0.5).cloned().unwrap_or_default();
-    Cause { work: cause.work.filter(|_| probability >= SURE), ..cause }
+    Cause { work: cause.work.filter(|_| probability >= SURE), own_numbers: None, ..cause }
 }
 
 impl Memory {
     fn recall(&mut self, act: Act, message: &Message) -> (Situation, Cause) {
         let Act::TakeReplies { are_whole } = act else {
             let course = Course { request: Some((message.id, message.method)), ..Course::default() };
-            let cause = Cause { work: Some(Work::of_request(message)), course: Some(course.into()) };
+            let cause =
+                Cause { work: Some(Work::of_request(message)), course: Some(course.into()), ..Cause::default() };
             return (Situation { route: Some(message.method), ..Situation::default() }, cause);
         };
         let cause = if are_whole { self.calls.remove(message.id) } else { self.calls.get(message.id).cloned() };
@@ -307,11 +345,13 @@ impl Memory {
 
     fn record(&mut self, output: &Output, cause: Cause, ledger: &mut Ledger) {
         let Some(call) = &output.message else { return self.connects.insert(output.socket, cause) };
-        let (work, course) =
-            (cause.work.unwrap_or(Work::begun_by(call, output.time_ns)), cause.course.unwrap_or_default());
+        let (trust, course) = (self.handovers.trust(output, cause.call), cause.course.unwrap_or_default());
+        self.handovers.see(output, call, trust.is_some());
+        let work = cause.work.filter(|_| trust != Some(false)).unwrap_or(Work::begun_by(call, output.time_ns));
+        course.handover.update(|earlier| trust.map(|_| output.port).or(earlier));
         course.calls.update(|calls| PROGRESS_MAX.min(calls + 1));
         course.unanswered.update(|calls| calls.saturating_add(1));
         ledger.call(call, work);
-        self.calls.insert(call.id, Cause { work: Some(work), course: Some(course) });
+        self.calls.insert(call.id, Cause { work: Some(work), course: Some(course), call: Some(call.id), ..cause });
     }
 }
