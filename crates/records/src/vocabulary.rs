@@ -126,5 +126,7 @@ vocabulary! {
         /// Python's `contextvars` context.
         Context = 3 "context",
         Goroutine = 4 "goroutine",
+        /// The message that a consumer was working on.
+        Message = 8 "message",
     }
 }

@@ -6,6 +6,7 @@
 mod backlog;
 mod closed;
 mod connection;
+mod consumers;
 mod copies;
 mod cutter;
 mod doubts;

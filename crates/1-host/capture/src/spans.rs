@@ -22,3 +22,8 @@ pub(crate) fn span_of(call: &Call, instance: Instance, end: Kind, [local, peer]:
         ..Span::new(id(call.number, kind), instance, kind, call.method, call.start_ns)
     }
 }
+
+/// Of the call that has a span with this id.
+pub(crate) fn number_of(id: SpanId, first_id: u64) -> u64 {
+    id.0.wrapping_sub(first_id) / 2
+}

@@ -13,6 +13,7 @@ use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX
 use self::events::{CLOCK_ERROR_NS, FORESIGHT_NS};
 use crate::closed::Closed;
 use crate::connection::{Connection, Ends, Harvest, UNSENT_NS_MAX};
+use crate::consumers::Consumers;
 use crate::copies::{Place, Sighting, Sightings};
 use crate::cutter::Cutter;
 use crate::doubts::Doubts;
@@ -22,7 +23,7 @@ use crate::marks::Marks;
 use crate::observed::Observer;
 use crate::packet::{Packet, Segment, Skipped};
 use crate::recent::Recent;
-use crate::spans::span_of;
+use crate::spans::{number_of, span_of};
 use crate::stranded::Stranded;
 use crate::unsent::{ATTEMPTS_MAX, Unsent};
 use crate::{Options, Report};
@@ -61,6 +62,7 @@ pub(crate) struct Tracker<I> {
     sightings: Sightings,
     harvest: Harvest,
     marks: Marks,
+    consumers: Consumers,
     lookups: Lookups,
     warned_servers: HashSet<Endpoint>,
     warnings_max: usize,
@@ -124,6 +126,7 @@ impl<I: Identity> Tracker<I> {
                 missed_since_ns: None,
             },
             marks: Marks::default(),
+            consumers: Consumers::default(),
             lookups: Lookups::new(first_id),
             warned_servers: HashSet::default(),
             warnings_max: WARNED_SERVERS_MAX,
@@ -333,7 +336,8 @@ impl<I: Identity> Tracker<I> {
         self.count_losses(now_ns);
         self.annotate(now_ns + FORESIGHT_NS, &mut open);
         let signal_ns = self.observer.as_ref().and_then(Observer::undecided_since_ns);
-        let report = self.cutter.cut(now_ns, undecided_ns.min(signal_ns.unwrap_or(now_ns)), open);
+        let settled_ns = self.follow_consumers(undecided_ns.min(signal_ns.unwrap_or(now_ns)), &mut open);
+        let report = self.cutter.cut(now_ns, settled_ns, open);
         if let Some(observer) = &mut self.observer {
             report.batch.spans.iter().for_each(|span| observer.forget(span));
         }
@@ -348,7 +352,17 @@ impl<I: Identity> Tracker<I> {
         self.lookups.finish(&mut self.cutter);
         self.count_losses(now_ns + UNSENT_NS_MAX);
         self.annotate(i64::MAX, &mut []);
+        self.follow_consumers(i64::MAX, &mut Vec::new());
         self.cutter.finish(now_ns)
+    }
+
+    /// Gives the time up to which every span has ended or is open.
+    fn follow_consumers(&mut self, settled_ns: i64, open: &mut Vec<Span>) -> i64 {
+        let settled_ns = self.consumers.follow(&mut self.cutter.waiting, open, settled_ns);
+        for id in self.consumers.ended.drain(..) {
+            self.harvest.findings.release_message(number_of(id, self.first_id));
+        }
+        settled_ns
     }
 
     fn count_losses(&mut self, now_ns: i64) {

@@ -26,6 +26,8 @@ pub struct Call {
     pub(crate) outcome: Option<Outcome>,
     pub(crate) statement: Option<Name>,
     pub(crate) message_key: Option<Fingerprint>,
+    /// What a send to Kafka has of its key, until the answer brings the rest.
+    pub(crate) batch_stamp: u64,
     pub(crate) ids: Ids,
     pub req_bytes: u32,
     pub resp_bytes: u32,

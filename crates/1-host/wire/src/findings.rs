@@ -61,6 +61,11 @@ impl Findings {
         self.finished.drain(..)
     }
 
+    /// The consumer of the message with this number has done with it.
+    pub fn release_message(&mut self, number: u64) {
+        self.values.release_message(number);
+    }
+
     /// Stands for whatever an unreadable connection's client asks at this moment.
     pub fn blind_mark(&mut self, seq: u32, time_ns: i64) -> Call {
         let call = self.new_call("unreadable".into(), Position { seq, time_ns });
@@ -110,6 +115,7 @@ impl Findings {
             outcome: None,
             statement: None,
             message_key: None,
+            batch_stamp: 0,
             ids: Ids::default(),
             req_bytes: 0,
             resp_bytes: 0,

@@ -32,6 +32,11 @@ impl Calls<'_> {
     /// `start` is as much of a message of this size as is in view. `route` is a hash of where it was sent.
     pub fn read_message(&mut self, index: usize, route: u64, start: &[u8], bytes: u64) {
         self.search_in(index, Role::Client, |scanner| scanner.body(start));
+        self.key_message(index, route, start, bytes);
+    }
+
+    /// The same, without a search for its values.
+    pub fn key_message(&mut self, index: usize, route: u64, start: &[u8], bytes: u64) {
         let keyed = start.get(..bytes.min(KEYED_BYTES) as usize);
         self.open[index].message_key = self
             .findings

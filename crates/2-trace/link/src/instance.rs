@@ -13,6 +13,7 @@ use crate::late_calls::LateCalls;
 use crate::lost_calls::LostCalls;
 use crate::model::Model;
 use crate::orphans::Orphans;
+use crate::queues::Queues;
 use crate::tiers::Tiers;
 use crate::window::{Changes, Window};
 use crate::{InstanceReport, Library, Matcher};
@@ -66,6 +67,7 @@ pub struct InstanceLinker {
     blind: Blind,
     orphans: Orphans,
     lost_calls: LostCalls,
+    queues: Queues,
     concurrency: f32,
     stuck: Vec<Stuck>,
     overflowed: bool,
@@ -91,6 +93,7 @@ impl InstanceLinker {
             blind,
             orphans,
             lost_calls,
+            queues: Queues::default(),
             concurrency,
             stuck,
             overflowed,
@@ -148,6 +151,9 @@ impl InstanceLinker {
             self.window.tally.forget_doubt();
         }
         if let Decider::Contest(contest) = &self.decider {
+            let Window { fragments, tally, .. } = &mut self.window;
+            self.queues.free_polls(finished, fragments, earlier_fragments);
+            self.queues.follow_sends([finished, open], fragments, earlier_fragments, tally, horizon.watermark_ns);
             let (fragments, tally) = (&mut self.window.fragments[earlier_fragments..], &mut self.window.tally);
             self.late_calls.follow([finished, open], fragments, tally, horizon.watermark_ns);
             self.abandoned.follow(finished, fragments);
@@ -155,6 +161,8 @@ impl InstanceLinker {
             self.lost_calls.follow(fragments, horizon.watermark_ns, open_requests);
             let reach_ns = || contest.search.belief.model.shapes.reaction.quantile_ns(0.99) as i64;
             self.orphans.follow(fragments, horizon.watermark_ns, reach_ns, &mut self.window.robbed);
+            // They follow their messages' ends just as late calls would.
+            self.queues.free_polls(finished, &mut self.window.fragments, earlier_fragments);
         }
         // A request that was open then has lost its earlier calls.
         if let Some(failed_ns) = self.failed_ns.filter(|&failed_ns| failed_ns <= horizon.watermark_ns) {

@@ -35,6 +35,7 @@ mod library;
 mod lost_calls;
 mod model;
 mod orphans;
+mod queues;
 mod rating;
 mod report;
 mod robbed;

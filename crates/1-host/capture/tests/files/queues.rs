@@ -1,4 +1,4 @@
-//! AMQP, Kafka and NATS.
+//! AMQP, Kafka, NATS, and lists and streams in Redis.
 
 use reqpath_capture::Options;
 use reqpath_records::{Exchange, Fingerprint, Kind};
@@ -79,9 +79,9 @@ pub fn kafka(parts: &[&[u8]]) -> Vec<u8> {
     [&(parts.concat().len() as u32).to_be_bytes()[..], &parts.concat()].concat()
 }
 
-/// Of 64 bytes.
+/// Of 64 bytes, with one record.
 fn batch(offset: u64) -> Vec<u8> {
-    [&offset.to_be_bytes()[..], &[0, 0, 0, 52, 0, 0, 0, 0, 2], &[0; 41], b"CANARY"].concat()
+    [&offset.to_be_bytes()[..], &[0, 0, 0, 52, 0, 0, 0, 0, 2], &[0; 43], &[1], b"\x04\0\0"].concat()
 }
 
 /// In version 9, to two partitions.
@@ -98,7 +98,7 @@ pub fn produce(acks: u8) -> Vec<u8> {
 }
 
 #[test]
-fn a_kafka_batch_has_one_key_where_it_is_sent_and_where_it_is_fetched() {
+fn a_kafka_record_has_one_key_where_it_is_sent_and_where_it_is_fetched() {
     let stored = |index, code| [&[0, 0, 0, index, 0, code], &41u64.to_be_bytes()[..], &[0; 16], &[1, 0, 0]].concat();
     let records = [&[0; 30][..], &[0, 0, 0, 0, 0, 95], &batch(41), &batch(42)[..30], &[0, 0, 0]].concat();
     let messages: [(usize, &[u8]); _] = [
@@ -154,4 +154,112 @@ fn a_nats_request_is_open_until_its_reply() {
         &messages,
         &["send news 0 ok", "send jobs 0 ok", "send none 503 failed", "process jobs 0 ok"],
     );
+}
+
+/// One partition's records, as a request of version 2 or a response of version 0 holds them after the partition's head.
+fn records(offset: u64, compression: u8, values: &[&str]) -> Vec<u8> {
+    let record = |(delta, value): (u8, &&str)| {
+        [&[2 * (6 + value.len() as u8), 0, 0, 2 * delta, 1, 2 * value.len() as u8], value.as_bytes(), &[0]].concat()
+    };
+    let mut plain = Vec::from_iter((0..).zip(values).flat_map(record));
+    if compression == 1 {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        std::io::Write::write_all(&mut encoder, &plain).unwrap();
+        plain = encoder.finish().unwrap();
+    }
+    let count = values.len() as u8;
+    let header = [&[0, 0, 0, 0, 2, 0, 0, 0, 0, 0, compression, 0, 0, 0, count - 1][..], &[0; 33], &[count]].concat();
+    kafka(&[&offset.to_be_bytes(), &kafka(&[&header, &plain])])
+}
+
+const ONE_PARTITION: &[u8] = b"\0\0\0\x01\0\x04jobs\0\0\0\x01\0\0\0\0";
+
+#[test]
+fn each_record_of_a_batch_is_a_message_and_a_consumer_that_resumes_within_it_skips_the_first() {
+    for compression in [0, 1] {
+        let batch = |offset| records(offset, compression, &["order 7001", "order 7002", "order 7003"]);
+        let fetch = [ONE_PARTITION, &41u64.to_be_bytes(), &[0, 1, 0, 0]].concat();
+        let messages: [(usize, &[u8]); _] = [
+            (CLIENT, &kafka(&[b"\0\0\0\x02\0\0\0\x01\0\x03app\0\x01\0\0\0\x09", ONE_PARTITION, &batch(0)])),
+            (SERVER, &kafka(&[&[0, 0, 0, 1], ONE_PARTITION, &[0, 0], &40u64.to_be_bytes(), &[0; 12]])),
+            (CLIENT, &kafka(&[b"\0\x01\0\0\0\0\0\x02\0\x03app\xff\xff\xff\xff", &[0; 8], &fetch])),
+            (SERVER, &kafka(&[&[0, 0, 0, 2], ONE_PARTITION, &[0; 10], &batch(40)])),
+        ];
+        let expected = [&["send jobs 0 ok"; 3][..], &["poll 0 ok"], &["process jobs 0 ended"; 2]].concat();
+        assert_calls_however_split(&messages, &expected);
+        let found = played(&messages);
+        let [sent, processed] = [Exchange::Send, Exchange::Process].map(|exchange| keys(&found, exchange));
+        assert!(sent[1..] == processed && sent[0] != sent[1] && sent[1] != sent[2]);
+    }
+}
+
+fn played(messages: &[(usize, &[u8])]) -> Found {
+    let mut recording = Recording::connected();
+    for (from, bytes) in messages {
+        _ = if *from == CLIENT { recording.ask(bytes) } else { recording.answer(bytes) };
+    }
+    recording.read()
+}
+
+#[test]
+fn like_amqp_bodies_are_told_apart_by_their_ids() {
+    let message = |id: &str| {
+        let properties = [b"\xa4\0\x04json\0\0\0\x02ab", &[id.len() as u8][..], id.as_bytes()].concat();
+        let header = frame(2, &[&[0, 60, 0, 0], &2u64.to_be_bytes()[..], &properties].concat());
+        [method(60, 40, b"\0\0\0\x04jobs"), header, frame(3, b"{}")].concat()
+    };
+    let sent = keys(&played(&[(CLIENT, &[message("a"), message("b"), message("a")].concat())]), Exchange::Send);
+    assert!(sent[0] != sent[1] && sent[0] == sent[2]);
+}
+
+fn strings(words: &str) -> String {
+    let each = Vec::from_iter(words.split(' ').map(|word| format!("${}\r\n{word}\r\n", word.len())));
+    format!("*{}\r\n{}", each.len(), each.concat())
+}
+
+#[test]
+fn redis_lists_and_streams_are_queues() {
+    let entry = |id, fields| format!("*2\r\n$3\r\n{id}\r\n{}", strings(fields));
+    let talk = [
+        (strings("RPUSH jobs a b c"), ":3\r\n".into()),
+        (strings("XADD events MINID ~ 0-1 * kind d"), "$3\r\n1-0\r\n".into()),
+        (strings("XADD events 1-1 kind e"), "$3\r\n1-1\r\n".into()),
+        (strings("BLPOP other jobs 0"), strings("jobs a")),
+        (strings("LPOP jobs"), "$1\r\nb\r\n".into()),
+        (strings("LMPOP 1 jobs LEFT"), format!("*2\r\n$4\r\njobs\r\n{}", strings("c"))),
+        (strings("BLPOP jobs 1"), "*-1\r\n".into()),
+        (strings("XREAD STREAMS events 0"), format!("%1\r\n$6\r\nevents\r\n*1\r\n{}", entry("1-0", "kind d"))),
+        (
+            strings("XAUTOCLAIM events group me 0 0"),
+            format!("*3\r\n$3\r\n0-0\r\n*1\r\n{}{}", entry("1-1", "kind e"), strings("0-5 0-6")),
+        ),
+        (strings("LPUSH alice a"), ":1\r\n".into()),
+    ];
+    let messages =
+        Vec::from_iter(talk.iter().flat_map(|(ask, reply)| [(CLIENT, ask.as_bytes()), (SERVER, reply.as_bytes())]));
+    let [job, event] = ["process jobs 0 ended", "process events 0 ended"];
+    let sent = [&["send jobs 0 ok"; 3][..], &["send events 0 ok"; 2]].concat();
+    let popped = ["BLPOP 0 ok", job, "LPOP 0 ok", job, "LMPOP 0 ok", job, "BLPOP 0 ok"];
+    let read = ["XREAD 0 ok", event, "XAUTOCLAIM 0 ok", event, "send {id} 0 ok"];
+    assert_calls_however_split(&messages, &[&sent[..], &popped, &read].concat());
+    let found = played(&messages);
+    let [sent, processed] = [Exchange::Send, Exchange::Process].map(|exchange| keys(&found, exchange));
+    assert_eq!(sent[..5], processed);
+    assert_eq!(std::collections::BTreeSet::from_iter(sent.iter().flatten()).len(), 6);
+}
+
+#[test]
+fn a_topic_that_goes_by_its_id_gets_its_name_from_a_commit() {
+    let ask = |number| kafka(&[b"\0\x01\0\x10\0\0\0", &[number], b"\0\x03app\0"]);
+    let answer = |number: u8| {
+        let records = [&[0; 30][..], &[0, 0, 0, 0, 0, 65], &batch(40 + u64::from(number)), &[0, 0, 0]].concat();
+        kafka(&[&[0, 0, 0, number], &[0; 11], &[2], &[7; 16], &[2], &records])
+    };
+    let head = b"\0\x08\0\x05\0\0\0\x02\0\x03app\0\x01g\0\0\0\x01\0\x01m";
+    let commit = kafka(&[head, ONE_PARTITION, &42u64.to_be_bytes(), &[0, 0]]);
+    let found =
+        played(&[(CLIENT, &ask(1)), (SERVER, &answer(1)), (CLIENT, &commit), (CLIENT, &ask(3)), (SERVER, &answer(3))]);
+    let processed = found.select(|span| span.exchange() == Exchange::Process);
+    assert_eq!(Vec::from_iter(processed.iter().map(|span| span.method.as_str())), ["process", "process jobs"]);
+    assert!(processed.iter().all(|span| span.facts.message_key.is_some()));
 }

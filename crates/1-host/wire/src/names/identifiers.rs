@@ -15,7 +15,7 @@ const SHORT_WORD_BYTES: usize = 2;
 
 const INFRASTRUCTURE: &str = "com net org edu gov arpa addr lan corp svc consul localhost localdomain internal dev prod \
     amazonaws googleapis azure rds elb sqs sns dynamodb postgres postgresql mysql mariadb redis memcached mongo \
-    mongodb kafka rabbitmq amq nats celery pidbox dlq dlx cmd tcp udp grpc txn tbl tmp";
+    mongodb kafka rabbitmq amq nats celery sidekiq resque asynq pidbox dlq dlx cmd tcp udp grpc txn tbl tmp";
 /// What follows these is somebody's name, as after a route's `users`.
 const GROUPS: &str = "tenant org team room workspace";
 
@@ -23,6 +23,8 @@ const GROUPS: &str = "tenant org team room workspace";
 pub(crate) enum Spelling {
     /// Its first part may be any word.
     Resource,
+    /// No part may be, since a key can be a value as a whole.
+    Key,
     /// Its registered domain may be, or else its first label.
     Host,
     /// It is not made while a program runs, as a column's name is not, so each part may be.
@@ -36,6 +38,7 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, out: &mut String
     }
     let free = match spelling {
         Spelling::Resource => 0..1 + text.iter().take_while(|byte| SEPARATORS.contains(byte)).count(),
+        Spelling::Key => 0..0,
         Spelling::Host => own_label(text),
         Spelling::Code => 0..text.len(),
     };

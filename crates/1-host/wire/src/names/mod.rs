@@ -51,6 +51,8 @@ impl Budget {
 pub(crate) enum Subject {
     Table,
     Topic,
+    /// Of a list or a stream in Redis.
+    Key,
     Host,
     GraphqlOperation,
 }
@@ -60,7 +62,7 @@ pub struct Names {
     http: Budget,
     rpcs: Budget,
     /// By [`Subject`].
-    subjects: [Budget; 4],
+    subjects: [Budget; 5],
     statements: Budget,
     /// Names with a subject, by the hash of what they were made from.
     recent: FxHashMap<u64, Name>,
@@ -77,7 +79,7 @@ impl Names {
     /// `patterns`, such as `/users/{name}`, are tried before any template that is learned.
     pub fn new(patterns: &[RoutePattern]) -> Self {
         let (http, rpcs) = (Budget::new(4096), Budget::new(2048));
-        let (subjects, statements) = ([2048, 1024, 1024, 1024].map(Budget::new), Budget::new(2048));
+        let (subjects, statements) = ([2048, 1024, 1024, 1024, 1024].map(Budget::new), Budget::new(2048));
         Names {
             routes: Routes::new(patterns),
             http,
@@ -103,7 +105,7 @@ impl Names {
 
     /// Such as `find shipments`, with the subject's values hidden. A host stands alone.
     pub(crate) fn of(&mut self, operation: &'static str, kind: Subject, subject: &[u8]) -> Name {
-        let key = xxh3_64_with_seed(subject, xxh3_64(operation.as_bytes()));
+        let key = xxh3_64_with_seed(subject, xxh3_64(operation.as_bytes()) ^ kind as u64);
         if let Some(name) = self.recent.get(&key) {
             return *name;
         }
@@ -113,6 +115,7 @@ impl Names {
         }
         let spelling = match kind {
             Subject::Table | Subject::Topic => Spelling::Resource,
+            Subject::Key => Spelling::Key,
             Subject::Host => Spelling::Host,
             Subject::GraphqlOperation => Spelling::Code,
         };

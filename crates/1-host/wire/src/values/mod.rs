@@ -5,6 +5,9 @@
 //! time. A request and those replies are a *family*. A call shares with the one family that holds clearly more of its
 //! values than any other.
 //!
+//! A producer sends a message some time after it was given it, so an ended request *lingers*, for sends alone. A message
+//! that a consumer was given holds its values until its work is known to be over, and then lingers for any call.
+//!
 //! Two kinds of value prove nothing, and are found out as they pass. A *hot* one is in many of a process's requests or
 //! replies, like a constant header. A *stray* one turns up in calls while nobody holds it, like the 10 of `LIMIT 10`.
 //!
@@ -15,7 +18,7 @@ mod scanner;
 
 use std::ops::RangeInclusive;
 
-use reqpath_records::{Instance, Kind, MILLISECOND_NS};
+use reqpath_records::{Exchange, Instance, Kind, MILLISECOND_NS};
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::scanner::Scanner;
@@ -32,6 +35,8 @@ const PROCESSES_MAX: usize = 4096;
 /// A reply of no known request holds its values for twice as long as its process's requests take, within these limits,
 /// from when it came or was last of use.
 const RECENT_MS: RangeInclusive<f32> = 100.0..=2000.0;
+/// Producers wait up to about a tenth of this for a batch to fill.
+const LINGER_MS: u32 = 2000;
 /// How many requests that time is averaged over.
 const AVERAGED_REQUESTS: f32 = 32.0;
 /// A process that has made no calls for this long, or served no requests, is not searched.
@@ -77,6 +82,8 @@ struct Holder {
     family: u32,
     until_ms: u32,
     kind: Kind,
+    is_message: bool,
+    has_ended: bool,
     number: u64,
     owner: Instance,
 }
@@ -102,6 +109,8 @@ struct Bucket([Entry; 2]);
 struct Process {
     /// Until when it counts as making calls, and as serving requests.
     active_until_ms: [u32; 2],
+    /// The same for requests that are no messages.
+    called_until_ms: u32,
     requests: u16,
     recent_ms: f32,
 }
@@ -125,6 +134,8 @@ pub(crate) struct Values {
     buckets: Vec<Bucket>,
     holders: Holders,
     processes: FxHashMap<Instance, Process>,
+    /// The holders of delivered messages, by their calls' numbers.
+    messages: FxHashMap<u64, u32>,
     first_ns: Option<i64>,
     found: Vec<Value>,
     /// For the call with this serial number, whose request may come in several parts.
@@ -147,7 +158,17 @@ fn is_after(a_ms: u32, b_ms: u32) -> bool {
 impl Holders {
     fn add(&mut self, call: &Call, kind: Kind, owner: Instance) -> u32 {
         self.newest = self.newest.checked_add(1).unwrap_or(1);
-        let holder = Holder { serial: self.newest, family: self.newest, until_ms: 0, kind, number: call.number, owner };
+        let (serial, is_message) = (self.newest, call.exchange == Exchange::Process);
+        let holder = Holder {
+            serial,
+            family: serial,
+            until_ms: 0,
+            kind,
+            is_message,
+            has_ended: false,
+            number: call.number,
+            owner,
+        };
         let index = self.newest as usize % HOLDERS;
         if index >= self.ring.len() {
             self.ring.resize(index + 1, Holder { serial: 0, ..holder });
@@ -160,11 +181,22 @@ impl Holders {
         self.ring.get_mut(serial as usize % HOLDERS).filter(|holder| holder.serial == serial && serial != 0)
     }
 
-    /// A holder lives as long as the head of its family. A request is taken out when it ends.
+    /// A holder lives as long as the head of its family. It is given with that head's state.
     fn living(&mut self, serial: u32) -> Option<Holder> {
         let (holder, now_ms) = (*self.get(serial)?, self.now_ms);
         let head = self.get(holder.family)?;
-        (head.kind == Kind::Server || is_after(head.until_ms, now_ms)).then_some(holder)
+        ((head.kind == Kind::Server && !head.has_ended) || is_after(head.until_ms, now_ms)).then_some(Holder {
+            is_message: head.is_message,
+            has_ended: head.has_ended,
+            ..holder
+        })
+    }
+
+    fn end(&mut self, serial: u32) -> Option<Instance> {
+        let until_ms = self.now_ms.wrapping_add(LINGER_MS);
+        let holder = self.get(serial).filter(|holder| !holder.has_ended)?;
+        (holder.has_ended, holder.until_ms) = (true, until_ms);
+        Some(holder.owner)
     }
 
     fn living_of(&mut self, entry: &Entry) -> [Option<Holder>; 3] {
@@ -173,7 +205,7 @@ impl Holders {
 
     fn prolong(&mut self, family: u32, by_ms: u32) {
         let until_ms = self.now_ms.wrapping_add(by_ms);
-        self.get(family).into_iter().for_each(|head| head.until_ms = until_ms);
+        self.get(family).filter(|head| !head.has_ended).into_iter().for_each(|head| head.until_ms = until_ms);
     }
 }
 
@@ -220,13 +252,27 @@ impl Values {
 
     /// The server's side of a call has ended.
     pub fn release(&mut self, call: &Call) {
-        let Some(holder) = self.holders.get(call.searched.holders[Role::Server as usize]) else { return };
-        holder.serial = 0;
-        if let Some((process, end_ns)) = self.processes.get_mut(&holder.owner).zip(call.end_ns) {
+        let serial = call.searched.holders[Role::Server as usize];
+        if call.exchange == Exchange::Process && serial != 0 && self.messages.len() < HOLDERS {
+            self.messages.insert(call.number, serial);
+            return;
+        }
+        let Some(owner) = self.holders.end(serial) else { return };
+        if let Some((process, end_ns)) = self.processes.get_mut(&owner).zip(call.end_ns) {
             let twice_ms = (2 * (end_ns - call.start_ns) / MILLISECOND_NS) as f32;
             process.recent_ms +=
                 (twice_ms.clamp(*RECENT_MS.start(), *RECENT_MS.end()) - process.recent_ms) / AVERAGED_REQUESTS;
         }
+    }
+
+    /// A consumer's work on the message with this number has ended.
+    pub fn release_message(&mut self, number: u64) {
+        self.messages.remove(&number).into_iter().for_each(|serial| _ = self.holders.end(serial));
+    }
+
+    /// Whether it has lately had requests that are no messages.
+    pub fn is_called(&self, owner: Instance) -> bool {
+        self.processes.get(&owner).is_some_and(|process| is_after(process.called_until_ms, self.holders.now_ms))
     }
 
     /// Gives the call's side a holder, if its process both serves and calls.
@@ -237,10 +283,18 @@ impl Values {
         }
         let process = self.processes.entry(owner).or_insert(Process {
             active_until_ms: [now_ms; 2],
+            called_until_ms: now_ms,
             requests: 0,
             recent_ms: *RECENT_MS.end(),
         });
-        process.active_until_ms[role as usize] = now_ms.wrapping_add(ACTIVE_MS);
+        let until_ms = now_ms.wrapping_add(ACTIVE_MS);
+        process.active_until_ms[role as usize] = until_ms;
+        if call.exchange == Exchange::Process {
+            // A consumer may be given a long backlog before it makes its first call.
+            process.active_until_ms = [until_ms; 2];
+        } else if role == Role::Server {
+            process.called_until_ms = until_ms;
+        }
         if !process.active_until_ms.iter().all(|until_ms| is_after(*until_ms, now_ms)) {
             return None;
         }
@@ -267,7 +321,8 @@ impl Values {
             let is_again = entry.holders != [0; 3] && scope.requests.wrapping_sub(entry.ordinal) <= HOT_GAP_REQUESTS;
             entry.heat = if is_again { HEAT_MAX.min(entry.heat + 1) } else { entry.heat / 2 };
             entry.ordinal = scope.requests;
-            match living.iter().position(Option::is_none) {
+            let lingering = || living.iter().position(|other| other.is_some_and(|it| it.has_ended));
+            match living.iter().position(Option::is_none).or_else(lingering) {
                 Some(free) => entry.holders[free] = serial,
                 None => entry.heat = HEAT_MAX,
             }
@@ -285,20 +340,25 @@ impl Values {
             if std::mem::replace(&mut entry.user, serial) == serial || entry.heat >= HOT {
                 continue;
             }
-            let living =
-                self.holders.living_of(entry).map(|holder| holder.filter(|holder| holder.number != call.number));
+            let counts = |holder: &Holder| {
+                holder.number != call.number
+                    && (!holder.has_ended || holder.is_message || call.exchange == Exchange::Send)
+            };
+            let living = self.holders.living_of(entry).map(|holder| holder.filter(counts));
             let forgiven = now_ms.wrapping_sub(entry.strayed_ms) / STRAY_MS;
             let strays = u32::from(entry.strays).saturating_sub(forgiven) as u8;
             if living.iter().all(Option::is_none) {
                 (entry.strays, entry.strayed_ms) = (STRAYS_MAX.min(strays + 1), now_ms);
             }
             for holder in living.into_iter().flatten().filter(|_| strays < STRAY) {
+                // The next message about the same thing outweighs the last.
+                let weight = if holder.has_ended && holder.is_message { value.weight / 2 } else { value.weight };
                 match votes.iter_mut().find(|vote| vote.holder.family == holder.family) {
                     Some(vote) => {
-                        vote.weight += value.weight;
+                        vote.weight += weight;
                         vote.holder = if holder.kind == Kind::Server { holder } else { vote.holder };
                     }
-                    None => votes.push(Vote { holder, weight: value.weight }),
+                    None => votes.push(Vote { holder, weight }),
                 }
             }
         }

@@ -20,6 +20,7 @@ use crate::{Position, Role};
 const PROTOCOL_HEADER: &[u8] = b"AMQP\0\0\x09\x01";
 const CHANNELS_MAX: usize = 4096;
 const CONSUMERS_MAX: usize = 4096;
+const PROPERTIES_BYTES_MAX: u64 = 16 << 10;
 
 const OPEN: u64 = 40;
 const OPEN_OK: u64 = 41;
@@ -103,6 +104,20 @@ fn destination<'a>(arguments: &mut Cursor<'a>) -> Result<(&'a [u8], u64), Step> 
     Ok((if is_built_in { key } else { exchange }, xxh3_64_with_seed(key, xxh3_64(exchange))))
 }
 
+/// Adds the properties that tell like bodies apart to a hash. A broker may add headers and a timestamp, so those are left out.
+fn identify(header: &mut Cursor, hash: &mut u64) -> Result<(), Step> {
+    // Each property up to the message's id: the size of its length, or zero for an octet, and whether it is an id.
+    const PROPERTIES: [(u64, bool); 9] =
+        [(1, false), (1, false), (4, false), (0, false), (0, false), (1, true), (1, false), (1, false), (1, true)];
+    let (flags, mut ids) = (header.number(2)?, *hash);
+    for (_, (length_bytes, is_id)) in (0..).zip(PROPERTIES).filter(|(place, _)| flags & 0x8000 >> place != 0) {
+        let value = if length_bytes == 0 { header.take(1)? } else { header.counted(length_bytes)? };
+        ids = if is_id { xxh3_64_with_seed(value, ids) } else { ids };
+    }
+    *hash = ids;
+    Ok(())
+}
+
 impl Amqp {
     fn frame(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Result<u64, Step> {
         if head.bytes[0] == b'A' && head.wait_for(PROTOCOL_HEADER.len() as u64)? == PROTOCOL_HEADER {
@@ -110,7 +125,8 @@ impl Amqp {
             return Ok(PROTOCOL_HEADER.len() as u64);
         }
         let frame = Frame::read(head.bytes)?;
-        let payload = &head.wait_for(HEADER_BYTES + frame.payload_bytes.min(KEYED_BYTES))?[HEADER_BYTES as usize..];
+        let read_bytes = if frame.kind == CONTENT_HEADER { PROPERTIES_BYTES_MAX } else { KEYED_BYTES };
+        let payload = &head.wait_for(HEADER_BYTES + frame.payload_bytes.min(read_bytes))?[HEADER_BYTES as usize..];
         if self.channels.len() >= CHANNELS_MAX || self.consumers.len() >= CONSUMERS_MAX {
             (self.channels, self.consumers) = Default::default();
         }
@@ -223,12 +239,17 @@ impl Amqp {
         let index = calls.index_of(content.tag)?;
         calls.open[index].add_bytes(Role::Client, frame.length());
         if frame.kind == CONTENT_HEADER {
-            content.bytes = Cursor::new(payload.get(4..)?).number(8).ok()?;
+            let mut header = Cursor::new(payload.get(4..)?);
+            content.bytes = header.number(8).ok()?;
+            _ = identify(&mut header, &mut content.route);
         } else {
             if content.passed_bytes == 0 {
                 calls.read_message(index, content.route, payload, content.bytes);
             }
             content.passed_bytes += frame.payload_bytes;
+        }
+        if content.bytes == 0 {
+            calls.read_message(index, content.route, &[], 0);
         }
         let whole = slot.take_if(|content| content.passed_bytes >= content.bytes)?;
         self.ending[role as usize] =

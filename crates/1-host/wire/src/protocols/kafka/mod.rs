@@ -1,8 +1,9 @@
-//! Kafka's protocol. A request is a call, except that each partition's batch in a produce request is a `send` of its
-//! own. Each batch in a fetch response is a `process`, which has no length, since nothing shows when a consumer is
-//! done with it. A batch has one key at both ends, made from its topic, partition and first offset.
+//! Kafka's protocol. A request is a call, except that each record in a produce request is a `send` of its own, and each
+//! in a fetch response a `process`. A record has one key at both ends, made from its partition, its offset and its batch's timestamp.
 
 mod fields;
+mod records;
+mod topics;
 mod walk;
 
 use std::collections::VecDeque;
@@ -10,7 +11,8 @@ use std::collections::VecDeque;
 use reqpath_records::{Exchange, Outcome, Protocol};
 
 use self::fields::{API_VERSIONS, FETCH, Fields, HEARTBEATS, METADATA, OFFSET_COMMIT, PRODUCE, Request};
-use self::walk::Walk;
+use self::topics::Topics;
+use self::walk::{Positions, Walk};
 use crate::calls::{Calls, Handover};
 use crate::cursor::{Cursor, require};
 use crate::parser::{Head, Match, Parser, Recognise, Sample, Step};
@@ -35,6 +37,7 @@ pub(super) struct Kafka {
     pending: VecDeque<Request>,
     /// By role.
     walks: [Walk; 2],
+    positions: Positions,
 }
 
 /// A request's size with its header's fixed fields, and its client's id.
@@ -87,10 +90,16 @@ impl Kafka {
         let (request, mut is_answered, mut topics) = (fields.request, true, 0);
         if request.key == PRODUCE {
             (is_answered, topics) = produce_start(&mut fields)?;
-        } else if request.key == FETCH && request.version < 15 {
+        } else if request.key == FETCH {
+            head.wait_for(length)?;
             fields.skip_tags()?;
             // A consumer's replica id is -1.
-            calls.handover = (fields.number(4)? < 1 << 31).then_some(Handover::Ignore);
+            calls.handover = (request.version < 15 && fields.number(4)? < 1 << 31).then_some(Handover::Ignore);
+            let cursor = Cursor::new(head.up_to(length).get(fields.offset() as usize..).unwrap_or_default());
+            _ = self.positions.read(&mut Fields { cursor, request });
+        } else if request.key == OFFSET_COMMIT {
+            let cursor = Cursor::new(head.up_to(length).get(fields.offset() as usize..).unwrap_or_default());
+            _ = calls.findings.shared::<Topics>().read_commit(&mut Fields { cursor, request });
         }
         if is_answered {
             require(self.pending.len() < PENDING_MAX)?;
@@ -148,7 +157,7 @@ impl Kafka {
 
     fn unit(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Result<u64, Step> {
         let (mut walk, length) = match (self.walks[role as usize], role) {
-            (walk, _) if !walk.is_over() => walk.step(role, head, calls)?,
+            (walk, _) if !walk.is_over() => walk.step(role, head, &self.positions, calls)?,
             (_, Role::Client) => self.begin_request(head, calls)?,
             (_, Role::Server) => self.begin_response(head, calls)?,
         };
@@ -211,6 +220,6 @@ impl Parser for Kafka {
     }
 
     fn heap_bytes(&self) -> usize {
-        self.pending.capacity() * size_of::<Request>()
+        self.pending.capacity() * size_of::<Request>() + self.positions.heap_bytes()
     }
 }

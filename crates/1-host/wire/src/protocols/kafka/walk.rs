@@ -2,37 +2,51 @@
 
 use reqpath_records::Fingerprint;
 use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::fields::{FETCH, Fields, METADATA, PRODUCE, Request};
+use super::records::{self, Batch};
+use super::topics::Topics;
 use super::{belongs, judge, tag};
-use crate::Role;
 use crate::calls::Calls;
 use crate::cursor::{Cursor, require};
 use crate::names::Subject;
 use crate::parser::{Head, Step};
+use crate::{Position, Role};
 
 const TOPIC_ID_BYTES: u64 = 16;
-const TOPIC_NAME_BYTES_MAX: usize = 249;
-const TOPICS_MAX: usize = 8192;
-/// A batch's offset and length, its leader's epoch, its format, a checksum and its attributes.
-const BATCH_START_BYTES: u64 = 23;
-const BATCH_HEADER_BYTES: usize = 61;
-const COMPRESSION: u64 = 0x07;
-/// The batch marks a transaction's end.
-const CONTROL: u64 = 0x20;
+/// With more sends open on a connection, a batch counts as one.
+const SENDS_MAX: usize = 8192;
+const POSITIONS_MAX: usize = 16_384;
 
-/// Topics' names, by the hash of their name and of their id. Newer requests have only the id, which any connection's
-/// metadata may give.
+/// The offset from which a consumer last asked for each partition, by the hash of its topic and its index.
 #[derive(Default)]
-struct Topics(FxHashMap<u64, Box<[u8]>>);
+pub(super) struct Positions(FxHashMap<(u64, u64), u64>);
 
-impl Topics {
-    fn insert(&mut self, key: u64, name: &[u8]) {
-        if self.0.len() >= TOPICS_MAX {
+impl Positions {
+    /// From a fetch request's fields after its replica's id, as far as they are in view.
+    pub fn read(&mut self, fields: &mut Fields) -> Result<(), Step> {
+        if self.0.len() >= POSITIONS_MAX {
             self.0.clear();
         }
-        self.0.entry(key).or_insert_with(|| name[..name.len().min(TOPIC_NAME_BYTES_MAX)].into());
+        // Its limits, its isolation level and its session.
+        [(0, 8), (3, 4), (4, 1), (7, 8)].into_iter().try_for_each(|(since, bytes)| fields.skip_since(since, bytes))?;
+        for _ in 0..fields.count()? {
+            let id = if fields.request.has_topic_ids() { fields.take(TOPIC_ID_BYTES)? } else { fields.string()? };
+            for _ in 0..fields.count()? {
+                let partition = fields.number(4)?;
+                fields.skip_since(9, 4)?;
+                self.0.insert((xxh3_64(id), partition), fields.number(8)?);
+                [(12, 4), (5, 8), (0, 4)].into_iter().try_for_each(|(since, bytes)| fields.skip_since(since, bytes))?;
+                fields.skip_tags()?;
+            }
+            fields.skip_tags()?;
+        }
+        Ok(())
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<[u64; 3]>()
     }
 }
 
@@ -67,10 +81,16 @@ impl Walk {
         Ok(length)
     }
 
-    pub fn step(mut self, role: Role, head: &Head, calls: &mut Calls) -> Result<(Walk, u64), Step> {
+    pub fn step(
+        mut self,
+        role: Role,
+        head: &Head,
+        positions: &Positions,
+        calls: &mut Calls,
+    ) -> Result<(Walk, u64), Step> {
         let mut fields = Fields { cursor: Cursor::new(head.bytes), request: self.request };
         if self.record_bytes > 0 {
-            let length = self.batch(role, &mut fields, head, calls)?;
+            let length = self.batch(role, head, positions, calls)?;
             return Ok((Walk { record_bytes: self.record_bytes - length, ..self }, length));
         }
         (0..self.unclosed).try_for_each(|_| fields.skip_tags())?;
@@ -109,18 +129,21 @@ impl Walk {
     }
 
     fn topic_name(&self, calls: &mut Calls) -> Box<[u8]> {
-        calls.findings.shared::<Topics>().0.get(&self.topic).cloned().unwrap_or_default()
+        calls.findings.shared::<Topics>().name(self.topic).into()
     }
 
-    fn message_key(&self, topic: &[u8], offset: u64) -> Option<Fingerprint> {
-        let place = xxh3_64_with_seed(topic, self.partition);
-        (!topic.is_empty()).then(|| Fingerprint::of(xxh3_64_with_seed(&offset.to_le_bytes(), place)))
+    /// One end may know the topic only by its id, so the batch's timestamp stands for it.
+    fn message_key(&self, stamp: u64, offset: u64) -> Fingerprint {
+        Fingerprint::of(xxh3_64([stamp, self.partition, offset].map(u64::to_le_bytes).as_flattened()))
+    }
+
+    fn send_tag(&self) -> u64 {
+        tag(self.request, (self.topic as u32 ^ self.partition as u32) | 1 << 31)
     }
 
     fn partition(&mut self, role: Role, fields: &mut Fields, head: &Head, calls: &mut Calls) -> Result<(), Step> {
         self.partition = fields.number(4)?;
-        let request = self.request;
-        let send = tag(request, (self.topic as u32 ^ self.partition as u32) | 1 << 31);
+        let (request, send) = (self.request, self.send_tag());
         if role == Role::Client {
             self.record_bytes = fields.count()?;
             let topic = self.topic_name(calls);
@@ -132,11 +155,9 @@ impl Walk {
                 None => return Ok(()),
             }
             calls.open.back_mut().into_iter().for_each(|call| (call.method, call.tag) = (method, send));
-            calls.add_bytes(role, self.record_bytes);
             return Ok(());
         }
         let code = fields.number(2)? as u16;
-        let mut key = None;
         if request.key == PRODUCE {
             let offset = fields.number(8)?;
             fields.skip_since(2, 8).and_then(|()| fields.skip_since(5, 8))?;
@@ -144,8 +165,13 @@ impl Walk {
                 fields.skip_array(|error| error.take(4).and_then(|_| error.string()))?;
                 fields.string()?;
             }
-            key = self.message_key(&self.topic_name(calls), offset).filter(|_| code == 0);
-        } else if request.key == FETCH {
+            for (index, call) in (0..).zip(calls.open.iter_mut().filter(|call| call.tag == send)) {
+                call.message_key = (code == 0).then(|| self.message_key(call.batch_stamp, offset.wrapping_add(index)));
+                judge(call, code);
+            }
+            return Ok(());
+        }
+        if request.key == FETCH {
             // Three offsets, the aborted transactions and a preferred replica.
             [0, 4, 5].into_iter().try_for_each(|version| fields.skip_since(version, 8))?;
             if request.version >= 4 {
@@ -154,35 +180,55 @@ impl Walk {
             fields.skip_since(11, 4)?;
             self.record_bytes = fields.count()?;
         }
-        if let Some(index) = calls.index_of(if request.key == PRODUCE { send } else { tag(request, 0) }) {
-            calls.open[index].message_key = key;
+        if let Some(index) = calls.index_of(tag(request, 0)) {
             judge(&mut calls.open[index], code);
         }
         Ok(())
     }
 
     /// A fetch may end in the middle of a batch, which the next then brings whole.
-    fn batch(&self, role: Role, fields: &mut Fields, head: &Head, calls: &mut Calls) -> Result<u64, Step> {
-        if self.record_bytes < BATCH_START_BYTES {
+    fn batch(&self, role: Role, head: &Head, positions: &Positions, calls: &mut Calls) -> Result<u64, Step> {
+        if self.record_bytes < records::START_BYTES {
             return Ok(self.record_bytes);
         }
-        let (offset, length) = (fields.number(8)?, 12 + fields.number(4)?);
-        let (format, attributes) = (fields.take(9)?[4], fields.number(2)?);
-        let is_delivered =
-            role == Role::Server && length <= self.record_bytes && (format < 2 || attributes & CONTROL == 0);
-        if is_delivered {
-            let topic = self.topic_name(calls);
-            calls.begin_process(&topic, head.at).message_key = self.message_key(&topic, offset);
-            calls.add_bytes(Role::Client, length);
+        let batch = Batch::read(head.bytes, self.record_bytes)?;
+        if batch.length > self.record_bytes || batch.is_control {
+            return Ok(batch.length.min(self.record_bytes));
         }
-        if (is_delivered || role == Role::Client) && attributes & COMPRESSION == 0 {
-            calls.search(Role::Client, |scanner| {
-                scanner.text(head.up_to(length).get(BATCH_HEADER_BYTES..).unwrap_or_default())
-            });
+        // A broker's agent has no use for what the records hold.
+        let start = if calls.owners[Role::Client as usize].is_some() { head.wait_for(batch.length)? } else { &[] };
+        let (plain, topic) = (batch.unpack(start), self.topic_name(calls));
+        if role == Role::Server && topic.is_empty() {
+            let place = (self.partition, batch.offset.wrapping_add(batch.messages));
+            calls.findings.shared::<Topics>().deliver(self.topic, place);
         }
-        if is_delivered {
-            calls.finish(calls.open.len() - 1);
+        let mut records = records::records(&plain);
+        let send = self.send_tag();
+        let first = calls.open.back().filter(|call| call.tag == send).map(|call| call.for_server);
+        let position = positions.0.get(&(self.topic, self.partition)).copied().unwrap_or(0);
+        let is_crowded = role == Role::Client && calls.open.len() >= SENDS_MAX;
+        for index in 0..if is_crowded { 1 } else { batch.messages } {
+            // Each needs a number of its own, by which its two sides are joined.
+            let (record, at) = (records.next(), Position { seq: head.at.seq.wrapping_add(index as u32), ..head.at });
+            let delta = record.as_ref().map(|it| it.offset_delta).or(batch.is_dense.then_some(index));
+            let offset = delta.map(|delta| batch.offset.wrapping_add(delta));
+            match (role, first) {
+                (Role::Client, None) => break,
+                (Role::Client, Some(_)) if index == 0 => {}
+                (Role::Client, Some(is_confirmed)) => calls.begin_send(&topic, is_confirmed, at).tag = send,
+                // A consumer that resumes within a batch is given all of it, and drops what it has had.
+                (Role::Server, _) if offset.is_some_and(|offset| offset < position) => continue,
+                (Role::Server, _) => {
+                    calls.begin_process(&topic, at).message_key = offset.map(|it| self.message_key(batch.stamp, it));
+                }
+            }
+            calls.open.back_mut().into_iter().for_each(|call| call.batch_stamp = batch.stamp);
+            calls.add_bytes(Role::Client, batch.length / batch.messages);
+            record.into_iter().for_each(|record| calls.search(Role::Client, |scanner| record.scan(scanner)));
+            if role == Role::Server {
+                calls.finish(calls.open.len() - 1);
+            }
         }
-        Ok(length.min(self.record_bytes))
+        Ok(batch.length)
     }
 }

@@ -1,17 +1,22 @@
-//! Redis's protocol, RESP 2 and 3. A call is one command and its reply; only the command's first word names it.
+//! Redis's protocol, RESP 2 and 3. A call is one command and its reply; its first word names it, unless it uses a queue.
 
 mod commands;
+mod queues;
 mod resp;
 
 use reqpath_records::{Exchange, Name, Outcome, Protocol};
 
+use self::queues::Queues;
 use self::resp::{COMMAND_BYTES_MAX, command, content, counted_line, line_at, value, word_at};
 use crate::calls::{Calls, Handover};
 use crate::names::UNKNOWN;
 use crate::parser::{Head, Match, Parser, Place, Recognise, Sample, Step};
+use crate::queues::KEYED_BYTES;
 use crate::{Call, Role};
 
 const REPLY_TYPES: &[u8] = b"+-:$*_#,(!=%~|>";
+/// Of the line that gives a string's size.
+const LINE_BYTES_MAX: u64 = 16;
 /// Redis's own limit.
 const INLINE_BYTES_MAX: usize = 64 << 10;
 
@@ -55,6 +60,7 @@ pub(crate) struct Redis {
     unanswered: bool,
     /// The passing command reads a stream.
     may_block: bool,
+    queues: Queues,
 }
 
 impl Recognise for Redis {
@@ -135,6 +141,7 @@ fn judge(call: &mut Call, reply: &[u8]) {
 
 impl Redis {
     fn begin_command(&mut self, head: &Head, calls: &mut Calls) -> Result<(u64, u64), Step> {
+        self.queues.begin_command(None, calls);
         if head.bytes[0] != b'*' {
             if !self.is_confirmed {
                 return Err(Step::Invalid);
@@ -165,6 +172,7 @@ impl Redis {
             Some(Replies::Off | Replies::SkipNext) => self.unanswered = true,
             _ => self.begin_call(method, words, head, calls),
         }
+        self.queues.begin_command((!self.unanswered).then_some(method), calls);
         Ok(unit)
     }
 
@@ -194,6 +202,11 @@ impl Redis {
 
     fn begin_reply(&mut self, head: &Head, calls: &mut Calls) -> Result<(u64, u64), Step> {
         let unit = value(head)?;
+        // Nothing may change before all is in view that the queues will want.
+        if self.queues.awaits_reply() && head.bytes[0] == b'$' {
+            head.wait_for(unit.0.min(KEYED_BYTES + LINE_BYTES_MAX))?;
+        }
+        self.queues.lose(Role::Server);
         if !self.has_replied && command(head.bytes).is_ok_and(|(_, word, _)| word == b"REPLCONF") {
             calls.take_back(|_| true);
             calls.handover = Some(Handover::Ignore);
@@ -219,6 +232,7 @@ impl Redis {
             judge(call, head.bytes);
             call.tag = if is_of_channel { call.tag - 1 } else { 0 };
             self.results = if call.method.as_str() == "EXEC" { unit.1 } else { 0 };
+            self.queues.begin_reply(calls);
         }
         Ok(unit)
     }
@@ -257,16 +271,22 @@ impl Parser for Redis {
             Role::Client => self.begin_command(head, calls),
             Role::Server => self.begin_reply(head, calls),
         };
+        let unit = unit.and_then(|(length, nested)| match role {
+            Role::Client => Ok((length, nested, remaining > 0 && self.queues.argument(head, calls)?)),
+            Role::Server => Ok((length, nested, self.queues.value(head, nested, calls)?)),
+        });
         unit.map_or_else(
             |step| step,
-            |(length, nested)| {
+            |(length, nested, is_message)| {
                 self.remaining[role as usize] = remaining.saturating_sub(1).saturating_add(nested);
                 match role {
                     Role::Client if self.unanswered => calls.count_unparsed(length),
                     Role::Server if self.pushing => {}
                     _ => {
                         calls.add_bytes(role, length);
-                        calls.search(role, |scanner| scanner.text(content(head.up_to(length))));
+                        if !is_message {
+                            calls.search(role, |scanner| scanner.text(content(head.up_to(length))));
+                        }
                     }
                 }
                 Step::Unit(length)
@@ -283,8 +303,13 @@ impl Parser for Redis {
 
     fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
         self.remaining[role as usize] = 0;
+        self.queues.lose(role);
         if role == Role::Server {
             calls.lose_answers(packet_seen);
         }
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.queues.heap_bytes()
     }
 }

@@ -1,0 +1,117 @@
+use reqpath_records::Facts;
+
+use super::*;
+
+const MS: i64 = MILLISECOND_NS;
+
+/// Times are in milliseconds. A message's id is its number, and a call's is 1,000 more than its place.
+#[derive(Default)]
+struct Script(Vec<Span>);
+
+impl Script {
+    fn add(&mut self, id: u64, kind: Kind, method: &str, [start_ms, end_ms]: [i64; 2]) -> &mut Span {
+        let instance = Instance::new("host".into(), "worker".into(), "worker-1".into());
+        let span = Span::new(SpanId(id), instance, kind, method.into(), start_ms * MS);
+        self.0.push_mut(Span { end_ns: Some(end_ms * MS), ..span })
+    }
+
+    fn deliver(&mut self, number: u64, times_ms: [i64; 2]) {
+        let span = self.add(number, Kind::Server, "process jobs", times_ms);
+        span.facts = Facts { exchange: Some(Exchange::Process), ..Facts::default() };
+        span.resp_bytes = (times_ms[0] < times_ms[1]).into();
+    }
+
+    fn call(&mut self, method: &str, start_ms: i64, names: Option<u64>) {
+        self.add(1000 + self.0.len() as u64, Kind::Client, method, [start_ms, start_ms + 4]).shares = names.map(SpanId);
+    }
+
+    /// `BEGIN`, a statement and `COMMIT`, in 15 ms.
+    fn work(&mut self, start_ms: i64, names: Option<u64>) {
+        self.call("BEGIN", start_ms + 1, None);
+        self.call("UPDATE", start_ms + 6, names);
+        self.call("COMMIT", start_ms + 11, None);
+    }
+
+    /// Cuts as a tracker does, and checks that no span with an end comes behind the watermark.
+    fn play(&self, until_ms: i64) -> Vec<Span> {
+        let (mut consumers, mut waiting, mut done, mut watermark_ns) =
+            (Consumers::default(), Vec::new(), Vec::new(), 0);
+        for now_ns in (250..=until_ms).step_by(250).map(|ms| ms * MS) {
+            waiting.extend(self.0.iter().filter(|span| (now_ns - 250 * MS..now_ns).contains(&span.last_ns())));
+            let is_open = |span: &&Span| span.start_ns < now_ns && span.last_ns() >= now_ns;
+            let mut open = Vec::from_iter(self.0.iter().filter(is_open).map(|span| span.reopened()));
+            let held_ns = consumers.follow(&mut waiting, &mut open, now_ns);
+            assert!(waiting.iter().all(|span| span.end_ns.is_none_or(|end_ns| end_ns >= watermark_ns)));
+            assert!(held_ns >= now_ns - QUIET_NS);
+            watermark_ns = held_ns.max(watermark_ns);
+            done.extend(waiting.extract_if(.., |span| span.last_ns() < watermark_ns));
+        }
+        done.sort_by_key(|span| span.id);
+        done
+    }
+}
+
+fn parents(spans: &[Span]) -> Vec<u64> {
+    spans.iter().filter(|span| span.kind == Kind::Client).map(|call| call.facts.observed.map_or(0, |id| id.0)).collect()
+}
+
+fn ends_ms(spans: &[Span]) -> Vec<Option<i64>> {
+    spans.iter().filter(|span| is_message(span)).map(|span| Some(span.end_ns? / MS)).collect()
+}
+
+#[test]
+fn a_backlog_is_taken_in_order_with_or_without_shared_values() {
+    for has_values in [true, false] {
+        let mut script = Script::default();
+        let starts_ms = Vec::from_iter((1..=4).map(|turn| 100 * turn).chain((0..60).map(|turn| 500 + 15 * turn)));
+        for (number, &start_ms) in (1..).zip(&starts_ms) {
+            script.deliver(number, [start_ms.min(500); 2]);
+            script.work(start_ms, has_values.then_some(number));
+        }
+        let spans = script.play(3000);
+        assert_eq!(parents(&spans), Vec::from_iter((1..=64).flat_map(|number| [number; 3])));
+        assert_eq!(ends_ms(&spans), Vec::from_iter(starts_ms.iter().map(|start_ms| Some(start_ms + 15))));
+        assert_eq!(spans[63].facts.start_lag_us.map(|lag_us| (lag_us + 10) / 1000), Some(59 * 15 + 1));
+    }
+}
+
+#[test]
+fn a_message_that_makes_no_call_takes_none_of_the_next_ones() {
+    let mut script = Script::default();
+    (1..=4).for_each(|number| script.deliver(number, [100 * number as i64; 2]));
+    (1..=4).for_each(|number| script.work(100 * number as i64, Some(number)));
+    (5..=6).for_each(|number| script.deliver(number, [600; 2]));
+    script.work(600, Some(6));
+    assert_eq!(parents(&script.play(2000))[12..], [6; 3]);
+}
+
+#[test]
+fn work_may_come_before_or_after_the_acknowledgement() {
+    for (acknowledged_ms, work_ms, end_ms) in [(101, 101, 116), (130, 100, 130)] {
+        let mut script = Script::default();
+        script.deliver(1, [100, acknowledged_ms]);
+        script.work(work_ms, Some(1));
+        script.call("PING", 900, None);
+        let spans = script.play(2000);
+        assert_eq!((ends_ms(&spans), parents(&spans)[1], parents(&spans)[3]), (vec![Some(end_ms)], 1, 0));
+    }
+}
+
+#[test]
+fn the_calls_of_a_request_go_to_no_message() {
+    let mut script = Script::default();
+    script.deliver(1, [100; 2]);
+    script.add(500, Kind::Server, "GET /", [99, 120]);
+    script.work(100, None);
+    let spans = script.play(1000);
+    assert_eq!((ends_ms(&spans), parents(&spans)), (vec![Some(100)], vec![0; 3]));
+}
+
+#[test]
+fn what_a_stuck_handler_was_given_stays_open() {
+    let mut script = Script::default();
+    (1..=30).for_each(|number| script.deliver(number, [100 * number as i64; 2]));
+    (1..=25).for_each(|number| script.work(100 * number as i64, Some(number)));
+    assert_eq!(ends_ms(&script.play(60_000)).len(), 25);
+    assert_eq!(ends_ms(&script.play(130_000))[25..], [None; 5]);
+}

@@ -1,0 +1,130 @@
+//! A batch of records, in the format that Kafka has had since 0.11 ("Record Batch" in its documentation).
+
+use std::borrow::Cow;
+use std::io::Read;
+
+use crate::cursor::Cursor;
+use crate::parser::Step;
+use crate::values::Scanner;
+
+/// A batch's offset and length, its leader's epoch, its format, a checksum and its attributes.
+pub(super) const START_BYTES: u64 = 23;
+const HEADER_BYTES: u64 = 61;
+/// A larger batch is bulk data, which no request waits for record by record. It counts as one message.
+const RECORDS_MAX: u64 = 500;
+const UNPACKED_BYTES_MAX: usize = 1 << 20;
+const ZSTD_WINDOW_LOG_MAX: u32 = 23;
+
+const COMPRESSION: u64 = 0x07;
+/// The batch marks a transaction's end.
+const CONTROL: u64 = 0x20;
+/// Java's clients frame Snappy's blocks, after this and two version numbers.
+const XERIAL_MAGIC: &[u8] = b"\x82SNAPPY\0";
+const XERIAL_HEADER_BYTES: usize = 16;
+
+pub(super) struct Batch {
+    pub offset: u64,
+    pub length: u64,
+    /// The timestamp of its first record, as its producer gave it.
+    pub stamp: u64,
+    pub is_control: bool,
+    /// How many spans it gives.
+    pub messages: u64,
+    /// Compaction has taken none of its records.
+    pub is_dense: bool,
+    /// `None` for one in an older format, which is a single message.
+    compression: Option<u64>,
+}
+
+pub(super) struct Record<'a> {
+    pub offset_delta: u64,
+    key: &'a [u8],
+    value: &'a [u8],
+    headers: &'a [u8],
+}
+
+impl Batch {
+    /// `room` is what remains of its partition's records.
+    pub fn read(bytes: &[u8], room: u64) -> Result<Batch, Step> {
+        let mut cursor = Cursor::new(bytes);
+        let (offset, length) = (cursor.number(8)?, 12 + cursor.number(4)?);
+        let (format, attributes) = (cursor.take(9)?[4], cursor.number(2)?);
+        let mut batch =
+            Batch { offset, length, stamp: 0, is_control: false, messages: 1, is_dense: true, compression: None };
+        if format >= 2 && (HEADER_BYTES..=room).contains(&length) {
+            let (last_delta, stamp, _, records) =
+                (cursor.number(4)?, cursor.number(8)?, cursor.take(22)?, cursor.number(4)?);
+            batch.stamp = stamp;
+            (batch.is_control, batch.compression) = (attributes & CONTROL != 0, Some(attributes & COMPRESSION));
+            if records <= RECORDS_MAX.min(length) {
+                (batch.messages, batch.is_dense) = (records, last_delta + 1 == records);
+            }
+        }
+        Ok(batch)
+    }
+
+    /// As much of its records as can be had from the start of the batch.
+    pub fn unpack<'a>(&self, start: &'a [u8]) -> Cow<'a, [u8]> {
+        let (packed, mut plain) = (start.get(HEADER_BYTES as usize..).unwrap_or_default(), Vec::new());
+        let mut read = |reader: &mut dyn Read| _ = reader.take(UNPACKED_BYTES_MAX as u64).read_to_end(&mut plain);
+        match self.compression {
+            Some(0) => return packed.into(),
+            Some(1) => read(&mut flate2::bufread::GzDecoder::new(packed)),
+            Some(2) if packed.starts_with(XERIAL_MAGIC) => {
+                let mut blocks = Cursor::new(packed.get(XERIAL_HEADER_BYTES..).unwrap_or_default());
+                while blocks.counted(4).is_ok_and(|block| unpack_snappy(block, &mut plain).is_some()) {}
+            }
+            Some(2) => _ = unpack_snappy(packed, &mut plain),
+            Some(3) => read(&mut lz4_flex::frame::FrameDecoder::new(packed)),
+            Some(4) => {
+                if let Ok(mut decoder) = zstd::Decoder::with_buffer(packed)
+                    && decoder.window_log_max(ZSTD_WINDOW_LOG_MAX).is_ok()
+                {
+                    read(&mut decoder);
+                }
+            }
+            _ => {}
+        }
+        plain.into()
+    }
+}
+
+fn unpack_snappy(block: &[u8], plain: &mut Vec<u8>) -> Option<()> {
+    let fits = plain.len() + snap::raw::decompress_len(block).ok()? <= UNPACKED_BYTES_MAX;
+    fits.then(|| snap::raw::Decoder::new().decompress_vec(block).ok())?.map(|bytes| plain.extend(bytes))
+}
+
+/// In zigzag encoding. A negative one, which stands for null, gives zero.
+fn varint(bytes: &mut &[u8]) -> Option<u64> {
+    let digits = bytes.split_off(..=bytes.iter().take(10).position(|byte| *byte < 0x80)?)?;
+    let number = digits.iter().rev().fold(0u64, |number, byte| number << 7 | u64::from(byte & 0x7f));
+    Some(if number & 1 == 0 { number >> 1 } else { 0 })
+}
+
+/// As much of it as is in view.
+fn counted<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = varint(bytes)?.min(bytes.len() as u64);
+    bytes.split_off(..length as usize)
+}
+
+pub(super) fn records(mut plain: &[u8]) -> impl Iterator<Item = Record<'_>> {
+    std::iter::from_fn(move || {
+        let mut record = counted(&mut plain)?.get(1..)?;
+        let (_timestamp, offset_delta) = (varint(&mut record)?, varint(&mut record)?);
+        let (key, value) = (counted(&mut record)?, counted(&mut record)?);
+        Some(Record { offset_delta, key, value, headers: record })
+    })
+}
+
+impl Record<'_> {
+    pub fn scan(&self, scanner: &mut Scanner) {
+        scanner.field(self.key);
+        let mut rest = self.headers;
+        if varint(&mut rest).is_some() {
+            while let Some((name, value)) = counted(&mut rest).and_then(|name| Some((name, counted(&mut rest)?))) {
+                scanner.header(name, value);
+            }
+        }
+        scanner.body(self.value);
+    }
+}
