@@ -29,9 +29,10 @@ async fn open_shop(cluster: &ScratchCluster) -> anyhow::Result<()> {
          A simulated shop is sending its traffic. In 15 seconds, and then every minute, one service falls ill for\n\
          20 seconds and checkouts fail. The first page shows where the failures begin, and so does\n\n  \
          reqpath failures --from {url}\n\n\
+         A checkout that goes well passes through two queues, which its trace and the map show.\n\
          Ctrl-C stops everything and removes the data.",
         url = cluster.urls().as_slice()[0],
     );
     let options = Options { seconds: Some(A_YEAR_S), ..Options::seeded(1) };
-    Feed::whole_run(&Workload::named("shop")?, options, None, cluster.urls(), http_client()?).await.map(drop)
+    Feed::whole_run(&Workload::named("demo")?, options, None, cluster.urls(), http_client()?).await.map(drop)
 }

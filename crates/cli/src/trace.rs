@@ -1,7 +1,9 @@
 //! `reqpath trace`: one trace as a tree.
 
+use std::collections::HashSet;
+
 use reqpath_api::text::{counted, duration, percent, time};
-use reqpath_api::v1::{Link, SpanView, TraceView};
+use reqpath_api::v1::{Link, QueueView, SpanView, TraceView};
 use reqpath_records::{Breakdown, Kind, TraceId};
 
 use crate::remote::Remote;
@@ -57,11 +59,16 @@ fn page(trace: &TraceView) -> Page {
     for reason in &trace.parts[0].reasons {
         page.line(format!("Incomplete: {}", reason.explanation));
     }
+    if trace.root > 0 {
+        let top = &trace.parts[trace.spans[0].part];
+        page.line(format!("It is shown inside trace {}, which led to it.", top.id));
+    }
     if trace.parts_left_out {
         page.line("Some linked traces are not shown: they are too many, expired or out of reach.");
     }
     page.line("");
     page.row(["SPAN", "START", "TOOK", "STATUS", "NOTES"]);
+    let delivered = HashSet::<usize>::from_iter(trace.spans.iter().filter_map(|it| it.queue.as_ref().and(it.parent)));
     for (index, (span, branches)) in trace.spans.iter().zip(branches(&trace.spans)).enumerate() {
         let is_first_failure =
             trace.first_failure.as_ref().is_some_and(|first| first.span == index && first.shared_call.is_none());
@@ -71,7 +78,7 @@ fn page(trace: &TraceView) -> Page {
             duration(span.offset_ns),
             span.duration_ns.map_or("no end".into(), duration),
             status(span.status),
-            notes(span, is_first_failure),
+            notes(span, is_first_failure, delivered.contains(&index)),
         ]);
     }
     page
@@ -106,18 +113,29 @@ fn status(status: u16) -> String {
     }
 }
 
-fn notes(span: &SpanView, is_first_failure: bool) -> String {
+fn queueing(queue: &QueueView) -> String {
+    let again = if queue.redelivered { "delivered again, " } else { "" };
+    let like = (queue.confidence < UNSURE_BELOW)
+        .then(|| format!(", {} sure among like messages", percent(queue.confidence.into())));
+    format!("{again}{} in the queue{}", duration(queue.waited_ns), like.unwrap_or_default())
+}
+
+fn notes(span: &SpanView, is_first_failure: bool, is_delivered: bool) -> String {
     let unsure = span.confidence.filter(|&confidence| confidence < UNSURE_BELOW);
     let is_unanswered = span.kind == Kind::Client
         && matches!(span.trouble.as_deref(), Some("refused" | "unreachable" | "dropped" | "gave_up"));
+    let [is_send, is_process] = ["send", "process"].map(|word| span.exchange.as_deref() == Some(word));
     let notes = [
         is_first_failure.then(|| "FIRST FAILURE".into()),
         (span.error == Some(true) && !is_first_failure).then(|| "failed".into()),
         unsure.map(|confidence| format!("link {} sure", percent(confidence.into()))),
         (span.link == Link::Caused).then(|| "detached".into()),
-        (span.error.is_none() && span.duration_ns.is_some()).then(|| "outcome hidden".into()),
+        span.queue.as_ref().map(queueing),
+        (is_process && span.queue.is_none()).then(|| "its send was not found".into()),
+        (is_send && span.kind == Kind::Client && !is_delivered).then(|| "no consumer found".into()),
+        (span.error.is_none() && span.duration_ns.is_some() && !is_process).then(|| "outcome hidden".into()),
         (is_unanswered && !span.unobserved_beyond).then(|| format!("no answer from {}", span.peer)),
-        span.unobserved_beyond.then(|| format!("not observed beyond {}", span.peer)),
+        (span.unobserved_beyond && !is_delivered).then(|| format!("not observed beyond {}", span.peer)),
         span.statement.clone().filter(|_| span.kind == Kind::Client || span.parent.is_none()),
     ];
     notes.into_iter().flatten().collect::<Vec<String>>().join(", ")

@@ -23,5 +23,6 @@ pub use culprit::{Culprit, Doubt, Fault};
 pub use directory::{Directory, Party};
 pub use evidence::Evidence;
 pub use harm::{Expense, Harm, Part, Slowdown, Symptom};
+pub use purpose::topic;
 pub use steps::{Steps, Timeline};
 pub use verdict::{Case, Verdict};

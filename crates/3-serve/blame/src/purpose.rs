@@ -56,7 +56,7 @@ pub(crate) fn is_handshake(method: Name) -> bool {
 }
 
 /// The queue of a method such as `send orders` or `process orders`.
-pub(crate) fn topic(method: Name, exchange: Exchange) -> Option<&'static str> {
+pub fn topic(method: Name, exchange: Exchange) -> Option<&'static str> {
     method.as_str().strip_prefix(exchange.word())?.strip_prefix(' ')
 }
 

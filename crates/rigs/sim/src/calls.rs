@@ -56,7 +56,7 @@ impl Cell {
         let call = self.call(at);
         (call.client, call.began_in_incident) = (Some(client), in_incident);
         let timeout_ms = call.policy.timeout_ms;
-        let arrives_ns = self.arrival_ns(at, Kind::Server);
+        let arrives_ns = self.arrival_ns(at, Kind::Server) + self.enqueue(at);
         self.events.add(arrives_ns, Event::Arrive(at));
         let journey = &mut self.journeys[at.journey as usize];
         journey.unfinished += 1;
@@ -104,7 +104,9 @@ impl Cell {
             shares,
             facts,
         };
-        layout.machines[process.machine].agent.begin(span, self.now_ns, &mut self.rng)
+        let machine = process.machine;
+        let span = self.as_message(at, span);
+        self.layout.machines[machine].agent.begin(span, self.now_ns, &mut self.rng)
     }
 
     pub fn receive(&mut self, at: CallRef) {
@@ -126,7 +128,7 @@ impl Cell {
         }
     }
 
-    fn conclude(&mut self, at: CallRef, outcome: Outcome) {
+    pub fn conclude(&mut self, at: CallRef, outcome: Outcome) {
         let call = self.call(at);
         call.result = Some(outcome);
         let (caller, client) = (call.caller, call.client);

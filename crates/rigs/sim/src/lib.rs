@@ -38,6 +38,7 @@ mod plan;
 mod pool;
 mod probes;
 mod production;
+mod queues;
 mod scheduler;
 mod schema;
 mod truth;

@@ -46,6 +46,7 @@ impl TrueTrace {
             let call = &journey.calls[index as usize];
             let parent = match record.span.kind {
                 Kind::Client => call.parent.and_then(|parent| journey.calls[parent as usize].server),
+                Kind::Server if record.span.is_one_sided() => None,
                 Kind::Server => call.client.filter(|_| index > 0 || !journey.from_user),
             };
             TrueSpan {
@@ -61,7 +62,7 @@ impl TrueTrace {
 
     /// The span with no parent, unless its record was lost.
     pub fn root(&self) -> Option<&TrueSpan> {
-        self.spans.iter().find(|span| span.parent.is_none())
+        self.spans.iter().find(|span| span.parent.is_none() && !span.record.span.is_one_sided())
     }
 
     /// The lines of `truth.jsonl`, in the order of `spans`.

@@ -23,11 +23,12 @@ macro_rules! joined {
 const RUNTIMES: &str = joined!("runtimes", "frameworks");
 
 /// The names of the workloads in the binary.
-pub const BUILT_IN: [&str; 6] = ["busy", "incident", "marrowgate", "production", "shop", "tiny"];
+pub const BUILT_IN: [&str; 7] = ["busy", "demo", "incident", "marrowgate", "production", "shop", "tiny"];
 
 fn built_in(name: &str) -> Option<String> {
     Some(match name {
         "busy" => joined!("busy", "runtimes").into(),
+        "demo" => joined!("shop", "demo", "runtimes").replace("# The demo's queue.", r#"{ call = ["warehouse"] },"#),
         "incident" => joined!("busy", "incident", "runtimes").into(),
         "marrowgate" => joined!("marrowgate", "runtimes").into(),
         "production" => [joined!("production"), &production::services(&runtimes()), RUNTIMES].join("\n"),

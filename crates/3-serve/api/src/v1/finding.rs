@@ -181,6 +181,14 @@ impl Grounds<'_> {
                 ),
                 Some("They are still sent, but their consumer has all but stopped.".into()),
             ),
+            Symptom::Lag => (
+                format!(
+                    "{} why about {} late",
+                    if sure { "is" } else { "may be" },
+                    counted(harm.amount as u64, "message") + " are"
+                ),
+                Some("Their wait in the queue has grown, since their consumer does not keep up.".into()),
+            ),
             Symptom::FailedCalls => (
                 format!(
                     "{} why {} did not succeed",
@@ -201,7 +209,7 @@ impl Grounds<'_> {
         };
         let is_plain = matches!(
             (harm.symptom, culprit.fault),
-            (Symptom::Failures | Symptom::FailedCalls, Fault::Errors) | (Symptom::Slowness, Fault::Slow)
+            (Symptom::Failures | Symptom::FailedCalls, Fault::Errors) | (Symptom::Slowness | Symptom::Lag, Fault::Slow)
         );
         let conduct = if is_plain { String::new() } else { format!(": it {conduct}") };
         let through: Vec<String> = culprit.through.iter().map(ToString::to_string).collect();
@@ -222,7 +230,7 @@ impl Grounds<'_> {
         ]);
         let rivals = culprit.doubts().filter(|_| !sure).filter_map(|doubt| doubt.rival());
         Finding {
-            mood: if harm.symptom == Symptom::Slowness && !self.verdict.has_new_failures {
+            mood: if matches!(harm.symptom, Symptom::Slowness | Symptom::Lag) && !self.verdict.has_new_failures {
                 Mood::Slow
             } else {
                 Mood::Failing

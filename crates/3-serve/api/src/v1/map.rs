@@ -3,10 +3,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::extract::State;
-use reqpath_blame::Party;
-
-use reqpath_store::{OPERATION_GRAIN_NS, Rollup};
-
+use reqpath_blame::{Party, topic};
+use reqpath_records::{Exchange, Name};
+use reqpath_store::{Entry, OPERATION_GRAIN_NS, Rollup};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -38,6 +37,8 @@ pub struct ServiceMap {
     /// Those where most failures began first, then the busiest.
     pub services: Vec<MapService>,
     pub edges: Vec<MapEdge>,
+    /// In order of name.
+    pub queues: Vec<MapQueue>,
     pub coverage: Coverage,
 }
 
@@ -73,7 +74,25 @@ pub struct MapEdge {
     pub traffic: Traffic,
 }
 
-/// Services and the calls between them, with rate, errors and latency
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct MapQueue {
+    /// As in the methods `send NAME` and `process NAME`.
+    pub name: String,
+    /// All its sends, as the producers saw them. Null if there was none.
+    pub sent: Option<Traffic>,
+    pub producers: Vec<QueueEnd>,
+    pub consumers: Vec<QueueEnd>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct QueueEnd {
+    /// One of `services`.
+    pub service: String,
+    /// The messages that it sent or processed.
+    pub traffic: Traffic,
+}
+
+/// Services, queues and the calls between them, with rate, errors and latency
 #[utoipa::path(get, path = "/api/v1/map", params(MapQuery),
     responses((status = OK, body = ServiceMap), (status = "default", body = Problem)))]
 pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -> Answer<ServiceMap> {
@@ -83,6 +102,7 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
     let mut scope = Scope::default();
     let inquest = Inquest::hold(&sources, &mut scope, period, stored, &pulse).await?;
     let rollup = scope.rollup(&sources, whole(period, true)).await?;
+    let roots = scope.rollup(&sources, whole(period, false)).await?;
     let seconds = seconds_covered(&rollup, stored);
     let services = services(&rollup, &inquest, seconds);
     let edges = rollup.calls.by(|call| (call.service, inquest.fleet.party(call)));
@@ -93,7 +113,30 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
     });
     let mut coverage = pulse.coverage(asked, Some(&rollup), &scope.unread);
     coverage.partial_because.extend(sources.removals(pulse.now_ns).of_rollups(asked));
-    Ok(Json(ServiceMap { period, services, edges: edges.collect(), coverage }))
+    Ok(Json(ServiceMap {
+        period,
+        services,
+        edges: edges.collect(),
+        queues: queues(&rollup, &roots.loose, seconds),
+        coverage,
+    }))
+}
+
+fn queues(rollup: &Rollup, roots: &[Entry], seconds: f64) -> Vec<MapQueue> {
+    let mut queues = BTreeMap::<&str, MapQueue>::new();
+    let end = |service: Name, load| QueueEnd { service: service.to_string(), traffic: Traffic::of(load, seconds) };
+    for (name, load) in rollup.calls.by(|call| topic(call.method, Exchange::Send)) {
+        name.into_iter().for_each(|name| queues.entry(name).or_default().sent = Some(Traffic::of(load, seconds)));
+    }
+    for (key, load) in rollup.calls.by(|call| Some((topic(call.method, Exchange::Send)?, call.service))) {
+        key.into_iter().for_each(|(name, service)| queues.entry(name).or_default().producers.push(end(service, load)));
+    }
+    for Entry { operation, requests } in roots {
+        if let Some(name) = topic(operation.method, Exchange::Process) {
+            queues.entry(name).or_default().consumers.push(end(operation.service, *requests));
+        }
+    }
+    queues.into_iter().map(|(name, queue)| MapQueue { name: name.into(), ..queue }).collect()
 }
 
 fn services(rollup: &Rollup, inquest: &Inquest, seconds: f64) -> Vec<MapService> {

@@ -12,6 +12,7 @@ mod health;
 mod inquest;
 mod labels;
 mod map;
+mod messages;
 mod names;
 mod overview;
 mod recurrence;
@@ -45,7 +46,7 @@ pub use overview::{Overview, OverviewQuery};
 pub use search::{Found, TraceSummary};
 pub use selection::{Order, Selection};
 pub use tally::Place;
-pub use tree::{Link, SpanView, TraceView};
+pub use tree::{Link, QueueView, SpanView, TraceView};
 
 use crate::problem::{Nothing, Problem, Query};
 pub use crate::sources::Coverage;

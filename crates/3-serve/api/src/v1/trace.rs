@@ -11,6 +11,7 @@ use reqpath_store::figures::Site;
 use rustc_hash::FxHashSet;
 
 use super::inquest::{Inquest, Scope};
+use super::messages::{self, Deliveries};
 use super::tree::CulpritView;
 use super::{Place, TraceView, wording};
 use crate::Period;
@@ -86,7 +87,7 @@ pub(super) async fn trace(State(sources): Shared, Path(id): Path<TraceId>, _: Qu
 
 /// A trace as a tree to read
 ///
-/// Its timed-out, fire-and-forget and late parts are in place, with the critical path and explanations in words.
+/// Its timed-out, fire-and-forget and late parts are in place, as is the work of its messages' consumers, with the critical path and explanations in words.
 #[utoipa::path(get, path = "/api/v1/traces/{id}/tree", params(("id" = String, Path, description = "32 hex digits")),
     responses((status = OK, body = TraceView), (status = "default", body = Problem)))]
 pub(super) async fn tree(State(sources): Shared, Path(id): Path<TraceId>, _: Query<Nothing>) -> Answer<TraceView> {
@@ -112,19 +113,21 @@ pub(super) async fn runner_up(
     Ok(Json(sources.view(holder.ok_or_else(missing)?).await))
 }
 
-/// Follows `caused_by` both ways, the nearest traces first. What cannot be had is left out, and the view says so.
+/// Follows `caused_by` and messages both ways, the nearest traces first. What cannot be had is left out, and the view says so.
 async fn view_with_linked(store: &Reads, asked: Trace) -> TraceView {
     let mut seen = FxHashSet::from_iter([asked.id]);
     let mut spans_left = LINKED_SPANS_MAX;
     let (mut is_cut, unread) = (false, Unread::default());
     let mut waiting = VecDeque::from([asked]);
-    let mut family = Vec::new();
+    let (mut family, mut deliveries) = (Vec::new(), Deliveries::default());
     while !waiting.is_empty() {
         let round: Vec<_> = waiting.drain(..waiting.len().min(LINKED_AT_ONCE)).collect();
-        let answers = futures::future::join_all(round.iter().map(|member| store.linked(member))).await;
-        is_cut |= answers.iter().any(Result::is_err);
+        let answers = futures::future::join_all(round.iter().map(|member| store.linked(member)));
+        let (answers, queued) = tokio::join!(answers, messages::follow(store, &round, &mut deliveries, &unread));
+        let (queued, lacks_queued) = queued.unwrap_or((Vec::new(), true));
+        is_cut |= lacks_queued || answers.iter().any(Result::is_err);
         let answers = answers.into_iter().flatten().map(|linked| linked.noting(&unread));
-        for relative in answers.flat_map(|linked| linked.cause.into_iter().chain(linked.effects)) {
+        for relative in answers.flat_map(|linked| linked.cause.into_iter().chain(linked.effects)).chain(queued) {
             if seen.contains(&relative.id) {
                 continue;
             }
@@ -138,5 +141,5 @@ async fn view_with_linked(store: &Reads, asked: Trace) -> TraceView {
         }
         family.extend(round);
     }
-    TraceView::of(&family, is_cut || unread.cause().is_some())
+    TraceView::of(&family, &deliveries, is_cut || unread.cause().is_some())
 }

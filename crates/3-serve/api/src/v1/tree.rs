@@ -2,13 +2,14 @@
 
 use reqpath_assemble::explain_reason;
 use reqpath_failure::explain_first_failure;
-use reqpath_records::{Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId, Trouble};
+use reqpath_records::{Exchange, Kind, MILLISECOND_NS, PlacedSpan, Protocol, SpanId, Trace, TraceId, Trouble};
 use reqpath_store::{Operation, critical_path_ns};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Place;
+use super::messages::Deliveries;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TraceView {
@@ -24,7 +25,7 @@ pub struct TraceView {
     pub first_failure: Option<FailureView>,
     /// Each before its descendants, and siblings in order of start.
     pub spans: Vec<SpanView>,
-    /// This trace, then those that are linked to it by `caused_by`.
+    /// This trace, then those that are linked to it by `caused_by` or by a message.
     pub parts: Vec<Part>,
     /// Some linked traces are not shown: they are too many, not stored, or out of reach.
     pub parts_left_out: bool,
@@ -93,6 +94,19 @@ pub enum Link {
     Inferred,
     /// The root of another trace, which its parent caused but cannot contain.
     Caused,
+    /// The root of another trace, which processed the message that its parent sent.
+    Queued,
+}
+
+/// How a message came to its consumer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct QueueView {
+    /// From when it was sent until the consumer began on it, or else was given it.
+    pub waited_ns: i64,
+    /// The probability that it is its parent's message, and not one with a like body.
+    pub confidence: f32,
+    /// The same service was given it before.
+    pub redelivered: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -106,6 +120,8 @@ pub struct SpanView {
     pub link: Link,
     /// On an inferred link: the probability that it is right.
     pub confidence: Option<f32>,
+    /// On a queued link.
+    pub queue: Option<QueueView>,
     /// Other likely parents, best first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub runners_up: Vec<RunnerUpView>,
@@ -142,6 +158,8 @@ pub struct SpanView {
     pub opaque: bool,
     /// As the agent read it, such as `http1` or `postgresql`.
     pub protocol: Option<String>,
+    /// Unless it is a plain call: `send`, `process`, `wait`, `one_way`, `connect`, `handshake` or `unread`.
+    pub exchange: Option<String>,
     /// A query's text, without its literals and comments.
     pub statement: Option<String>,
     /// Zero if unknown.
@@ -161,14 +179,27 @@ type At = (usize, usize);
 
 impl TraceView {
     /// The first trace is the one asked for.
-    pub(super) fn of(family: &[Trace], is_cut: bool) -> Self {
-        let order = reading_order(family);
+    pub(super) fn of(family: &[Trace], deliveries: &Deliveries, is_cut: bool) -> Self {
+        let order = reading_order(family, deliveries);
         let (top, _) = order[0].0;
         let origin_ns = family[top].root().start_ns;
         let index_of: FxHashMap<At, usize> = order.iter().enumerate().map(|(index, &(at, _))| (at, index)).collect();
         let mut spans: Vec<_> = (order.iter())
             .map(|&((part, span), parent)| SpanView::of(&family[part].spans[span], part, parent, origin_ns))
             .collect();
+        for (index, &((part, span), parent)) in order.iter().enumerate() {
+            let process = &family[part].spans[span].span;
+            if let Some((delivery, send)) = deliveries.get(&process.id).zip(parent) {
+                let lag_ns = 1000 * i64::from(process.facts.start_lag_us.unwrap_or(0));
+                let waited_ns =
+                    spans[index].offset_ns.saturating_sub(spans[send].offset_ns).saturating_add(lag_ns).max(0);
+                let queue = QueueView { waited_ns, confidence: delivery.confidence, redelivered: delivery.is_repeat };
+                if let Some(name) = spans[send].method.strip_prefix(Exchange::Send.word()).filter(|it| !it.is_empty()) {
+                    spans[index].method = format!("{}{name}", Exchange::Process.word());
+                }
+                (spans[index].link, spans[index].queue) = (Link::Queued, Some(queue));
+            }
+        }
         let asked = &family[0];
         let (awaited, indexes) = awaited(family, &order, index_of[&(0, 0)]);
         for (span, times_ns) in critical_stretches(&awaited) {
@@ -203,12 +234,15 @@ impl TraceView {
 }
 
 /// Each span with its parent's position, depth first. It uses no recursion, since a trace may be very deep.
-fn reading_order(family: &[Trace]) -> Vec<(At, Option<usize>)> {
+fn reading_order(family: &[Trace], deliveries: &Deliveries) -> Vec<(At, Option<usize>)> {
     let all =
         || (family.iter().enumerate()).flat_map(|(part, trace)| (0..trace.spans.len()).map(move |span| (part, span)));
     let placed = |(part, span): At| &family[part].spans[span];
     let by_id: FxHashMap<SpanId, At> = all().map(|at| (placed(at).span.id, at)).collect();
-    let cause_of = |part: usize| by_id.get(&family[part].caused_by?.span).copied();
+    let cause_of = |part: usize| {
+        let send = deliveries.get(&family[part].root().span.id).map(|delivery| delivery.send);
+        by_id.get(&send.or(family[part].caused_by.map(|cause| cause.span))?).copied()
+    };
 
     // Bounded, so that a cycle of causes in a file from elsewhere still ends.
     let ancestry = std::iter::successors(Some(0), |&part| Some(cause_of(part)?.0));
@@ -224,7 +258,8 @@ fn reading_order(family: &[Trace]) -> Vec<(At, Option<usize>)> {
     let mut stack = vec![((top, 0), None)];
     while let Some((at, parent)) = stack.pop() {
         let mut below = children.remove(&at).unwrap_or_default();
-        below.sort_by_key(|&child| placed(child).start_ns);
+        // A broker's side of a send comes straight after it, whatever the consumers' clocks say.
+        below.sort_by_key(|&child| (deliveries.contains_key(&placed(child).span.id), placed(child).start_ns));
         stack.extend(below.into_iter().rev().map(|child| (child, Some(order.len()))));
         order.push((at, parent));
     }
@@ -232,13 +267,15 @@ fn reading_order(family: &[Trace]) -> Vec<(At, Option<usize>)> {
 }
 
 /// The asked trace with the parts that it waited for, each cut off where its parent gave up, and each span's place in `order`.
-/// A call that outlived a request which went well was not waited for.
+/// A call that outlived a request which went well was not waited for, and nor was a message unless its reply ended the send.
 fn awaited(family: &[Trace], order: &[(At, Option<usize>)], root: usize) -> (Trace, Vec<usize>) {
     let (mut spans, mut indexes) = (vec![family[0].root().clone()], vec![root]);
     for (index, &((part, span), parent)) in order.iter().enumerate().skip(root + 1) {
         let Some(parent) = parent.and_then(|parent| indexes.binary_search(&parent).ok()) else { continue };
         let (placed, above) = (&family[part].spans[span], &spans[parent]);
         let is_left_behind = span == 0 && placed.span.kind == Kind::Client && Trouble::of(&above.span).is_none();
+        let is_replied = placed.span.facts.protocol == Some(Protocol::Nats) && placed.last_ns() <= above.last_ns();
+        let is_left_behind = is_left_behind || (placed.span.exchange() == Exchange::Process && !is_replied);
         if part == 0 || !is_left_behind && placed.start_ns < above.last_ns() {
             let end_ns =
                 if part == 0 { placed.end_ns } else { Some(placed.end_ns.unwrap_or(i64::MAX).min(above.last_ns())) };
@@ -296,6 +333,7 @@ impl SpanView {
             part,
             parent,
             link,
+            queue: None,
             confidence: placed.inference.as_ref().map(|inference| inference.confidence),
             runners_up: runners_up
                 .map(|other| RunnerUpView { parent: other.parent, confidence: other.confidence })
@@ -319,6 +357,7 @@ impl SpanView {
             unobserved_beyond: placed.unobserved_beyond,
             opaque: span.opaque,
             protocol: span.facts.protocol.map(|it| it.word().into()),
+            exchange: span.facts.exchange.map(|it| it.word().into()),
             statement: span.facts.statement.map(|it| it.to_string()),
             req_bytes: span.req_bytes,
             resp_bytes: span.resp_bytes,

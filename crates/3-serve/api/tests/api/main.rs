@@ -10,6 +10,7 @@ mod hedges;
 mod jaeger;
 mod out_of_reach;
 mod overview;
+mod queues;
 mod reach;
 mod scene;
 mod status;

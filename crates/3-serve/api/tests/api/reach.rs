@@ -77,6 +77,30 @@ async fn a_consumer_that_stops_while_messages_are_sent_is_named() {
 }
 
 #[tokio::test]
+async fn a_consumer_that_falls_behind_is_named_or_else_the_callee_that_holds_it_up() {
+    let process = |service, ms| hop(service, "process labels", ms).exchange("process");
+    let behind = |database_ms, own_ms| {
+        move |broken: bool, tick: i64| {
+            let done = if broken {
+                process("worker", own_ms).calling([database(database_ms)])
+            } else {
+                process("worker", 5).calling([database(1)])
+            };
+            (!broken || tick % 2 == 0).then_some(done).into_iter().chain([web([send()])])
+        }
+    };
+    assert_eq!(verdict(behind(1, 200)).await, "worker slow");
+    assert_eq!(verdict(behind(200, 5)).await, "database slow");
+    // Messages wait in the consumer's own buffer.
+    assert_eq!(
+        verdict(|broken, _| [process("worker", if broken { 4_000 } else { 5 }), web([send()])]).await,
+        "worker slow"
+    );
+    let shared = |broken, tick| [process(if broken && tick % 2 == 0 { "other" } else { "worker" }, 5), web([send()])];
+    assert_eq!(verdict(shared).await, "Calm");
+}
+
+#[tokio::test]
 async fn a_broker_whose_sends_time_out_behind_requests_is_named() {
     let scene = |broken, _| {
         [web([]), if broken { send().timed_out() } else { send() }.far(if broken { 2_000 } else { 0 }).called_by("web")]

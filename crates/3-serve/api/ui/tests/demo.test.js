@@ -11,7 +11,7 @@ const NAMED_WITHIN_MS = 60_000;
 
 /** Where the simulator says that most failures of the demo's workload and seed began. */
 function brokenService() {
-  run("sim", "shop", "--seed", "1", "--out", scratch);
+  run("sim", "demo", "--seed", "1", "--out", scratch);
   const lines = (/** @type {string} */ name) =>
     readFileSync(join(scratch, name), "utf8")
       .trim()
@@ -38,6 +38,14 @@ test("within a minute the demo's first page names the service that the incident 
   await see(page, "still arriving");
   await page.getByRole("link", { name: "Open a failed request" }).click();
   assert.match(await selectedCall(page), new RegExp(`^${truth} .* first failure`));
+
+  await page.getByRole("link", { name: "Map" }).click();
+  await page.locator(".service.queue", { hasText: "receipts" }).waitFor();
+  await page.getByRole("table", { name: "Queues" }).getByRole("link", { name: "mailer" }).click();
+  await page.locator('a[href^="#/trace/"]').first().click();
+  await see(page, "under the send of its message");
+  assert.match(await selectedCall(page), /^mailer process receipts queued \d/);
+  assert.match(await page.getByRole("treeitem").first().innerText(), /gateway POST \/checkout/);
 
   await page.getByRole("link", { name: "Health" }).click();
   await see(page, "3 of 3");

@@ -2,6 +2,7 @@
 
 mod failures;
 mod mix;
+mod queues;
 mod time;
 mod unserved;
 
@@ -28,6 +29,8 @@ pub enum Symptom {
     Outage,
     /// Messages that are sent to a queue, and no longer processed.
     Backlog,
+    /// Messages that are processed ever later, since their consumer cannot keep up.
+    Lag,
     Slowness,
     Rejections,
     /// Nearly all calls to a party fail, though no user's request is seen to.
@@ -57,7 +60,7 @@ impl Harm {
             * match self.symptom {
                 Symptom::Failures | Symptom::Hanging | Symptom::Outage => 1.0,
                 Symptom::Slowness => 1.0 / FAILURE_NS,
-                Symptom::Backlog | Symptom::Rejections => TENTH,
+                Symptom::Backlog | Symptom::Lag | Symptom::Rejections => TENTH,
                 Symptom::FailedCalls => RARE * RARE,
             }
     }

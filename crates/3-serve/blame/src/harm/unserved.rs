@@ -2,13 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use reqpath_records::{Exchange, Name, Trouble};
+use reqpath_records::{Name, Trouble};
 use reqpath_store::figures::Figures;
 
 use crate::change::{Contrast, Measure, largest};
-use crate::flow::{FAILED, Flow, Series, Track};
+use crate::flow::{FAILED, Flow, Track};
 use crate::inquiry::{Complaint, Inquiry, Lead};
-use crate::purpose::topic;
 use crate::scale::*;
 use crate::{Case, Culprit, Doubt, Fault, Harm, Party, Symptom};
 
@@ -28,7 +27,14 @@ impl Case<'_> {
         harms
     }
 
-    fn harm(&self, symptom: Symptom, amount: f64, contrast: Contrast, accused: Culprit, complaint: Complaint) -> Harm {
+    pub(super) fn harm(
+        &self,
+        symptom: Symptom,
+        amount: f64,
+        contrast: Contrast,
+        accused: Culprit,
+        complaint: Complaint,
+    ) -> Harm {
         let culprit = Inquiry { evidence: self.fleet, contrast }.question(accused, complaint, 1.0);
         Harm { symptom, culprit, amount, spell: Some(contrast) }
     }
@@ -85,35 +91,6 @@ impl Case<'_> {
         }
         (answers_users && count >= MANY.max(SLIGHT * answers.expected()) && answers.loss() >= HALF * count)
             .then(|| self.harm(Symptom::Rejections, count, spell, accused, Complaint::Failures(count)))
-    }
-
-    /// A consumer that has all but stopped, while messages are still sent to its queue.
-    fn backlogs(&self, service: Name, flow: &Flow) -> impl Iterator<Item = Harm> {
-        let timeline = &self.fleet.timeline;
-        flow.series.iter().filter_map(move |series| {
-            let queue = Some(topic(series.method, Exchange::Process)?);
-            let is_send = |it: &Series| topic(it.method, Exchange::Send) == queue;
-            let calls = self.fleet.edges.iter().flat_map(|edge| &edge.flow.series);
-            let sends = Track::sum(calls.filter(|it| is_send(it)).map(|it| &**it));
-            let sent = Vec::from_iter(sends.steps().iter().map(Figures::well));
-            // Consumers take more at a time as more is sent, so their own pace must have fallen too.
-            let [done, pace] = [&sent, &timeline.seconds].map(|exposure| series.per(|it| it.durations.count, exposure));
-            let stopped =
-                timeline.ends(0.0).filter(|&it| done.change(it).fell(MOST, CLEAR) && pace.change(it).fell(MOST, CLEAR));
-            let spell = largest(stopped, |&it| -done.change(it).deviations())?;
-            let waiting = spell.hot.sum(&sent) * (1.0 - done.change(spell).factor());
-            let mut accused = Culprit::new(Party::Service(service), Fault::Hangs, series.method);
-            // A broker shows that it is alive by confirming what is sent, or by what it has delivered.
-            if sends.durations().over(spell.hot).amount == 0.0 && flow.held() == 0.0 {
-                accused.doubt(Doubt::OtherEnd(
-                    self.fleet.edges.iter().find(|edge| edge.flow.series.iter().any(is_send))?.callee,
-                ));
-            }
-            // The newest may still be in hand.
-            let is_lasting = timeline.length(spell.hot) >= MANY.max(FAR * series.quick_ns()? / 1e9);
-            (is_lasting && waiting >= MANY)
-                .then(|| self.harm(Symptom::Backlog, waiting, spell, accused, Complaint::Time(0.0)))
-        })
     }
 
     /// A party that has begun to fail nearly every call, whether or not any request depends on those.

@@ -4,6 +4,7 @@ import { counted, percent, quantile, rate } from "../format.js";
 import { toned } from "../widgets/blocks.js";
 import { failedShare, failureTone } from "../widgets/traffic.js";
 import { BOX, COLUMN_GAP, layOut } from "./layout.js";
+import { isQueue } from "./queues.js";
 
 /** @typedef {import("./layout.js").Slot} Slot */
 
@@ -37,9 +38,9 @@ function figures(traffic) {
 function box(service, at, isFocus, isFilled, undrawn) {
   const { name, traffic, first_failures } = service;
   const attributes = {
-    class: `service ${failureTone(failedShare(service))} ${isFilled ? "origin" : ""} ${UNSEEN[service.seen] ? "unseen" : ""}`,
+    class: `service ${failureTone(failedShare(service))} ${isFilled ? "origin" : ""} ${UNSEEN[service.seen] ? "unseen" : ""} ${isQueue(name) ? "queue" : ""}`,
     href: linkWith({ service: name }),
-    title: `${name}: ${counted(first_failures, "request")} first failed here`,
+    title: isQueue(name) ? name : `${name}: ${counted(first_failures, "request")} first failed here`,
     "aria-current": isFocus,
     style: {
       left: `${at.x}px`,

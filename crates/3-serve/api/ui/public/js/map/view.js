@@ -10,18 +10,20 @@ import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
 import { byInterest, columnsAround, columnsOfFleet } from "./choice.js";
 import { drawing, UNSEEN } from "./drawing.js";
 import { fleetGrid } from "./fleet.js";
+import { isQueue, queuesCard, withQueues } from "./queues.js";
 
 /** @typedef {import("schema").ServiceMap} ServiceMap */
 
 const KEY =
-  "Calls run left to right. Each box shows rate, failed share and 99th percentile. A filled one is where failures begin, a dashed one has no agent's figures but its callers', and +3 means three callees not drawn.";
+  "Calls run left to right. Each box shows rate, failed share and 99th percentile. A filled one is where failures begin, a dashed one has no agent's figures but its callers', a round one is a queue, and +3 means three callees not drawn.";
 
 /** @param {import("../address.js").Address} address */
 export async function mapView({ query }) {
-  const map = withCallersFigures(await get("map", { since: query.since, until: query.until }));
+  const fleet = withCallersFigures(await get("map", { since: query.since, until: query.until }));
+  const map = withQueues(fleet);
   const focus = query.service;
   const whole = focus && h("a", { class: "button", href: linkWith({ service: null }) }, "Whole fleet");
-  const traces = focus && h("a", { class: "button", href: linkTo("search", { service: focus }) }, "Its traces");
+  const traces = focus && !isQueue(focus) && h("a", { class: "button", href: linkTo("search", { service: focus }) }, "Its traces");
   const finder = filterForm("Show", serviceField("Centre on service", "service", query));
   if (!map.services.some(({ name }) => !focus || name === focus)) {
     const title = focus ? `No calls to or from ${focus} were seen` : "No calls were seen in this period";
@@ -39,7 +41,7 @@ export async function mapView({ query }) {
     );
   }
   const columns = focus ? columnsAround(map, focus) : columnsOfFleet(map);
-  const named = new Set(map.services.flatMap(({ name, seen }) => (seen === "no_agent" ? [] : name)));
+  const named = new Set(fleet.services.flatMap(({ name, seen }) => (seen === "no_agent" ? [] : name)));
   const drawn = columns.flat().filter((name) => named.has(name)).length;
   const choice = focus ? "the nearest" : "those failing, then the busiest";
   const hint =
@@ -57,8 +59,9 @@ export async function mapView({ query }) {
     ),
     !focus &&
       drawn < named.size &&
-      card("The whole fleet", "by name, with the failed share where it is 0.5% or more", fleetGrid(map)),
-    focus ? edgeCards(map, focus) : card("All services", null, servicesTable(map)),
+      card("The whole fleet", "by name, with the failed share where it is 0.5% or more", fleetGrid(fleet)),
+    queuesCard(fleet, focus),
+    focus ? !isQueue(focus) && edgeCards(fleet, focus) : card("All services", null, servicesTable(fleet)),
   );
 }
 

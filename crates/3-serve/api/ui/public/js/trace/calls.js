@@ -24,7 +24,7 @@ export function callsOf(spans) {
   const callOfSpan = [];
   for (const span of spans) {
     const parent = span.parent == null ? undefined : callOfSpan[span.parent];
-    if (parent && parent === calls.at(-1) && span.kind === "server" && !parent.server) {
+    if (parent && parent === calls.at(-1) && span.kind === "server" && !span.queue && !parent.server) {
       callOfSpan.push(Object.assign(parent, { server: span, last: span }));
       continue;
     }
@@ -72,7 +72,7 @@ export function failureOf(span) {
 }
 
 /** @param {Call} call */
-export const isUnsure = ({ first }) => (first.confidence ?? 1) < SURE_FROM;
+export const isUnsure = ({ first }) => (first.confidence ?? first.queue?.confidence ?? 1) < SURE_FROM;
 
 /** @param {Call} call */
 export const isDetached = ({ first, last }) => first.link === "caused" || last.link === "caused";

@@ -29,10 +29,25 @@ export function callDetails(call, shown) {
       ["Depth", count(call.depth)],
     ]),
     call.first.confidence != null && parentage(call, trace),
+    call.first.exchange === "process" && message(call, trace),
     call.client && side("Caller", call.client, trace),
     call.server ? side("Callee", call.server, trace) : h("p", { class: "muted" }, missingCallee(call.first)),
     rawTimes([call.client, call.server].filter((span) => span !== undefined)),
   );
+}
+
+/** @param {import("./calls.js").Call} call @param {Trace} trace */
+function message({ first: { queue, part }, parent }, trace) {
+  if (!queue || !parent) return h("p", { class: "muted" }, "The send of its message was not found.");
+  const linkToPart = (/** @type {number} */ index, /** @type {string} */ text) =>
+    h("a", { href: linkTo(`trace/${trace.parts[index].id}`) }, text);
+  const pairs = facts([
+    ["In the queue", `${duration(queue.waited_ns)}${queue.redelivered ? ", and delivered before" : ""}`],
+    ["Like messages", queue.confidence < 1 && `${percent(queue.confidence)} sure that it is this one`],
+    ["Sent in", linkToPart(parent.first.part, `a trace of ${parent.first.service}`)],
+    ["Processed in", linkToPart(part, "a trace of its own")],
+  ]);
+  return h("section", {}, h("h3", {}, "Message"), pairs);
 }
 
 /** @param {Span} client */

@@ -32,8 +32,11 @@ function spanBars(span, extent, isAlone) {
 /** @param {Call} call @param {Extent} extent */
 function timeline(call, extent) {
   const colour = hasFailed(call) ? "var(--series-0)" : serviceColour(calleeOf(call));
+  const { queue, offset_ns } = call.first;
+  const sentNs = call.parent?.first.offset_ns ?? offset_ns;
+  const wait = queue && bar("queued", extent, sentNs, sentNs + queue.waited_ns);
   const bars = [...spanBars(call.client, extent, !call.server), ...spanBars(call.server, extent, true)];
-  return h("div", { class: "timeline", style: { color: colour } }, bars);
+  return h("div", { class: "timeline", style: { color: colour } }, bars, wait);
 }
 
 /** @param {Call} call @param {boolean} isFirstFailure */
@@ -43,7 +46,9 @@ function marks(call, isFirstFailure) {
     isFirstFailure && chip("bad", "first failure"),
     hasFailed(call) && !isFirstFailure && chip("bad", failureOf(first.error ? first : last)),
     dispute && chip("warn", `disputed, ${percent(dispute.chance)}`),
-    !dispute && isUnsure(call) && chip("warn", `${percent(first.confidence)} sure`),
+    !dispute && isUnsure(call) && chip("warn", `${percent(first.confidence ?? first.queue?.confidence)} sure`),
+    first.queue && chip("muted", `queued ${duration(first.queue.waited_ns)}`),
+    first.queue?.redelivered && chip("warn", "redelivered"),
     isDetached(call) && chip("muted", "detached"),
     call.folded && chip("muted", `+${count(call.descendants)}`),
   ];

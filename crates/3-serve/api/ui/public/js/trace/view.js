@@ -12,7 +12,7 @@ import { Waterfall } from "./waterfall.js";
 /** @typedef {import("./calls.js").Call} Call */
 
 const KEY =
-  "Thick bar: the callee's side. Thin bar: the caller's. Inner line: the critical path. Striped: detached. Faint and dashed: an unsure link.";
+  "Thick bar: the callee's side. Thin bar: the caller's. Inner line: the critical path. Striped: detached. Dotted: in a queue. Faint and dashed: an unsure link.";
 const REASONS_SHOWN = 5;
 
 /** @param {import("../address.js").Address} address */
@@ -180,13 +180,16 @@ function failureNotice({ first_failure: first }, show) {
 }
 
 /** @param {Trace} trace */
-function gapNotices({ parts, parts_left_out, root }) {
+function gapNotices({ parts, parts_left_out, root, spans }) {
   const reasons = [...new Set(parts[0].reasons.map(({ explanation }) => explanation))];
   const more =
     reasons.length > REASONS_SHOWN && ` And ${count(reasons.length - REASONS_SHOWN)} more, listed in the JSON.`;
   return [
     reasons.length > 0 && notice("warn", "Incomplete:", reasons.slice(0, REASONS_SHOWN).join(" "), more),
-    root > 0 && notice("muted", "Detached:", "this trace is shown in place, inside the request that caused it."),
+    root > 0 &&
+      (spans[root].queue
+        ? notice("muted", "Queued:", "this trace is shown in place, under the send of its message.")
+        : notice("muted", "Detached:", "this trace is shown in place, inside the request that caused it.")),
     parts_left_out &&
       notice(
         "warn",

@@ -1,0 +1,122 @@
+//! Follows messages through queues. A `send` and its `process` spans are in different traces, and share a key.
+//!
+//! Messages with like bodies share one too. A queue keeps their order, so each consumer's are paired with the sends in turn.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use futures::future::try_join_all;
+use reqpath_blame::topic;
+use reqpath_records::{Exchange, Fingerprint, Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId};
+use reqpath_store::{KeyQuery, QueryError};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::reads::{Reads, Unread};
+
+/// For all of some traces' keys, and then on each side of one message's time.
+const TRACES_MAX: usize = 200;
+const CROWDED_KEYS_MAX: usize = 16;
+/// No call joins a consumer's clock to its producer's, so a message may seem to arrive this long before it is sent.
+const CLOCK_ERROR_NS: i64 = 100 * MILLISECOND_NS;
+
+/// How a `process` span came about.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Delivery {
+    pub send: SpanId,
+    /// One over the number of like messages that it could be.
+    pub confidence: f32,
+    /// The same service was given it before.
+    pub is_repeat: bool,
+}
+
+/// By the id of the `process` span.
+pub(super) type Deliveries = FxHashMap<SpanId, Delivery>;
+
+/// A broker's side of a send stands in for a producer that has no agent.
+fn key_of(placed: &PlacedSpan) -> Option<Fingerprint> {
+    placed.span.facts.message_key.filter(|_| placed.span.kind == Kind::Client || placed.parent.is_none())
+}
+
+/// The traces at the other ends of these traces' messages, and whether some may have been left out.
+pub(super) async fn follow(
+    store: &Reads,
+    traces: &[Trace],
+    deliveries: &mut Deliveries,
+    unread: &Unread,
+) -> Result<(Vec<Trace>, bool), QueryError> {
+    let own = Vec::from_iter(traces.iter().flat_map(|trace| &trace.spans).filter(|placed| key_of(placed).is_some()));
+    let times_ns = BTreeMap::from_iter(own.iter().filter_map(|placed| Some((key_of(placed)?, placed.start_ns))));
+    if times_ns.is_empty() {
+        return Ok((Vec::new(), false));
+    }
+    let ask = async |keys, [from_ns, until_ns]: [Option<i64>; 2]| {
+        let query = KeyQuery { keys, from_ns, until_ns, limit: TRACES_MAX, oldest_first: until_ns.is_none() };
+        store.keyed(&query).await.map(|found| found.noting(unread))
+    };
+    let mut found = ask(times_ns.keys().copied().take(TRACES_MAX).collect(), [None; 2]).await?;
+    let is_crowded = found.len() >= TRACES_MAX;
+    if is_crowded {
+        let sides = times_ns.iter().take(CROWDED_KEYS_MAX).flat_map(|(&key, &at_ns)| {
+            [[None, Some(at_ns)], [Some(at_ns), None]].map(|times_ns| ask(vec![key], times_ns))
+        });
+        let asked = BTreeSet::from_iter(times_ns.keys().take(CROWDED_KEYS_MAX).copied());
+        found.retain(|trace| trace.spans.iter().filter_map(key_of).all(|key| !asked.contains(&key)));
+        found.extend(try_join_all(sides).await?.into_iter().flatten());
+    }
+    let mut found = BTreeMap::from_iter(found.into_iter().map(|trace| (trace.id, trace)));
+    traces.iter().for_each(|trace| _ = found.remove(&trace.id));
+
+    let mut by_key = BTreeMap::<Fingerprint, Vec<&PlacedSpan>>::new();
+    let mut holders = FxHashMap::<SpanId, TraceId>::default();
+    for trace in traces.iter().chain(found.values()) {
+        for (key, placed) in trace.spans.iter().filter_map(|placed| Some((key_of(placed)?, placed))) {
+            holders.insert(placed.span.id, trace.id);
+            times_ns.contains_key(&key).then(|| by_key.entry(key).or_default().push(placed));
+        }
+    }
+    let own = FxHashSet::from_iter(own.iter().map(|placed| placed.span.id));
+    let mut wanted = Vec::new();
+    for (process, delivery) in by_key.into_values().flat_map(pair) {
+        // The first pairing stands, so that a tree never has two places for one trace.
+        if (own.contains(&process) || own.contains(&delivery.send)) && !deliveries.contains_key(&process) {
+            deliveries.insert(process, delivery);
+            wanted.extend([process, delivery.send].map(|span| holders[&span]));
+        }
+    }
+    let is_cut = times_ns.len() > if is_crowded { CROWDED_KEYS_MAX } else { TRACES_MAX };
+    Ok((wanted.into_iter().filter_map(|id| found.remove(&id)).collect(), is_cut))
+}
+
+/// For the spans that have one key.
+fn pair(mut spans: Vec<&PlacedSpan>) -> Vec<(SpanId, Delivery)> {
+    spans.sort_by_key(|placed| (placed.start_ns, placed.span.id));
+    let (processes, sends): (Vec<_>, Vec<_>) =
+        spans.into_iter().partition(|it| it.span.exchange() == Exchange::Process);
+    let mut consumers = BTreeMap::<_, Vec<&PlacedSpan>>::new();
+    processes
+        .into_iter()
+        .for_each(|it| consumers.entry((it.span.instance.service(), it.span.method)).or_default().push(it));
+    let mut deliveries = Vec::new();
+    for ((_, method), processes) in consumers {
+        // Kafka's keys hold no topic, since one end may not know it.
+        let fits = |send: &&PlacedSpan| {
+            topic(send.span.method, Exchange::Send).zip(topic(method, Exchange::Process)).is_none_or(|(a, b)| a == b)
+        };
+        let sends = Vec::from_iter(sends.iter().copied().filter(fits));
+        let sent_by = |time_ns: i64| sends.partition_point(|send| send.start_ns <= time_ns);
+        let (mut waiting, mut last) = (VecDeque::from(sends.clone()), None);
+        for process in processes {
+            let latest_ns = process.start_ns.saturating_add(CLOCK_ERROR_NS);
+            let taken = sends.len() - waiting.len();
+            // Among many, the next send is always that near. This one's was then before the first that was read.
+            let is_alone = sent_by(latest_ns) == taken + 1;
+            let fresh = waiting.pop_front_if(|send| send.start_ns <= process.start_ns || is_alone);
+            let Some(send) = fresh.or(last) else { continue };
+            let rivals = sent_by(latest_ns) - taken.min(sent_by(send.start_ns.saturating_sub(CLOCK_ERROR_NS) - 1));
+            let delivery =
+                Delivery { send: send.span.id, confidence: 1.0 / rivals.max(1) as f32, is_repeat: fresh.is_none() };
+            deliveries.push((process.span.id, delivery));
+            last = Some(send);
+        }
+    }
+    deliveries
+}

@@ -1,0 +1,76 @@
+use reqpath_api::v1::{Link, TraceView};
+use reqpath_records::{Exchange, Fingerprint, Instance, MILLISECOND_NS, Trace};
+
+use crate::support::{Cluster, Request, Server, client};
+
+/// A request whose call sends a message, 1 ms after this time.
+fn producer(number: u64, at_ms: i64, key: u64) -> Trace {
+    let mut trace = Request { at_ms, ..Request::USUAL }.trace(number);
+    for placed in &mut trace.spans[1..] {
+        let facts = &mut placed.span.facts;
+        (facts.exchange, facts.message_key) = (Some(Exchange::Send), Some(Fingerprint::of(key)));
+        placed.span.method = "send jobs".into();
+    }
+    trace
+}
+
+fn consumer(number: u64, at_ms: i64, key: u64, service: &str) -> Trace {
+    let mut trace = Request { at_ms, ..Request::USUAL }.trace(number);
+    let root = &mut trace.spans[0].span;
+    (root.method, root.instance) =
+        ("process jobs".into(), Instance::new("host".into(), service.into(), service.into()));
+    (root.facts.exchange, root.facts.message_key) = (Some(Exchange::Process), Some(Fingerprint::of(key)));
+    trace
+}
+
+async fn trees(traces: &[Trace], asked: impl IntoIterator<Item = usize>) -> Vec<TraceView> {
+    let (server, mut trees) = (Server::with(traces, Cluster::default()).await, Vec::new());
+    for index in asked {
+        trees.push(client(&[&server.url]).tree(traces[index].id).await.unwrap());
+    }
+    trees
+}
+
+/// Each consumer with its wait in milliseconds, and a mark if that is a repeat or in doubt.
+fn deliveries(tree: &TraceView) -> Vec<String> {
+    let queued = tree.spans.iter().filter_map(|span| Some((span, span.queue.as_ref()?)));
+    Vec::from_iter(queued.map(|(span, queue)| {
+        assert_eq!((span.link, tree.spans[span.parent.unwrap()].method.as_str()), (Link::Queued, "send jobs"));
+        assert!(span.critical.is_empty() || tree.spans[tree.root].id == span.id);
+        let marks =
+            [(queue.redelivered, " again"), (queue.confidence < 1.0, "?")].map(|(is, mark)| if is { mark } else { "" });
+        format!("{} {}{}", span.service, queue.waited_ns / MILLISECOND_NS, marks.concat())
+    }))
+}
+
+#[tokio::test]
+async fn every_group_and_redelivery_is_under_the_send_from_any_of_the_traces() {
+    let mut traces = vec![producer(1, 0, 7), consumer(2, 6, 7, "mailer"), consumer(3, 500_001, 7, "billing")];
+    traces.extend([consumer(4, 901, 7, "mailer"), producer(5, 0, 8), consumer(6, 6, 8, "mailer")]);
+    traces[1].spans[0].span.facts.start_lag_us = Some(30_000);
+    for tree in trees(&traces, 0..4).await {
+        assert_eq!(deliveries(&tree), ["mailer 35", "mailer 900 again", "billing 500000"]);
+        assert_eq!((tree.spans[0].id, tree.spans[2].link), (traces[0].root().span.id, Link::Joined));
+        assert!(!tree.parts_left_out);
+    }
+}
+
+#[tokio::test]
+async fn a_consumer_whose_clock_is_behind_is_found_and_one_with_no_send_stands_alone() {
+    let traces = [producer(1, 100, 7), consumer(2, 70, 7, "mailer"), consumer(3, 0, 9, "mailer")];
+    let trees = trees(&traces, 1..3).await;
+    assert_eq!((deliveries(&trees[0]), trees[1].spans.len()), (vec!["mailer 0".into()], 3));
+}
+
+#[tokio::test]
+async fn like_messages_are_paired_in_turn_and_in_doubt_only_while_several_wait() {
+    // A message each second. The consumer pauses from the 500th to the 503rd.
+    let processed_ms = |turn: i64| if (500..503).contains(&turn) { 502_500 + turn } else { 1000 * turn + 21 };
+    let pair = |turn| {
+        [producer(2 * turn as u64, 1000 * turn, 7), consumer(2 * turn as u64 + 1, processed_ms(turn), 7, "mailer")]
+    };
+    let traces = Vec::from_iter((0..900).flat_map(pair));
+    let found =
+        Vec::from_iter(trees(&traces, [0, 800, 801, 1000, 1003]).await.iter().map(|tree| deliveries(tree).join(",")));
+    assert_eq!(found, ["mailer 20", "mailer 20", "mailer 20", "mailer 2999?", "mailer 2000?"]);
+}

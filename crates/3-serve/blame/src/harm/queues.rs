@@ -1,0 +1,64 @@
+//! Messages that are still sent to a queue, while its consumer has stopped or falls behind.
+
+use reqpath_records::{Exchange, Name, SECOND_NS};
+use reqpath_store::figures::Figures;
+
+use crate::change::{Contrast, largest};
+use crate::flow::{Flow, Series, Track};
+use crate::inquiry::Complaint;
+use crate::purpose::topic;
+use crate::scale::*;
+use crate::{Case, Culprit, Doubt, Fault, Harm, Party, Symptom};
+
+/// Nobody waits for a message as for a page, so it is late only after this long.
+const LATE_NS: f64 = SECOND_NS as f64;
+
+impl Case<'_> {
+    pub(super) fn backlogs(&self, service: Name, flow: &Flow) -> impl Iterator<Item = Harm> {
+        flow.series.iter().filter_map(move |series| self.backlog(service, flow, series))
+    }
+
+    fn backlog(&self, service: Name, flow: &Flow, series: &Series) -> Option<Harm> {
+        let (timeline, queue) = (&self.fleet.timeline, Some(topic(series.method, Exchange::Process)?));
+        let is_send = |it: &Series| topic(it.method, Exchange::Send) == queue;
+        let calls = self.fleet.edges.iter().flat_map(|edge| &edge.flow.series);
+        let sends = Track::sum(calls.filter(|it| is_send(it)).map(|it| &**it));
+        let sent = Vec::from_iter(sends.steps().iter().map(Figures::well));
+        let consumers =
+            Track::sum(self.fleet.served.values().filter_map(|it| it.method(series.method)).map(|it| &**it));
+        let [done, pace] = [&sent, &timeline.seconds].map(|exposure| series.per(|it| it.durations.count, exposure));
+        // Another service may have taken its messages over.
+        let waiting =
+            |spell| done.change(spell).loss().min(consumers.per(|it| it.durations.count, &sent).change(spell).loss());
+        // The newest may still be in hand.
+        let seconds_min = MANY.max(FAR * series.quick_ns()? / 1e9);
+        let fall = |share: f64| {
+            let has_fallen = |it: &Contrast| done.change(*it).fell(share, CLEAR) && waiting(*it) >= MANY;
+            largest(timeline.ends(0.0).filter(has_fallen), |&it| -done.change(it).deviations())
+                .filter(|it| timeline.length(it.hot) >= seconds_min)
+        };
+        let durations = series.durations();
+        let slower = durations.spell(timeline, FAR).filter(|it| durations.over(it.hot).rate() >= LATE_NS);
+        let stopped = fall(MOST).filter(|&it| pace.change(it).fell(MOST, CLEAR) && slower.is_none());
+        if let Some(spell) = stopped {
+            let mut accused = Culprit::new(Party::Service(service), Fault::Hangs, series.method);
+            // A broker shows that it is alive by confirming what is sent, or by what it has delivered.
+            if sends.durations().over(spell.hot).amount == 0.0 && flow.held() == 0.0 {
+                let broker = self.fleet.edges.iter().find(|edge| edge.flow.series.iter().any(is_send))?.callee;
+                accused.doubt(Doubt::OtherEnd(broker));
+            }
+            return Some(self.harm(Symptom::Backlog, waiting(spell), spell, accused, Complaint::Time(0.0)));
+        }
+        // Messages wait at the broker, and are missing here, or in the consumer's own buffer, and take longer.
+        let behind = fall(SOME).map(|spell| (spell, waiting(spell)));
+        let late = slower.map(|spell| (spell, durations.over(spell.hot).exposure));
+        let messages: f64 = late.iter().chain(&behind).map(|it| it.1).sum();
+        let (spell, _) = late.or(behind).filter(|_| messages >= MANY)?;
+        // The time of its calls, since a message's own includes its wait for those before it.
+        let calls_ns =
+            self.fleet.edges.iter().filter(|edge| edge.caller == service).map(|it| it.flow.delay(spell).added_ns);
+        let added_ns = durations.change(spell).excess().min(1e9 * timeline.length(spell.hot)).max(calls_ns.sum());
+        let accused = Culprit::new(Party::Service(service), Fault::Slow, series.method);
+        Some(self.harm(Symptom::Lag, messages, spell, accused, Complaint::Time(added_ns)))
+    }
+}
