@@ -63,6 +63,9 @@ pub struct Args {
     /// Work from packets alone, and load no eBPF probes
     #[arg(long, env = "REQPATH_NO_PROBES", value_parser = clap::builder::BoolishValueParser::new())]
     no_probes: bool,
+    /// Do not read inside TLS, and keep the other probes
+    #[arg(long, env = "REQPATH_NO_TLS_PROBES", value_parser = clap::builder::BoolishValueParser::new())]
+    no_tls_probes: bool,
     /// Make spans only for these addresses of the file, such as those of the host that recorded it
     #[arg(long, value_name = "ADDRESSES", value_delimiter = ',', requires = "pcap")]
     local: Vec<IpAddr>,
@@ -179,8 +182,12 @@ fn live_source(options: Options, args: &Args) -> Result<(Source, Clocks)> {
     // memory would take the agent past its limit.
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
     let clock = SteadyClock::start();
-    let scope =
-        Scope { namespace: args.netns.clone(), interfaces: args.interfaces.clone(), without_probes: args.no_probes };
+    let scope = Scope {
+        namespace: args.netns.clone(),
+        interfaces: args.interfaces.clone(),
+        without_probes: args.no_probes,
+        without_tls_probes: args.no_tls_probes,
+    };
     let tap = Tap::open(&scope, clock)?;
     let nodes = args.to.clone().filter(|_| scope.namespace.is_none());
     let source: Source = Box::new(move |flags, tally, sink| {

@@ -209,6 +209,7 @@ impl<I: Identity> Tracker<I> {
             self.doubts.add([span.instance], span.start_ns, span.last_ns());
         }
         self.harvest.findings.is_handshake_broken = false;
+        events::reveal(connection, &mut self.observer, &mut self.identity, &mut self.harvest.findings);
         connection.handle(segment, sender, &mut self.identity, &mut self.harvest);
         if let Some(mark) = mark_of(segment, sender, connection, &mut self.harvest.findings)
             && (mark.for_server || self.marks_unknown_callers || connection.conversation.is_recognised())
@@ -298,6 +299,7 @@ impl<I: Identity> Tracker<I> {
             if let Some(since_ns) = back_since_ns.filter(|since_ns| now_ns - since_ns > RING_LAG_NS) {
                 connection.withdraw(since_ns - RING_LAG_NS, &mut self.harvest);
             }
+            events::reveal(connection, &mut self.observer, &mut self.identity, &mut self.harvest.findings);
             connection.watch_attempt(now_ns, &mut self.identity);
             connection.watch_unheard_call(now_ns, &mut self.identity, &mut self.harvest.findings);
             connection.watch_backlog(now_ns, &mut self.identity, &mut self.harvest.findings);

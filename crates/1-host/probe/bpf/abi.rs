@@ -25,6 +25,10 @@ pub enum Action {
     Spawn,
     /// An event loop turns to its timers, its deferred callbacks, or to what another thread has finished.
     Turn,
+    /// `len` bytes of plain text from `seq` on, of which some follow the event. Their records begin at `ack` or later.
+    Encrypt,
+    /// The same, from one record that ends at `ack` or earlier. `parent` is 1 if they are known to be its last.
+    Decrypt,
 }
 
 /// Whose tasks an event names.
@@ -110,6 +114,29 @@ pub struct Layout {
     pub python_thread_id: u64,
     /// Only its connecting and closing is reported.
     pub is_muted: u64,
+}
+
+/// Where a uprobe on a TLS library is, as its cookie. One program serves many places, since each program's uprobes are
+/// removed at once.
+pub mod hook {
+    pub const READ: u64 = 0;
+    pub const WRITE: u64 = 1;
+    /// With one of those: the number of bytes is left at the fourth argument.
+    pub const COUNTED: u64 = 2;
+    pub const HANDSHAKE: u64 = 4;
+    pub const OUTPUT: u64 = 5;
+    pub const ENCRYPT: u64 = 0;
+    pub const DECRYPT: u64 = 1;
+    pub const DECRYPTED: u64 = 2;
+}
+
+/// Of a process whose TLS is read. It is all zero but for Go.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct TlsLayout {
+    /// The offsets of `in` and `out` in a `tls.Conn`.
+    pub go_halves: [u64; 2],
+    pub go_image: [u64; 2],
 }
 
 macro_rules! fields {

@@ -30,21 +30,26 @@ program! {
     }
 }
 
-/// `connection` is the address of a `net.Conn`.
+/// The `struct sock` behind the `net.Conn` at this address. `image` is where the program's file is mapped.
 #[inline(always)]
-unsafe fn hand_over(task: Task, layout: &Layout, connection: u64, stream: u32) -> Option<()> {
-    let event = &mut Event::default();
-    task.begin(event, Action::HandOver)?;
+pub unsafe fn socket(task: Task, image: [u64; 2], connection: u64) -> Option<u64> {
     // An interface is a table in the program's image and a value. TLS and other wrappers begin with the interface that
     // they wrap, and a plain connection with its `netFD`.
     let mut value: [u64; 2] = read_user(connection);
     for _ in 0..WRAPPERS_MAX {
-        if value[0].wrapping_sub(layout.image[0]) >= layout.image[1] - layout.image[0] {
+        if value[0].wrapping_sub(image[0]) >= image[1] - image[0] {
             break;
         }
         value = read_user(value[1]);
     }
-    (event.socket, event.seq) = (sockets::inode(task.socket(read_user(value[0] + DESCRIPTOR))?)?, stream);
+    task.socket(read_user(value[0] + DESCRIPTOR))
+}
+
+#[inline(always)]
+unsafe fn hand_over(task: Task, layout: &Layout, connection: u64, stream: u32) -> Option<()> {
+    let event = &mut Event::default();
+    task.begin(event, Action::HandOver)?;
+    (event.socket, event.seq) = (sockets::inode(socket(task, layout.image, connection)?)?, stream);
     emit(event)
 }
 

@@ -27,8 +27,12 @@ helpers! {
     113: probe_read_kernel(to, bytes, from);
     125: ktime_get_boot_ns();
     130: ringbuf_output(map, data, bytes, flags);
+    131: ringbuf_reserve(map, bytes, flags);
+    132: ringbuf_submit(data, flags);
+    133: ringbuf_discard(data, flags);
     134: ringbuf_query(map, what);
     158: get_current_task_btf();
+    174: get_attach_cookie(context);
     175: task_pt_regs(task);
 }
 
@@ -91,6 +95,11 @@ impl<Key, Value> Map<Key, Value> {
     #[inline(always)]
     pub unsafe fn get(&self, key: Key) -> Option<&'static mut Value> {
         (map_lookup_elem(self.address(), &raw const key as u64) as *mut Value).as_mut()
+    }
+
+    #[inline(always)]
+    pub unsafe fn insert(&self, key: Key, value: Value) {
+        map_update_elem(self.address(), &raw const key as u64, &raw const value as u64, 0);
     }
 
     /// An entry that another core has just made stays.

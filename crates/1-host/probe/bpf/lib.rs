@@ -15,6 +15,7 @@ mod payload;
 mod python;
 mod sockets;
 mod tcp;
+mod tls;
 mod unix;
 mod watch;
 

@@ -10,7 +10,8 @@ mod of_target {
     pub const CALL_ARGUMENTS: [u64; 5] = [112, 104, 96, 56, 72];
     pub const C_ARGUMENT: u64 = 112;
     pub const RESULT: u64 = 80;
-    pub const GO_ARGUMENTS: [u64; 2] = [80, 40];
+    pub const ARGUMENTS: [u64; 4] = [112, 104, 96, 88];
+    pub const GO_ARGUMENTS: [u64; 6] = [80, 40, 88, 112, 104, 72];
     pub const GOROUTINE: u64 = 8;
 
     pub const READ: u32 = 0;
@@ -30,7 +31,8 @@ mod of_target {
     pub const CALL_ARGUMENTS: [u64; 5] = [272, 8, 16, 24, 32];
     pub const C_ARGUMENT: u64 = 0;
     pub const RESULT: u64 = 0;
-    pub const GO_ARGUMENTS: [u64; 2] = [0, 8];
+    pub const ARGUMENTS: [u64; 4] = [0, 8, 16, 24];
+    pub const GO_ARGUMENTS: [u64; 6] = [0, 8, 16, 24, 32, 40];
     pub const GOROUTINE: u64 = 224;
 
     pub const READ: u32 = 63;

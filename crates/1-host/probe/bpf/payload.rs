@@ -10,7 +10,7 @@ const PART_BYTES_MAX: u64 = 4095;
 /// Of one write. The rest is reported by its length alone, as with a snap length. So is all of a `sendfile`.
 const PARTS_MAX: u32 = 16;
 /// Of `msg_iov` in `struct msghdr`.
-const MESSAGE_VECTOR: u64 = 16;
+pub const MESSAGE_VECTOR: u64 = 16;
 
 #[repr(C)]
 struct Part {

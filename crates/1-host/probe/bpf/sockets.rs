@@ -5,7 +5,7 @@ use crate::abi::{Action, Event};
 use crate::kernel::{ktime_get_boot_ns, offset, read};
 use crate::machine::*;
 use crate::watch::{Task, emit};
-use crate::{dns, node, payload, program, tcp, unix};
+use crate::{dns, node, payload, program, tcp, tls, unix};
 
 /// `MSG_OOB`, `MSG_PEEK` and `MSG_ERRQUEUE` take nothing from the stream.
 const BESIDE_STREAM: u64 = 0x2003;
@@ -65,6 +65,7 @@ program! {
             event.time_ns = since_ns;
         }
         emit(event);
+        tls::see_write(task, sock, event);
         if event.is_hidden || tcp::is_held_up(task, sock)? {
             payload::emit_written(task, event);
         }

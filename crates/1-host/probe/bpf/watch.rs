@@ -24,6 +24,9 @@ map!(LOST: PER_CPU_ARRAY<u32, u64>, 1);
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
 /// About 75,000 events.
 const RING_BYTES: u32 = 8 << 20;
+pub const COPIED_BYTES_MAX: u64 = 64 << 10;
+/// A longer copy is mostly of a body, and gives way to those that name calls.
+const HEAD_BYTES_MAX: u64 = 4096;
 const PID_LEVELS_MAX: u64 = 8;
 /// The agent polls, so that no service pays for waking it.
 const NO_WAKE_UP: u64 = 1;
@@ -170,8 +173,13 @@ pub unsafe fn emit(event: &Event) -> Option<()> {
 /// Bytes give way to events, so that a bulk transfer costs only its own calls their names.
 #[inline(always)]
 pub unsafe fn has_room_for_bytes() -> bool {
+    waiting_bytes() < u64::from(RING_BYTES / 4 * 3)
+}
+
+#[inline(always)]
+unsafe fn waiting_bytes() -> u64 {
     const WAITING_BYTES: u64 = 0;
-    ringbuf_query(EVENTS.address(), WAITING_BYTES) < u64::from(RING_BYTES / 4 * 3)
+    ringbuf_query(EVENTS.address(), WAITING_BYTES)
 }
 
 /// With this many of the bytes that follow it.
@@ -180,6 +188,36 @@ pub unsafe fn emit_with(event: *const Event, bytes: u64) -> Option<()> {
     if ringbuf_output(EVENTS.address(), event as u64, size_of::<Event>() as u64 + bytes, NO_WAKE_UP) != 0 {
         *LOST.get(0)? += 1;
     }
+    Some(())
+}
+
+/// With the first of the `len` bytes that the process has at `address`, and perhaps with padding after those.
+/// A uprobe can be preempted, so it copies straight into the ring and uses no buffer of its core.
+#[inline(always)]
+pub unsafe fn emit_copy(event: &Event, address: u64) -> Option<()> {
+    let len = u64::from(event.len).min(COPIED_BYTES_MAX);
+    // The verifier must know a reservation's size.
+    macro_rules! reserve {
+        ($($size:expr),*) => {
+            match len {
+                $(_ if len <= $size => (ringbuf_reserve(EVENTS.address(), size_of::<Event>() as u64 + $size, 0), masked(len - 1, $size - 1) + 1),)*
+                _ => return None,
+            }
+        };
+    }
+    if !has_room_for_bytes() || (len > HEAD_BYTES_MAX && waiting_bytes() > u64::from(RING_BYTES / 2)) {
+        return emit(event);
+    }
+    let (record, bytes) = reserve!(64, 256, 1024, 2048, 4096, 16_384, COPIED_BYTES_MAX);
+    if record == 0 {
+        return emit(event);
+    }
+    (record as *mut Event).write(*event);
+    if probe_read_user(record + size_of::<Event>() as u64, bytes, address) != 0 {
+        ringbuf_discard(record, NO_WAKE_UP);
+        return emit(event);
+    }
+    ringbuf_submit(record, NO_WAKE_UP);
     Some(())
 }
 

@@ -15,10 +15,16 @@ mod btf;
 #[cfg(target_os = "linux")]
 mod loader;
 #[cfg(target_os = "linux")]
+mod multi;
+#[cfg(target_os = "linux")]
 mod runtimes;
+#[cfg(target_os = "linux")]
+mod tls;
 
 pub use abi::{Action, Event, Network, Runtime};
 #[cfg(target_os = "linux")]
 pub use loader::{Error, Events, Newcomers, Probes};
 #[cfg(target_os = "linux")]
 pub use runtimes::Plan;
+#[cfg(target_os = "linux")]
+pub use tls::TlsPlan;

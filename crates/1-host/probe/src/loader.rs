@@ -5,15 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use aya::maps::{HashMap, Map, MapData, PerCpuArray, RingBuf};
-use aya::programs::uprobe::{UProbeLink, UProbeScope};
+use aya::programs::uprobe::{UProbeAttachPoint, UProbeScope};
 use aya::programs::{Program, UProbe};
 use aya::{Btf, Ebpf, EbpfLoader, Pod};
 
-use crate::abi::{Event, FIELDS, Layout, Network, Settings};
+use crate::abi::{Event, FIELDS, Layout, Network, Settings, TlsLayout};
 use crate::btf::Types;
+use crate::multi::Multi;
 use crate::runtimes::Plan;
+use crate::tls::TlsPlan;
 
 static OBJECT: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/probes.o"));
 
@@ -25,6 +28,7 @@ const CAP_BPF: u32 = 39;
 unsafe impl Pod for Settings {}
 unsafe impl Pod for Network {}
 unsafe impl Pod for Layout {}
+unsafe impl Pod for TlsLayout {}
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -46,13 +50,20 @@ fn has_capability(number: u32) -> bool {
     status.is_ok_and(|status| status.capeff >> number & 1 == 1)
 }
 
+/// A program, a file, an offset in that, and a cookie for the program.
+pub(crate) type Uprobe = (&'static str, PathBuf, u64, u64);
+/// The uprobes stay until these are dropped.
+type Links = Vec<Box<dyn Send>>;
+
 /// The attached probes. They watch nothing until they are told to.
 pub struct Probes {
     programs: Ebpf,
+    multi: Option<Multi>,
     networks: HashMap<MapData, u32, Network>,
     watched: BTreeSet<u32>,
     layouts: HashMap<MapData, u32, Layout>,
-    uprobes: BTreeMap<u32, Vec<UProbeLink>>,
+    tls_layouts: HashMap<MapData, u32, TlsLayout>,
+    uprobes: BTreeMap<u32, Links>,
 }
 
 pub struct Events {
@@ -82,10 +93,14 @@ impl Probes {
                 program.load(name, &kernel).and_then(|()| program.attach()).map_err(failed)?;
             }
         }
+        let multi = Multi::is_available().then(|| Multi::new(OBJECT, &programs)).transpose();
+        let multi = multi.map_err(|cause| Error::Failed(cause.to_string()))?;
         let (networks, layouts) = (take_map(&mut programs, "NETWORKS")?, take_map(&mut programs, "LAYOUTS")?);
         let (ring, lost) = (take_map(&mut programs, "EVENTS")?, take_map(&mut programs, "LOST")?);
         let newcomers = Newcomers(take_map(&mut programs, "NEWCOMERS")?);
-        let probes = Probes { programs, networks, watched: BTreeSet::new(), layouts, uprobes: BTreeMap::new() };
+        let (tls_layouts, watched, uprobes) =
+            (take_map(&mut programs, "TLS_PROCESSES")?, BTreeSet::new(), BTreeMap::new());
+        let probes = Probes { programs, multi, networks, watched, layouts, tls_layouts, uprobes };
         Ok((probes, Events { ring, lost, lost_before: 0 }, newcomers))
     }
 
@@ -105,25 +120,55 @@ impl Probes {
 
     /// From now on the process's events name its runtime's tasks.
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Error> {
-        if !plan.uprobes.is_empty() && !has_capability(CAP_SYS_ADMIN) {
+        let uprobes = Vec::from_iter(plan.uprobes.iter().map(|&(name, offset)| (name, plan.file.clone(), offset, 0)));
+        let links = self.attach(plan.pid, &uprobes)?;
+        self.layouts.insert(plan.pid, plan.layout, 0).map_err(failed)?;
+        self.uprobes.insert(plan.pid, links);
+        Ok(())
+    }
+
+    /// From now on the process's plain text is reported, until the result is dropped, which takes the kernel a while.
+    pub fn read_tls(&mut self, plan: &TlsPlan) -> Result<impl Send + use<>, Error> {
+        let links = self.attach(plan.pid, &plan.uprobes)?;
+        self.tls_layouts.insert(plan.pid, plan.layout, 0).map_err(failed)?;
+        Ok(links)
+    }
+
+    pub fn forget_tls(&mut self, pid: u32) {
+        drop(self.tls_layouts.remove(&pid));
+    }
+
+    fn attach(&mut self, pid: u32, uprobes: &[Uprobe]) -> Result<Links, Error> {
+        // Some kernels ask for less, but this is how an operator allows uprobes.
+        if !uprobes.is_empty() && !has_capability(CAP_SYS_ADMIN) {
             return Err(Error::Lacks("the capability CAP_SYS_ADMIN"));
         }
-        let network = std::fs::metadata(format!("/proc/{}/ns/net", plan.pid)).map_err(failed)?.ino() as u32;
-        let pid = NonZeroU32::new(plan.pid).filter(|_| self.watched.contains(&network));
-        let scope = UProbeScope::OneProcess(pid.ok_or(Error::Lacks("a process that is watched"))?);
-        let mut links = Vec::new();
-        for &(name, offset) in &plan.uprobes {
+        let network = std::fs::metadata(format!("/proc/{pid}/ns/net")).map_err(failed)?.ino() as u32;
+        let pid = NonZeroU32::new(pid).filter(|_| self.watched.contains(&network));
+        let pid = pid.ok_or(Error::Lacks("a process that is watched"))?;
+        let (mut groups, mut links) = (BTreeMap::<_, Vec<_>>::new(), Links::new());
+        for (name, file, offset, cookie) in uprobes {
+            groups.entry((*name, file)).or_default().push([*offset, *cookie]);
+        }
+        for ((name, file), places) in groups {
+            // Only aya says why a program is refused.
+            if let Some(link) = self.multi.as_mut().and_then(|multi| multi.attach(name, file, &places, pid.get()).ok())
+            {
+                links.push(Box::new(link));
+                continue;
+            }
             let program = self.programs.program_mut(name).expect("a plan names programs of `bpf/`");
             let program: &mut UProbe = program.try_into().map_err(failed)?;
             if program.fd().is_err() {
                 program.load().map_err(failed)?;
             }
-            let link = program.attach(offset, &plan.file, scope).map_err(failed)?;
-            links.push(program.take_link(link).map_err(failed)?);
+            for [offset, cookie] in places {
+                let point = UProbeAttachPoint { location: offset.into(), cookie: Some(cookie) };
+                let link = program.attach(point, file, UProbeScope::OneProcess(pid)).map_err(failed)?;
+                links.push(Box::new(program.take_link(link).map_err(failed)?));
+            }
         }
-        self.layouts.insert(plan.pid, plan.layout, 0).map_err(failed)?;
-        self.uprobes.insert(plan.pid, links);
-        Ok(())
+        Ok(links)
     }
 
     /// From now on the process's reads and writes are not reported.

@@ -15,6 +15,8 @@ pub struct Call {
     pub seq: u32,
     /// Where its request begins. That is beyond `seq` if a message that got no answer came first.
     pub request_seq: u32,
+    /// Inside TLS, where its response's last record ends. Later packets may have passed by the time it is read.
+    pub response_end: Option<u32>,
     pub start_ns: i64,
     pub end_ns: Option<i64>,
     pub status: u16,

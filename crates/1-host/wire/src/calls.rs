@@ -65,7 +65,11 @@ impl Calls<'_> {
             // Most connections never have a second call open.
             self.open.reserve_exact(1);
         }
-        self.open.push_back_mut(Call { protocol: self.protocol, ..self.findings.new_call(method, at) })
+        let mut call = Call { protocol: self.protocol, ..self.findings.new_call(method, at) };
+        if let Some(Call { number, seq, start_ns, for_client, for_server, .. }) = self.findings.heir.take() {
+            call = Call { number, seq, start_ns, for_client, for_server, ..call };
+        }
+        self.open.push_back_mut(call)
     }
 
     /// `cut` says that the target may go on beyond what is in view. `header` looks one up by its name in lower case.

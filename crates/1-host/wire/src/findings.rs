@@ -36,6 +36,8 @@ pub struct Findings {
     pub(crate) greeters: Greeters,
     shared: FxHashMap<TypeId, Box<dyn Any + Send>>,
     pub(crate) values: Values,
+    /// A call that has been listed without its name. The next that begins takes its place.
+    pub(crate) heir: Option<Call>,
     begun: u64,
 }
 
@@ -105,6 +107,7 @@ impl Findings {
             method,
             seq: at.seq,
             request_seq: at.seq,
+            response_end: None,
             start_ns: at.time_ns,
             end_ns: None,
             status: 0,

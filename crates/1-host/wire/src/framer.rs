@@ -137,8 +137,8 @@ impl Framer {
 
     fn lose(&mut self, parser: &mut dyn Parser, role: Role, chunk: &Chunk, calls: &mut Calls) {
         *self = Framer::new(false);
-        calls.may_be_shifted |= !chunk.seen;
-        parser.lose(role, chunk.seen, calls);
+        calls.may_be_shifted |= chunk.is_blank();
+        parser.lose(role, !chunk.is_blank(), calls);
     }
 }
 
@@ -147,7 +147,7 @@ fn pass_unframed(parser: &mut dyn Parser, role: Role, chunk: &Chunk, calls: &mut
     match calls.open.front_mut() {
         Some(call) if role == Role::Server && call.is_settling() => call.settle(chunk.time_ns, QUIET_NS),
         // A whole response may have been in a lost packet.
-        _ if !chunk.seen => parser.lose(role, false, calls),
+        _ if chunk.is_blank() => parser.lose(role, false, calls),
         _ => {}
     }
 }

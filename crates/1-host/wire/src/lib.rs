@@ -23,7 +23,7 @@ mod values;
 mod web;
 
 pub use call::Call;
-pub use conversation::{Conversation, Ending};
+pub use conversation::{Conversation, Ending, Plaintext};
 pub use findings::{Findings, Losses};
 pub use ids::IdRules;
 pub use names::Names;
@@ -78,6 +78,11 @@ pub struct Chunk<'a> {
 impl Chunk<'_> {
     fn after(&self, bytes: usize) -> Self {
         Chunk { bytes: &self.bytes[bytes..], seq: self.seq.wrapping_add(bytes as u32), ..*self }
+    }
+
+    /// Whole messages may be in it, as when a probe had room only for a write's size.
+    fn is_blank(&self) -> bool {
+        !self.seen || (self.bytes.is_empty() && self.missing > 0)
     }
 
     fn wire_bytes(&self) -> u64 {

@@ -39,6 +39,7 @@ mod services;
 mod shard;
 mod shelf;
 mod tree;
+mod unread;
 mod unreported;
 mod warm;
 mod wire;

@@ -8,6 +8,7 @@ use crate::mail::Beyond;
 use crate::placement::Placement;
 use crate::reasons::{Gap, chance_of_wholeness};
 use crate::tree::{PackedTree, Tree};
+use crate::unread::name_unread_ends;
 use crate::wire::{Glossaries, Piece};
 
 /// Having to move a fragment this far means that some clock is not where it was thought to be.
@@ -182,6 +183,7 @@ impl<'a> Layout<'a> {
         reasons.sort_unstable();
         reasons.dedup();
         let id = TraceId::new(self.fleet.now_ns, tag, spans[0].span.id);
+        name_unread_ends(&mut spans);
         let mut shared = Vec::new();
         let confidence = Some(take_confidence(&mut spans, &reasons, &mut shared));
         let first_failure = walker.first_failure(&spans, &shared);

@@ -11,6 +11,8 @@ pub(super) struct Evidence {
     /// `probed`, or why not.
     sockets: Name,
     pub rules: Rules,
+    /// Whether each instance that uses TLS is read.
+    pub tls: HashMap<Instance, Name>,
 }
 
 pub(super) fn state(text: &str) -> Name {
@@ -19,7 +21,7 @@ pub(super) fn state(text: &str) -> Name {
 
 impl Evidence {
     pub fn new(sockets: &str, rules: Rules) -> Self {
-        Evidence { sockets: state(sockets), rules }
+        Evidence { sockets: state(sockets), rules, tls: HashMap::default() }
     }
 
     /// `parents` holds those instances of which more is known than that their links rest on timing.
@@ -34,7 +36,8 @@ impl Evidence {
             let parents = parents.get(&instance).copied().unwrap_or_else(|| "timing".into());
             let sockets =
                 if self.rules.mutes(instance.service()) { "probing is turned off".into() } else { self.sockets };
-            let evidence = vec![("sockets".into(), sockets), ("parents".into(), parents)];
+            let mut evidence = vec![("sockets".into(), sockets), ("parents".into(), parents)];
+            evidence.extend(self.tls.get(&instance).map(|state| ("tls".into(), *state)));
             batch.processes.push(Process { instance, labels: labels(instance), evidence });
         }
     }

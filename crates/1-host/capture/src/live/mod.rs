@@ -27,6 +27,7 @@ mod runtimes;
 mod servers;
 mod sockets;
 mod solicitations;
+mod tls;
 
 use std::fs::File;
 use std::io;
@@ -65,6 +66,7 @@ pub struct Scope {
     pub namespace: Option<PathBuf>,
     pub interfaces: Vec<String>,
     pub without_probes: bool,
+    pub without_tls_probes: bool,
 }
 
 impl Scope {
@@ -239,6 +241,8 @@ impl Capture {
         self.follow_interfaces().context("cannot watch an interface that was made again")?;
         if let Sockets::Probed(probing) = &mut self.sockets {
             probing.read(&mut self.tracker, self.clock);
+            // A loss must be known before the packets of its time are handled.
+            probing.count_lost(&mut self.tracker, self.clock.now_ns())?;
         }
         if has_block {
             let stepped = self.restamper.observe(self.clock.wall_lead_ns(), self.clock.now_ns());
@@ -302,6 +306,7 @@ impl Capture {
             Sockets::Probed(probing) => {
                 probing.watch(&self.tracker.identity);
                 parents = probing.follow_relays(&self.tracker, &self.evidence.rules);
+                self.evidence.tls = probing.tls.states();
             }
             Sockets::Polled(polling) => {
                 let losses = polling.hops.losses(&report.batch, &self.tracker.identity);

@@ -11,6 +11,7 @@ use reqpath_records::{Endpoint, Instance, Loss, Name};
 use super::clock::SteadyClock;
 use super::owners::{HostOwners, Networks};
 use super::runtimes::Runtimes;
+use super::tls::TlsReading;
 use super::{Scope, evidence};
 use crate::tracker::Tracker;
 use crate::{Options, Rules};
@@ -18,6 +19,7 @@ use crate::{Options, Rules};
 pub(super) struct Probing {
     probes: Arc<Mutex<Probes>>,
     runtimes: Runtimes,
+    pub tls: TlsReading,
     events: Events,
     /// Unix sockets count as loopback, and so are left out if only other interfaces are named.
     with_loopback: bool,
@@ -32,9 +34,11 @@ impl Probing {
         let (probes, failed) = (Arc::new(Mutex::new(probes)), |cause: std::io::Error| Error::Failed(cause.to_string()));
         let runtimes = Runtimes::start(probes.clone()).map_err(failed)?;
         owners.watch_newcomers(newcomers, options.rules.clone(), runtimes.orders.clone()).map_err(failed)?;
+        let tls =
+            TlsReading::start(probes.clone(), options.rules.clone(), !scope.without_tls_probes).map_err(failed)?;
         let with_loopback = scope.interfaces.is_empty() || scope.interfaces.iter().any(|name| name == "lo");
         let mut probing =
-            Probing { probes, runtimes, events, with_loopback, networks: Networks::new(), counted_ns: None };
+            Probing { probes, runtimes, tls, events, with_loopback, networks: Networks::new(), counted_ns: None };
         probing.watch(owners);
         Ok(probing)
     }
@@ -73,6 +77,7 @@ impl Probing {
     /// Call it before each block of packets, so that their events are known.
     pub fn read(&mut self, tracker: &mut Tracker<HostOwners>, clock: SteadyClock) {
         let observer = tracker.observer.get_or_insert_default();
+        self.tls.update(&mut observer.plaintexts);
         if observer.is_full() {
             return;
         }

@@ -9,6 +9,7 @@
 
 mod messages;
 mod parents;
+mod plaintext;
 mod queries;
 mod signals;
 mod sockets;
@@ -20,6 +21,7 @@ use reqpath_records::{Instance, Rule, Span};
 
 use self::messages::Notes;
 use self::parents::{Act, Parents};
+pub(crate) use self::plaintext::Plaintexts;
 use self::queries::Queries;
 pub(crate) use self::signals::Signal;
 use self::signals::Signals;
@@ -33,17 +35,21 @@ const WAITING_EVENTS_MAX: usize = 120_000;
 pub(crate) struct Observer {
     pub sockets: Sockets,
     pub queries: Queries,
+    pub plaintexts: Plaintexts,
     signals: Signals,
     /// In the order of the kernel's ring, which is each thread's own order.
     events: VecDeque<Event>,
     notes: Notes,
     parents: Parents,
     /// Some events before this time were lost.
-    lost_until_ns: i64,
+    pub lost_until_ns: i64,
 }
 
 impl Observer {
     pub fn handle(&mut self, event: &Event, payload: &[u8]) {
+        if matches!(event.action, Action::Encrypt | Action::Decrypt) {
+            return self.plaintexts.handle(event, payload);
+        }
         if event.action == Action::Ask {
             self.queries.handle(event);
         } else if !matches!(event.action, Action::HandOver | Action::Spawn | Action::Turn) {
@@ -105,6 +111,7 @@ impl Observer {
             }
         }
         self.sockets.forget_retired();
+        self.plaintexts.forget_unclaimed(until_ns);
         self.parents.pause(until_ns, &mut |id, link| self.notes.link(id, link));
     }
 

@@ -1,7 +1,7 @@
 //! Where the probes' events meet the connections.
 
 use reqpath_records::{Exchange, Kind, MILLISECOND_NS, Span};
-use reqpath_wire::{Call, Side, WATERMARK_LAG_NS};
+use reqpath_wire::{Call, Findings, Side, WATERMARK_LAG_NS};
 
 use super::Tracker;
 use crate::connection::Connection;
@@ -58,6 +58,28 @@ pub(super) fn join(connection: &mut Connection, observer: &mut Option<Observer>,
     }
 }
 
+/// Gives a connection the plain text that its ends have moved, or else notes that they use TLS.
+pub(super) fn reveal(
+    connection: &mut Connection,
+    observer: &mut Option<Observer>,
+    identity: &mut dyn Identity,
+    findings: &mut Findings,
+) {
+    let Some(observer) = observer.as_mut().filter(|_| connection.conversation.may_be_tls()) else { return };
+    let client = connection.conversation.client();
+    // A client's plain text comes first, even if its server is frozen.
+    for side in [client, client.other()] {
+        let Some((socket, actor)) = connection.sockets[side as usize] else { continue };
+        if observer.plaintexts.readers.contains(&actor.pid) {
+            connection.conversation.reveal(side, observer.plaintexts.take(socket), observer.lost_until_ns, findings);
+        } else if connection.conversation.is_tls() {
+            let owners = connection.owners(identity);
+            let owner = if side == client { owners.client } else { owners.server };
+            observer.plaintexts.users.extend(owner.map(|instance| (actor.pid, instance)));
+        }
+    }
+}
+
 /// Tells the span's socket where its messages lie.
 pub(super) fn place(call: &Call, span: &Span, connection: &Connection, observer: &mut Option<Observer>) {
     let client = connection.conversation.client();
@@ -73,7 +95,7 @@ pub(super) fn place(call: &Call, span: &Span, connection: &Connection, observer:
         messages.place(
             &span,
             call.stream(),
-            connection.numbers().next[client.other() as usize].filter(|_| is_answered),
+            call.response_end.or(connection.numbers().next[client.other() as usize]).filter(|_| is_answered),
         );
     }
 }

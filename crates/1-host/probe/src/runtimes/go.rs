@@ -35,20 +35,32 @@ const STACK_GUARD_OFFSET: u64 = 16;
 
 pub(super) fn inspect(process: &Process) -> Option<Result<Plan, Error>> {
     let image = Image::of_program(process)?;
-    let elf = image.elf().filter(|elf| elf.section_by_name(".go.buildinfo").is_some())?;
+    let elf = image.elf().filter(is_go)?;
     Some(plan(process, &image, &elf).ok_or(Error::Lacks("a known version of Go")))
 }
 
-fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
-    let [guard, id, thread] = offsets(elf, ["stackguard0", "goid", "m"])?;
-    // Go 1.18 doubles its offsets.
-    let scale = Some(guard / STACK_GUARD_OFFSET).filter(|scale| matches!(scale, 1 | 2))?;
+pub(crate) fn is_go(elf: &Elf) -> bool {
+    elf.section_by_name(".go.buildinfo").is_some()
+}
+
+/// Go 1.18 doubles its offsets.
+pub(crate) fn scale(elf: &Elf) -> Option<u64> {
+    Some(offsets(elf, ["stackguard0", "goid"])?[0] / STACK_GUARD_OFFSET).filter(|scale| matches!(scale, 1 | 2))
+}
+
+/// Where the program is mapped, from and to.
+pub(crate) fn bounds(image: &Image, elf: &Elf) -> Option<[u64; 2]> {
     let end = elf.segments().map(|segment| segment.address().saturating_add(segment.size())).max()?;
+    Some([image.start, image.mapped(elf, end)?])
+}
+
+fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
+    let ([_, id, thread], scale) = (offsets(elf, ["stackguard0", "goid", "m"])?, scale(elf)?);
     let mut layout = Layout {
         goroutine_id: id / scale,
         goroutine_thread: thread / scale,
         thread_goroutine: offsets(elf, ["curg", "g0"])?[0] / scale,
-        image: [image.start, image.mapped(elf, end)?],
+        image: bounds(image, elf)?,
         ..Layout::default()
     };
     let module = module(elf)?;
@@ -88,7 +100,7 @@ fn call_site(elf: &Elf, caller: u64, callee: u64) -> Option<u64> {
     sites.find(|&site| bytes_at(elf, site).is_some_and(|code| code.starts_with(&call_from(site))))
 }
 
-fn module(elf: &Elf) -> Option<u64> {
+pub(crate) fn module(elf: &Elf) -> Option<u64> {
     TABLE_MAGICS.iter().flat_map(|magic| find(elf, magic)).find_map(|header| {
         let names = header.checked_add(word_at(elf, header + HEADER_NAMES).filter(|offset| *offset < 4096)?)?;
         find(elf, &header.to_le_bytes()).find(|module| word_at(elf, module + MODULE_NAMES) == Some(names))
@@ -96,7 +108,7 @@ fn module(elf: &Elf) -> Option<u64> {
 }
 
 /// Its entry's address.
-fn function(elf: &Elf, module: u64, name: &str) -> Option<u64> {
+pub(crate) fn function(elf: &Elf, module: u64, name: &str) -> Option<u64> {
     let word = |offset| word_at(elf, module + offset);
     let (names, table) = (bytes_at(elf, word(MODULE_NAMES)?)?, bytes_at(elf, word(MODULE_FUNCTIONS)?)?);
     let number = |at: usize| Some(u32::from_le_bytes(*table.get(at..)?.first_chunk()?) as usize);
@@ -129,7 +141,7 @@ fn cheap_place(code: &[u8]) -> Option<u64> {
 }
 
 /// Of these fields, in the first structure that has them all. The first name should be the rarest.
-fn offsets<const N: usize>(elf: &Elf, names: [&str; N]) -> Option<[u64; N]> {
+pub(crate) fn offsets<const N: usize>(elf: &Elf, names: [&str; N]) -> Option<[u64; N]> {
     let texts = find(elf, &[&[0, names[0].len() as u8], names[0].as_bytes()].concat());
     let uses = texts.flat_map(|text| find(elf, &text.to_le_bytes()));
     uses.filter(|at| at % 8 == 0 && is_field(elf, *at)).find_map(|known| {

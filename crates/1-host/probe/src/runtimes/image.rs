@@ -9,9 +9,9 @@ use memmap2::Mmap;
 use object::{Object, ObjectSegment, ObjectSymbol};
 use procfs::process::{MMapPath, Process};
 
-pub(super) type Elf<'a> = object::read::elf::ElfFile64<'a>;
+pub(crate) type Elf<'a> = object::read::elf::ElfFile64<'a>;
 
-pub(super) struct Image {
+pub(crate) struct Image {
     /// As the agent can open it.
     pub path: PathBuf,
     /// Where its first byte is mapped.
@@ -52,11 +52,11 @@ impl Image {
 }
 
 /// One that it exports.
-pub(super) fn symbol(elf: &Elf, name: &str) -> Option<u64> {
+pub(crate) fn symbol(elf: &Elf, name: &str) -> Option<u64> {
     elf.dynamic_symbols().find(|symbol| symbol.is_definition() && symbol.name() == Ok(name)).map(|it| it.address())
 }
 
-pub(super) fn file_offset(elf: &Elf, address: u64) -> Option<u64> {
+pub(crate) fn file_offset(elf: &Elf, address: u64) -> Option<u64> {
     elf.segments().find_map(|segment| {
         let (start, size) = segment.file_range();
         start.checked_add(address.checked_sub(segment.address()).filter(|inside| *inside < size)?)
@@ -64,16 +64,16 @@ pub(super) fn file_offset(elf: &Elf, address: u64) -> Option<u64> {
 }
 
 /// From this address to the file's end.
-pub(super) fn bytes_at<'a>(elf: &Elf<'a>, address: u64) -> Option<&'a [u8]> {
+pub(crate) fn bytes_at<'a>(elf: &Elf<'a>, address: u64) -> Option<&'a [u8]> {
     elf.data().get(file_offset(elf, address)? as usize..)
 }
 
-pub(super) fn word_at(elf: &Elf, address: u64) -> Option<u64> {
+pub(crate) fn word_at(elf: &Elf, address: u64) -> Option<u64> {
     Some(u64::from_le_bytes(*bytes_at(elf, address)?.first_chunk()?))
 }
 
 /// Every address at which these bytes stand.
-pub(super) fn find<'a>(elf: &'a Elf, needle: &[u8]) -> impl Iterator<Item = u64> + use<'a> {
+pub(crate) fn find<'a>(elf: &'a Elf, needle: &[u8]) -> impl Iterator<Item = u64> + use<'a> {
     let finder = memchr::memmem::Finder::new(needle).into_owned();
     let segments = Vec::from_iter(elf.segments().filter_map(|segment| Some((segment.address(), segment.data().ok()?))));
     segments.into_iter().flat_map(move |(start, bytes)| {

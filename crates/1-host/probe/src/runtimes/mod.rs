@@ -2,8 +2,8 @@
 //!
 //! A further runtime is a file here with its line in `RUNTIMES`, and a file in `bpf/` with its programs.
 
-mod go;
-mod image;
+pub(crate) mod go;
+pub(crate) mod image;
 mod node;
 mod python;
 

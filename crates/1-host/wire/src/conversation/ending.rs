@@ -66,6 +66,7 @@ impl Conversation {
     }
 
     pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        let Some(ending) = self.end_inside(ending, now_ns, findings) else { return };
         if ending.is_by(self.client.other()) {
             self.open.front_mut().into_iter().for_each(|call| call.take_back_goodbye(now_ns));
         }

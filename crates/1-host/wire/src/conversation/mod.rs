@@ -1,12 +1,15 @@
 //! One connection: learns its protocol from its content, then hands each direction to that protocol.
 
 mod ending;
+mod inside;
 
 use std::collections::VecDeque;
 
 use reqpath_records::{Breakdown, Endpoint, Exchange, Instance, Protocol, REQUEST_NS_MAX, SECOND_NS};
 
 pub use self::ending::Ending;
+use self::inside::Inside;
+pub use self::inside::Plaintext;
 use crate::call::{Lapse, Stage};
 use crate::calls::{Calls, Handover};
 use crate::framer::Framer;
@@ -82,6 +85,8 @@ pub struct Conversation {
     open: VecDeque<Call>,
     probation: Option<Box<Probation>>,
     opening: Option<Opening>,
+    /// Where an end's TLS is probed. It is taken out while it feeds the rest.
+    inside: Option<Box<Inside>>,
 }
 
 impl Conversation {
@@ -111,6 +116,7 @@ impl Conversation {
             open,
             probation: None,
             opening: None,
+            inside: None,
         }
     }
 
@@ -125,12 +131,19 @@ impl Conversation {
 
     /// Whether it may carry calls that give no spans.
     pub fn is_unreadable(&self) -> bool {
+        if let Some(is_unread) = self.is_unread_inside() {
+            return is_unread;
+        }
         self.unreadable
             || match &self.state {
                 State::Sniffing { unknown, .. } => unknown.is_passing_over(),
                 State::Reading { parser, .. } => parser.is_passing_over(),
                 State::Ignoring => false,
             }
+    }
+
+    pub fn is_tls(&self) -> bool {
+        self.protocol == Protocol::Tls || self.inside.as_ref().is_some_and(|inside| inside.is_reading)
     }
 
     /// Whether its protocol is known, if only as TLS.
@@ -152,7 +165,9 @@ impl Conversation {
             State::Ignoring => 0,
         };
         let held = self.probation.as_ref().map_or(0, |probation| probation.finished.capacity());
-        state + (self.open.capacity() + held) * size_of::<Call>()
+        state
+            + self.inside.as_ref().map_or(0, |inside| inside.heap_bytes())
+            + (self.open.capacity() + held) * size_of::<Call>()
     }
 
     /// The earliest time at which a call may yet turn out to have begun or ended.
@@ -172,10 +187,19 @@ impl Conversation {
             _ => None,
         };
         let oldest = |call: &Call| if call.is_hidden() { Some(call.start_ns) } else { call.earliest_end_ns() };
-        unread.into_iter().chain(doubted).chain(awaited).chain(self.open.front().and_then(oldest)).min()
+        unread
+            .into_iter()
+            .chain(self.unread_since_ns())
+            .chain(doubted)
+            .chain(awaited)
+            .chain(self.open.front().and_then(oldest))
+            .min()
     }
 
     pub fn feed(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
+        if let Some(inside) = self.inside.take() {
+            return self.feed_records(inside, from, chunk, findings);
+        }
         if from == self.client
             && !std::mem::replace(&mut self.client_has_spoken, true)
             && let Some(rest) = proxy::header_bytes(chunk.bytes).map(|length| chunk.after(length))
@@ -357,6 +381,7 @@ impl Conversation {
 
     /// Ends what only the passing of time can end, before a report of all that began up to `now_ns`.
     pub fn tick(&mut self, now_ns: i64, findings: &mut Findings) {
+        self.tick_inside(now_ns, findings);
         self.show_opening_after(SLOW_CONNECT_NS, now_ns, findings);
         self.fail_late_calls(findings);
         findings.reported_ns = findings.reported_ns.max(now_ns);

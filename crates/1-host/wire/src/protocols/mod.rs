@@ -15,7 +15,7 @@ mod nats;
 mod postgres;
 pub(crate) mod proxy;
 mod redis;
-mod tls;
+pub(crate) mod tls;
 pub(crate) mod unknown;
 
 use reqpath_records::Protocol;

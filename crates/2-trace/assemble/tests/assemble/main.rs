@@ -9,3 +9,4 @@ mod hostile;
 mod moves;
 mod oracle;
 mod scenes;
+mod unread;

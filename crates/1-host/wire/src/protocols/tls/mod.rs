@@ -1,4 +1,4 @@
-//! TLS, which is never decrypted. Its record headers tell the handshake and the goodbyes from the calls.
+//! TLS whose plain text is not in view. Its record headers tell the handshake and the goodbyes from the calls.
 
 mod alpn;
 mod handshake;
@@ -17,13 +17,13 @@ use crate::probation::Probation;
 use crate::turns::{ALIKE_BYTES, FULL_PACKET_BYTES, LAST_WORD_BYTES_MAX, Likeness, PARTS_APART_NS, Part, Turns};
 use crate::{Call, Position, Role, UNDECIDED_NS_MAX, big_endian};
 
-const HEADER_BYTES: usize = 5;
+pub(crate) const HEADER_BYTES: usize = 5;
 const RECORD_BYTES_MAX: usize = (1 << 14) + 2048;
 
 const CHANGE_CIPHER_SPEC: u8 = 20;
 const ALERT: u8 = 21;
-const HANDSHAKE: u8 = 22;
-const APPLICATION_DATA: u8 = 23;
+pub(crate) const HANDSHAKE: u8 = 22;
+pub(crate) const APPLICATION_DATA: u8 = 23;
 
 /// TLS 1.3 disguises every record as application data, and adds its true type and a tag of 16 bytes.
 const OVERHEAD_BYTES: usize = 17;
@@ -113,7 +113,7 @@ impl Recognise for Tls {
     }
 }
 
-fn record_bytes(bytes: &[u8]) -> Option<usize> {
+pub(crate) fn record_bytes(bytes: &[u8]) -> Option<usize> {
     let [CHANGE_CIPHER_SPEC..=APPLICATION_DATA, 3, 0..=4, length @ ..] = bytes.first_chunk::<HEADER_BYTES>()? else {
         return None;
     };

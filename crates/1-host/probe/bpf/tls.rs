@@ -1,0 +1,254 @@
+//! Copies what a process gives to its TLS library and takes from it.
+//!
+//! An OpenSSL connection may never touch a socket, as in Node and asyncio. So it is tied to the socket that sends what it
+//! has encrypted, which `BIO_write` shows.
+
+use crate::abi::Field::*;
+use crate::abi::{Action, Event, TlsLayout, hook};
+use crate::kernel::{Context, get_attach_cookie, get_current_pid_tgid, read, read_user};
+use crate::machine::{ARGUMENTS, CALL_ARGUMENTS, GO_ARGUMENTS, GOROUTINE, RESULT};
+use crate::watch::{COPIED_BYTES_MAX, Task, emit_copy};
+use crate::{go, machine, map, payload, program, sockets, tcp};
+
+const HANDSHAKE: u8 = 22;
+const APPLICATION_DATA: u8 = 23;
+/// Of one write. HTTP/2 loses its table of headers with any byte that is missing, and Node writes a whole response at once.
+const PARTS_MAX: u32 = 16;
+/// A record's header and enough of its body, after TLS 1.2's counter, to tell it from all others.
+type Sample = [u8; 24];
+
+/// A call that has yet to return.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Pending {
+    connection: u64,
+    buffer: u64,
+    capacity: u64,
+    /// Where it leaves the number of bytes, unless it returns that.
+    count: u64,
+}
+
+impl Pending {
+    #[inline(always)]
+    fn on(connection: u64) -> Self {
+        Pending { connection, buffer: 0, capacity: 0, count: 0 }
+    }
+}
+
+/// Plain text is counted here, so that a lost event shows as a hole.
+#[repr(C)]
+struct Stream {
+    read: u32,
+    written: u32,
+    /// Beyond `written`. A write that blocks is repeated with the same bytes.
+    reported: u32,
+}
+
+map!(
+    /// A process is listed once all of its uprobes are in place.
+    TLS_PROCESSES: HASH<u32, TlsLayout>, 4096
+);
+// These are by process, and then by thread or goroutine, by sample, and by the library's object.
+map!(TLS_CALLS: LRU_HASH<[u64; 2], Pending>, 16_384);
+map!(TLS_SAMPLES: LRU_HASH<(u64, Sample), u64>, 8192);
+map!(TLS_SOCKETS: LRU_HASH<[u64; 2], [u64; 2]>, 32_768);
+map!(
+    /// By the socket's inode.
+    TLS_STREAMS: LRU_HASH<u32, Stream>, 32_768
+);
+
+#[inline(always)]
+unsafe fn layout_of(task: Task) -> Option<&'static mut TlsLayout> {
+    TLS_PROCESSES.get(task.thread()?.pid)
+}
+
+#[inline(always)]
+unsafe fn process() -> u64 {
+    get_current_pid_tgid() >> 32
+}
+
+#[inline(always)]
+unsafe fn thread() -> [u64; 2] {
+    [process(), get_current_pid_tgid()]
+}
+
+/// BoringSSL's reads and writes call `SSL_do_handshake`, so that has a key of its own.
+#[inline(always)]
+unsafe fn handshake() -> [u64; 2] {
+    [process(), !get_current_pid_tgid()]
+}
+
+/// Or zero.
+#[inline(always)]
+unsafe fn connection_in(call: [u64; 2]) -> u64 {
+    TLS_CALLS.get(call).map_or(0, |call| call.connection)
+}
+
+/// Nothing holds the `struct sock`, but another at its address has another inode.
+#[inline(always)]
+unsafe fn socket_of(connection: u64) -> Option<u64> {
+    let [sock, inode] = *TLS_SOCKETS.get([process(), connection])?;
+    (u64::from(sockets::inode(sock)?) == inode).then_some(sock)
+}
+
+#[inline(always)]
+unsafe fn stream_of(sock: u64) -> Option<&'static mut Stream> {
+    let inode = sockets::inode(sock)?;
+    match TLS_STREAMS.get(inode) {
+        None => TLS_STREAMS.get_or_insert(inode, Stream { read: 0, written: 0, reported: 0 }),
+        stream => stream,
+    }
+}
+
+#[inline(always)]
+unsafe fn report_offer(task: Task, sock: u64, buffer: u64, len: u32) -> Option<&'static mut Stream> {
+    let (stream, event) = (stream_of(sock)?, &mut Event::default());
+    let known = stream.reported;
+    (len > known).then_some(())?;
+    task.begin(event, Action::Encrypt)?;
+    (event.socket, event.ack) = (sockets::inode(sock)?, read(sock, WriteSeq));
+    (event.seq, stream.reported) = (stream.written.wrapping_add(known), len);
+    let (mut address, mut left) = (buffer + u64::from(known), len - known);
+    for _ in 1..PARTS_MAX {
+        if left <= COPIED_BYTES_MAX as u32 {
+            break;
+        }
+        event.len = COPIED_BYTES_MAX as u32;
+        emit_copy(event, address);
+        (event.seq, address, left) = (event.seq.wrapping_add(event.len), address + COPIED_BYTES_MAX, left - event.len);
+    }
+    event.len = left;
+    emit_copy(event, address);
+    Some(stream)
+}
+
+#[inline(always)]
+fn accept(stream: &mut Stream, len: u32) {
+    (stream.written, stream.reported) = (stream.written.wrapping_add(len), stream.reported.saturating_sub(len));
+}
+
+#[inline(always)]
+unsafe fn report_read(task: Task, sock: u64, buffer: u64, len: u32, ends_record: bool) -> Option<()> {
+    let (stream, event) = (stream_of(sock)?, &mut Event::default());
+    task.begin(event, Action::Decrypt)?;
+    (event.socket, event.ack, event.parent) = (sockets::inode(sock)?, read(sock, ReadSeq), ends_record.into());
+    (event.seq, event.len, stream.read) = (stream.read, len, stream.read.wrapping_add(len));
+    emit_copy(event, buffer)
+}
+
+/// For a write to a TCP socket that has just ended.
+#[inline(always)]
+pub unsafe fn see_write(task: Task, sock: u64, write: &Event) -> Option<()> {
+    TLS_PROCESSES.get(write.pid).filter(|layout| layout.go_halves[0] == 0 && !write.is_unix)?;
+    let source = task.registers().register(CALL_ARGUMENTS[1]);
+    let first = match task.system_call() {
+        machine::WRITE | machine::SENDTO => source,
+        machine::WRITEV => read_user(source),
+        machine::SENDMSG => read_user(read_user(source + payload::MESSAGE_VECTOR)),
+        _ => return None,
+    };
+    let connection = core::mem::take(TLS_SAMPLES.get((process(), read_user(first)))?);
+    (connection != 0).then(|| TLS_SOCKETS.insert([process(), connection], [sock, write.socket.into()]))
+}
+
+#[inline(always)]
+unsafe fn enter(task: Task, registers: Context, has_count: bool) -> Option<Pending> {
+    layout_of(task)?;
+    let call = Pending {
+        connection: registers.register(ARGUMENTS[0]),
+        buffer: registers.register(ARGUMENTS[1]),
+        capacity: u64::from(registers.register::<u64>(ARGUMENTS[2]) as u32),
+        count: if has_count { registers.register(ARGUMENTS[3]) } else { 0 },
+    };
+    match TLS_CALLS.get(thread()) {
+        Some(pending) => *pending = call,
+        None => TLS_CALLS.insert(thread(), call),
+    }
+    Some(call)
+}
+
+/// The call that returns, its socket, and how many bytes it has moved.
+#[inline(always)]
+unsafe fn leave(registers: Context) -> Option<(Pending, u64, u32)> {
+    let pending = TLS_CALLS.get(thread())?;
+    let (call, result) = (*pending, registers.register::<u64>(RESULT) as i32);
+    pending.connection = 0;
+    (result > 0).then_some(())?;
+    let len = if call.count == 0 { result as u32 } else { read_user(call.count) };
+    (len > 0).then_some((call, socket_of(call.connection)?, len))
+}
+
+/// A handshake shows that the object is new, though its address may be known.
+#[inline(always)]
+unsafe fn sample_output(registers: Context) -> Option<()> {
+    let connection = match connection_in(thread()) {
+        0 => connection_in(handshake()),
+        connection => connection,
+    };
+    (connection != 0 && registers.register::<u64>(ARGUMENTS[2]) as i32 >= size_of::<Sample>() as i32).then_some(())?;
+    let sample: Sample = read_user(registers.register(ARGUMENTS[1]));
+    (sample[0] == HANDSHAKE || socket_of(connection).is_none())
+        .then(|| TLS_SAMPLES.insert((process(), sample), connection))
+}
+
+program! {
+    /// What is written is reported here, ahead of its packets.
+    "uprobe" fn ssl_entry(task, registers) {
+        match get_attach_cookie(registers.0) {
+            hook::OUTPUT => sample_output(registers),
+            hook::HANDSHAKE => Some(TLS_CALLS.insert(handshake(), Pending::on(registers.register(ARGUMENTS[0])))),
+            place => {
+                let call = enter(task, registers, place & hook::COUNTED != 0)?;
+                (place & hook::WRITE != 0 && call.capacity as i32 > 0).then_some(())?;
+                report_offer(task, socket_of(call.connection)?, call.buffer, call.capacity as u32).map(drop)
+            }
+        }
+    }
+}
+
+program! {
+    "uretprobe" fn ssl_return(task, registers) {
+        let place = get_attach_cookie(registers.0);
+        if place == hook::HANDSHAKE {
+            return Some(TLS_CALLS.get(handshake())?.connection = 0);
+        }
+        let (call, sock, len) = leave(registers)?;
+        match place & hook::WRITE {
+            // A read takes from one record only, so one that leaves room in its buffer has finished that.
+            0 => report_read(task, sock, call.buffer, len, u64::from(len) < call.capacity),
+            _ => Some(accept(stream_of(sock)?, len)),
+        }
+    }
+}
+
+/// `half` is the address of one of a `tls.Conn`'s two `halfConn`s.
+#[inline(always)]
+unsafe fn go_socket(task: Task, half: u64, direction: usize) -> Option<u64> {
+    let layout = layout_of(task)?;
+    let sock = go::socket(task, layout.go_image, half - layout.go_halves[direction])?;
+    tcp::is_tcp(sock).then_some(sock)
+}
+
+program! {
+    /// Where a `halfConn`'s `encrypt` and `decrypt` are called, and just after the latter. A return probe would break Go's
+    /// moving stacks.
+    "uprobe" fn go_tls(task, registers) {
+        let value = |index: usize| registers.register::<u64>(GO_ARGUMENTS[index]);
+        let (first, second, goroutine) = (value(0), value(1), [process(), registers.register(GOROUTINE)]);
+        match get_attach_cookie(registers.0) {
+            // It is given the record's header, and then its payload.
+            hook::ENCRYPT => {
+                let (payload, len) = (value(4), value(5) as u32);
+                (read_user::<u8>(second) == APPLICATION_DATA).then_some(())?;
+                Some(accept(report_offer(task, go_socket(task, first, 1)?, payload, len)?, len))
+            }
+            hook::DECRYPT => Some(TLS_CALLS.insert(goroutine, Pending::on(first))),
+            // It has returned the payload, and then the record's type.
+            _ => {
+                let half = core::mem::take(&mut TLS_CALLS.get(goroutine)?.connection);
+                (half != 0 && second > 0 && value(3) as u8 == APPLICATION_DATA).then_some(())?;
+                report_read(task, go_socket(task, half, 0)?, first, second as u32, true)
+            }
+        }
+    }
+}

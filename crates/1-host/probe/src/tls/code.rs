@@ -1,0 +1,122 @@
+//! Chooses places for uprobes in machine code. Each is the start of an instruction, found by decoding from an entry.
+//!
+//! On x86-64 the kernel emulates a push, a branch and a call, and steps through anything else at ten times the cost.
+
+use crate::runtimes::image::{Elf, bytes_at};
+
+/// Which registers a uprobe reads, so that nothing may have changed them by its place.
+#[derive(Clone, Copy)]
+pub(super) enum Needs {
+    Arguments,
+    /// Also the stack pointer, by which a return probe finds the return address.
+    Entry,
+    GoResults,
+}
+
+pub(super) struct Call {
+    pub site: u64,
+    pub next: u64,
+    pub target: u64,
+}
+
+/// The first such instruction on the straight way from this address.
+pub(super) fn cheap_place(elf: &Elf, address: u64, needs: Needs) -> Option<u64> {
+    of_target::cheap_place(bytes_at(elf, address)?, address, needs)
+}
+
+/// The direct calls within so many bytes of an entry.
+pub(super) fn calls(elf: &Elf, entry: u64, bytes: u64) -> Vec<Call> {
+    let code = bytes_at(elf, entry).unwrap_or_default();
+    of_target::calls(&code[..code.len().min(bytes as usize)], entry)
+}
+
+#[cfg(target_arch = "x86_64")]
+mod of_target {
+    use iced_x86::Register::*;
+    use iced_x86::{Code, Decoder, FlowControl, Instruction, InstructionInfoFactory, OpAccess};
+
+    use super::{Call, Needs};
+
+    const LOOKS_MAX: usize = 32;
+
+    fn decode(code: &[u8], address: u64) -> impl Iterator<Item = Instruction> {
+        Decoder::with_ip(64, code, address, 0).into_iter().take_while(|instruction| !instruction.is_invalid())
+    }
+
+    pub fn cheap_place(code: &[u8], address: u64, needs: Needs) -> Option<u64> {
+        let kept: &[_] = match needs {
+            Needs::Arguments => &[RDI, RSI, RDX, RCX],
+            Needs::Entry => &[RDI, RSI, RDX, RCX, RSP],
+            Needs::GoResults => &[RAX, RBX, RDI],
+        };
+        let mut effects = InstructionInfoFactory::new();
+        for instruction in decode(code, address).take(LOOKS_MAX) {
+            let is_branch = instruction.is_jcc_short_or_near() || instruction.is_jmp_short_or_near();
+            if is_branch || instruction.is_call_near() || instruction.code() == Code::Push_r64 {
+                return Some(instruction.ip());
+            }
+            let mut used = effects.info(&instruction).used_registers().iter();
+            let is_read = |access| matches!(access, OpAccess::Read | OpAccess::CondRead);
+            if instruction.flow_control() != FlowControl::Next
+                || used.any(|used| kept.contains(&used.register().full_register()) && !is_read(used.access()))
+            {
+                break;
+            }
+        }
+        Option::None
+    }
+
+    pub fn calls(code: &[u8], entry: u64) -> Vec<Call> {
+        let calls = decode(code, entry).filter(Instruction::is_call_near);
+        calls.map(|call| Call { site: call.ip(), next: call.next_ip(), target: call.near_branch_target() }).collect()
+    }
+
+    #[cfg(test)]
+    mod tests {
+        use super::*;
+
+        #[test]
+        fn a_place_is_cheap_and_comes_before_its_registers_change() {
+            // endbr64; push rbp
+            assert_eq!(cheap_place(&[0xf3, 0x0f, 0x1e, 0xfa, 0x55], 100, Needs::Entry), Some(104));
+            // sub rsp, 24; test edx, edx; js
+            let wrapper = [0x48, 0x83, 0xec, 0x18, 0x85, 0xd2, 0x78, 0x2f];
+            assert_eq!(
+                [Needs::Entry, Needs::Arguments].map(|it| cheap_place(&wrapper, 0, it)),
+                [Option::None, Some(6)]
+            );
+            // xor edx, edx; push rbp
+            assert_eq!(cheap_place(&[0x31, 0xd2, 0x55], 0, Needs::Arguments), Option::None);
+            // ret; push rbp
+            assert_eq!(cheap_place(&[0xc3, 0x55], 0, Needs::Entry), Option::None);
+        }
+
+        #[test]
+        fn bytes_inside_an_instruction_are_no_call() {
+            // mov eax, 0xe8; call
+            let found = calls(&[0xb8, 0xe8, 0, 0, 0, 0xe8, 10, 0, 0, 0], 0);
+            assert_eq!(Vec::from_iter(found.iter().map(|call| (call.site, call.next, call.target))), [(5, 10, 20)]);
+        }
+    }
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+mod of_target {
+    use super::{Call, Needs};
+
+    pub fn cheap_place(_code: &[u8], address: u64, _needs: Needs) -> Option<u64> {
+        Some(address)
+    }
+
+    /// `bl`, whose low 26 bits count instructions.
+    pub fn calls(code: &[u8], entry: u64) -> Vec<Call> {
+        let words = (entry..).step_by(4).zip(code.as_chunks().0.iter().map(|word| i32::from_le_bytes(*word)));
+        let calls = words.filter(|(_, word)| *word as u32 >> 26 == 0b10_0101);
+        let call = |(site, word): (u64, i32)| Call {
+            site,
+            next: site + 4,
+            target: site.wrapping_add_signed((word << 6 >> 4).into()),
+        };
+        calls.map(call).collect()
+    }
+}

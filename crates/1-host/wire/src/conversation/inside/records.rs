@@ -1,0 +1,95 @@
+//! Cuts one direction of a TLS connection into records, and keeps where and when each passed.
+
+use std::collections::VecDeque;
+
+use crate::Chunk;
+use crate::protocols::tls::{APPLICATION_DATA, HANDSHAKE, HEADER_BYTES, record_bytes};
+
+/// TLS 1.3 disguises an alert and a key update as data. These are their sizes, also with Java's padding.
+const CONTROL_BYTES: [u32; 4] = [19, 22, 35, 38];
+
+/// A record of application data, or a packet in which no header could be found.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Record {
+    pub seq: u32,
+    /// Without its header.
+    pub body_bytes: u32,
+    pub is_framed: bool,
+    /// Of its first packet, and of its last.
+    pub times_ns: [i64; 2],
+    pub ack: u32,
+    pub crossed: bool,
+}
+
+impl Record {
+    pub fn end(&self) -> u32 {
+        self.seq.wrapping_add(self.body_bytes + if self.is_framed { HEADER_BYTES as u32 } else { 0 })
+    }
+
+    /// Whether it must have held plain text, once the handshake and its tickets are over.
+    pub fn is_data(&self) -> bool {
+        self.is_framed && !CONTROL_BYTES.contains(&self.body_bytes)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Records {
+    /// Those that are whole, and that no plain text has reached yet.
+    pub log: VecDeque<Record>,
+    /// The number of the next byte.
+    pub next: Option<u32>,
+    pub has_seen_handshake: bool,
+    header: Vec<u8>,
+    /// The passing record, and how much of its body is to come.
+    passing: Option<(Record, u32)>,
+    is_in_step: bool,
+}
+
+impl Records {
+    pub fn is_between_records(&self) -> bool {
+        self.passing.is_none()
+    }
+
+    pub fn feed(&mut self, chunk: &Chunk) {
+        let end = chunk.seq.wrapping_add(chunk.wire_bytes() as u32);
+        let begin = |left: u32| Record {
+            seq: end.wrapping_sub(left),
+            body_bytes: left,
+            is_framed: false,
+            times_ns: [chunk.time_ns; 2],
+            ack: chunk.ack,
+            crossed: chunk.crossed,
+        };
+        self.next = Some(end);
+        self.is_in_step |= record_bytes(chunk.bytes).is_some();
+        let mut left = chunk.wire_bytes() as u32;
+        while left > 0 && self.is_in_step {
+            let (record, to_come) = self.passing.get_or_insert((begin(left), 0));
+            if !record.is_framed {
+                let in_view = chunk.bytes.get((chunk.wire_bytes() as u32 - left) as usize..).unwrap_or_default();
+                let part = &in_view[..in_view.len().min(HEADER_BYTES - self.header.len())];
+                self.header.extend_from_slice(part);
+                left -= part.len() as u32;
+                let Some(length) = record_bytes(&self.header) else {
+                    self.is_in_step = self.header.len() < HEADER_BYTES && left == 0;
+                    break;
+                };
+                *to_come = (length - HEADER_BYTES) as u32;
+                (record.body_bytes, record.is_framed) = (*to_come, true);
+            }
+            let passed = left.min(*to_come);
+            (left, *to_come, record.times_ns[1]) = (left - passed, *to_come - passed, chunk.time_ns);
+            if *to_come == 0 {
+                self.has_seen_handshake |= self.header[0] == HANDSHAKE;
+                self.log.extend(Some(*record).filter(|_| self.header[0] == APPLICATION_DATA));
+                self.header.clear();
+                self.passing = None;
+            }
+        }
+        if !self.is_in_step {
+            self.header.clear();
+            self.passing = None;
+            self.log.push_back(begin(left));
+        }
+    }
+}

@@ -1,0 +1,257 @@
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use reqpath_records::{Endpoint, MILLISECOND_NS, SECOND_NS};
+
+use super::*;
+
+const CLIENT: Side = Side::First;
+const SERVER: Side = Side::Second;
+const OK: &[u8] = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+const BROKEN: &[u8] = b"HTTP/1.1 503 Unavailable\r\nContent-Length: 0\r\n\r\n";
+const ORDERS: &[u8] = b"GET /orders HTTP/1.1\r\nHost: shop\r\n\r\n";
+const PRICES: &[u8] = b"GET /prices HTTP/1.1\r\nHost: shop\r\n\r\n";
+
+/// A connection in TLS 1.3 that is older than the agent, of which one end is probed.
+struct Line {
+    conversation: Conversation,
+    findings: Findings,
+    reader: Side,
+    /// By sender: the next number on the wire, and the next offset in the plain text.
+    seqs: [u32; 2],
+    offsets: [u32; 2],
+    now_ns: i64,
+    lost_ns: i64,
+}
+
+impl Line {
+    fn new(reader: Side) -> Line {
+        let ends = [40_000, 443].map(|port| Endpoint { octets: [1; 16], port });
+        let (conversation, findings) = (Conversation::new(CLIENT, ends, false), Findings::default());
+        // The numbers wrap on the way.
+        let (seqs, offsets) = ([u32::MAX - 100, 7000], [0; 2]);
+        let mut line = Line { conversation, findings, reader, seqs, offsets, now_ns: SECOND_NS, lost_ns: 0 };
+        line.conversation.reveal(reader, Vec::new(), 0, &mut line.findings);
+        line
+    }
+
+    /// Sends the records for so many bytes, in packets, and gives the first one's number.
+    fn send(&mut self, from: Side, bytes: usize) -> u32 {
+        let record =
+            |bytes: usize| [&[23, 3, 3][..], &(bytes as u16 + 17).to_be_bytes(), &vec![0xaa; bytes + 17]].concat();
+        let wire = Vec::from_iter((0..bytes).step_by(1 << 14).flat_map(|at| record((bytes - at).min(1 << 14))));
+        let first = self.seqs[from as usize];
+        for bytes in wire.chunks(1448) {
+            self.now_ns += MILLISECOND_NS / 10;
+            let [seq, ack] = [from, from.other()].map(|side| self.seqs[side as usize]);
+            let chunk = Chunk { bytes, seen: true, seq, ack, time_ns: self.now_ns, ..Chunk::default() };
+            self.conversation.feed(from, &chunk, &mut self.findings);
+            self.seqs[from as usize] = seq.wrapping_add(bytes.len() as u32);
+        }
+        first
+    }
+
+    fn text(&mut self, from: Side, bytes: &[u8], ends_record: bool) -> Plaintext {
+        let (offset, len) = (self.offsets[from as usize], bytes.len() as u32);
+        self.offsets[from as usize] += len;
+        let (is_written, socket_seq) = (from == self.reader, self.seqs[from as usize]);
+        Plaintext { is_written, offset, len, bytes: bytes.into(), socket_seq, ends_record }
+    }
+
+    fn show(&mut self, from: Side, bytes: &[u8], ends_record: bool) {
+        let text = self.text(from, bytes, ends_record);
+        self.conversation.reveal(self.reader, vec![text], self.lost_ns, &mut self.findings);
+    }
+
+    fn say(&mut self, from: Side, bytes: &[u8]) -> u32 {
+        if from == self.reader {
+            self.show(from, bytes, false);
+            return self.send(from, bytes.len());
+        }
+        let seq = self.send(from, bytes.len());
+        bytes.chunks(1 << 14).for_each(|record| self.show(from, record, true));
+        seq
+    }
+
+    fn call(&mut self, request: &[u8], response: &[u8]) -> u32 {
+        let seq = self.say(CLIENT, request);
+        self.say(SERVER, response);
+        seq
+    }
+
+    fn wait(&mut self, wait_ns: i64) {
+        self.now_ns += wait_ns;
+        self.conversation.reveal(self.reader, Vec::new(), self.lost_ns, &mut self.findings);
+        self.conversation.tick(self.now_ns, &mut self.findings);
+    }
+
+    fn end(&mut self, ending: Ending) {
+        self.conversation.end(ending, self.now_ns, &mut self.findings);
+    }
+
+    fn finished(&self) -> Vec<(&str, u16, Option<bool>)> {
+        let calls = self.findings.finished.iter().filter(|call| call.exchange != Exchange::Unread);
+        calls.map(|call| (call.method.as_str(), call.status, call.error)).collect()
+    }
+
+    fn seqs(&self) -> Vec<u32> {
+        self.findings.finished.iter().map(|call| call.seq).collect()
+    }
+}
+
+const GOT_ORDERS: (&str, u16, Option<bool>) = ("GET /orders", 200, Some(false));
+const NO_PRICES: (&str, u16, Option<bool>) = ("GET /prices", 503, Some(true));
+
+#[test]
+fn calls_are_named_at_either_end_and_keep_the_numbers_and_times_of_their_packets() {
+    let large = [b"HTTP/1.1 200 OK\r\nContent-Length: 50000\r\n\r\n", &[b'x'; 50_000][..]].concat();
+    for reader in [CLIENT, SERVER] {
+        let mut line = Line::new(reader);
+        let seqs = [line.call(ORDERS, OK), line.call(PRICES, BROKEN), line.call(ORDERS, &large)];
+        assert_eq!((line.finished(), line.seqs()), (vec![GOT_ORDERS, NO_PRICES, GOT_ORDERS], seqs.to_vec()));
+        let last = line.findings.finished[2];
+        assert_eq!((last.end_ns, last.response_end), (Some(line.now_ns), Some(line.seqs[1])));
+    }
+}
+
+#[test]
+fn reading_begins_between_calls_and_gives_none_twice() {
+    for reader in [CLIENT, SERVER] {
+        let mut line = Line::new(reader);
+        let mut seqs = vec![line.send(CLIENT, ORDERS.len())];
+        line.send(SERVER, OK.len());
+        seqs.push(line.send(CLIENT, ORDERS.len()));
+        line.say(SERVER, OK);
+        seqs.push(line.call(PRICES, BROKEN));
+        line.wait(SECOND_NS);
+        assert_eq!((line.finished(), line.seqs()), (vec![("TLS", 0, None), ("TLS", 0, None), NO_PRICES], seqs));
+    }
+}
+
+#[test]
+fn requests_that_are_read_together_and_in_parts_have_their_own_records() {
+    let mut line = Line::new(SERVER);
+    let seqs = [line.call(ORDERS, OK), line.send(CLIENT, ORDERS.len()), line.send(CLIENT, PRICES.len())];
+    for request in [ORDERS, PRICES] {
+        request.chunks(10).for_each(|part| line.show(CLIENT, part, part.len() < 10));
+    }
+    line.say(SERVER, &[OK, BROKEN].concat());
+    assert_eq!((line.finished(), line.seqs()), (vec![GOT_ORDERS, GOT_ORDERS, NO_PRICES], seqs.to_vec()));
+}
+
+#[test]
+fn tickets_are_no_response() {
+    for reader in [CLIENT, SERVER] {
+        let mut line = Line::new(reader);
+        line.say(CLIENT, ORDERS);
+        (0..2).for_each(|_| _ = line.send(SERVER, 250));
+        line.wait(2 * SECOND_NS);
+        line.say(SERVER, OK);
+        assert_eq!((line.finished(), line.findings.finished[0].end_ns), (vec![GOT_ORDERS], Some(line.now_ns)));
+    }
+}
+
+#[test]
+fn a_request_that_waits_in_its_socket_is_listed_and_keeps_its_id_once_it_is_read() {
+    for earlier_calls in 0..2 {
+        let mut line = Line::new(SERVER);
+        (0..earlier_calls).for_each(|_| _ = line.call(ORDERS, OK));
+        line.send(CLIENT, PRICES.len());
+        line.wait(SECOND_NS);
+        let listed = *line.conversation.open_calls().next().unwrap();
+        PRICES.chunks(20).for_each(|part| line.show(CLIENT, part, part.len() < 20));
+        line.say(SERVER, BROKEN);
+        let call = line.findings.finished[earlier_calls];
+        assert_eq!(line.finished()[earlier_calls..], [NO_PRICES]);
+        assert_eq!((call.number, call.seq, call.start_ns), (listed.number, listed.seq, listed.start_ns));
+    }
+}
+
+#[test]
+fn a_close_waits_for_the_client_to_read_what_came_before_it() {
+    let mut line = Line::new(CLIENT);
+    line.say(CLIENT, ORDERS);
+    line.send(SERVER, OK.len());
+    line.end(Ending::Closed(SERVER));
+    line.wait(3 * SECOND_NS);
+    line.show(SERVER, OK, true);
+    assert_eq!(line.finished(), [GOT_ORDERS]);
+}
+
+#[test]
+fn a_close_after_tickets_alone_fails_the_call() {
+    let mut line = Line::new(CLIENT);
+    line.say(CLIENT, ORDERS);
+    line.send(SERVER, 250);
+    line.end(Ending::Closed(SERVER));
+    line.end(Ending::Closed(CLIENT));
+    assert_eq!(line.finished(), [("GET /orders", reqpath_records::Breakdown::Closed.status(), Some(true))]);
+}
+
+/// Each call has a name and a status of its own, so a span with another's is seen.
+#[test]
+fn lost_plain_text_gives_no_false_span() {
+    for seed in 0..400 {
+        let (mut random, mut line) = (StdRng::seed_from_u64(seed), Line::new([CLIENT, SERVER][seed as usize % 2]));
+        let (mut truth, mut is_lossy) = (Vec::new(), [false; 30]);
+        for number in 0..30_u16 {
+            let (request, name) = [(ORDERS, "GET /orders"), (PRICES, "GET /prices")][random.random_range(0..2)];
+            let response = format!("HTTP/1.1 {} OK\r\nContent-Length: 2\r\n\r\nok", 210 + number);
+            truth.push((line.seqs[0], name, 210 + number));
+            for (from, bytes) in [(CLIENT, request), (SERVER, response.as_bytes())] {
+                if random.random_bool(0.15) {
+                    line.text(from, bytes, true);
+                    line.send(from, bytes.len());
+                    is_lossy[usize::from(number)] = true;
+                    line.lost_ns = line.now_ns + MILLISECOND_NS;
+                } else {
+                    line.say(from, bytes);
+                }
+                if random.random_bool(0.2) {
+                    line.wait(random.random_range(0..SECOND_NS));
+                }
+            }
+        }
+        line.wait(0);
+        [SERVER, CLIENT].into_iter().for_each(|side| line.end(Ending::Closed(side)));
+        let calls = Vec::from_iter(line.findings.finished.iter().filter(|call| call.exchange != Exchange::Unread));
+        for call in &calls {
+            let &(_, name, status) = truth.iter().find(|(seq, ..)| *seq == call.seq).expect("a request's number");
+            assert!(call.opaque || call.method.as_str() == name, "seed {seed}: {call:?}");
+            assert!(call.error.is_none() || call.status == status, "seed {seed}: {call:?}");
+            assert_eq!(calls.iter().filter(|other| other.seq == call.seq).count(), 1, "seed {seed}: {call:?}");
+        }
+        // A loss costs no more than its own call, the one before, and the two after.
+        for number in (2..29).filter(|number| is_lossy[number - 2..number + 2] == [false; 4]) {
+            assert!(calls.iter().any(|call| call.status == truth[number].2), "seed {seed}: call {number}");
+        }
+    }
+}
+
+#[test]
+fn plain_text_that_fits_no_record_gives_no_panic_and_bounded_memory() {
+    for seed in 0..300 {
+        let (mut random, mut line) = (StdRng::seed_from_u64(seed), Line::new([CLIENT, SERVER][seed as usize % 2]));
+        line.call(ORDERS, OK);
+        for _ in 0..200 {
+            let from = [CLIENT, SERVER][random.random_range(0..2)];
+            let bytes = [ORDERS, OK, &OK[..9], &[0; 20_000]][random.random_range(0..4)];
+            match random.random_range(0..20) {
+                0..6 => _ = line.say(from, bytes),
+                6..9 => _ = line.send(from, bytes.len()),
+                9..12 => line.show(from, bytes, random.random()),
+                12 => line.offsets[from as usize] = random.random_range(0..1 << 31),
+                13..16 => {
+                    let (missing, seq) = (random.random_range(0..3000), line.seqs[from as usize]);
+                    let bytes = &[23, 3, 3, 0, 30, 1, 2][..random.random_range(1..8)];
+                    let chunk = Chunk { bytes, missing, seq, time_ns: line.now_ns, ..Chunk::default() };
+                    line.conversation.feed(from, &chunk, &mut line.findings);
+                    line.seqs[from as usize] = seq.wrapping_add(chunk.wire_bytes() as u32);
+                }
+                16 if random.random_bool(0.1) => line.end(Ending::Closed(from)),
+                _ => line.wait(random.random_range(0..SECOND_NS)),
+            }
+        }
+        line.end(Ending::Unwatched);
+        assert!(line.conversation.open_calls().len() == 0 && line.conversation.heap_bytes() < 5 << 20, "seed {seed}");
+    }
+}
