@@ -20,7 +20,13 @@ export const isQueue = (name) => name.startsWith(PREFIX);
 export function withQueues(map) {
   const boxes = map.queues.map(({ name, sent, consumers }) => {
     const traffic = sent ?? consumers[0].traffic;
-    return { name: PREFIX + name, traffic, called: traffic, seen: /** @type {const} */ ("reported"), first_failures: 0 };
+    return {
+      name: PREFIX + name,
+      traffic,
+      called: traffic,
+      seen: /** @type {const} */ ("reported"),
+      first_failures: 0,
+    };
   });
   const edges = map.queues.flatMap(({ name, producers, consumers }) => [
     ...producers.map(({ service, traffic }) => ({ caller: service, callee: PREFIX + name, traffic })),

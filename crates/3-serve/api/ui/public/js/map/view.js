@@ -23,7 +23,8 @@ export async function mapView({ query }) {
   const map = withQueues(fleet);
   const focus = query.service;
   const whole = focus && h("a", { class: "button", href: linkWith({ service: null }) }, "Whole fleet");
-  const traces = focus && !isQueue(focus) && h("a", { class: "button", href: linkTo("search", { service: focus }) }, "Its traces");
+  const traces =
+    focus && !isQueue(focus) && h("a", { class: "button", href: linkTo("search", { service: focus }) }, "Its traces");
   const finder = filterForm("Show", serviceField("Centre on service", "service", query));
   if (!map.services.some(({ name }) => !focus || name === focus)) {
     const title = focus ? `No calls to or from ${focus} were seen` : "No calls were seen in this period";
