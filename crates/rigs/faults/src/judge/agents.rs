@@ -81,7 +81,8 @@ fn check_reasons(record: &Record, conducts: &FxHashMap<Name, Conduct>, breaches:
 
 fn check_states(record: &Record, conducts: &FxHashMap<Name, Conduct>, breaches: &mut Breaches) {
     // A cluster that has just come back may answer as of an earlier time, and says so.
-    let is_current = |read: &&Read<Status>| (read.answer.now_ns - read.asked_ns).abs() < SECOND_NS;
+    let is_current =
+        |read: &&Read<Status>| (read.asked_ns - SECOND_NS..read.answered_ns + SECOND_NS).contains(&read.answer.now_ns);
     for read in record.statuses.iter().filter(is_current) {
         for agent in &read.answer.agents {
             let Some(conduct) = conducts.get(&agent.host) else { continue };

@@ -30,11 +30,10 @@ impl Rig {
 
     async fn restart_agent(&self, agent: usize, clock_step_ns: i64) {
         let down_for = self.world.dice.duration(SECOND / 10..=SECOND);
-        self.befall(
-            agent,
-            Mishap { down_for, disk: None, forgets_open_spans: true, keeps_uptime: true, clock_step_ns },
-        )
-        .await;
+        // Half are reboots. Another throw of the dice would change every seed's later faults.
+        let keeps_uptime = down_for.as_millis().is_multiple_of(2);
+        self.befall(agent, Mishap { down_for, disk: None, forgets_open_spans: true, keeps_uptime, clock_step_ns })
+            .await;
     }
 
     pub async fn cut_agent(&self, agent: usize) {
