@@ -8,12 +8,13 @@ started=" "
 run_step() {
   local began=$SECONDS log verdict=passed
   log=$(mktemp -p "$scratch")
-  "$@" >"$log" 2>&1 </dev/null || verdict=FAILED
+  local TIMEFORMAT='%0U + %0S s of CPU'
+  { time "$@" >"$log" 2>&1 </dev/null; } 2>"$log.cpu" || verdict=FAILED
   {
     flock 9
     printf '\n== %s\n' "$*"
     cat "$log"
-    printf '== %s in %d s, at %d s: %s\n' $verdict $((SECONDS - began)) $SECONDS "$*" | tee -a "$scratch/verdicts"
+    echo "== $verdict in $((SECONDS - began)) s, with $(<"$log.cpu"), at $SECONDS s: $*" | tee -a "$scratch/verdicts"
   } 9>"$scratch/output.lock"
 }
 

@@ -21,7 +21,8 @@ from harness.staging import stage_incident
 DECLARATIONS = {"headlines": stack.SHOP / "incidents.toml", "links": stack.SHOP / "loads.toml"}
 CORES = len(os.sched_getaffinity(0))
 # A stack takes 2 GB, and up to a core where other work shares the machine.
-JOBS_MAX = 12
+# With probes, every system call also runs the hooks of every stack's agents, since all share one kernel.
+JOBS_MAX = 12 if os.environ.get("REQPATH_NO_PROBES") else 3
 
 
 def parse_arguments() -> argparse.Namespace:
