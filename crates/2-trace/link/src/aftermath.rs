@@ -1,13 +1,13 @@
-//! The time after a gap in a host's capture, in which requests that were never seen still make calls.
+//! The time after a gap or a loss in a host's capture, in which requests that were never seen still make calls.
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Fragment, Lapse, Name, Parentless, SECOND_NS, Span, Uncovered};
+use reqpath_records::{Fragment, Name, Parentless, SECOND_NS, Span, Uncovered};
 use rustc_hash::FxHashMap;
 
 /// Most requests have made their calls by then.
 const LASTING_NS_MIN: i64 = 3 * SECOND_NS;
-const GAPS_MAX: usize = 16;
+const GAPS_MAX: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Aftermath {
@@ -30,7 +30,7 @@ fn kind(call: &Span) -> [Name; 2] {
 
 impl Aftermath {
     pub fn note(&mut self, uncovered: &[Uncovered]) {
-        self.gaps.extend(uncovered.iter().filter(|period| period.lapse == Lapse::Paused));
+        self.gaps.extend(uncovered);
         self.gaps.drain(..self.gaps.len().saturating_sub(GAPS_MAX));
     }
 
@@ -49,7 +49,11 @@ impl Aftermath {
                     let seen = self.calls.entry(kind(call)).or_default();
                     let began_after_ns =
                         call.start_ns.saturating_sub(seen.delay_ns.saturating_mul(2).max(LASTING_NS_MIN));
-                    let follows = |gap: &Uncovered| gap.from_ns <= call.start_ns && began_after_ns < gap.until_ns;
+                    let follows = |gap: &Uncovered| {
+                        gap.instance.is_none_or(|instance| instance == call.instance)
+                            && gap.from_ns <= call.start_ns
+                            && began_after_ns < gap.until_ns
+                    };
                     seen.as_background |= !self.gaps.iter().any(follows);
                     if !seen.as_background {
                         *why = Parentless::NotFound;

@@ -217,7 +217,7 @@ fn backlogs(state: &State, slice: Option<Slice>, now_ns: i64) -> Vec<(Name, Back
     let convert = |(host, backlog): (Name, &reqpath_catalog::Backlog)| {
         let held_by = match backlog.cause {
             Cause::Cluster => Holder::Cluster,
-            Cause::Agent => Holder::Agent,
+            Cause::Agent | Cause::Lateness => Holder::Agent,
             Cause::Silence => return None,
         };
         let until_ns = backlog.front_ns.saturating_add(REACH_NS).min(now_ns - FINAL_WITHIN_NS);

@@ -61,6 +61,8 @@ pub enum Cause {
     Agent,
     /// Its agent has said nothing of the time since.
     Silence,
+    /// Its batches are stored, but came after their time.
+    Lateness,
 }
 
 impl Backlog {

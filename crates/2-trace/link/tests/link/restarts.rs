@@ -70,7 +70,7 @@ fn a_request_is_named_if_it_answers_on_a_call_that_went_to_one_that_vanished() {
 }
 
 /// The calls that are not taken for background work, of a timer's and one more that comes just after a gap.
-fn doubted_after_gap(gap_ms: i64, is_clean_stop: bool) -> Vec<String> {
+fn doubted_after_gap(gap_ms: i64, mark: fn(&mut Batch)) -> Vec<String> {
     let call = |method: &str, ms: i64| Span {
         method: method.into(),
         ..span(Kind::Client, ms * MILLISECOND_NS, (ms + 5) * MILLISECOND_NS)
@@ -81,7 +81,10 @@ fn doubted_after_gap(gap_ms: i64, is_clean_stop: bool) -> Vec<String> {
         let ms = 250 * step + if step > 60 { gap_ms } else { 0 };
         let timer = (step % 4 == 2).then(|| call("GET /timer", ms - 100));
         let spans = Vec::from_iter(timer.into_iter().chain((step == 61).then(|| call("GET /stock", ms - 50))));
-        let batch = Batch { last: step == 60 && is_clean_stop, ..batch(ms, &spans, &[]) };
+        let mut batch = batch(ms, &spans, &[]);
+        if step == 60 {
+            mark(&mut batch);
+        }
         fragments.extend(linker.step(&[batch], &library).fragments);
     }
     let is_doubted = |it: &&Fragment| !matches!(it, Fragment::Lone { why: Parentless::Background, .. });
@@ -90,8 +93,10 @@ fn doubted_after_gap(gap_ms: i64, is_clean_stop: bool) -> Vec<String> {
 
 #[test]
 fn a_call_just_after_a_gap_is_background_work_only_if_its_like_has_been() {
-    assert_eq!(doubted_after_gap(0, false), [""; 0]);
-    assert_eq!([doubted_after_gap(2000, false), doubted_after_gap(300, true)], [["GET /stock"]; 2]);
+    assert_eq!(doubted_after_gap(0, |_| {}), [""; 0]);
+    assert_eq!(doubted_after_gap(2000, |_| {}), ["GET /stock"]);
+    assert_eq!(doubted_after_gap(300, |batch| batch.last = true), ["GET /stock"]);
+    assert_eq!(doubted_after_gap(0, |batch| batch.lossy = true), ["GET /stock"], "after a loss");
 }
 
 /// Each second a request begins, which makes its call this much later. The agent is killed in second 60 and is back

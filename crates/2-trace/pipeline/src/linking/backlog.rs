@@ -55,8 +55,10 @@ impl Book {
     pub(super) fn backlog(&self, now: Moment) -> Option<Backlog> {
         let Patience { debt_ns, gathering, .. } = self.work.patience;
         let front_ns = gathering.map_or(i64::MAX, |(_, front_ns)| front_ns).min(self.position_ns());
+        let came_late = self.unlinked.front().is_some_and(|it| it.due_ns.saturating_sub(it.cut_ns) > BACKLOG_NS_MIN);
         let (cause, is_awaited) = match () {
             () if front_ns > now.read_at.time_ns - BACKLOG_NS_MIN => return None,
+            () if came_late && !self.work.is_stuck(now) => (Cause::Lateness, true),
             () if !self.unlinked.is_empty() => (Cause::Cluster, !self.work.is_stuck(now)),
             () if self.account.is_closed() => return None,
             () if self.shipped_through_ns < self.heard.time_ns - BACKLOG_NS_MIN => (Cause::Agent, true),

@@ -37,7 +37,10 @@ impl Rig {
     }
 
     pub async fn cut_agent(&self, agent: usize) {
-        let lasting = self.world.dice.duration(5 * SECOND..=10 * SECOND);
+        self.cut_agent_for(agent, self.world.dice.duration(5 * SECOND..=10 * SECOND)).await;
+    }
+
+    pub async fn cut_agent_for(&self, agent: usize, lasting: Duration) {
         switch(lasting, |on| self.fleet.uplink.set_host_cut(self.agent_name(agent), on)).await;
     }
 

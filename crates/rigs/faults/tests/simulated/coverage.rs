@@ -47,6 +47,16 @@ fn an_agent_that_restarts_in_a_cut_is_not_shown_as_prompt() {
 }
 
 #[test]
+fn an_agent_that_returns_with_a_backlog_is_blamed_for_it_and_not_the_nodes() {
+    let histories = trouble_each(&Scenario::calm(65), async |rig, agent| {
+        sleep(agent as u32 * SECOND / 3).await;
+        rig.cut_agent_for(agent, 14 * SECOND).await;
+    });
+    assert!(histories.iter().all(|history| has_reason(history, "agent_silent")));
+    assert!(!histories.iter().any(|history| has_reason(history, "out_of_reach")));
+}
+
+#[test]
 fn no_reason_names_an_agent_that_dies_just_as_all_nodes_restart_for_its_earlier_calls() {
     // The agents die in second 12.
     for at in [23 * SECOND / 2, 25 * SECOND / 2] {
