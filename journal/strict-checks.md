@@ -30,3 +30,8 @@ Eight other tests failed under it, all for real faults:
 
 The exact set of lost traces needs each lost segment decoded from a disk that the fault has taken. The catalog's summary of a segment has the bounds of its stamps and ids, its assemblers and its count of traces, which
 leaves little room: a trace that wrongly vanished must fit those bounds while one that the segment held survives. We took the summary. It found no fault in 60 ordeals.
+
+## A scene that depended on its seed
+
+`no_agent_is_blamed_for_blobs_that_stay_out_of_reach` pauses three of six nodes and needs some blob to have all its copies there. Seed 84 stopped doing that when batches grew by their labels:
+no trace was even late. Seeds 85 to 91 all did, and 89 had one untrue reason. The test now judges each seed from 84 in full until one is held up, and also forbids `agent_late`.

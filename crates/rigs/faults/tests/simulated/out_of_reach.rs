@@ -50,8 +50,15 @@ fn blobs_that_are_out_of_reach_for_a_while_make_traces_late_and_not_broken() {
 
 #[test]
 fn no_agent_is_blamed_for_blobs_that_stay_out_of_reach() {
-    let reasons = pause_half_for(150 * SECOND, 84);
-    assert!(reasons.contains("out_of_reach") && !reasons.contains("agent_silent"), "{reasons:?}");
+    let loses_reach = |seed| {
+        let reasons = pause_half_for(150 * SECOND, seed);
+        assert!(!reasons.contains("agent_silent") && !reasons.contains("agent_late"), "{reasons:?}");
+        // Otherwise no blob that linking needs had all its copies on those nodes, as in one run of eight.
+        let is_held_up = reasons.contains("late");
+        assert_eq!(reasons.contains("out_of_reach"), is_held_up, "{reasons:?}");
+        is_held_up
+    };
+    assert!((84..88).any(loses_reach));
 }
 
 #[test]
