@@ -125,6 +125,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Generating and checking 3.1M spans a second](load-generator.md)
 - [A workload as hard as production](production-workload.md)
 - [An independent check of the promises under seats](promise-check.md)
+- [An independent check of the promises under lanes and declared coverage](promise-check-lanes.md)
 - [Faults on real processes](real-faults.md)
 - [The scoreboard](scoreboard.md)
 - [Sweeps of new seeds](seed-sweeps.md)
