@@ -1,39 +1,75 @@
-//! Doubts the requests of a method that makes calls which its agent cannot read, as with gRPC over TLS.
+//! Doubts the requests that may have made calls which their agent cannot read, as with gRPC over TLS.
 //!
-//! Such a connection gives a mark once a second, at a send. It may as well be background work, such as an exporter's. But then its
-//! marks would begin within a method's requests only as often as one is open.
+//! Such a peer gives a mark at most once a second, which is one real call and stands for the others of the next second. They
+//! may be background work, such as an exporter's. If they are not, the marks have `ties` to the inputs of some methods.
 
-use reqpath_records::{Fragment, Kind, Name, SECOND_NS, Span};
+use std::collections::{BTreeMap, VecDeque};
+
+use reqpath_records::{Call, Endpoint, Exchange, Fragment, Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
+use crate::share::Share;
+use crate::ties::{Anchor, Prior, Ties};
 use crate::window::clamp_time;
 
+/// Most calls are prompt, and many unread peers are the requests' own.
+const PRIOR: Prior = Prior {
+    lags_ns: &[(20_000..2 * MILLISECOND_NS, 0.7), (2 * MILLISECOND_NS..8 * SECOND_NS, 0.3)],
+    sharp_chance_max: 0.1,
+    background: 0.3,
+    odds: 0.3,
+    odds_min: 1e-3,
+};
+/// An agent's least time between two marks of one peer.
+const PERIOD_NS: i64 = SECOND_NS;
+/// By this long after a mark, the requests around it have mostly left.
+const SETTLED_NS: i64 = 750 * MILLISECOND_NS;
 /// With no mark for this long, all is forgotten.
-const FORGOTTEN_NS: i64 = 120 * SECOND_NS;
-const MEMORY_NS: f32 = 10.0 * SECOND_NS as f32;
-const OPEN_SHARE_MIN: f32 = 0.01;
-/// The share of the marks that a method is taken to cause, if it causes any.
-const OWN_SHARE: f32 = 0.3;
-/// The log of the odds at which a method is doubted, and the most that it can gather.
-const SURPRISE_MIN: f32 = 9.0;
-const SURPRISE_MAX: f32 = 18.0;
-/// Nothing says which of its requests made such a call.
-const CONFIDENCE_MAX: f32 = 0.5;
-const METHODS_MAX: usize = 1024;
+const FORGOTTEN_NS: i64 = 600 * SECOND_NS;
+const MEMORY_NS: f32 = 20.0 * SECOND_NS as f32;
+const MEMORY_MARKS: f32 = 20.0;
+const MARKS_MAX: usize = 64;
+const NAMES_MAX: usize = 1024;
 
+struct Mark {
+    start_ns: i64,
+    end_ns: i64,
+    /// The latest input before it of each request that has left, until it is learned from.
+    anchors: Option<Vec<Anchor<Name>>>,
+}
+
+/// The peers on one port, which are mostly one service's.
+#[derive(Default)]
+struct Service {
+    ties: Ties<Name>,
+    /// The latest.
+    marks: VecDeque<Mark>,
+    /// Fading.
+    count: f32,
+    /// For each mark: by how many periods it came later than it could have, which is the wait for a call.
+    waits: Share,
+}
+
+impl Service {
+    fn calls_per_ns(&self, time_ns: f32) -> f32 {
+        self.count * (1.0 + self.waits.leaning_on(1.0, 0.002).recip()) / time_ns
+    }
+}
+
+/// Fading counts.
 #[derive(Default)]
 struct Method {
-    /// The lengths of its requests, fading.
-    open_ns: f32,
-    surprise: f32,
+    requests: f32,
+    inputs: f32,
 }
 
 #[derive(Default)]
 pub struct Blind {
     watermark_ns: i64,
-    marked_ns: Option<i64>,
     /// The time since the first mark, fading.
     time_ns: f32,
+    marked_ns: FxHashMap<Endpoint, i64>,
+    services: BTreeMap<u16, Service>,
     methods: FxHashMap<Name, Method>,
 }
 
@@ -41,45 +77,92 @@ impl Blind {
     /// `fragments` are those that the round's `finished` spans led to.
     pub fn follow(&mut self, [finished, open]: [&[&Span]; 2], fragments: &mut [Fragment], watermark_ns: i64) {
         let watermark_ns = clamp_time(watermark_ns);
-        let from_ns = std::mem::replace(&mut self.watermark_ns, watermark_ns);
-        let is_mark = |it: &&&Span| it.kind == Kind::Client && it.opaque && it.method.as_str() == "unreadable";
-        let marks_ns = Vec::from_iter(finished.iter().filter(is_mark).map(|mark| mark.start_ns));
-        let is_known = self.marked_ns.is_some_and(|at_ns| (0..FORGOTTEN_NS).contains(&(watermark_ns - at_ns)));
-        if !marks_ns.is_empty() {
-            self.marked_ns = Some(watermark_ns);
+        let elapsed_ns = watermark_ns - self.watermark_ns;
+        self.marked_ns.retain(|_, at_ns| watermark_ns - *at_ns < FORGOTTEN_NS);
+        if elapsed_ns < 0 || self.marked_ns.is_empty() || self.marked_ns.len().max(self.methods.len()) > NAMES_MAX {
+            *self = Blind::default();
         }
-        if !is_known || watermark_ns < from_ns || self.methods.len() > METHODS_MAX {
-            (self.time_ns, self.methods) = Default::default();
+        self.watermark_ns = watermark_ns;
+        self.pass(elapsed_ns.clamp(1, PERIOD_NS) as f32);
+        let marks = finished.iter().filter(|it| it.kind == Kind::Client && it.exchange() == Exchange::Unread);
+        marks.for_each(|mark| self.note_mark(mark));
+        if self.services.is_empty() {
             return;
         }
-        let requests = finished.iter().chain(open).filter(|it| it.kind == Kind::Server && !it.is_blind_mark());
-        let kept = (-(watermark_ns - from_ns) as f32 / MEMORY_NS).exp();
-        self.time_ns = kept * self.time_ns + (watermark_ns - from_ns) as f32;
-        self.methods.values_mut().for_each(|method| method.open_ns *= kept);
-        for request in requests.clone() {
-            let end_ns = request.end_ns.map_or(watermark_ns, clamp_time);
-            let open_ns = (end_ns - clamp_time(request.start_ns).max(from_ns)).max(0);
-            self.methods.entry(request.method).or_default().open_ns += open_ns as f32;
-        }
-        // The marks of several connections may come together, so one stands for the round.
-        if let Some(at_ns) = marks_ns.into_iter().max() {
-            let holds = |it: &&&Span| it.start_ns <= at_ns && it.end_ns.is_none_or(|end_ns| at_ns <= end_ns);
-            self.note_mark(&Vec::from_iter(requests.filter(holds).map(|request| request.method)));
-        }
-        for fragment in fragments {
-            if let Fragment::Request { request, confidence, .. } = fragment
-                && self.methods.get(&request.method).is_some_and(|method| method.surprise > SURPRISE_MIN)
-            {
-                *confidence = confidence.min(CONFIDENCE_MAX);
+        for fragment in &*fragments {
+            if let Fragment::Request { request, calls, .. } = fragment {
+                let method = self.methods.entry(request.method).or_default();
+                (method.requests, method.inputs) = (method.requests + 1.0, method.inputs + 1.0 + calls.len() as f32);
             }
         }
+        for fragment in fragments {
+            if let Fragment::Request { request, calls, confidence } = fragment
+                && !request.is_blind_mark()
+            {
+                *confidence *= self.chance_of_none(request, calls);
+            }
+        }
+        self.learn(open);
     }
 
-    fn note_mark(&mut self, holders: &[Name]) {
-        for (name, method) in &mut self.methods {
-            let open_share = (method.open_ns / self.time_ns.max(1.0)).clamp(OPEN_SHARE_MIN, 1.0);
-            let odds = 1.0 - OWN_SHARE + if holders.contains(name) { OWN_SHARE / open_share } else { 0.0 };
-            method.surprise = (method.surprise + odds.ln()).clamp(0.0, SURPRISE_MAX);
+    fn pass(&mut self, elapsed_ns: f32) {
+        let kept = (-elapsed_ns / MEMORY_NS).exp();
+        self.time_ns = kept * self.time_ns + elapsed_ns;
+        self.services.values_mut().for_each(|service| service.count *= kept);
+        self.methods.values_mut().for_each(|it| (it.requests, it.inputs) = (kept * it.requests, kept * it.inputs));
+    }
+
+    fn note_mark(&mut self, mark: &Span) {
+        let (service, end_ns) = (self.services.entry(mark.peer.port).or_default(), clamp_time(mark.last_ns()));
+        if let Some(earlier_ns) = self.marked_ns.insert(mark.peer, end_ns) {
+            let wait = ((end_ns - earlier_ns) as f32 / PERIOD_NS as f32 - 1.0).max(1e-4);
+            service.waits.add_fading(1.0, wait, MEMORY_MARKS);
+        }
+        service.count += 1.0;
+        service.marks.drain(..service.marks.len().saturating_sub(MARKS_MAX));
+        service.marks.push_back(Mark { start_ns: clamp_time(mark.start_ns), end_ns, anchors: Some(Vec::new()) });
+    }
+
+    /// That a request which is leaving made no unread call. It becomes a candidate for the marks within it.
+    fn chance_of_none(&mut self, request: &Span, calls: &[Call]) -> f32 {
+        let (kind, from_ns, until_ns) = (request.method, clamp_time(request.start_ns), clamp_time(request.last_ns()));
+        let (method, mut chance) = (&self.methods[&kind], 1.0);
+        for service in self.services.values_mut() {
+            let (calls_per_ns, mut is_shadowed) = (service.calls_per_ns(self.time_ns), false);
+            for mark in service.marks.iter_mut().filter(|it| it.start_ns <= until_ns && from_ns < it.end_ns + PERIOD_NS)
+            {
+                is_shadowed = true;
+                if from_ns <= mark.start_ns {
+                    let inputs_ns = calls.iter().map(|call| call.span.last_ns()).filter(|&ns| ns <= mark.start_ns);
+                    let lag_ns = mark.start_ns - inputs_ns.fold(from_ns, i64::max);
+                    let anchor = Anchor { kind, lag_ns, per_ns: method.inputs / self.time_ns, beat_ns: None };
+                    service.ties.meet(&anchor, calls_per_ns.recip(), &PRIOR);
+                    chance *= 1.0 - service.ties.explain(&[anchor], &PRIOR)[0];
+                    mark.anchors.iter_mut().for_each(|anchors| anchors.push(anchor));
+                }
+            }
+            for (belief, share) in service.ties.of(kind).filter(|_| is_shadowed) {
+                chance *= 1.0 - belief * (share * calls_per_ns * self.time_ns / method.requests).min(1.0);
+            }
+        }
+        chance
+    }
+
+    fn learn(&mut self, open: &[&Span]) {
+        for service in self.services.values_mut() {
+            let interval_ns = service.calls_per_ns(self.time_ns).recip();
+            for mark in service.marks.iter_mut().filter(|mark| mark.end_ns + SETTLED_NS < self.watermark_ns) {
+                let Some(mut anchors) = mark.anchors.take() else { continue };
+                // The calls of a request that is still open are not known.
+                let holders = open.iter().filter(|it| it.kind == Kind::Server && it.start_ns <= mark.start_ns);
+                anchors.extend(holders.map(|request| Anchor {
+                    kind: request.method,
+                    lag_ns: mark.start_ns - clamp_time(request.start_ns),
+                    per_ns: self.methods.get(&request.method).map_or(1.0, |it| it.inputs + 1.0) / self.time_ns,
+                    beat_ns: None,
+                }));
+                service.ties.learn(&anchors, interval_ns, &PRIOR);
+            }
         }
     }
 }

@@ -45,6 +45,7 @@ mod share;
 #[cfg(test)]
 mod testing;
 mod tiers;
+mod ties;
 mod unwanted;
 mod window;
 

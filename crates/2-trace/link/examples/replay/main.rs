@@ -44,6 +44,9 @@ struct Arguments {
     /// Judge when instances are flagged as below the floor
     #[arg(long)]
     flags: bool,
+    /// List the sure requests that lack a call which found no parent
+    #[arg(long)]
+    robbed: bool,
     /// Give every process to the flow engine
     #[arg(long)]
     flow: bool,
@@ -149,7 +152,8 @@ fn replay(input: &Path, arguments: &Arguments) -> Result<String> {
         )?;
     }
     let flags = if arguments.flags { flags::report(outcomes.clone(), from_ns) } else { String::new() };
-    Ok(tally::report(&name, outcomes, from_ns, arguments.after, &arguments.by) + &flags)
+    let robbed = if arguments.robbed { tally::robbed(outcomes.clone(), from_ns) } else { String::new() };
+    Ok(tally::report(&name, outcomes, from_ns, arguments.after, &arguments.by) + &flags + &robbed)
 }
 
 fn print_plans(report: &InstanceReport) {

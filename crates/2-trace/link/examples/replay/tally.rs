@@ -34,6 +34,7 @@ pub struct Fate {
     /// Its share of the step that brought it.
     cpu_ns: f32,
     was_flagged: bool,
+    is_lost: bool,
 }
 
 /// By ordinal.
@@ -80,7 +81,11 @@ impl Outcome {
             let fate = &mut self.fates[span.ordinal as usize];
             *fate = Fate { parent, confidence, held_ns: linked.progress.watermark_ns - span.last_ns(), ..*fate };
         };
+        let mut lost = Vec::new();
         for fragment in &linked.fragments {
+            if let Fragment::Lone { call, why: Parentless::NotFound } = fragment {
+                lost.push(call.ordinal as usize);
+            }
             match fragment {
                 Fragment::Request { request, calls, confidence } => {
                     note(request, None, *confidence);
@@ -91,6 +96,7 @@ impl Outcome {
                 Fragment::Unmatched { span } => panic!("the matcher of {} failed", span.instance.name()),
             }
         }
+        lost.into_iter().for_each(|call| self.fates[call].is_lost = true);
     }
 }
 
@@ -218,4 +224,22 @@ pub fn report<'a>(
         _ => row.line(&format!("  second {second}")),
     };
     rows.iter_mut().map(line).collect()
+}
+
+/// A line for each request that is rated over 0.99, though a call of its own lies in it and has left with no parent.
+pub fn robbed<'a>(hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>, from_ns: i64) -> String {
+    let mut lines = String::new();
+    for (host, Outcome { fates, .. }) in hosts {
+        let places = FxHashMap::from_iter(host.spans.iter().enumerate().map(|(place, span)| (span.id, place)));
+        for ((call, answer), _) in host.spans.iter().zip(&host.answers).zip(fates).filter(|(_, fate)| fate.is_lost) {
+            let Some(&place) = answer.parent.and_then(|parent| places.get(&parent)) else { continue };
+            let (request, confidence) = (&host.spans[place], fates[place].confidence);
+            if confidence > 0.99 && call.last_ns() <= request.last_ns() {
+                let (instance, second) = (call.instance.name(), (call.start_ns - from_ns) as f64 / 1e9);
+                let (methods, ids) = ([request.method, call.method], [request.id, call.id]);
+                lines += &format!("  {instance} at {second:.1} s: {methods:?} {ids:?} at {confidence:.3}\n");
+            }
+        }
+    }
+    lines
 }

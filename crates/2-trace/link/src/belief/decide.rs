@@ -8,7 +8,8 @@ use super::event::Event;
 use super::lattice::Claim;
 use super::search::DEPTH_MAX;
 use crate::horizon::Horizon;
-use crate::unwanted::{doubt_requests_around, is_in_doubt};
+use crate::model::Class;
+use crate::unwanted::{CLAIMED_MAX, Unwanted};
 use crate::window::{Phase, Slot, Window};
 
 /// An open request's calls are decided when they are this old.
@@ -32,8 +33,9 @@ impl Belief {
         if self.searches != searches {
             self.rank_claims();
         }
+        let unwanted = self.unwanted(window);
         let leaving: Vec<usize> =
-            (0..self.tracks.len()).filter(|&place| self.is_leaving(place, window, horizon)).collect();
+            (0..self.tracks.len()).filter(|&place| self.is_leaving(place, &unwanted, window, horizon)).collect();
         for track in leaving.iter().map(|&place| &self.tracks[place]).filter(|track| track.closed_searches > 0) {
             self.teacher.teach_decided(track, &mut self.model, &mut self.board);
             self.board.learn_sequels(track);
@@ -45,12 +47,14 @@ impl Belief {
         leaving.into_iter().for_each(|place| self.release(place, window));
         let first = window.fragments.len();
         self.send_off(window);
-        let calls = self.board.offers.iter().map(|&(_, call)| call).filter(|&call| !self.board[call].decided);
-        let stays = |&(request, _): &(Slot, f32)| !self.board[request].decided;
-        let taken = |call: Slot| self.leaders[call as usize].into_iter().filter(stays).map(|it| it.1).sum();
-        let in_doubt = calls.map(|call| (call, self.board[call].class, taken(call))).filter(|it| is_in_doubt(it.2));
-        let in_doubt = in_doubt.filter(|&(call, ..)| !self.board[call].is_kept && !self.is_background_work(call));
-        doubt_requests_around(in_doubt, &self.model, window, first);
+        let usual_calls = |method, class| self.model.calls_per_request(method, class);
+        self.unwanted(window).doubt_requests(
+            window,
+            first,
+            self.board.unbid_ns,
+            |class| self.model.callee(class).lone_share(),
+            usual_calls,
+        );
         self.tracks.retain(|track| !track.has_left);
         for track in self
             .tracks
@@ -62,10 +66,27 @@ impl Belief {
         self.release_lone_calls(window, horizon);
     }
 
-    fn is_leaving(&self, place: usize, window: &Window, horizon: Horizon) -> bool {
+    fn unwanted(&self, window: &Window) -> Unwanted<Class> {
+        let calls = self.board.offers.iter().rev().map(|&(_, call)| call).filter(|&call| !self.board[call].decided);
+        let claimed = |call: Slot| {
+            let staying = self.leaders[call as usize].into_iter().filter(|it| !self.board[it.0].decided);
+            staying.map(|it| it.1).sum::<f32>() + f32::from(self.board[call].is_kept)
+        };
+        let calls = calls.map(|call| (call, self.board[call].class, claimed(call)));
+        Unwanted::among(calls.filter(|it| it.2 < CLAIMED_MAX && !self.is_background_work(it.0)), window)
+    }
+
+    fn is_leaving(&self, place: usize, unwanted: &Unwanted<Class>, window: &Window, horizon: Horizon) -> bool {
         let track = &self.tracks[place];
         let request = &self.board[track.request];
-        if horizon.is_final || track.is_content && track.is_obvious(&self.board) {
+        let idle_ns = || track.lattice.arcs.iter().map(|arc| arc.belief * arc.taken.gap_ns).fold(0.0, f32::max);
+        let span = window.span(track.request);
+        let counts = |class| {
+            let own = track.lattice.call_claims().iter().filter(|claim| self.board[claim.call].class == class);
+            [self.model.calls_per_request(span.method, class), own.map(|claim| claim.belief).sum()]
+        };
+        let is_detained = || unwanted.detains(span, window, idle_ns, counts);
+        if horizon.is_final || track.is_content && track.is_obvious(&self.board) && !is_detained() {
             return true;
         }
         let last_ns = if request.is_open() { request.start_ns } else { request.end_ns };

@@ -21,6 +21,8 @@ const SURPLUS_RISE_MIN: i64 = 15;
 /// A connection that has been idle for this long may have been closed.
 const CONNECTION_IDLE_NS_MAX: i64 = 5 * SECOND_NS;
 const PAUSE_NS_MAX: i64 = 100 * MILLISECOND_NS;
+/// A process that has sent nothing for up to this long may have been stopped, and its queue with it.
+const SILENCE_NS_MAX: i64 = 2 * SECOND_NS;
 /// An answer is prompt within this many typical gaps.
 const PROMPT_GAPS: f32 = 5.0;
 const CONNECTIONS_MAX: usize = 256;
@@ -73,7 +75,8 @@ pub struct Handovers {
     /// The pool that they are taken to wait for, which has handed over the most connections.
     queued_for: Option<Endpoint>,
     queued_handovers: u32,
-    /// When a call last failed.
+    /// When the process last sent a message, and when a call last failed.
+    sent_ns: i64,
     failed_ns: i64,
     /// The latest return on a pool that was full.
     last_return: Option<(Endpoint, u16, i64)>,
@@ -117,6 +120,9 @@ impl Handovers {
         self.surplus = window.open_surplus() - messages.iter().map(step).sum::<i64>();
         for message @ (at_ns, is_end, slot) in messages {
             self.surplus += step(&message);
+            if step(&message) < 0 {
+                self.note_output(at_ns, prompt_ns);
+            }
             match (window.span(slot).kind, is_end) {
                 (Kind::Server, false) => self.unanswered.push_back(at_ns),
                 (Kind::Server, true)
@@ -134,6 +140,23 @@ impl Handovers {
         }
         self.waited_share += 0.2 * (self.asked_ns.len() as f32 / (calls + 1.0) - self.waited_share);
         self.tidy(now_ns, prompt_ns);
+    }
+
+    /// The pool that has a queue, if the process may have been stopped since its last message.
+    fn stopped_pool(&mut self, at_ns: i64, prompt_ns: i64) -> Option<&mut Pool> {
+        let had_waiters = self.unanswered.front().is_some_and(|&input_ns| input_ns < self.sent_ns - prompt_ns);
+        let is_silent = (prompt_ns..SILENCE_NS_MAX).contains(&(at_ns - self.sent_ns));
+        let pool = self.pools.get_mut(&self.queued_for.filter(|_| had_waiters && is_silent)?)?;
+        let was_full = pool.free.front().is_none_or(|&(_, freed_ns)| freed_ns >= self.sent_ns - prompt_ns);
+        (was_full && pool.is_limited()).then_some(pool)
+    }
+
+    /// A connection has not lain idle while nothing could take it.
+    fn note_output(&mut self, at_ns: i64, prompt_ns: i64) {
+        if let Some(pool) = self.stopped_pool(at_ns, prompt_ns) {
+            pool.free.iter_mut().for_each(|(_, freed_ns)| *freed_ns = at_ns);
+        }
+        self.sent_ns = at_ns;
     }
 
     /// Of several inputs that it may answer, the latest stays, so that no call is moved to before its cause.
@@ -188,16 +211,20 @@ impl Handovers {
         }
         self.unanswered.push_back(at_ns);
         if has_spare {
-            self.forget_waiters(at_ns, prompt_ns);
+            self.forget_waiters(at_ns, prompt_ns, 0);
         }
     }
 
     /// Nobody waits for a pool that has a connection to spare. But a pause makes one look so, and each waiter that is
-    /// forgotten shifts every later link. So after a short idle time as many stay as there are requests with no call out.
-    fn forget_waiters(&mut self, at_ns: i64, prompt_ns: i64) {
+    /// forgotten shifts every later link. So after a short idle time as many stay as there are requests with no call out,
+    /// and the inputs that the message in hand is about to be found to have `answered`.
+    fn forget_waiters(&mut self, at_ns: i64, prompt_ns: i64, answered: i64) {
+        if self.stopped_pool(at_ns, prompt_ns).is_some() {
+            return;
+        }
         let pool = self.queued_for.and_then(|peer| self.pools.get(&peer)).filter(|it| it.handovers >= HANDOVERS_MIN);
         let may_have_paused = pool.is_some_and(|it| it.free.front().is_none_or(|it| at_ns - it.1 < PAUSE_NS_MAX));
-        let kept = if may_have_paused { self.surplus.max(0) as usize } else { 0 };
+        let kept = if may_have_paused { (self.surplus + answered).max(0) as usize } else { 0 };
         let old = self.unanswered.partition_point(|&input_ns| input_ns < at_ns - prompt_ns);
         self.unanswered.drain(..old.min(self.unanswered.len().saturating_sub(kept)));
     }
@@ -225,7 +252,7 @@ impl Handovers {
         pool.passes_on = pool.passed_on > PASSED_ON_SHARE_MIN[usize::from(pool.passes_on)] * (pool.responses + 2.0);
         if !is_full {
             if self.queued_for == Some(span.peer) {
-                self.forget_waiters(at_ns, prompt_ns);
+                self.forget_waiters(at_ns, prompt_ns, 1);
             }
             return None;
         }
@@ -250,7 +277,7 @@ impl Handovers {
             !pool.connections.is_empty()
         });
         if !self.pools.values().any(|pool| pool.is_full(now_ns, prompt_ns, self.unanswered.len())) {
-            self.forget_waiters(now_ns, prompt_ns);
+            self.forget_waiters(now_ns, prompt_ns, 0);
         }
         self.unanswered.drain(..self.unanswered.len().saturating_sub(WAITING_MAX));
     }

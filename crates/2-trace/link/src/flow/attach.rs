@@ -1,13 +1,14 @@
 //! Gives each node, in order of time, its stances and its edges from the few likeliest predecessors.
 
 use super::Flow;
-use super::classes::MEMORY_OUTPUTS;
+use super::gaps::bin;
 use super::graph::{Arc, Edge, FUTURE, Gate, GateId, Message, NEVER_NS, Node, NodeId, PAST, RequestId, Stance};
 use super::labels::{Labels, STANCES_MAX, Sum};
 use super::learn::Forecast;
 use super::plans::{BACKGROUND, Place, START, StateId, Trigger};
 use super::ring::NONE;
 use super::sources::{AWAKE_MIN, Sources, Target};
+use super::waits::WAIT_NS_MIN;
 
 /// The share of outputs whose predecessor was never seen.
 const UNSEEN_SHARE: f32 = 2.9e-5;
@@ -108,6 +109,10 @@ impl Flow {
         self.graph.stale.push([false; 2]);
         let is_clear = self.keep_edges(id, sources, drafts, [least, total]);
         self.note_likeliest(id, sources, total);
+        let prompt = sources.all.iter().filter(|it| it.best.arc.bin < bin(WAIT_NS_MIN)).map(|it| it.bid);
+        if !target.node.is_anchor && target.node.teaches && prompt.sum::<f32>() < 0.5 * total {
+            self.waits.learn(&target.node, self.model.classes[target.node.class].interval_us);
+        }
         if !self.label(id, is_clear, sum) {
             let kept = sources.all.iter().filter(|source| source.rank > least).map(|source| source.node);
             kept.chain([id]).for_each(|node| self.graph.stale[node][FUTURE] = true);
@@ -131,7 +136,9 @@ impl Flow {
         node.guess = (self.open_requests.max(1) as f32).recip();
         (node.standing.total, node.standing.is_spent) = (1.0, node.message == Message::Response);
         classes.note_sent(node.class, node.at_ns);
-        classes[node.class].unattended.add_fading(1.0, f32::from(self.open_requests == 0), MEMORY_OUTPUTS);
+        if node.at_ns >= self.whole_from_ns {
+            classes[node.class].note_attendance(self.open_requests == 0, self.idle.leaning_on(0.0, 1.0));
+        }
         let is_drawn = (id as u32).wrapping_mul(0x85eb_ca6b) >> 30 == 0;
         node.teaches = is_drawn || classes[node.class].lessons < if is_named { MATURE_NAMED } else { MATURE };
         self.evidence.weigh_clues(graph, &classes[node.class], &mut node);

@@ -10,6 +10,10 @@ use crate::share::Share;
 /// Methods beyond this many, of requests and of calls each, share one model.
 const NAMES_MAX: usize = 4096;
 const UNATTENDED_SHARE_MIN: f32 = 0.02;
+/// So many may be of requests that were not seen.
+const FEW_UNATTENDED: f32 = 3.0;
+/// A lull or two show only what goes on after the last responses.
+const IDLE_CALLS_MIN: f32 = 20.0;
 const RARE_SHARE_MAX: f32 = 0.05;
 pub const RARE_INTERVAL_US: f32 = 1e5;
 pub const MEMORY_OUTPUTS: f32 = 10_000.0;
@@ -24,6 +28,8 @@ pub struct Traits {
     pub origins: Share,
     /// Of its calls: those that began while no request was open.
     pub unattended: Share,
+    /// How many would have if all were background work.
+    pub idle_calls: f32,
     /// Its calls wait for work to do.
     pub is_poll: bool,
     /// Of its linked calls: those that outlived their request.
@@ -43,6 +49,17 @@ pub struct Traits {
 impl Traits {
     pub fn is_unattended(&self) -> bool {
         self.is_poll || self.unattended.leaning_on(0.0, 1.0) > UNATTENDED_SHARE_MIN
+    }
+
+    /// The share of background work that goes on while the process is idle, and so must at other times too.
+    pub fn free_share(&self) -> f32 {
+        let share = (self.unattended.part - FEW_UNATTENDED) / self.idle_calls;
+        if self.idle_calls > IDLE_CALLS_MIN { share.clamp(0.0, 1.0) } else { 0.0 }
+    }
+
+    pub fn note_attendance(&mut self, is_unattended: bool, idle_share: f32) {
+        self.unattended.add_fading(1.0, is_unattended.into(), MEMORY_OUTPUTS);
+        self.idle_calls += idle_share - self.idle_calls / MEMORY_OUTPUTS;
     }
 
     pub fn note_state(&mut self, state: StateId, count: f32, weight: f32) {

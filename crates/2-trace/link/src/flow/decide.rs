@@ -7,6 +7,7 @@ use super::graph::{NEVER_NS, Node, NodeId, PAST, Request, RequestId};
 use super::rating::Ratings;
 use super::ring::NONE;
 use crate::horizon::Horizon;
+use crate::unwanted::{CLAIMED_MAX, Unwanted};
 use crate::window::Window;
 
 /// An open request's calls are decided once it is this old, or this many nodes have come since.
@@ -39,6 +40,7 @@ impl Flow {
         let of = |request| {
             &links[links.partition_point(|it| it.owner < request)..links.partition_point(|it| it.owner <= request)]
         };
+        let first_fragment = window.fragments.len();
         // They are all measured first, so that the first to show a change is rated by it.
         for (&id, signs) in due.iter().zip(Vec::from_iter(due.iter().map(|&id| self.measure(id, of(id))))) {
             let ratings = self.rate(id, of(id), signs);
@@ -50,6 +52,7 @@ impl Flow {
             self.graph.requests[id].has_left = true;
         }
         self.staying.retain(|&id| !self.graph.requests[id].has_left);
+        self.doubt_beside_unwanted(window, first_fragment);
         self.release_lone_calls(window, first_young, horizon);
         if first_young > nodes.start {
             self.renew_requests(first_young, window);
@@ -109,6 +112,29 @@ impl Flow {
         }
     }
 
+    fn doubt_beside_unwanted(&self, window: &mut Window, first_fragment: usize) {
+        let calls = self.undecided_calls.iter().rev().map(|&id| &self.graph.nodes[id]);
+        let is_loose = |call: &&Node| {
+            let is_placed = call.observed.cause.is_some() || self.model.classes[call.class].audit.awaits_claims();
+            !is_placed
+                && call.ticket.is_undecided(window)
+                && call.owner().1 < CLAIMED_MAX
+                && !self.is_background_work(call)
+        };
+        let claimed = |call: &Node| call.verdict.owners.iter().map(|it| it.1).sum::<f32>().min(1.0);
+        let unwanted =
+            Unwanted::among(calls.filter(is_loose).map(|it| (it.ticket.slot, it.class, claimed(it))), window);
+        unwanted.doubt_requests(
+            window,
+            first_fragment,
+            NEVER_NS,
+            |_| 0.0,
+            |method, class| {
+                self.model.classes.methods.get(&method).map_or(0.0, |&it| self.model.plans.calls_per_request(it, class))
+            },
+        );
+    }
+
     fn release_lone_calls(&mut self, window: &mut Window, first_young: NodeId, horizon: Horizon) {
         let first_wanted = self.oldest_arrival().max(first_young);
         let mut calls = std::mem::take(&mut self.undecided_calls);
@@ -162,7 +188,11 @@ impl Flow {
         let (graph, classes) = (&self.graph, &self.model.classes);
         let goes_on = || graph.edges_of(call, PAST).any(|(_, it)| it.belief > 0.5 && graph.nodes[it.ends[PAST]].is_job);
         let is_shown = || self.shows_background_work(call.class) || goes_on();
-        call.verdict.background > 0.5 && is_shown() && (self.rater.is_understood() || classes.is_rare(call.class))
+        let is_missed = call.is_unprobed && classes[call.class].origins.leaning_on(0.0, 1.0) < 0.5;
+        call.verdict.background > 0.5
+            && !is_missed
+            && is_shown()
+            && (self.rater.is_understood() || classes.is_rare(call.class))
     }
 
     pub(super) fn oldest_arrival(&self) -> NodeId {

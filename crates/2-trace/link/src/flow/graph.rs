@@ -108,6 +108,8 @@ pub struct Node {
     pub class: Class,
     pub clues: Clues,
     pub observed: Observation,
+    /// Probes watch its process, but did not see it.
+    pub is_unprobed: bool,
     /// Its request is known, so that no belief passes through it: an arrival, a response, or a call that was observed.
     pub is_anchor: bool,
     /// Opens when it returns, or at once for an arrival.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Kind, SECOND_NS, Span};
+use reqpath_records::{Exchange, Kind, SECOND_NS, Span};
 
 use super::Flow;
 use super::graph::{Clues, Gate, Message, NEVER_NS, Node, NodeId, Request, RequestId, Ticket};
@@ -38,8 +38,22 @@ pub struct Intake {
     pub last_ns: i64,
     /// The agent says when requests are read, so an open one without that time still waits in its socket.
     knows_reads: bool,
+    /// It also says when calls are written. The start of the latest call for which it did not, as before its probes are attached.
+    knows_writes: bool,
+    unprobed_ns: i64,
     /// How long the latest reply waited to be read.
     reply_lag_us: i32,
+}
+
+impl Intake {
+    /// The probes' silence says nothing of such a call. Nor do they see a connection's first exchanges.
+    fn is_unprobed(&self, call: &Span) -> bool {
+        self.knows_writes && call.facts.start_lag_us.is_none() && call.exchange() == Exchange::Call && !call.failed()
+    }
+
+    fn would_know_read(&self, request: &Span) -> bool {
+        self.knows_reads && request.start_ns > self.unprobed_ns
+    }
 }
 
 fn lagged(time_ns: i64, lag_us: Option<i32>) -> i64 {
@@ -70,7 +84,7 @@ impl Flow {
                 (Stage::Start, Kind::Server) => it.node = self.add_arrival(it.ticket, span, at_ns),
                 (Stage::Start, Kind::Client) => it.node = self.add_call(it.ticket, span, at_ns),
                 (Stage::Read, _) => self.add_input(it.node, at_ns, false),
-                (Stage::End, Kind::Client) => self.add_input(it.node, at_ns, span.failed() || span.end_ns.is_none()),
+                (Stage::End, Kind::Client) => self.add_reply(it.node, span, at_ns),
                 (Stage::End, Kind::Server) => self.add_response(it.node, span, at_ns),
             }
             it.has_ended = stage == Stage::End;
@@ -92,6 +106,13 @@ impl Flow {
         if read.peek().is_some() {
             self.intake.knows_reads = read.any(|request| request.facts.start_lag_us.is_some());
         }
+        let new = awaited.iter().filter(|it| it.node == NONE).filter_map(|it| it.ticket.span(window));
+        for call in new.filter(|span| span.kind == Kind::Client) {
+            self.intake.knows_writes |= call.facts.start_lag_us.is_some();
+            if self.intake.is_unprobed(call) {
+                self.intake.unprobed_ns = call.start_ns.min(watermark_ns);
+            }
+        }
         for (place, it) in awaited.iter_mut().enumerate() {
             let Some(span) = it.ticket.span(window) else {
                 it.has_ended = true;
@@ -111,7 +132,7 @@ impl Flow {
             }
             let is_unread =
                 || self.graph.nodes.get(it.node).is_none_or(|node| self.graph.gates[node.gate].at_ns == NEVER_NS);
-            if !is_call && is_unread() && (lag_us.is_some() || !self.intake.knows_reads || !is_open) {
+            if !is_call && is_unread() && (lag_us.is_some() || !is_open || !self.intake.would_know_read(span)) {
                 add(Stage::Read, read_ns);
             }
             if !is_open {
@@ -157,6 +178,7 @@ impl Flow {
         let class = self.model.classes.class_of(span);
         let mut node = Node { ticket, at_ns, message: Message::Call, class, ..Node::default() };
         node.clues = self.evidence.read(span, &self.names, &mut self.graph);
+        node.is_unprobed = self.intake.is_unprobed(span);
         let id = self.add_node(node);
         self.names.note(span.id, id, None);
         self.observe_call(id, span);
@@ -168,6 +190,14 @@ impl Flow {
             self.graph.gates[gate] = Gate { at_ns, failed, ..self.graph.gates[gate] };
             self.intake.events.push_back((at_ns, Event::Input(node)));
         }
+    }
+
+    fn add_reply(&mut self, call: NodeId, span: &Span, at_ns: i64) {
+        if self.graph.nodes.has(call) {
+            self.graph.nodes[call].observed.replied_ns =
+                span.end_ns.map_or(at_ns, |ns| lagged(ns, span.facts.end_lag_us));
+        }
+        self.add_input(call, at_ns, span.failed() || span.end_ns.is_none());
     }
 
     fn add_response(&mut self, arrival: NodeId, span: &Span, at_ns: i64) {

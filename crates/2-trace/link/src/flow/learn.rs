@@ -80,10 +80,12 @@ impl Flow {
         let traits = &self.model.classes[call.class];
         let share = traits.origins.leaning_on(0.0, 1.0);
         let earned = share.powi(3) / (share.powi(2) + BACKGROUND_HALF * BACKGROUND_HALF);
+        let earned = earned.max(traits.free_share());
         // Among many requests, some will fit any call of a rare class.
         let of_rarity = RARE_BACKGROUND * (1.0 - call.guess) * (traits.interval_us / RARE_INTERVAL_US).min(1.0).powi(2);
         // The more of the requests' calls are observed, the less likely is it one of theirs that was not.
-        let missed = if call.observed.cause.is_some() { 1.0 } else { self.unobserved_share(call.class) };
+        let missed =
+            if call.observed.cause.is_some() || call.is_unprobed { 1.0 } else { self.unobserved_share(call.class) };
         (if missed < MISSED_MAX { RARE_BACKGROUND } else { BACKGROUND_PRIOR + of_rarity } + earned) / missed
     }
 
@@ -99,6 +101,7 @@ impl Flow {
         self.unobserved_share(class) < MISSED_MAX
             || self.model.classes.is_rare(class)
             || self.model.classes[class].is_unattended()
+            || self.model.classes[class].free_share() > 0.0
     }
 
     /// Learns from the nodes before both of these.
@@ -143,7 +146,9 @@ impl Flow {
             }
             let state = graph.stance(from, stances[PAST]).state;
             let state = if follows_failure { plans.after_failure(state) } else { state };
-            let weight = belief * node.clarity * if gap >= bin(SLOW_NS) { SLOW_WEIGHT } else { 1.0 };
+            let weight = belief
+                * node.clarity
+                * if gap >= bin(SLOW_NS) && !self.waits.are_fixed(node.class) { SLOW_WEIGHT } else { 1.0 };
             let (next, count) = plans.learn(output, Lesson { state, trigger, bin: gap, belief, weight });
             if plans[state].place.method != BACKGROUND {
                 self.model.classes[node.class].note_state(next, count, weight);

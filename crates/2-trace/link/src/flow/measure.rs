@@ -109,7 +109,10 @@ impl Flow {
             .sum();
         let calls = || links.iter().map(|link| &graph.nodes[link.call]);
         let is_covered = self.coverage.covers(graph.nodes[request.arrival].at_ns);
-        if self.is_observed() && is_covered && calls().all(|call| call.is_anchor) {
+        // Probes that missed a request have missed all its calls.
+        let is_seen =
+            !links.is_empty() || !self.model.plans.makes_calls(request.method) || self.is_prompt(request.response);
+        if self.is_observed() && is_covered && is_seen && calls().all(|call| call.is_anchor) {
             if let Some(call) = calls().nth(id % links.len().max(1)) {
                 let edges = graph.edges_of(call, PAST).map(|(_, edge)| self.weakness(edge));
                 let weakness = edges.fold(WEAKNESS_RANGE.1, f32::min);
@@ -169,6 +172,12 @@ impl Flow {
         self.rater.note_request(request.method, record);
         calls().zip(links).for_each(|(call, link)| self.rater.note_link(call.class, link.belief));
         Signs { request: of_request, whole, links: of_links, is_observed: false, missed_calls: missed }
+    }
+
+    /// Whether an output plainly follows its likeliest predecessor.
+    fn is_prompt(&self, id: NodeId) -> bool {
+        let mut edges = self.graph.nodes.get(id).into_iter().flat_map(|node| self.graph.edges_of(node, PAST));
+        edges.any(|(_, edge)| edge.belief > 0.9 && self.weakness(edge) < -1.0)
     }
 
     pub(super) fn weakness(&self, edge: &Edge) -> f32 {

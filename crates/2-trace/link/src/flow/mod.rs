@@ -5,7 +5,7 @@
 //!
 //! 1. `intake` orders the messages by when the process read or wrote them.
 //! 2. One pass (`attach`) gives each output edges from its few likeliest `sources` on the `frontier`. An edge's weight is the
-//!    product of what the `plans`, the `gaps`, the process's `order` and the `evidence` say. A call whose parent was
+//!    product of what the `plans`, the `gaps`, fixed `waits`, the process's `order` and the `evidence` say. A call whose parent was
 //!    `observed` needs no search.
 //! 3. `propagate` passes requests along the edges as `labels`, forward from arrivals and back from responses. Where a label
 //!    from the future meets none from the past, a `bridge` adds the missing edge.
@@ -37,6 +37,7 @@ mod report;
 mod ring;
 mod signs;
 mod sources;
+mod waits;
 mod weights;
 
 use std::cell::RefCell;
@@ -46,6 +47,7 @@ use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
 use crate::PlanReport;
 use crate::engine::{Engine, Round};
+use crate::share::Share;
 use crate::window::Window;
 use attach::Buffers;
 use breadth::Breadth;
@@ -63,6 +65,7 @@ const HINDSIGHT_NS_MAX: i64 = 3 * SECOND_NS;
 const YOUNG_NODES: usize = 4000;
 /// Until it is this old, the graph is made afresh now and then, since its edges were weighed by a worse model.
 const YOUNG_NS: i64 = 3 * SECOND_NS;
+const IDLE_MEMORY_NS: f32 = 10.0 * SECOND_NS as f32;
 
 #[derive(Clone, Default)]
 pub struct Model {
@@ -90,6 +93,7 @@ pub struct Flow {
     frontier: frontier::Frontier,
     names: names::Names,
     evidence: evidence::Evidence,
+    waits: waits::Waits,
     rater: rating::Rater,
     breadth: Breadth,
     /// Both in order.
@@ -103,6 +107,11 @@ pub struct Flow {
     suspect: Option<(NodeId, plans::Class)>,
     // As of the last event.
     open_requests: usize,
+    /// Of the time: that in which none was open.
+    idle: Share,
+    /// Earlier requests may have left the window before their calls, and so show nothing of that.
+    whole_from_ns: i64,
+    last_event_ns: i64,
     newest_request: RequestId,
     last_trigger: u32,
     was_named: bool,
@@ -122,6 +131,7 @@ impl Engine for Flow {
             self.forget_spans();
         }
         let all = (self.graph.now_ns == 0).then(|| Vec::from_iter(window.unreleased()));
+        self.whole_from_ns = if all.is_some() { now_ns } else { self.whole_from_ns };
         self.take_in(window, all.as_deref().unwrap_or(&changes.admitted), horizon);
         self.note_bypassed(finished);
         self.breadth = Breadth::of(self.intake.events.len(), elapsed_ns, horizon.effort);
@@ -138,8 +148,15 @@ impl Engine for Flow {
     }
 
     fn forget_spans(&mut self) {
-        let Flow { model, rater, coverage, evidence, .. } = std::mem::take(self);
-        *self = Flow { model, rater, coverage, evidence: evidence.without_nodes(), ..Flow::default() };
+        let Flow { model, rater, coverage, evidence, waits, .. } = std::mem::take(self);
+        *self = Flow {
+            model,
+            rater,
+            coverage,
+            waits: waits.without_nodes(),
+            evidence: evidence.without_nodes(),
+            ..Flow::default()
+        };
     }
 
     fn expected_accuracy(&self) -> f32 {
@@ -164,12 +181,16 @@ impl Flow {
     fn follow_events(&mut self, until_ns: i64, buffers: &mut Buffers) {
         let mut swept = self.graph.attached().end;
         while let Some((at_ns, event)) = self.intake.events.pop_front_if(|event| event.0 < until_ns) {
+            let elapsed_ns = (at_ns - self.last_event_ns.max(self.whole_from_ns)).clamp(0, SECOND_NS) as f32;
+            self.last_event_ns = at_ns;
+            self.idle.add_fading(elapsed_ns, if self.open_requests == 0 { elapsed_ns } else { 0.0 }, IDLE_MEMORY_NS);
             self.graph.now_ns = at_ns;
             match event {
                 Event::Input(id) if !self.graph.nodes.has(id) => {}
                 Event::Input(id) => {
                     self.graph.clock.inputs = self.graph.clock.inputs.wrapping_add(1);
                     self.frontier.open_gate(self.graph.nodes[id].gate, &mut self.graph, &self.model.plans);
+                    self.waits.note_input(id, at_ns);
                     self.audit_input(id);
                 }
                 Event::Message(id) if self.graph.nodes[id].message == Message::Arrival => self.attach_arrival(id),

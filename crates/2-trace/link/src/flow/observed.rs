@@ -38,6 +38,8 @@ pub struct Observation {
     /// Its request, which may have left.
     pub cause: Option<SpanId>,
     request: RequestId,
+    /// When its reply came. The time at which that was read may be a guess, which proves nothing against a rule.
+    pub replied_ns: i64,
     /// While that is not known: the first call of its group, the one before it, and in the first the last.
     first: NodeId,
     previous: NodeId,
@@ -223,7 +225,10 @@ impl Flow {
         if node.observed.cause.is_some() {
             let responses = graph.clock.responses.wrapping_sub(node.sent.responses) as f32 * node.guess;
             self.model.classes[node.class].audit.caught.add_fading(responses / (1.0 + responses), 0.0, MEMORY_CHANCES);
-            let has_outlived = graph.requests.get(node.observed.request).is_none_or(|request| request.is_over);
+            let has_outlived = graph
+                .requests
+                .get(node.observed.request)
+                .is_none_or(|request| request.is_over && request.end_ns < node.observed.replied_ns);
             self.suspect = has_outlived.then_some((id, node.class));
         }
     }

@@ -374,6 +374,16 @@ impl Plans {
         (next, step.by_trigger[trigger])
     }
 
+    pub fn calls_per_request(&self, method: Method, class: Class) -> f32 {
+        let count = |class| self.habits.get(&(method, class)).copied().unwrap_or(0.0);
+        count(class) / (count(RESPONSE) + count(FAILED_RESPONSE) + 1.0)
+    }
+
+    /// Whether most of its requests make a call.
+    pub fn makes_calls(&self, method: Method) -> bool {
+        self.calls_per_request(method, START) > 1.5
+    }
+
     pub fn learn_stop(&mut self, id: StateId, weight: f32) {
         self.states[id as usize].stops += weight;
         self.states[id as usize].recount();

@@ -5,7 +5,7 @@ use super::frontier::{Entry, enter, sample};
 use super::gaps::bin;
 use super::graph::{Arc, Node, NodeId, PAST};
 use super::order::{Context, context, place_in_queue};
-use super::plans::{FIRST_CALL, Output, set_of};
+use super::plans::{FIRST_CALL, Output, Trigger, set_of};
 use super::propagate::STOP;
 use super::reaction::Reaction;
 use super::ring::NONE;
@@ -89,6 +89,7 @@ impl Flow {
             self.frontier.awake = self.scan(awake, true, scanned, target, sources);
             ends[1] = sources.all.len();
             self.add_freed(target, sources);
+            self.waits.due(&target.node).into_iter().for_each(|input| self.add_source(input, target, sources));
         }
         self.add_named(target, sources);
         self.appraise(target, ends, sources);
@@ -237,7 +238,8 @@ impl Flow {
     /// Weighs each source's circumstances and evidence.
     fn appraise(&self, target: &Target, [dozing, awake]: [usize; 2], sources: &mut Sources) {
         let wanting: f32 = sources.all[dozing..awake].iter().map(|source| source.wants).sum();
-        let mut older = 0.0;
+        let (mut older, by_wait) =
+            (0.0, self.waits.densities(&target.node, self.model.classes[target.node.class].interval_us));
         (sources.timed, sources.bids) = (0.0, 0.0);
         for (place, source) in sources.all.iter_mut().enumerate() {
             source.context =
@@ -250,6 +252,12 @@ impl Flow {
             }
             let by_order = self.model.order.foresight.of(source.context);
             source.factor = by_order * self.evidence.factor(&self.graph, source.node, &target.node);
+            if let (Some(by_wait), Some(input)) = (&by_wait, self.graph.nodes.get(source.best.cause))
+                && source.best.arc.trigger != Trigger::Sent
+            {
+                let planned = source.best.arc.weight;
+                source.factor *= by_wait(self.graph.gates[input.gate].at_ns, planned) / planned;
+            }
             source.timed *= source.offer * source.count;
             source.bid *= source.factor * source.offer;
             source.rank *= source.factor * source.offer;

@@ -1,21 +1,15 @@
 //! Links the calls that a request sends after its response, such as a record for an audit.
 //!
 //! A request leaves soon after its response, so neither matcher sees that such a call is its own, and the class passes for
-//! background work. But its calls follow responses far more often than they precede them (`lags`). Once that is shown, each
-//! goes to the response that best explains it, and later requests of that kind are only as sure as those links are. Until then,
-//! `suspects` can only doubt them. Background work that only waited for a request to end follows responses too, and is told apart
-//! by `waiters`. The same lone calls may instead be `confined` to the requests of one method, which then lack them.
+//! background work. But its calls have `ties` to the responses. Each goes to the candidate that best explains it, and later requests
+//! of that kind are only as sure as those links are. Background work that only waited for a request to end follows responses too, and
+//! is told apart by `waiters`. The same lone calls may instead be `confined` to the requests of one method, which then lack them.
 
 mod callee;
 mod confined;
-mod lags;
 mod responses;
 mod sequels;
-mod suspects;
 mod waiters;
-
-use std::cell::LazyCell;
-use std::collections::VecDeque;
 
 use reqpath_records::{Call, Fragment, Inference, Kind, Name, Parentless, RunnerUp, SECOND_NS, Span, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -23,22 +17,20 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::health::kept_over;
 use crate::share::Share;
 use crate::window::{Tally, clamp_time};
-use callee::Callee;
+use callee::{Callee, LAG_NS_MAX};
 use confined::{Confined, Request};
-use lags::REACH_NS;
-use responses::{Response, ResponseKind, Spacing, kind_of, trailed};
+use responses::{ResponseKind, Responses, Spacing, kind_of};
 use sequels::Returns;
-use suspects::Suspicion;
 
 /// Responses are noted for this long after a call that no timer explains was left alone.
 const WATCH_NS: i64 = 120 * SECOND_NS;
 /// They are also noted for a while after a round with at most this many spans, which costs little.
 const QUIET_SPANS_MAX: usize = 128;
+const QUIET_NS: i64 = 10 * SECOND_NS;
 /// A call that nobody wants can be held for 6 s.
-const KEPT_NS: i64 = 10 * SECOND_NS;
-const RESPONSES_MAX: usize = 8192;
-/// Of a class and a kind of response.
-const PAIRS_MAX: usize = 1024;
+const KEPT_NS: i64 = LAG_NS_MAX + 8 * SECOND_NS;
+/// Of classes, and of kinds of response.
+const NAMES_MAX: usize = 256;
 /// Shares remember about a second, or this many if that is longer.
 const MEMORY_COUNT: f32 = 40.0;
 const RUNNER_UP_MIN: f32 = 0.02;
@@ -55,9 +47,7 @@ pub struct LateCalls {
     watermark_ns: i64,
     watched_until_ns: i64,
     quiet_until_ns: i64,
-    /// In order. None is missing from `known_from_ns` on.
-    responses: VecDeque<Response>,
-    known_from_ns: i64,
+    responses: Responses,
     responders: FxHashMap<ResponseKind, Responder>,
     callees: FxHashMap<Name, Callee>,
     confined: Confined,
@@ -83,11 +73,11 @@ impl LateCalls {
         let watermark_ns = clamp_time(watermark_ns);
         if watermark_ns < self.watermark_ns || self.watermark_ns == 0 {
             let known_from_ns = finished.iter().map(|span| clamp_time(span.last_ns())).fold(watermark_ns, i64::min);
-            *self = LateCalls { known_from_ns, ..LateCalls::default() };
+            *self = LateCalls { responses: Responses::from(known_from_ns), ..LateCalls::default() };
         }
         let kept = kept_over((watermark_ns - std::mem::replace(&mut self.watermark_ns, watermark_ns)) as f32);
         if finished.len() <= QUIET_SPANS_MAX {
-            self.quiet_until_ns = watermark_ns + KEPT_NS;
+            self.quiet_until_ns = watermark_ns + QUIET_NS;
         }
         let is_noting = watermark_ns < self.watched_until_ns.max(self.quiet_until_ns);
         if is_noting {
@@ -95,8 +85,8 @@ impl LateCalls {
             self.confined
                 .note_round(open.iter().filter(|span| span.kind == Kind::Server).map(|it| it.method).collect());
         } else {
-            (self.responses, self.responders, self.errors) = Default::default();
-            self.known_from_ns = watermark_ns;
+            (self.responders, self.errors) = Default::default();
+            self.responses = Responses::from(watermark_ns);
         }
         self.note_lone_calls(fragments);
         if is_noting && watermark_ns < self.watched_until_ns {
@@ -104,7 +94,6 @@ impl LateCalls {
             self.doubt_confined(finished, fragments);
         }
         self.learn(open);
-        self.suspect();
         fragments.iter_mut().for_each(|fragment| self.doubt_trailing(fragment, tally));
         if self.callees.values().any(Callee::has_late_calls) {
             fragments.iter_mut().for_each(|fragment| self.link(fragment, tally));
@@ -121,25 +110,19 @@ impl LateCalls {
         let mut requests: Vec<&Span> = finished.iter().copied().filter(|span| span.kind == Kind::Server).collect();
         self.errors.fade_down_to(kept, MEMORY_COUNT);
         self.errors.add((finished.len() - requests.len()) as f32, 0.0);
-        if self.responders.len() > PAIRS_MAX {
+        if self.responders.len() > 4 * NAMES_MAX {
             self.responders.clear();
         }
         self.responders.values_mut().for_each(|responder| responder.errors.fade_down_to(kept, MEMORY_COUNT));
         requests.retain(|request| request.end_ns.is_some() && !request.is_blind_mark());
         requests.sort_by_key(|request| request.last_ns());
         for request in requests {
-            let (at_ns, kind) = (clamp_time(request.last_ns()), kind_of(request));
-            let responder = self.responders.entry(kind).or_default();
+            let responder = self.responders.entry(kind_of(request)).or_default();
             responder.errors.add(1.0, 0.0);
-            if self.responses.back().is_none_or(|last| last.at_ns <= at_ns) {
-                let beat = responder.spacing.note(at_ns);
-                let arrived_ns = clamp_time(request.start_ns);
-                self.responses.push_back(Response { arrived_ns, at_ns, request: request.id, kind, beat });
-            }
+            self.responses.add(request, &mut responder.spacing);
         }
-        let old = self.responses.partition_point(|response| response.at_ns < self.watermark_ns - KEPT_NS);
-        let mut dropped = self.responses.drain(..old.max(self.responses.len().saturating_sub(RESPONSES_MAX)));
-        self.known_from_ns = dropped.next_back().map_or(self.known_from_ns, |response| response.at_ns);
+        self.responses.watermark_ns = self.watermark_ns;
+        self.responses.forget_before(self.watermark_ns - KEPT_NS);
     }
 
     fn note_lone_calls(&mut self, fragments: &[Fragment]) {
@@ -149,20 +132,19 @@ impl LateCalls {
                 Fragment::Lone { call, why: Parentless::Background } if !call.is_blind_mark() => lone.push(call),
                 Fragment::Detached { call, cause, .. } => {
                     if let Some(callee) = self.callees.get_mut(&call.span.method) {
-                        callee.note_detached(&call.span, trailed(&self.responses, &call.span, *cause));
+                        callee.note_detached(&call.span, self.responses.trailed(&call.span, *cause));
                     }
                 }
                 _ => {}
             }
         }
         lone.sort_by_key(|call| call.start_ns);
-        let known_ns = self.known_from_ns + REACH_NS..self.watermark_ns;
         for call in lone {
             let callee = self.callees.entry(call.method).or_default();
             callee.note_sequel(self.returns.excess(call));
             let goes_on = callee.has_sequels() && self.returns.followed_by(call).is_some();
             self.returns.note(call, None);
-            if !goes_on && callee.note_lone(call, known_ns.clone()) {
+            if !goes_on && callee.note_lone(call) {
                 self.watched_until_ns = self.watermark_ns + WATCH_NS;
             }
         }
@@ -173,14 +155,14 @@ impl LateCalls {
         let open = open.iter().filter(|span| span.kind == Kind::Server);
         let mut classes = FxHashSet::default();
         let sample = |fragment: &Fragment| match fragment {
-            Fragment::Lone { call, why: Parentless::Background } if call.start_ns >= self.known_from_ns => {
+            Fragment::Lone { call, why: Parentless::Background } if call.start_ns >= self.responses.known_from_ns => {
                 (!call.is_blind_mark() && classes.insert(call.method)).then(|| (call.method, clamp_time(call.start_ns)))
             }
             _ => None,
         };
         let samples: Vec<_> = fragments.iter().filter_map(sample).collect();
         let Some(from_ns) = samples.iter().map(|sample| sample.1).min() else { return };
-        let ended = self.responses.range(self.responses.partition_point(|it| it.at_ns < from_ns)..);
+        let ended = self.responses.since(from_ns);
         let ended = ended.map(|it| Request { id: it.request, method: it.kind.0, times_ns: it.arrived_ns..it.at_ns });
         let open = open.map(|it| Request { id: it.id, method: it.method, times_ns: it.start_ns..i64::MAX });
         let requests: Vec<_> = ended.chain(open).filter(|it| self.confined.is_seldom_open(it.method)).collect();
@@ -211,28 +193,10 @@ impl LateCalls {
     }
 
     fn learn(&mut self, open: &[&Span]) {
-        let known_ns = self.known_from_ns..self.watermark_ns - REACH_NS;
+        let known_ns = self.responses.known_from_ns..self.watermark_ns;
         self.callees.values_mut().for_each(|callee| callee.learn(&self.responses, open, known_ns.clone()));
-        if self.callees.values().map(|callee| 1 + callee.lags.len()).sum::<usize>() > PAIRS_MAX {
+        if self.callees.len() > NAMES_MAX {
             self.callees.retain(|_, callee| callee.has_late_calls());
-            self.callees.values_mut().for_each(|callee| callee.lags.retain(|_, lags| lags.calls > 0.0));
-        }
-    }
-
-    fn suspect(&mut self) {
-        let counts = LazyCell::new(|| {
-            let mut counts = FxHashMap::<ResponseKind, f32>::default();
-            self.responses.iter().for_each(|response| *counts.entry(response.kind).or_default() += 1.0);
-            counts
-        });
-        let time_ns = (self.watermark_ns - self.known_from_ns.max(self.watermark_ns - KEPT_NS)).max(1) as f32;
-        let rate_of = |kind| counts.get(&kind).copied().unwrap_or(1.0) / time_ns;
-        for callee in self.callees.values_mut() {
-            for Suspicion { kind, calls, pace } in callee.suspect(&self.responses, self.known_from_ns, rate_of) {
-                self.responders.entry(kind).or_default().errors.add(0.0, calls);
-                // A job that waits for the requests is suspected too, but does not keep pace with them.
-                self.errors.add(0.0, calls * pace);
-            }
         }
     }
 
@@ -240,7 +204,7 @@ impl LateCalls {
     fn doubt_trailing(&self, fragment: &mut Fragment, tally: &mut Tally) {
         let Fragment::Detached { call, cause, .. } = fragment else { return };
         let Some(callee) = self.callees.get(&call.span.method) else { return };
-        if call.span.facts.observed.is_some() || trailed(&self.responses, &call.span, *cause).is_none() {
+        if call.span.facts.observed.is_some() || self.responses.trailed(&call.span, *cause).is_none() {
             return;
         }
         let own_share = callee.own_trailing_share();

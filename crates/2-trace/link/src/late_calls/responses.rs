@@ -3,12 +3,26 @@
 use std::collections::VecDeque;
 
 use reqpath_records::{Name, Span, SpanId};
+use rustc_hash::FxHashMap;
 
 use crate::belief::TRAILING_NS;
+use crate::share::Share;
+use crate::ties::Anchor;
 use crate::window::clamp_time;
 
-/// How many responses on each side of a call are looked at.
+/// How many responses before a call are looked at.
 const NEAR_MAX: usize = 64;
+const RESPONSES_MAX: usize = 8192;
+/// No timer is more exact than this.
+const JITTER_NS_MIN: f32 = 1e5;
+/// The nearest of four intervals is missed by much less than the events vary.
+const JITTER_PER_MISS: f32 = 3.5;
+/// Chance repeats about one interval in ten.
+const TIMED_SHARE_MIN: f32 = 0.3;
+const MEMORY_REPEATS: f32 = 16.0;
+const MEMORY_INTERVALS: f32 = 500.0;
+/// Of independent events, about one in twenty follows so soon.
+const BURST_SHARE: f32 = 0.03;
 /// An interval that is this near to a recent one may be a timer's.
 const REPEATED_SHARE: f32 = 0.03;
 
@@ -24,16 +38,12 @@ pub fn kind_of(request: &Span) -> ResponseKind {
 pub struct Beat {
     /// Two timers keep step without one setting off the other, so only events at irregular times prove anything.
     pub is_irregular: bool,
-    /// From the nearest of those intervals. Zero if there are none yet.
-    pub miss_ns: f32,
+    /// How exactly they keep a rhythm, if this one may.
+    jitter_ns: Option<f32>,
+    /// It came far sooner than most time passes between two, so the last one foretold it.
+    pub is_in_burst: bool,
     /// Infinite if there are none, not even its own.
     pub mean_ns: f32,
-}
-
-impl Beat {
-    pub fn may_be_timed(&self) -> bool {
-        !self.is_irregular || self.miss_ns == 0.0
-    }
 }
 
 #[derive(Default)]
@@ -41,13 +51,23 @@ pub struct Spacing {
     pub last_ns: i64,
     /// The latest first, and zero until known.
     intervals_ns: [f32; 4],
+    /// Of the intervals that repeat one of those: by how much they miss it.
+    miss_ns: Share,
+    repeats: Share,
+    /// The intervals, each weighted by its length.
+    lull_ns: Share,
 }
 
 impl Spacing {
     pub fn note(&mut self, at_ns: i64) -> Beat {
         let last_ns = std::mem::replace(&mut self.last_ns, at_ns);
         if last_ns == 0 {
-            return Beat { is_irregular: true, miss_ns: 0.0, mean_ns: f32::INFINITY };
+            return Beat {
+                is_irregular: true,
+                jitter_ns: Some(JITTER_NS_MIN),
+                is_in_burst: false,
+                mean_ns: f32::INFINITY,
+            };
         }
         let interval_ns = (at_ns - last_ns) as f32;
         let known = self.intervals_ns.into_iter().filter(|&known| known != 0.0);
@@ -55,8 +75,16 @@ impl Spacing {
         let mean_ns = (known.clone().sum::<f32>() + interval_ns).max(0.0) / (known.count() + 1) as f32;
         self.intervals_ns.rotate_right(1);
         self.intervals_ns[0] = interval_ns;
-        let repeats = miss_ns.is_some_and(|miss_ns| miss_ns < REPEATED_SHARE * interval_ns);
-        Beat { is_irregular: !repeats, miss_ns: miss_ns.unwrap_or(0.0), mean_ns }
+        let repeated_ns = miss_ns.filter(|&miss_ns| miss_ns < REPEATED_SHARE * interval_ns);
+        repeated_ns.into_iter().for_each(|miss_ns| self.miss_ns.add_fading(1.0, miss_ns, MEMORY_REPEATS));
+        let jitter_ns = JITTER_NS_MIN + JITTER_PER_MISS * self.miss_ns.leaning_on(0.0, 1.0);
+        self.repeats.add_fading(miss_ns.is_some().into(), repeated_ns.is_some().into(), MEMORY_REPEATS);
+        let may_be_timed =
+            miss_ns.is_none() || repeated_ns.is_some() && self.repeats.leaning_on(1.0, 1.0) > TIMED_SHARE_MIN;
+        let is_in_burst = interval_ns < BURST_SHARE * self.lull_ns.leaning_on(0.0, 1.0);
+        self.lull_ns.fade(1.0 - 1.0 / MEMORY_INTERVALS);
+        self.lull_ns.add(interval_ns.max(0.0), interval_ns * interval_ns);
+        Beat { is_irregular: repeated_ns.is_none(), is_in_burst, jitter_ns: may_be_timed.then_some(jitter_ns), mean_ns }
     }
 }
 
@@ -68,15 +96,81 @@ pub struct Response {
     pub beat: Beat,
 }
 
-/// The responses before this time and those after it, the nearest first.
-pub fn near(responses: &VecDeque<Response>, at_ns: i64) -> [Vec<&Response>; 2] {
-    let place = responses.partition_point(|response| response.at_ns < at_ns);
-    [responses.range(..place).rev().take(NEAR_MAX).collect(), responses.range(place..).take(NEAR_MAX).collect()]
+/// In order.
+#[derive(Default)]
+pub struct Responses {
+    recent: VecDeque<Response>,
+    counts: FxHashMap<ResponseKind, usize>,
+    /// None is missing from the first time to the second.
+    pub known_from_ns: i64,
+    pub watermark_ns: i64,
 }
 
-/// The response of this request, if it came just before the call.
-pub fn trailed<'a>(responses: &'a VecDeque<Response>, call: &Span, request: SpanId) -> Option<&'a Response> {
-    let start_ns = clamp_time(call.start_ns);
-    let earlier = responses.range(..responses.partition_point(|response| response.at_ns < start_ns));
-    earlier.rev().take_while(|it| start_ns - it.at_ns <= TRAILING_NS).find(|it| it.request == request)
+impl Responses {
+    pub fn from(known_from_ns: i64) -> Self {
+        Responses { known_from_ns, watermark_ns: known_from_ns, ..Responses::default() }
+    }
+
+    pub fn add(&mut self, request: &Span, spacing: &mut Spacing) {
+        let (arrived_ns, at_ns, kind) = (clamp_time(request.start_ns), clamp_time(request.last_ns()), kind_of(request));
+        if self.recent.back().is_none_or(|last| last.at_ns <= at_ns) {
+            self.recent.push_back(Response { arrived_ns, at_ns, request: request.id, kind, beat: spacing.note(at_ns) });
+            *self.counts.entry(kind).or_default() += 1;
+        }
+    }
+
+    pub fn forget_before(&mut self, at_ns: i64) {
+        for response in self.recent.drain(..self.place_of(at_ns).max(self.recent.len().saturating_sub(RESPONSES_MAX))) {
+            self.known_from_ns = response.at_ns;
+            self.counts.entry(response.kind).and_modify(|count| *count -= 1);
+        }
+        self.counts.retain(|_, count| *count > 0);
+    }
+
+    fn place_of(&self, at_ns: i64) -> usize {
+        self.recent.partition_point(|response| response.at_ns < at_ns)
+    }
+
+    pub fn since(&self, at_ns: i64) -> impl DoubleEndedIterator<Item = &Response> {
+        self.recent.range(self.place_of(at_ns)..)
+    }
+
+    fn latest_before(&self, at_ns: i64) -> impl Iterator<Item = &Response> + Clone {
+        self.recent.range(..self.place_of(at_ns)).rev().take(NEAR_MAX)
+    }
+
+    /// The responses before a call, the nearest first, and the same as anchors. Rhythms count only if the call's `beat` is given.
+    pub fn before(&self, at_ns: i64, beat: Option<Beat>) -> (Vec<&Response>, Vec<Anchor<ResponseKind>>) {
+        let near = Vec::from_iter(self.latest_before(at_ns));
+        let mut counts = FxHashMap::<ResponseKind, f32>::default();
+        near.iter().for_each(|it| *counts.entry(it.kind).or_default() += 1.0);
+        let [known_ns, near_ns] =
+            [self.watermark_ns - self.known_from_ns, near.last().map_or(0, |it| at_ns - it.at_ns)];
+        let anchor = |it: &&Response| {
+            // A swell of traffic brings responses and jobs alike.
+            let lately = (counts[&it.kind] - 1.0 - counts[&it.kind].sqrt()) / near_ns.max(1) as f32;
+            let per_ns = lately.max(self.counts[&it.kind] as f32 / known_ns.max(1) as f32);
+            let beat_ns =
+                beat.into_iter().flat_map(|beat| [beat, it.beat]).filter_map(|it| it.jitter_ns).reduce(f32::min);
+            Anchor { kind: it.kind, lag_ns: at_ns - it.at_ns, per_ns, beat_ns }
+        };
+        let anchors = near.iter().map(anchor).collect();
+        (near, anchors)
+    }
+
+    /// Whether no other response came between this one and a call, and the chance that none does in so long.
+    pub fn lull(&self, response: &Response, at_ns: i64) -> (bool, f32) {
+        let near = self.latest_before(response.at_ns + 1);
+        let gaps_ns = Vec::from_iter(near.clone().zip(near.skip(1)).map(|(later, it)| later.at_ns - it.at_ns));
+        let longer = gaps_ns.iter().filter(|&&gap_ns| gap_ns > at_ns - response.at_ns).count();
+        (self.place_of(response.at_ns + 1) == self.place_of(at_ns), (longer as f32 + 0.5) / (gaps_ns.len() + 1) as f32)
+    }
+
+    /// The response of this request, if it came just before the call.
+    pub fn trailed(&self, call: &Span, request: SpanId) -> Option<&Response> {
+        let start_ns = clamp_time(call.start_ns);
+        self.latest_before(start_ns)
+            .take_while(|it| start_ns - it.at_ns <= TRAILING_NS)
+            .find(|it| it.request == request)
+    }
 }

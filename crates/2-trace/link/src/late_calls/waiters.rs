@@ -4,17 +4,28 @@
 //! its calls, so as many are missing from the time in which those requests were open. The rate of the class while none is open
 //! says how many that is. A process that is never idle cannot show it, and its links stay in doubt. But a job that also calls
 //! while as many requests are open as at those responses is no likelier to wait than if there were no such job.
+//!
+//! A timer that each request sets back, as for a ping after idle seconds, also follows a response. But no other ever comes between.
 
 use std::ops::Range;
 
 use crate::share::Share;
 
-/// How many calls of an idle process the assumed share of waiters counts as.
-const PRIOR_CALLS: f32 = 2.0;
+/// What is assumed can always be overruled.
+const PRIOR_RANGE: (f32, f32) = (0.005, 0.9);
 /// A job that waits for nothing makes at least this share of its calls under the load at which its class follows responses.
 const FREE_SHARE_MIN: f32 = 0.15;
 /// How many of a job's calls it takes to half believe that.
 const FREE_CALLS_HALF: f32 = 10.0;
+
+/// A lull that chance gives more often is no sign of such a timer. One that has run out is seldom overtaken.
+const LULL_CHANCE_MAX: f32 = 0.8;
+const IDLE_TIMER_EVIDENCE_MAX: f32 = 12.0;
+/// The first call that is seen to follow a response stands for those that showed the lag.
+const FIRST_LULLS: f32 = 3.0;
+/// What a call with too short a lag to tell leaves of the evidence, which may be of strays.
+const IDLENESS_KEPT: f32 = 0.7;
+const OVERTAKEN_SHARE: f32 = 0.01;
 
 #[derive(Default)]
 pub struct Busy {
@@ -59,6 +70,8 @@ pub struct Waiters {
     load: Share,
     /// Of the other calls, by the same two times: those that began under at least that load.
     loaded: [Share; 2],
+    /// The log of how much likelier an idle timer makes the calls.
+    idleness: f32,
 }
 
 impl Waiters {
@@ -87,6 +100,21 @@ impl Waiters {
         }
     }
 
+    /// See `Responses::lull`.
+    pub fn note_lull(&mut self, (is_lull, chance): (bool, f32)) {
+        if is_lull && chance > LULL_CHANCE_MAX {
+            self.idleness *= IDLENESS_KEPT;
+            return;
+        }
+        let evidence = if is_lull { -chance.ln() } else { OVERTAKEN_SHARE.ln() };
+        let evidence = if self.idleness == 0.0 { FIRST_LULLS * evidence } else { evidence };
+        self.idleness = (self.idleness + evidence).clamp(-IDLE_TIMER_EVIDENCE_MAX, IDLE_TIMER_EVIDENCE_MAX);
+    }
+
+    pub fn chance_of_idle_timer(&self) -> f32 {
+        1.0 - (-self.idleness.max(0.0)).exp()
+    }
+
     pub fn fade(&mut self, kept: f32) {
         let shares = self.others.iter_mut().chain(&mut self.loaded).chain([&mut self.busy, &mut self.load]);
         shares.for_each(|share| share.fade(kept));
@@ -99,18 +127,19 @@ impl Waiters {
         (1.0 - loaded[0].min(loaded[1]) / FREE_SHARE_MIN).max(0.0)
     }
 
-    /// Of the calls that follow a response: those that only waited for it. `assumed` holds if few responses have a call.
+    /// The probability that the calls which follow a response only waited for it. `assumed` holds if few responses have a call.
     pub fn share(&self, assumed: f32) -> f32 {
         // No job keeps pace with the requests, so a call for each response is their own.
         let unfollowed = (1.0 - self.following / (self.responses + 1.0)).max(0.0);
         let idle_per_busy = (self.busy.all - self.busy.part).max(0.0) / self.busy.part.max(1.0);
-        // Both counts are of idle calls: those beyond the busy time's rate, and those that there would be if all had waited.
-        let surplus = |others: Share| others.all - others.part - idle_per_busy * others.part;
-        let part = surplus(self.others[0]).max(surplus(self.others[1])).max(0.0);
-        let mut idle_calls = Share { all: idle_per_busy * self.following, part };
-        // A job that calls all the time adds noise to the surplus, which then shows less.
-        let noise = idle_per_busy * (1.0 + idle_per_busy) * self.others[0].part.min(self.others[1].part);
-        idle_calls.fade((idle_calls.all + 1.0) / (idle_calls.all + 1.0 + noise));
-        idle_calls.leaning_on(unfollowed * assumed, PRIOR_CALLS).min(1.0)
+        let prior = (unfollowed * assumed).clamp(PRIOR_RANGE.0, PRIOR_RANGE.1);
+        // The log of the odds of so many idle calls, if the following ones belong to the busy time's count and if not.
+        let evidence = |others: Share| {
+            let log_factorial = |count: f32| (count + 0.5) * ((count + 0.5).ln() - 1.0);
+            let of_busy = |busy: f32| log_factorial(others.all - others.part + busy) - log_factorial(busy);
+            of_busy(others.part + self.following) - of_busy(others.part) - self.following * idle_per_busy.ln_1p()
+        };
+        let evidence = evidence(self.others[0]).max(evidence(self.others[1]));
+        1.0 / (1.0 + (1.0 - prior) / prior * (-evidence).exp())
     }
 }

@@ -227,9 +227,11 @@ impl Routine {
         let lost_share = audit.lost_share();
         let mut decider =
             Decider { timeline, market, model, window, health, lookout, leaders, lost_share, decided: 0, lost: 0 };
+        let unwanted = decider.unwanted(self.undecided, &[]);
         are_leaving.clear();
-        are_leaving
-            .extend(tracks.iter().enumerate().map(|(place, it)| decider.is_leaving(place, &it.lattice, horizon)));
+        are_leaving.extend(
+            tracks.iter().enumerate().map(|(place, it)| decider.is_leaving(place, &it.lattice, &unwanted, horizon)),
+        );
         teacher.begin_round(
             self.elapsed_ns,
             leaving_methods(decider.timeline, are_leaving),
@@ -237,12 +239,19 @@ impl Routine {
         );
         let first_fragment = decider.window.fragments.len();
         for (place, track) in tracks.iter().enumerate().filter(|(place, _)| are_leaving[*place]) {
-            decider.release(place, &track.lattice);
+            decider.release(place, &track.lattice, are_leaving);
             if track.searches > 0 {
                 teacher.teach(place, track, decider.timeline, decider.model, pace);
             }
         }
-        decider.doubt_beside_unwanted(self.undecided, first_fragment, are_leaving);
+        let usual_calls = |method, class| decider.model.calls_per_request(method, class);
+        decider.unwanted(self.undecided, are_leaving).doubt_requests(
+            decider.window,
+            first_fragment,
+            horizon.watermark_ns - YOUNG_NS,
+            |class| decider.model.callee(class).lone_share(),
+            usual_calls,
+        );
         let first = decider.timeline.requests.iter().zip(&*are_leaving).find(|(_, is_leaving)| !**is_leaving);
         let end_ns = if horizon.is_final { NEVER_NS } else { horizon.watermark_ns };
         self.undecided = decider.release_lone_calls(self.undecided, first.map_or(end_ns, |it| it.0.start_ns), horizon);

@@ -44,14 +44,12 @@ fn only_the_methods_that_make_unreadable_calls_are_not_sure() {
 }
 
 #[test]
-#[should_panic(expected = "sure without its call")]
-fn known_issue_a_method_that_is_never_idle_and_makes_unreadable_calls_is_not_sure() {
+fn a_method_that_is_never_idle_and_makes_unreadable_calls_is_not_sure() {
     assert!(percent_sure(&with_hidden_calls(100.0), "GET /quote") < 10.0, "sure without its call");
 }
 
 #[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_a_method_that_is_asked_for_beside_one_with_unreadable_calls_stays_sure() {
+fn a_method_that_is_asked_for_beside_one_with_unreadable_calls_stays_sure() {
     let (mut process, mut at_ns) = (Process::new(1), EPOCH_NS);
     for _ in 0..300 {
         process.serve_one("GET /profile", at_ns, |handler| _ = handler.call("query", 20.0));
@@ -60,6 +58,35 @@ fn known_issue_a_method_that_is_asked_for_beside_one_with_unreadable_calls_stays
     }
     hide(&mut process);
     assert_at_least(percent_sure(&process, "GET /profile"), 90.0);
+}
+
+#[test]
+fn requests_are_sure_without_their_unread_calls_for_three_seconds_at_most() {
+    for per_second in [0.5, 5.0, 100.0] {
+        let process = with_hidden_calls(per_second);
+        let outcome = process.link();
+        let mut robbed = outcome.requests_from(3.0).filter(|(request, _)| request.method.as_str() != "GET /page");
+        assert!(robbed.all(|(_, confidence)| confidence < 0.9), "{per_second} a second");
+    }
+}
+
+#[test]
+fn a_method_that_seldom_makes_an_unread_call_is_sure_where_it_made_none() {
+    let mut process = Process::new(2);
+    process.serve("GET /page", 20.0, 0.0..200.0, |handler| {
+        handler.call("query", 20.0);
+        if handler.chance(0.01) {
+            handler.call("hidden", 10.0);
+        }
+    });
+    let hidden = process.spans.iter().filter(|span| span.method.as_str() == "hidden");
+    let robbed = Vec::from_iter(hidden.map(|call| process.truth[&call.id].unwrap()));
+    hide(&mut process);
+    assert_at_least(percent_sure(&process, "GET /page"), 90.0);
+    let outcome = process.link();
+    // Those in the second after a mark leave none.
+    let sure = outcome.requests_from(0.0).filter(|(it, confidence)| robbed.contains(&it.id) && *confidence >= 0.9);
+    assert!(3 * sure.count() < robbed.len());
 }
 
 #[test]

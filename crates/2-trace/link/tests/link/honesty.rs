@@ -162,6 +162,26 @@ fn a_little_background_work_to_a_callee_of_the_requests_raises_no_lasting_flag()
     assert!(process.flagged_share_from(60.0) < 0.1);
 }
 
+/// Such a call fits any request that is waiting. But those that come while none is open show how many there are.
+#[test]
+fn background_calls_to_a_callee_of_waiting_requests_are_mostly_left_alone_and_seldom_sure() {
+    for seed in 8..12 {
+        let mut process = Process::new(seed);
+        process.serve("GET /page", 20.0, 0.0..120.0, |handler| {
+            handler.call("query", 10.0);
+            handler.wait(100.0);
+        });
+        for _ in 0..300 {
+            let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e4));
+            process.background("query", at_ns);
+        }
+        let outcome = process.link();
+        let is_counted = |call: &Span| process.truth[&call.id].is_none() && call.start_ns > EPOCH_NS + ms(3e4);
+        assert_at_least(outcome.percent_right(is_counted), 75.0);
+        assert_at_least(outcome.percent_exact_if_sure_from(0.0), 97.0);
+    }
+}
+
 pub fn waiting_beside_background_work(seed: u64) -> Process {
     let (mut process, mut at_ns) = (Process::new(seed), EPOCH_NS);
     while at_ns < EPOCH_NS + ms(6e4) {

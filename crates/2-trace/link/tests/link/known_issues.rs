@@ -3,7 +3,7 @@
 use rand::Rng;
 use reqpath_records::Span;
 
-use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms, serve_shop};
+use crate::process::{Handler, Process, assert_at_least, ms, serve_shop};
 
 fn assert_nine_in_ten_are_right(gap_ms: f64, per_second: f64, seconds: f64, handle: impl Fn(&mut Handler)) {
     let mut process = Process::new(1);
@@ -20,26 +20,6 @@ fn known_issue_long_loops_are_told_apart_at_500_at_once() {
     });
 }
 
-#[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_wide_fan_outs_are_told_apart_at_500_at_once() {
-    assert_nine_in_ten_are_right(0.15, 1500.0, 2.0, |handler| {
-        handler.call("token", 80.0);
-        handler.fan_out(&["shard"; 20], 80.0);
-        handler.call("merge", 80.0);
-    });
-}
-
-/// As in a threaded Flask service with no thread ids.
-#[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_a_call_that_a_wait_follows_is_linked_at_500_at_once() {
-    assert_nine_in_ten_are_right(1.0, 1000.0, 4.0, |handler| {
-        handler.call("query", 20.0);
-        handler.wait(450.0);
-    });
-}
-
 /// As in a retry storm, or a process that is short of CPU.
 #[test]
 #[should_panic(expected = "is below 90%")]
@@ -48,18 +28,6 @@ fn known_issue_a_process_with_gaps_of_milliseconds_is_linked_at_500_at_once() {
     process.gap_ms = 8.0;
     serve_shop(&mut process, 1000.0, 0.0..4.0);
     assert_at_least(process.link().percent_right_during(2.0..4.0), 90.0);
-}
-
-#[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_overlapping_requests_that_poll_keep_their_calls() {
-    assert_nine_in_ten_are_right(0.15, 0.3, 300.0, |handler| {
-        handler.call("submit", 10.0);
-        for _ in 0..handler.process.rng.random_range(8..20) {
-            handler.now_ns += ms(handler.process.rng.random_range(980.0..1020.0));
-            handler.call("poll", 10.0);
-        }
-    });
 }
 
 #[test]
@@ -98,21 +66,6 @@ fn known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged() {
     let flagged = process.flagged_share_from(10.0);
     assert_at_least(process.link().percent_right_during(10.0..20.0), 97.0);
     assert!(flagged < 0.1, "flagged in {flagged} of its rounds");
-}
-
-#[test]
-#[should_panic(expected = "is below 95%")]
-fn known_issue_background_calls_to_a_callee_of_the_requests_are_left_alone() {
-    let mut process = Process::new(8);
-    process.serve("GET /page", 20.0, 0.0..120.0, |handler| {
-        handler.call("query", 10.0);
-        handler.wait(100.0);
-    });
-    for _ in 0..300 {
-        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e4));
-        process.background("query", at_ns);
-    }
-    assert_at_least(process.link().percent_right(|call| process.truth[&call.id].is_none()), 95.0);
 }
 
 #[test]

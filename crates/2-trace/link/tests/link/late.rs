@@ -43,39 +43,17 @@ fn a_request_that_lacks_a_late_call_is_not_sure() {
     assert_at_least(with_constant_lag(10.0, 30.0, 10.0).link().percent_exact_if_sure_from(10.0), 90.0);
 }
 
-/// Those of its first ten seconds are lost.
 #[test]
-#[should_panic(expected = "not flagged")]
-fn known_issue_an_instance_that_loses_its_late_calls_is_flagged() {
-    let process = with_constant_lag(10.0, 30.0, 10.0);
-    let outcome = process.link();
-    assert!(outcome.percent() >= 90.0 || outcome.linker.reports()[0].below_floor, "under 90% and not flagged");
-}
-
-#[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_the_first_requests_that_lack_a_late_call_are_not_sure() {
-    assert_at_least(with_constant_lag(0.3, 60.0, 10.0).link().percent_exact_if_sure_from(0.0), 90.0);
-}
-
-#[test]
-fn a_few_late_calls_are_enough_to_doubt_their_requests_and_raise_the_flag() {
-    let process = with_constant_lag(0.3, 60.0, 10.0);
-    assert!(process.link().requests_from(0.0).skip(4).all(|(_, confidence)| confidence < 0.9));
-    assert_at_least(100.0 * process.flagged_share_from(20.0), 95.0);
-}
-
-#[test]
-fn a_request_whose_call_is_seconds_late_is_not_sure() {
-    let process = with_constant_lag(1.0, 300.0, 3000.0);
-    assert_at_least(process.link().percent_exact_if_sure_from(20.0), 90.0);
-    assert_at_least(100.0 * process.flagged_share_from(20.0), 95.0);
-}
-
-#[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_a_request_whose_call_is_over_8_s_late_is_not_sure() {
-    assert_at_least(with_constant_lag(1.0, 300.0, 12_000.0).link().percent_exact_if_sure_from(150.0), 90.0);
+fn late_calls_are_linked_after_the_first_few() {
+    for (per_second, seconds, lag_ms) in [(10.0, 30.0, 10.0), (0.3, 120.0, 10.0), (1.0, 120.0, 3e3), (1.0, 120.0, 12e3)]
+    {
+        let process = with_constant_lag(per_second, seconds, lag_ms);
+        let (outcome, learned_s) = (process.link(), 6.0 / per_second + lag_ms / 1e3);
+        assert_at_least(outcome.percent(), 90.0);
+        assert_at_least(outcome.percent_right_during(learned_s..f64::MAX), 98.0);
+        assert_at_least(outcome.percent_exact_if_sure_from(learned_s), 95.0);
+        assert!(process.flagged_share_from(0.7 * seconds) < 0.05);
+    }
 }
 
 /// A request a second, which awaits a call of about this length.
@@ -115,10 +93,9 @@ fn known_issue_a_periodic_request_that_is_steadier_than_its_late_call_is_not_sur
     assert_at_least(with_periodic_late_calls(0.3, 10.0..12.0).link().percent_exact_if_sure_from(30.0), 90.0);
 }
 
-/// The ping keeps a steady lag after a response, as a late call does.
+/// The ping keeps a steady lag after a response, as a late call does. But no other response ever comes between.
 #[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_a_ping_after_idle_seconds_costs_requests_no_confidence() {
+fn a_ping_after_idle_seconds_costs_requests_no_confidence() {
     let (mut process, mut at_ns) = (Process::new(1), EPOCH_NS);
     for _ in 0..100 {
         let end_ns = process.serve_one("GET /page", at_ns, |handler| _ = handler.call("query", 20.0));
@@ -131,6 +108,8 @@ fn known_issue_a_ping_after_idle_seconds_costs_requests_no_confidence() {
     let outcome = process.link();
     let sure = outcome.requests_from(20.0).filter(|(_, confidence)| *confidence >= 0.9).count();
     assert_at_least(100.0 * sure as f64 / outcome.requests_from(20.0).count() as f64, 90.0);
+    let is_counted = |call: &Span| call.method.as_str() == "ping" && call.start_ns > EPOCH_NS + ms(6e4);
+    assert_at_least(outcome.percent_right(is_counted), 95.0);
 }
 
 #[test]
@@ -319,8 +298,7 @@ fn late_calls_of_a_method_that_is_never_idle_are_linked_beside_a_busy_job() {
 }
 
 #[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_rare_late_calls_are_linked_beside_a_job_that_calls_far_more_often() {
+fn rare_late_calls_are_linked_beside_a_job_that_calls_far_more_often() {
     let percent = |seed| percent_of_late_calls_linked(&with_late_calls_beside_a_job(seed, 4.0, 88.0, 0.05, 600));
     assert_at_least((0..4).map(percent).sum::<f64>() / 4.0, 90.0);
 }

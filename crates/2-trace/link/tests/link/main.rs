@@ -28,6 +28,7 @@ mod runs;
 mod saturation;
 mod shapes;
 mod tiers;
+mod twins;
 mod unplanned;
 mod waiting;
 mod waits;

@@ -79,6 +79,35 @@ fn a_rule_that_names_the_wrong_requests_is_overruled_by_timing() {
     assert_at_least(outcome.percent_exact_if_sure_from(2.0), 90.0);
 }
 
+/// A reply that is shipped before it is read has no time of reading, so the last known lag stands in for that.
+#[test]
+fn replies_whose_reading_was_not_seen_prove_nothing_against_a_rule() {
+    let mut process = Process::new(9);
+    process.serve("GET /page", 300.0, 0.0..10.0, |handler| {
+        handler.request().facts.start_lag_us = Some(0);
+        handler.call("token", 60.0).facts.end_lag_us = Some(2_000);
+        handler.now_ns += ms(2.0);
+        handler.wait(100.0);
+        handler.call("query", 60.0);
+    });
+    observed(process, 1.0).link().assert_right_and_sure_from(0.0);
+}
+
+/// As while a restarted agent captures packets, but has yet to attach its probes.
+#[test]
+fn a_request_is_not_sure_without_calls_that_the_probes_missed() {
+    let mut process = Process::new(10);
+    process.serve("GET /page", 50.0, 0.0..40.0, |handler| {
+        handler.call("token", 40.0);
+        handler.call("query", 40.0);
+    });
+    let mut process = observed(process, 1.0);
+    let is_missed = |span: &&mut Span| (span.start_ns - EPOCH_NS) % ms(5.1e3) > ms(4.9e3);
+    process.spans.iter_mut().for_each(|span| (span.facts.start_lag_us, span.facts.end_lag_us) = (Some(0), Some(0)));
+    process.spans.iter_mut().filter(is_missed).for_each(|span| span.facts = Default::default());
+    assert_at_least(process.link().percent_exact_if_sure_from(0.0), 99.9);
+}
+
 #[test]
 fn a_hot_key_does_not_overrule_a_rule_that_timing_cannot_bear_out() {
     let mut process = Process::new(7);

@@ -9,8 +9,8 @@ use reqpath_records::Kind;
 use crate::process::{EPOCH_NS, Process, assert_at_least, ms};
 
 /// Ten connections, which `holds` says whether a request keeps after each of its calls. With a call every 2.5 ms, about nine are busy.
-fn pooled(methods: &[&str], holds: bool, interval_ms: f64) -> Process {
-    let (mut process, mut wants) = (Process::new(1), BinaryHeap::new());
+fn pooled(seed: u64, methods: &[&str], holds: bool, interval_ms: f64) -> Process {
+    let (mut process, mut wants) = (Process::new(seed), BinaryHeap::new());
     let mut at_ns = EPOCH_NS;
     while at_ns < EPOCH_NS + ms(20_000.0) {
         at_ns -= ms(interval_ms * methods.len() as f64 * process.rng.random::<f64>().ln());
@@ -37,12 +37,12 @@ fn pooled(methods: &[&str], holds: bool, interval_ms: f64) -> Process {
 
 #[test]
 fn a_call_that_waited_for_a_connection_belongs_to_the_request_that_waited() {
-    assert_at_least(pooled(&["SELECT", "SELECT", "UPDATE"], false, 2.5).link().percent(), 95.0);
+    assert_at_least(pooled(1, &["SELECT", "SELECT", "UPDATE"], false, 2.5).link().percent(), 95.0);
 }
 
 #[test]
 fn only_the_first_call_of_a_transaction_waits() {
-    assert_at_least(pooled(&["BEGIN", "UPDATE", "COMMIT"], true, 2.5).link().percent(), 95.0);
+    assert_at_least(pooled(1, &["BEGIN", "UPDATE", "COMMIT"], true, 2.5).link().percent(), 95.0);
 }
 
 #[test]
@@ -70,11 +70,12 @@ fn calls_written_in_one_packet_go_to_their_requests_in_order() {
     assert_at_least(process.link().percent_right_during(2.0..10.0), 97.0);
 }
 
-fn percent_right_after_a_pause() -> f64 {
-    let mut process = pooled(&["SELECT", "SELECT", "UPDATE"], false, 2.1);
-    // While the queue is still short the process stops for 85 ms, in the first 5 of which inputs still come.
+/// The process stops for so long at each of these seconds. In the first 5 ms of a pause, inputs still come.
+fn percent_right_with_pauses(seed: u64, pause_ms: f64, seconds: &[f64]) -> f64 {
+    let mut process = pooled(seed, &["SELECT", "SELECT", "UPDATE"], false, 2.1);
     let delayed = |at_ns: i64, is_input: bool| {
-        at_ns + if at_ns >= EPOCH_NS + ms(if is_input { 1005.0 } else { 1000.0 }) { ms(85.0) } else { 0 }
+        let has_passed = |second: &&f64| at_ns >= EPOCH_NS + ms(1e3 * **second + if is_input { 5.0 } else { 0.0 });
+        at_ns + ms(pause_ms) * seconds.iter().filter(has_passed).count() as i64
     };
     for span in &mut process.spans {
         let is_request = span.kind == Kind::Server;
@@ -84,14 +85,10 @@ fn percent_right_after_a_pause() -> f64 {
     process.link().percent_right_during(4.0..20.0)
 }
 
-/// With its queue forgotten it gets under 10%.
 #[test]
-fn a_pools_queue_is_followed_after_a_pause() {
-    assert_at_least(percent_right_after_a_pause(), 60.0);
-}
-
-#[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_an_overloaded_pool_keeps_nine_links_in_ten_after_a_long_pause() {
-    assert_at_least(percent_right_after_a_pause(), 90.0);
+fn an_overloaded_pool_keeps_nine_links_in_ten_through_long_pauses() {
+    let often = [1.0, 3.0, 5.0, 7.0, 9.0, 11.0, 13.0, 15.0];
+    for (seed, pause_ms, seconds) in [(1, 85.0, &often[..1]), (2, 85.0, &often), (3, 300.0, &often)] {
+        assert_at_least(percent_right_with_pauses(seed, pause_ms, seconds), 90.0);
+    }
 }

@@ -108,3 +108,16 @@ fn a_quiet_process_is_not_flagged_for_long_by_its_first_links() {
         assert_eq!(process.flagged_share_from(15.0), 0.0, "seed {seed}");
     }
 }
+
+#[test]
+fn overlapping_requests_that_poll_keep_their_calls() {
+    let mut process = Process::new(1);
+    process.serve("GET /report", 0.3, 0.0..300.0, |handler| {
+        handler.call("submit", 10.0);
+        for _ in 0..handler.process.rng.random_range(8..20) {
+            handler.now_ns += ms(handler.process.rng.random_range(980.0..1020.0));
+            handler.call("poll", 10.0);
+        }
+    });
+    assert_at_least(process.link().percent_right_during(150.0..300.0), 90.0);
+}

@@ -1,0 +1,138 @@
+//! Traffic whose records fit several truths, so that no matcher can keep the promise from timing alone.
+//!
+//! The truth is one draw from all those that could have left its records. Trading calls between requests by the Metropolis rule,
+//! under the generator's own distributions, draws others. A matcher cannot know which of them happened, so it does no better on average
+//! than by giving each call its commonest owner. A chain that mixes slowly only makes that bound more generous.
+
+use std::collections::BTreeMap;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use reqpath_records::{Kind, Span};
+
+use crate::observed::observed;
+use crate::process::{Handler, Process, assert_at_least, ms};
+
+const DRAWS: usize = 8;
+/// A call is offered to the owners of this many on each side of it.
+const NEIGHBOURS: usize = 4;
+
+/// The density of `Process::about_ns`, for each millisecond.
+fn density(gap_ns: i64, median_ms: f64) -> f64 {
+    let gap_ms = gap_ns as f64 / 1e6;
+    let of_sum = match (2.0 * (gap_ms / median_ms).ln()).abs() {
+        sum @ ..1.0 => (3.0 - sum * sum) / 8.0,
+        sum @ ..3.0 => (3.0 - sum).powi(2) / 16.0,
+        _ => return 0.0,
+    };
+    2.0 * of_sum / gap_ms
+}
+
+/// Of a request that makes these groups of calls in turn, each after a reaction. A group is a `Handler::fan_out`.
+fn likelihood(request: &Span, calls: &[&Span], groups: &[&[&str]], gap_ms: f64) -> f64 {
+    let (mut calls, mut joined_ns, mut likelihood) = (calls.iter(), request.start_ns, 1.0);
+    for group in groups {
+        let mut after = (joined_ns, gap_ms);
+        for method in *group {
+            let Some(call) = calls.next().filter(|call| call.method.as_str() == *method) else { return 0.0 };
+            likelihood *= density(call.start_ns - after.0, after.1);
+            if likelihood == 0.0 {
+                return 0.0;
+            }
+            (after, joined_ns) = ((call.start_ns, 0.03), joined_ns.max(call.last_ns()));
+        }
+    }
+    likelihood * f64::from(calls.next().is_none()) * density(request.last_ns() - joined_ns, gap_ms)
+}
+
+/// The most that a matcher can expect to get right, in percent.
+fn bound(process: &Process, trades_each: usize, likelihood: impl Fn(&Span, &[&Span]) -> f64) -> f64 {
+    let (requests, mut calls): (Vec<&Span>, Vec<&Span>) = process.spans.iter().partition(|it| it.kind == Kind::Server);
+    calls.sort_by_key(|call| call.start_ns);
+    let places = BTreeMap::from_iter(requests.iter().enumerate().map(|(place, request)| (request.id, place)));
+    let mut owners = Vec::from_iter(calls.iter().map(|call| places[&process.truth[&call.id].unwrap()]));
+    let mut own = vec![Vec::new(); requests.len()];
+    owners.iter().enumerate().for_each(|(call, &owner)| own[owner].push(call));
+    let weigh =
+        |request: usize, own: &[usize]| likelihood(requests[request], &Vec::from_iter(own.iter().map(|&it| calls[it])));
+    let mut weights = Vec::from_iter((0..requests.len()).map(|request| weigh(request, &own[request])));
+    assert!(weights.iter().all(|&weight| weight > 0.0), "the truth must be possible");
+    let (mut rng, mut draws) = (StdRng::seed_from_u64(0), Vec::new());
+    for _ in 0..DRAWS {
+        for first in (0..trades_each).flat_map(|_| 0..calls.len() - NEIGHBOURS) {
+            let second = first + rng.random_range(1..=NEIGHBOURS);
+            let pair = [owners[first], owners[second]];
+            if pair[0] == pair[1] {
+                continue;
+            }
+            // The two trade all their calls from the first to a later one, which the same draw would undo.
+            let later = pair.iter().flat_map(|&request| &own[request]).filter(|&&call| call >= second);
+            let last =
+                if rng.random() { second } else { *later.clone().nth(rng.random_range(0..later.count())).unwrap() };
+            let traded = |side: usize| {
+                let cuts = |own: &[usize]| [first, last + 1].map(|call| own.partition_point(|&it| it < call));
+                let (mine, theirs) = (&own[pair[side]], &own[pair[1 - side]]);
+                let ([from, until], [their_from, their_until]) = (cuts(mine), cuts(theirs));
+                let traded = [&mine[..from], &theirs[their_from..their_until], &mine[until..]].concat();
+                Some((weigh(pair[side], &traded), traded)).filter(|it| it.0 > 0.0)
+            };
+            let Some(traded) = traded(0).and_then(|one| Some([one, traded(1)?])) else { continue };
+            if rng.random::<f64>() < traded[0].0 / weights[pair[0]] * traded[1].0 / weights[pair[1]] {
+                for (request, (weight, calls)) in pair.into_iter().zip(traded) {
+                    calls.iter().for_each(|&call| owners[call] = request);
+                    (weights[request], own[request]) = (weight, calls);
+                }
+            }
+        }
+        draws.push(owners.clone());
+    }
+    let votes = |call: usize| draws.iter().map(|one| draws.iter().filter(|it| it[call] == one[call]).count()).max();
+    100.0 * (0..calls.len()).filter_map(votes).sum::<usize>() as f64 / (DRAWS * calls.len()) as f64
+}
+
+/// From timing alone no matcher gets 90%, and this one says so. With observed parents it gets all.
+fn assert_limit(process: Process, trades_each: usize, likelihood: impl Fn(&Span, &[&Span]) -> f64) {
+    let (bound, outcome) = (bound(&process, trades_each, likelihood), process.link());
+    let said = outcome.links.values().map(|(_, link)| 100.0 * f64::from(link.confidence)).sum::<f64>();
+    let (said, right) = (said / process.truth.len() as f64, outcome.percent());
+    println!("at most {bound:.1}% can be right; {right:.1}% are, and {said:.1}% are said to be");
+    assert!(bound < 90.0 && said < right + 5.0 && outcome.linker.reports()[0].below_floor);
+    assert_at_least(outcome.percent_exact_if_sure_from(0.0), 90.0);
+    assert_at_least(observed(process, 1.0).link().percent(), 100.0);
+}
+
+fn serving(gap_ms: f64, per_second: f64, seconds: f64, handle: impl Fn(&mut Handler)) -> Process {
+    let mut process = Process::new(1);
+    process.gap_ms = gap_ms;
+    process.serve("GET /report", per_second, 0.0..seconds, handle);
+    process
+}
+
+#[test]
+fn wide_fan_outs_of_like_calls_at_500_at_once_fit_other_truths() {
+    let process = serving(0.15, 1500.0, 2.0, |handler| {
+        handler.call("token", 80.0);
+        handler.fan_out(&["shard"; 20], 80.0);
+        handler.call("merge", 80.0);
+    });
+    assert_limit(process, 4, |request, calls| {
+        likelihood(request, calls, &[&["token"], &["shard"; 20], &["merge"]], 0.15)
+    });
+}
+
+/// As in a threaded Flask service with no thread ids.
+#[test]
+fn calls_that_a_wait_follows_at_500_at_once_fit_other_truths() {
+    let process = serving(1.0, 1000.0, 4.0, |handler| {
+        handler.call("query", 20.0);
+        handler.wait(450.0);
+    });
+    // The last reaction is too short beside the wait for its spread to matter.
+    assert_limit(process, 10, |request, calls| match calls {
+        [call] => {
+            density(call.start_ns - request.start_ns, 1.0)
+                * density(request.last_ns() - call.last_ns() - ms(1.1), 450.0)
+        }
+        _ => 0.0,
+    });
+}
