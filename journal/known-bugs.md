@@ -36,7 +36,7 @@ or **limit**, where two truths leave the same evidence.
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
 | 92 | Uncounted and unusual losses pass as complete | limit | A declared loss lowers the confidence (`a_request_in_a_lossy_batch_is_as_sure_as_…`). [Unnoticed losses and hosts before their first contact](coverage.md#two-truths-with-the-same-evidence) leave no evidence |
-| 94 | Restarts leave a sure request without a call | open | Right where the call left first (`a_request_that_is_short_of_a_call_is_not_sure_…`). A matcher can still [overrate a request whose open rival vanishes later](seed-sweeps.md#the-nine) |
+| 94 | Restarts leave a sure request without a call | right; limit | Right where the call left first (`a_request_that_is_short_of_a_call_is_not_sure_…`). Where an open rival fits better and then vanishes, [two truths leave the same records](matcher-ties.md#two-truths-with-the-same-evidence) |
 | 96 | A call after a restart passes for background work | right | A declared run shows the briefest restart, and its aftermath lasts as long as such calls are known to be delayed. `restarts.rs` in `link` |
 | 97 | A silent host passes as unmonitored | right | `a_silent_host_that_is_put_behind_a_proven_address_is_not_missed`, `a_host_that_is_silent_for_minutes_is_not_missed_behind_a_virtual_ip`. A silent host that takes up new work is [a limit](coverage.md#two-truths-with-the-same-evidence) |
 | 98 | Whole traces are marked | said | Such a trace says that it is unknown, at half its confidence, and declared ranges spare it. Right for a new virtual IP (`the_first_calls_to_a_partly_monitored_address_are_complete`) |
@@ -44,7 +44,7 @@ or **limit**, where two truths leave the same evidence.
 | 100 | `caller_missing` denies a call through a NAT | said | It says `peer_unproven`. `a_call_through_a_nat_before_its_hosts_first_contact_is_not_denied` |
 | 101 | Two hosts claim one address | right | `nor_is_that_of_one_that_is_silent_for_minutes`. After an hour of silence a host is forgotten |
 | 106 | A clock is set back within a file | said | Right for an excursion (`a_clock_that_is_far_off_for_some_seconds_spoils_no_others`). Repeated seconds with no other side [cannot be sorted](coverage.md#two-truths-with-the-same-evidence), and are marked |
-| Seeds | Nine of 5,000 seeds fail | open | [Traced](seed-sweeps.md#the-nine). One cause is left, under 94 |
+| Seeds | Nine of 5,000 seeds fail | right; limit | [Traced](seed-sweeps.md#the-nine). One cause is left, the limit under 94. The 5,000 were not run again |
 | N2 | A stalled connection parts traces | right | A view judges nothing until every seat has sent its stubs again. `moves.rs` in `assemble` stalls a link |
 | N6 | A trace behind a silent agent is rated exact | right | `a_trace_is_in_doubt_where_a_side_is_unknown_and_surely_not_exact_where_one_is_missing` |
 
@@ -66,17 +66,17 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 93 | A request is sure without its optional call | open | |
-| 107 | Under 90% at 500 requests at once | right with probes; open from timing | `the_loops_of_a_saturated_process_are_right_and_sure`. From timing, [the flow](matcher-flow.md) passes 90% on a loop of 12 and a fan-out to 50, but not on a loop of 40, like calls or slow reactions |
-| 108 | Late calls pass for background work | right with probes; open from timing | `a_call_that_is_seconds_late_goes_to_its_request_from_the_first_on`, where the rule follows work past its response |
+| 93 | A request is sure without its optional call | said | A call with no taker [detains and doubts](matcher-ties.md#calls-with-no-taker) the requests around it, in every engine. `a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it` |
+| 107 | Under 90% at 500 requests at once | right with probes; limit; open | `the_loops_of_a_saturated_process_are_right_and_sure`. From timing, [the flow](matcher-flow.md) passes 90% on a loop of 12 and a fan-out to 50. No matcher can on like calls or a call before a wait: `twins.rs`. **Open** for a loop of 40 and slow reactions, which are flagged, but where [no bound was shown](matcher-ties.md#two-truths-with-the-same-evidence) |
+| 108 | Late calls pass for background work | right; limit | `late_calls_are_linked_after_the_first_few`, and with probes from the first. Without them the first few, and those of steady periodic requests, [have twins](matcher-ties.md#two-truths-with-the-same-evidence). The reach is 32 s and 64 responses |
 | 109 | A right event loop is flagged | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
-| 110 | The flag misses bad seconds | open | |
-| 111 | Requests adopt background calls | right with probes; open from timing | `observed::background_calls_to_a_callee_of_the_requests_are_left_alone` |
+| 110 | The flag misses bad seconds | right; limit | `bursts_of_requests_with_parallel_calls_are_flagged`, `not_even_the_first_long_requests_are_sure_without_their_calls`. A flag that never errs is ruled out by 109's two truths. **Open** for a long request that is mostly open |
+| 111 | Requests adopt background calls | right with probes; said; limit | `observed::background_calls_to_a_callee_of_the_requests_are_left_alone`. From timing `background_calls_to_a_callee_of_waiting_requests_are_mostly_left_alone_and_seldom_sure`. A process that only waits and is never idle [has a twin](matcher-ties.md#two-truths-with-the-same-evidence) |
 | 112 | A job that waits for a lock is adopted | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
-| 113 | Rare late calls are not linked | open | |
-| 116 | Timers pass for late calls | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
-| 117 | An overloaded pool loses links | open | |
-| 118 | Loops on one connection, and polling | right with probes; open from timing | `requests_that_poll_for_a_minute_keep_their_calls` |
+| 113 | Rare late calls are not linked | right | [Ties](matcher-ties.md). `rare_late_calls_are_linked_beside_a_job_that_calls_far_more_often` |
+| 116 | Timers pass for late calls | right; limit | `a_ping_after_idle_seconds_costs_requests_no_confidence`. For the first few pings, and a flush, [two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
+| 117 | An overloaded pool loses links | right | [A waiter was forgotten at each pause](matcher-ties.md#the-pool). `an_overloaded_pool_keeps_nine_links_in_ten_through_long_pauses` |
+| 118 | Loops on one connection, and polling | right with probes; partly from timing | `requests_that_poll_for_a_minute_keep_their_calls`, `overlapping_requests_that_poll_keep_their_calls`. **Open** from timing: the flow takes over late, and two loops get 77% against a bound of 92% |
 | N7 | Lone calls of a cold process are sure | said | They say `parent_not_found`. `no_call_of_a_short_capture_of_a_saturated_process_passes_for_background_work` |
 | N8 | Traces are rated too high | open | The shop's recording is within 5 points with evidence and 7 from timing, but was in the fit. A new, starved one is 22 and 13 off |
 | N33 | Requests adopt a queue's jobs | right | `the_jobs_that_requests_put_in_a_queue_are_not_their_late_calls` |
@@ -101,8 +101,8 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 114 | A request is sure without its unread call | open | |
-| 115 | Whole traces are unsure beside unread calls | open | |
+| 114 | A request is sure without its unread call | said | [Marks are tied to inputs](matcher-ties.md#unread-calls). `a_method_that_is_never_idle_and_makes_unreadable_calls_is_not_sure`, `requests_are_sure_without_their_unread_calls_for_three_seconds_at_most`. Those seconds have a twin in an exporter |
+| 115 | Whole traces are unsure beside unread calls | right | `a_method_that_is_asked_for_beside_one_with_unreadable_calls_stays_sure`, `a_method_that_seldom_makes_an_unread_call_is_sure_where_it_made_none` |
 | 121 | A failed handshake gives no span | right | The client has a failed call with its reason. `a_failed_handshake_is_a_failed_call_with_its_reason` |
 | 122 | Errors in TLS keep the all-clear | said | Calls that an unread service leaves out withhold the all-clear. `hidden_errors_of_a_usual_size_get_no_all_clear`, `a_rare_routes_errors_behind_tls_get_no_all_clear`. An error with the usual size, time and calls is a limit |
 | 123 | A change of size passes for failure | said | Sizes alone withhold the all-clear and accuse nobody. `a_new_field_behind_tls_accuses_nobody` |

@@ -24,6 +24,10 @@ const HELD_SPANS_MAX: usize = 1 << 20;
 const ACCURACY_FLOOR: f32 = 0.9;
 /// An instance is flagged as perhaps below that floor under this expected accuracy, which is often a few points off.
 pub const FLAGGED_BELOW: f32 = 0.93;
+/// The estimate wanders with each burst of requests, so the flag stays until it has risen to this.
+const CLEARED_FROM: f32 = 0.96;
+/// Not so for the doubt of a cold start.
+const FIRST_LINKS: u64 = 300;
 
 enum Decider {
     Contest(Box<Contest>),
@@ -71,6 +75,7 @@ pub struct InstanceLinker {
     concurrency: f32,
     stuck: Vec<Stuck>,
     overflowed: bool,
+    is_flagged: bool,
     /// How far the watermark has moved since it last had a span.
     pub idle_ns: i64,
     pub evidence: Vec<(Name, Name)>,
@@ -97,6 +102,7 @@ impl InstanceLinker {
             concurrency,
             stuck,
             overflowed,
+            is_flagged: false,
             idle_ns,
             evidence: Vec::new(),
             failures,
@@ -164,6 +170,9 @@ impl InstanceLinker {
             // They follow their messages' ends just as late calls would.
             self.queues.free_polls(finished, &mut self.window.fragments, earlier_fragments);
         }
+        let least =
+            if self.is_flagged && self.window.tally.linked_calls > FIRST_LINKS { CLEARED_FROM } else { FLAGGED_BELOW };
+        self.is_flagged = self.expected_accuracy().is_some_and(|accuracy| accuracy < least);
         // A request that was open then has lost its earlier calls.
         if let Some(failed_ns) = self.failed_ns.filter(|&failed_ns| failed_ns <= horizon.watermark_ns) {
             unmatch(&mut self.window.fragments, earlier_fragments, failed_ns);
@@ -185,14 +194,17 @@ impl InstanceLinker {
         if let Decider::Contest(contest) = &self.decider { Some(&contest.search.belief.model) } else { None }
     }
 
+    fn expected_accuracy(&self) -> Option<f32> {
+        Some(self.decider.engine().expected_accuracy() * self.late_calls.accuracy_factor())
+            .filter(|&it| self.window.tally.linked_calls > 0 || it < 1.0)
+    }
+
     pub fn report(&self, with_plans: bool) -> InstanceReport {
         let tally = &self.window.tally;
-        let expected_accuracy = Some(self.decider.engine().expected_accuracy() * self.late_calls.accuracy_factor())
-            .filter(|&it| tally.linked_calls > 0 || it < 1.0);
         InstanceReport {
             instance: self.instance,
-            expected_accuracy,
-            below_floor: expected_accuracy.is_some_and(|accuracy| accuracy < FLAGGED_BELOW),
+            expected_accuracy: self.expected_accuracy(),
+            below_floor: self.is_flagged,
             concurrency: self.concurrency,
             stuck: self.stuck.clone(),
             cut_short: self.overflowed || self.decider.leading_search().is_some_and(|it| it.belief.is_cut_short()),

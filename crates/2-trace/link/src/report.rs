@@ -14,7 +14,7 @@ pub struct InstanceReport {
     /// The share of inferred links expected to be right; `None` before the first.
     /// Calls whose request was not found count as wrong.
     pub expected_accuracy: Option<f32>,
-    /// It may be below the promised 90%: the expected accuracy is under 93%.
+    /// It may be below the promised 90%: the expected accuracy has been under 93%, and not at 96% since.
     pub below_floor: bool,
     /// Requests open at once.
     pub concurrency: f32,

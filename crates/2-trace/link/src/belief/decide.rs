@@ -8,12 +8,15 @@ use super::event::Event;
 use super::lattice::Claim;
 use super::search::DEPTH_MAX;
 use crate::horizon::Horizon;
-use crate::model::Class;
+use crate::model::{Class, Method};
 use crate::unwanted::{CLAIMED_MAX, Unwanted};
 use crate::window::{Phase, Slot, Window};
 
 /// An open request's calls are decided when they are this old.
 pub const UNDECIDED_NS_MAX: i64 = 10 * SECOND_NS;
+/// So many calls of new classes stand for all, and each is weighed as if its class had this share of background work.
+const NEW_CALLS_MAX: usize = 4;
+const NEW_LONE_SHARE: f32 = 0.01;
 
 /// The requests that believe most in a call, best first. The call's own slot stands for the crowds of open requests.
 pub type Leaders = [(Slot, f32); 3];
@@ -55,6 +58,7 @@ impl Belief {
             |class| self.model.callee(class).lone_share(),
             usual_calls,
         );
+        self.doubt_beside_new_classes(window, first);
         self.tracks.retain(|track| !track.has_left);
         for track in self
             .tracks
@@ -74,6 +78,17 @@ impl Belief {
         };
         let calls = calls.map(|call| (call, self.board[call].class, claimed(call)));
         Unwanted::among(calls.filter(|it| it.2 < CLAIMED_MAX && !self.is_background_work(it.0)), window)
+    }
+
+    /// A class that has never been decided only passes for background work. It is as likely that of a method which is new too.
+    fn doubt_beside_new_classes(&self, window: &mut Window, first: usize) {
+        let calls = self.board.offers.iter().rev().map(|&(_, call)| (call, &self.board[call]));
+        let new = calls.filter(|(call, it)| {
+            !it.decided && !it.is_tick() && self.model.callee(it.class).is_unseen() && self.is_unclaimed(*call)
+        });
+        let unwanted = Unwanted::among(new.take(NEW_CALLS_MAX).map(|(call, it)| (call, it.class, 0.0)), window);
+        let is_new = |method| self.model.methods.find(method).is_some_and(|it| self.model.is_new(Method(it)));
+        unwanted.doubt_requests(window, first, self.board.unbid_ns, |_| NEW_LONE_SHARE, |it, _| is_new(it).into());
     }
 
     fn is_leaving(&self, place: usize, unwanted: &Unwanted<Class>, window: &Window, horizon: Horizon) -> bool {

@@ -53,6 +53,10 @@ impl Callee {
         self.decided < PROVEN_CALLS_MIN && !self.is_mostly_lone()
     }
 
+    pub fn is_unseen(&self) -> bool {
+        self.decided == 0.0
+    }
+
     pub fn was_ever_lone(&self) -> bool {
         self.lone > 0.0
     }

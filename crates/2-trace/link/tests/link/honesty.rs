@@ -247,7 +247,7 @@ fn bursts_that_begin_after_a_process_has_settled_are_doubted_too() {
 }
 
 /// Bursts of eight get under 90% of links. Returns the share of the time in which they are flagged.
-pub fn flagged_share_in_bursts_with_parallel_calls() -> f64 {
+fn flagged_share_in_bursts_with_parallel_calls() -> f64 {
     let processes = [0, 1, 2, 3].map(|seed| with_bursts(seed, 0.0, 8, call_in_parallel));
     let mean = |of: fn(&Process) -> f64| processes.iter().map(of).sum::<f64>() / 4.0;
     assert!(mean(|process| process.link().percent_right_during(10.0..50.0)) < 90.0, "they were to be hard");
@@ -255,8 +255,8 @@ pub fn flagged_share_in_bursts_with_parallel_calls() -> f64 {
 }
 
 #[test]
-fn bursts_of_requests_with_parallel_calls_are_mostly_flagged() {
-    assert_at_least(100.0 * flagged_share_in_bursts_with_parallel_calls(), 50.0);
+fn bursts_of_requests_with_parallel_calls_are_flagged() {
+    assert_at_least(100.0 * flagged_share_in_bursts_with_parallel_calls(), 95.0);
 }
 
 /// Beside steady traffic, a report is asked for every 8 s or so. It works for a while before each of its hundred calls.
@@ -277,7 +277,7 @@ fn with_reports() -> Process {
 }
 
 /// How many of the reports that began in these seconds are sure, and lack a call.
-pub fn sure_but_robbed_reports(seconds: Range<f64>) -> usize {
+fn sure_but_robbed_reports(seconds: Range<f64>) -> usize {
     let process = with_reports();
     let outcome = process.link();
     let lacks = |id| process.truth.iter().any(|(&call, &request)| request == Some(id) && !outcome.is_right(call));
@@ -295,8 +295,8 @@ fn long_requests_whose_calls_follow_no_event_are_not_sure_without_them() {
 }
 
 #[test]
-fn one_long_request_that_loses_its_calls_is_enough_to_doubt_the_next() {
-    assert_eq!(sure_but_robbed_reports(11.0..80.0), 0);
+fn not_even_the_first_long_requests_are_sure_without_their_calls() {
+    assert_eq!(sure_but_robbed_reports(0.0..80.0), 0);
 }
 
 #[test]

@@ -73,15 +73,3 @@ fn known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged() {
 fn known_issue_background_calls_beside_requests_that_only_wait_are_left_alone() {
     assert_at_least(crate::honesty::waiting_beside_background_work(0).link().percent(), 90.0);
 }
-
-#[test]
-#[should_panic(expected = "a sure request lacks")]
-fn known_issue_the_first_long_requests_that_lose_their_calls_are_not_sure() {
-    assert!(crate::honesty::sure_but_robbed_reports(0.0..20.0) == 0, "a sure request lacks its calls");
-}
-
-#[test]
-#[should_panic(expected = "is below 95%")]
-fn known_issue_bursts_of_requests_with_parallel_calls_are_always_flagged() {
-    assert_at_least(100.0 * crate::honesty::flagged_share_in_bursts_with_parallel_calls(), 95.0);
-}

@@ -38,7 +38,7 @@ pub struct InstanceHealth {
     pub instance: String,
     /// The share of recent inferred links expected to be right.
     pub expected_accuracy: Option<f32>,
-    /// It may be below 90%: that share is under 93%.
+    /// It may be below 90%: that share has been under 93%, and not at 96% since.
     pub below_floor: bool,
     /// Requests open at once.
     pub concurrency: f32,
