@@ -1,4 +1,5 @@
-# One agent on each Linux node. Set the image and the nodes' addresses; docs/guide/agent.md has the other steps.
+# One agent on each Linux machine, for nodes that run outside this Kubernetes; the Helm chart runs both.
+# Set the image and the nodes' addresses. docs/guide/agent.md has the other steps.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:

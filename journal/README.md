@@ -114,6 +114,12 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [The web UI and the API under it](web-ui.md)
 - [One test of change, and one ranking](one-verdict.md)
 
+## Operating
+
+- [Counters that no node owns](service-counters.md)
+- [When a verdict becomes a page](incidents.md)
+- [Kubernetes without a square](kubernetes.md)
+
 ## Simulators and checks
 
 - [Accounting for every trace in the benchmark](benchmark-census.md)

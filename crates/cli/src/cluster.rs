@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use ipnet::IpNet;
 use reqpath_blobs::Archive;
-use reqpath_catalog::{Budget, RetentionOrder};
+use reqpath_catalog::{Budget, Receiver, RetentionOrder};
 use reqpath_node::operator::{self, Order, Outcome};
 use reqpath_platform::NodeId;
 use reqwest::StatusCode;
@@ -48,6 +48,9 @@ enum Action {
     },
     /// Found a new cluster, once all of its first nodes run
     Found {
+        /// Go on trying for this long while they do not, such as 10m
+        #[arg(long, value_name = "TIME", value_parser = reqpath_platform::duration::parse)]
+        wait: Option<Duration>,
         #[command(flatten)]
         remote: Remote,
     },
@@ -121,6 +124,24 @@ enum Action {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Say where notices of incidents go, in place of where they went before
+    #[command(group = clap::ArgGroup::new("receiver").required(true).multiple(true))]
+    Notify {
+        /// Such as http://alertmanager:9093. Repeat it for each of a group
+        #[arg(long, group = "receiver", value_name = "URL")]
+        alertmanager: Vec<String>,
+        /// Gets a POST of JSON when an incident begins, and when it ends. May be repeated
+        #[arg(long, group = "receiver", value_name = "URL")]
+        webhook: Vec<String>,
+        /// Send no more notices
+        #[arg(long, group = "receiver", conflicts_with_all = ["alertmanager", "webhook", "link"])]
+        off: bool,
+        /// Where people open the UI [default: the leader's address]
+        #[arg(long, value_name = "URL")]
+        link: Option<String>,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Count what a dead host's agent had not shipped as lost
     RetireHost {
         host: String,
@@ -164,6 +185,7 @@ fn parse_budget(text: &str) -> Result<Budget, String> {
 
 #[tokio::main]
 pub async fn run(args: Args) -> Result<()> {
+    let mut patience = Duration::ZERO;
     let (remote, order) = match args.action {
         Action::Up { nodes, dir, port, restore, store } => {
             return up(nodes, dir, port, restore.map(|place| store.open(&place)).transpose()?).await;
@@ -176,7 +198,20 @@ pub async fn run(args: Args) -> Result<()> {
             backup::restore(&nodes, &store.open(&place)?, backup, accept_data_loss).await?;
             return await_service(&remote).await;
         }
-        Action::Found { remote } => (remote, Order::Found),
+        Action::Found { wait, remote } => {
+            patience = wait.unwrap_or_default();
+            (remote, Order::Found)
+        }
+        Action::Notify { alertmanager, webhook, link, remote, .. } => {
+            let alertmanagers = alertmanager.into_iter().map(Receiver::Alertmanager);
+            (
+                remote,
+                Order::Notify {
+                    receivers: alertmanagers.chain(webhook.into_iter().map(Receiver::Webhook)).collect(),
+                    link,
+                },
+            )
+        }
         Action::Drain(on) => (on.remote, Order::Drain { node: NodeId(on.node) }),
         Action::Resume(on) => (on.remote, Order::Resume { node: NodeId(on.node) }),
         Action::Remove { on, force } => (on.remote, Order::Remove { node: NodeId(on.node), force }),
@@ -191,7 +226,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let mut outcome = match order {
         Order::AbandonMissing => override_if_none_refuses(&remote).await?,
-        _ => give(&remote, &order).await?,
+        _ => give(&remote, &order, patience).await?,
     };
     if let (Outcome::Draining { .. }, Order::Drain { node } | Order::Remove { node, .. }) = (&outcome, &order) {
         eprintln!("Draining. The drain goes on even if you stop waiting.");
@@ -202,7 +237,7 @@ pub async fn run(args: Args) -> Result<()> {
                 eprintln!("{}", told.insert(obstacle));
             }
             tokio::time::sleep(POLL_INTERVAL).await;
-            outcome = give(&remote, &finish).await?;
+            outcome = give(&remote, &finish, patience).await?;
         }
     }
     match outcome {
@@ -281,11 +316,13 @@ async fn post(http: &reqwest::Client, url: &str, order: &Order) -> Result<Outcom
     })
 }
 
-/// Asks each node in turn until one can answer, for long enough to outlast an election.
-async fn give(remote: &Remote, order: &Order) -> Result<Outcome> {
+/// Asks each node in turn until one can answer, for long enough to outlast an election, or for `patience`.
+async fn give(remote: &Remote, order: &Order, patience: Duration) -> Result<Outcome> {
     let (http, mut causes, urls) = (remote.http()?, Vec::new(), remote.from.as_slice());
     let first = remote.client()?.first_ready(0..urls.len()).await.unwrap_or(0);
-    for url in urls.iter().cycle().skip(first).take(ORDER_ROUNDS * urls.len()) {
+    let began = std::time::Instant::now();
+    let goes_on = |&(tried, _): &(usize, _)| tried < ORDER_ROUNDS * urls.len() || began.elapsed() < patience;
+    for (_, url) in urls.iter().cycle().skip(first).enumerate().take_while(goes_on) {
         if causes.len() == urls.len() {
             causes.clear();
             tokio::time::sleep(POLL_INTERVAL).await;

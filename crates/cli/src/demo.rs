@@ -30,6 +30,7 @@ async fn open_shop(cluster: &ScratchCluster) -> anyhow::Result<()> {
          20 seconds and checkouts fail. The first page shows where the failures begin, and so does\n\n  \
          reqpath failures --from {url}\n\n\
          A checkout that goes well passes through two queues, which its trace and the map show.\n\
+         `reqpath incidents` and `reqpath service ledger` go on from there, and Prometheus can scrape /metrics/services.\n\
          Ctrl-C stops everything and removes the data.",
         url = cluster.urls().as_slice()[0],
     );

@@ -30,6 +30,11 @@ pub struct Args {
     /// Each node's data folder, on its own machine [default: node-N, beside its configuration file]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Further names for every node's certificate, such as a load balancer's
+    #[arg(long = "alias", value_name = "NAMES", value_delimiter = ',')]
+    aliases: Vec<String>,
+    #[command(flatten)]
+    secrets: crate::kubernetes_secrets::Secrets,
 }
 
 #[derive(Clone, PartialEq)]
@@ -98,6 +103,10 @@ impl Address {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    args.secrets.around(&args.dir, || write_files(&args))
+}
+
+fn write_files(args: &Args) -> Result<()> {
     let (dir, path) = (&args.dir, args.dir.join(AUTHORITY_FILE));
     let is_new = !path.exists();
     ensure!(
@@ -116,12 +125,17 @@ pub fn run(args: Args) -> Result<()> {
     if is_new {
         authority.founders = authority.nodes.len();
     }
+    let new_aliases = Vec::from_iter(args.aliases.iter().filter(|alias| !authority.aliases.contains(alias)).cloned());
+    for alias in &new_aliases {
+        ensure!(reqpath_access::is_host(alias), "--alias {alias:?} is no DNS name or IP address");
+        authority.aliases.push(alias.clone());
+    }
     let nodes = addresses(&authority)?;
     check_ports(&nodes)?;
     let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir);
     made.with_context(|| format!("cannot create {}", dir.display()))?;
     authority.save(&path)?;
-    write_credentials(dir, &authority, |file| !file.exists())?;
+    write_credentials(dir, &authority, |file| !file.exists() || !new_aliases.is_empty())?;
     for (number, node) in (1..).zip(&nodes).filter(|(number, _)| !node_file(dir, *number, "toml").exists()) {
         let file = node_file(dir, number, "toml");
         let config = configure(number, node, &nodes[..authority.founders], args.data.as_deref());
@@ -145,6 +159,9 @@ pub fn run(args: Args) -> Result<()> {
     }
     let has_new_witness = add_witnesses(dir, &nodes[authority.founders..])?;
     explain(dir, &nodes, known)?;
+    if !is_new && !new_aliases.is_empty() {
+        print_line("Each node-N.credentials has the new aliases. Copy it to its node, which needs no restart.")?;
+    }
     for number in rezoned {
         print_line(format!("node-{number}.toml has a new zone. Copy it to its machine, and restart that node."))?;
     }

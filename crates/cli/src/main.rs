@@ -24,7 +24,9 @@ mod credentials;
 mod demo;
 mod export;
 mod failures;
+mod incidents;
 mod init;
+mod kubernetes_secrets;
 mod local_cluster;
 mod node;
 mod reconstruct;
@@ -34,7 +36,9 @@ mod rotate_credentials;
 mod score;
 mod scratch_cluster;
 mod search;
+mod service;
 mod sim;
+mod size;
 mod status;
 mod terminal;
 mod trace;
@@ -68,6 +72,8 @@ enum Command {
     Status(status::Args),
     /// Write the configuration files and credentials for a cluster on several machines
     Init(init::Args),
+    /// Estimate the cluster that a fleet needs, from a recording of one host
+    Size(size::Args),
     /// Take the next of three steps that replace a running cluster's credentials
     RotateCredentials(rotate_credentials::Args),
     Agent(agent::Args),
@@ -83,6 +89,10 @@ enum Command {
     Bench(bench::Args),
     /// Show where failures began and where time was added
     Failures(failures::Args),
+    /// List the incidents that the cluster has declared
+    Incidents(incidents::Args),
+    /// Show one service's routes, statements, instances, versions, callers and callees
+    Service(service::Args),
     /// Find traces
     Search(search::Args),
     /// Show one trace as a tree
@@ -110,6 +120,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Score(args) => score::run(args),
         Command::Bench(args) => bench::run(args),
         Command::Failures(args) => failures::run(args),
+        Command::Incidents(args) => incidents::run(args),
+        Command::Service(args) => service::run(args),
+        Command::Size(args) => size::run(args),
         Command::Search(args) => search::run(args),
         Command::Trace(args) => trace::run(args),
         Command::Export(args) => export::run(args),

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Context;
+use reqpath_kubernetes::Api;
 use reqpath_node::{Abandoned, Config, Founding};
 
 use crate::local_cluster::interrupted;
@@ -17,6 +18,9 @@ pub struct Args {
     /// Wait for `reqpath cluster restore`, even where a first node would found an empty cluster unasked
     #[arg(long)]
     for_restore: bool,
+    /// In a pod on this Kubernetes node: take its zone, and show each ClusterIP as its Service
+    #[arg(long, value_name = "NAME")]
+    kubernetes_node: Option<String>,
     /// Stop when standard input closes, so that a node never outlives the command that started it
     #[arg(long, hide = true)]
     until_input_closes: bool,
@@ -29,7 +33,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if std::process::id() == 1 {
         tokio::spawn(async { interrupted().await.map(|()| std::process::exit(0)) });
     }
-    let (program, config) = (std::env::current_exe(), Config::load(&args.config)?);
+    let (program, mut config) = (std::env::current_exe(), Config::load(&args.config)?);
+    let kubernetes = args.kubernetes_node.as_ref().map(|_| Api::in_pod()).transpose().context("--kubernetes-node")?;
+    if let Some((api, name)) = kubernetes.as_ref().zip(args.kubernetes_node).filter(|_| config.zone.is_none()) {
+        // Without its zone, a node might hold copies that should be in another.
+        config.zone = api.zone_of(&name).await.context("cannot learn this node's zone")?.as_deref().map(Into::into);
+    }
     // After a broken invariant the other nodes should take over, and they do so only when this one is gone.
     // A reader's question would go to each of them in turn, so it fails alone.
     let report = std::panic::take_hook();
@@ -49,7 +58,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if args.for_restore {
         founding.withhold_order(&config);
     }
-    let Abandoned = reqpath_node::serve(config, founding, crate::allocator::tune()).await?;
+    let Abandoned = reqpath_node::serve(config, founding, kubernetes, crate::allocator::tune()).await?;
     tracing::warn!("an override has left this node out, so it starts again as a new one");
     let restart = program.and_then(|program| Err(Command::new(program).args(std::env::args_os().skip(1)).exec()));
     restart.context("cannot start again")

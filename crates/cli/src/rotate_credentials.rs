@@ -12,9 +12,15 @@ pub struct Args {
     /// The folder that `reqpath init` wrote
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
+    #[command(flatten)]
+    secrets: crate::kubernetes_secrets::Secrets,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    args.secrets.around(&args.dir, || take_step(&args))
+}
+
+fn take_step(args: &Args) -> anyhow::Result<()> {
     let path = args.dir.join(AUTHORITY_FILE);
     let mut authority = Authority::load(&path)?;
     let step = authority.rotate()?;

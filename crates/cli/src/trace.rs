@@ -125,6 +125,7 @@ fn notes(span: &SpanView, is_first_failure: bool, is_delivered: bool) -> String 
     let is_unanswered = span.kind == Kind::Client
         && matches!(span.trouble.as_deref(), Some("refused" | "unreachable" | "dropped" | "gave_up"));
     let [is_send, is_process] = ["send", "process"].map(|word| span.exchange.as_deref() == Some(word));
+    let peer = span.peer_service.as_ref().unwrap_or(&span.peer);
     let notes = [
         is_first_failure.then(|| "FIRST FAILURE".into()),
         (span.error == Some(true) && !is_first_failure).then(|| "failed".into()),
@@ -134,8 +135,8 @@ fn notes(span: &SpanView, is_first_failure: bool, is_delivered: bool) -> String 
         (is_process && span.queue.is_none()).then(|| "its send was not found".into()),
         (is_send && span.kind == Kind::Client && !is_delivered).then(|| "no consumer found".into()),
         (span.error.is_none() && span.duration_ns.is_some() && !is_process).then(|| "outcome hidden".into()),
-        (is_unanswered && !span.unobserved_beyond).then(|| format!("no answer from {}", span.peer)),
-        (span.unobserved_beyond && !is_delivered).then(|| format!("not observed beyond {}", span.peer)),
+        (is_unanswered && !span.unobserved_beyond).then(|| format!("no answer from {peer}")),
+        (span.unobserved_beyond && !is_delivered).then(|| format!("not observed beyond {peer}")),
         span.statement.clone().filter(|_| span.kind == Kind::Client || span.parent.is_none()),
     ];
     notes.into_iter().flatten().collect::<Vec<String>>().join(", ")

@@ -31,8 +31,9 @@ pub struct Args {
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let server = Server::bind(&format!("127.0.0.1:{}", args.port), None).await.context("choose another --port")?;
-    let (store, traces) =
-        load(&args.traces).context("cannot read a trace file, as `export` or `reconstruct` writes it")?;
+    let store = MemoryTraces::new([]);
+    let traces = read_in_chunks(&args.traces, |chunk| store.add(chunk))
+        .context("cannot read a trace file, as `export` or `reconstruct` writes it")?;
     ensure!(traces > 0, "{} holds no traces", args.traces.display());
     let credentials = args.credentials.as_deref().map(ClientCredentials::load).transpose()?;
     let keys = HashKeys::new(credentials.map(|it| it.hash_key()).into_iter().chain([machine_hash_key()]));
@@ -41,9 +42,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     match server.serve(router).await {}
 }
 
-/// The store, and how many traces it holds.
-fn load(path: &Path) -> Result<(MemoryTraces, u64), FileError> {
-    let store = MemoryTraces::new([]);
+/// Gives the number of traces.
+pub fn read_in_chunks(path: &Path, mut add: impl FnMut(&[Trace]) + Send) -> Result<u64, FileError> {
     let mut ids = HashSet::new();
     let (mut chunk, mut spans) = (Vec::new(), 0);
     let refuse = |number, cause| FileError::new(path, Some(number), cause);
@@ -58,12 +58,12 @@ fn load(path: &Path) -> Result<(MemoryTraces, u64), FileError> {
             chunk.push(trace);
         }
         if spans >= SPANS_PER_CHUNK {
-            store.add(&std::mem::take(&mut chunk));
+            add(&std::mem::take(&mut chunk));
             spans = 0;
         }
         Ok(())
     };
     LineReader::open(path)?.read(|run| run.into_iter().map(check).collect(), take)?;
-    store.add(&chunk);
-    Ok((store, ids.len() as u64))
+    add(&chunk);
+    Ok(ids.len() as u64)
 }

@@ -129,6 +129,10 @@ impl Health for NodeHealth {
         self.catalog.read(|state| state.segments.kept_since_ns(state.now().time_ns - ahead_ns))
     }
 
+    fn catalog(&self) -> Option<&Catalog> {
+        Some(&self.catalog)
+    }
+
     fn served(&self) -> ServedByService {
         self.pipeline.served()
     }

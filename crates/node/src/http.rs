@@ -12,15 +12,18 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
+use futures::FutureExt;
 use reqpath_access::{Keys, READY_PATH, Server, machine_hash_key};
 use reqpath_api::{HashKeys, Problem};
 use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
+use reqpath_kubernetes::Api;
 use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
 use reqpath_records::{FINAL_WITHIN_NS, SHIPMENT_BYTES_MAX, Shipment};
 use tower::ServiceExt;
 
 use crate::backup::Transfers;
+use crate::kubernetes::keep_naming_addresses;
 use crate::{Config, Founding, Node, operator};
 
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,7 +39,12 @@ pub struct Abandoned;
 
 /// Returns only with the reason why the node cannot go on.
 /// `on_backlog` is told whenever the cluster begins or ends catching up.
-pub async fn serve(mut config: Config, founding: Founding, on_backlog: impl FnMut(bool)) -> Result<Abandoned> {
+pub async fn serve(
+    mut config: Config,
+    founding: Founding,
+    kubernetes: Option<Api>,
+    on_backlog: impl FnMut(bool),
+) -> Result<Abandoned> {
     config.origin = config.origin.or(founding.recorded_origin());
     let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
     let keys = config.credentials.as_deref().map(|file| Keys::follow(file, &config.peer_address)).transpose()?;
@@ -52,7 +60,7 @@ pub async fn serve(mut config: Config, founding: Founding, on_backlog: impl FnMu
     let routes = routes.merge(operator::routes(catalog.clone())).merge(transfers.routes());
     let work = async {
         founding.carry_out(&catalog, &config).await;
-        work(platform, catalog.clone(), &config, &front).await
+        work(platform, catalog.clone(), &config, kubernetes, &front).await
     };
     tokio::select! {
         biased;
@@ -77,10 +85,20 @@ async fn follow_backlog(catalog: Catalog, mut tell: impl FnMut(bool)) -> Infalli
     }
 }
 
-async fn work(platform: Platform, catalog: Catalog, config: &Config, front: &Front) -> Result<Infallible> {
+async fn work(
+    platform: Platform,
+    catalog: Catalog,
+    config: &Config,
+    kubernetes: Option<Api>,
+    front: &Front,
+) -> Result<Infallible> {
     let (node, mut tasks) = Node::start_sharing_blobs(platform, catalog, config, &front.transfers.blobs).await?;
     let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
     let routes = reqpath_api::router(node.traces.clone(), node.health.clone()).route(Shipment::PATH, ingest);
+    tasks.spawn(reqpath_api::oversee(node.traces.clone(), node.health.clone()).map(|never| match never {}));
+    if let Some(api) = kubernetes {
+        tasks.spawn(keep_naming_addresses(api, node.catalog.clone()).map(|never| match never {}));
+    }
     tracing::info!(node = %node.catalog.id(), url = config.url, "started");
     front.started.get_or_init(|| (node, routes));
     tasks.join_next().await.transpose()?;

@@ -8,6 +8,7 @@ mod config;
 mod founding;
 mod health;
 mod http;
+mod kubernetes;
 mod membership;
 mod node;
 pub mod operator;

@@ -8,7 +8,8 @@ use axum::routing::post;
 use axum::{Json, Router};
 use ipnet::IpNet;
 use reqpath_catalog::{
-    Catalog, Command, ProposeError, RaiseError, Rejection, Reply, RetentionOrder, SettingsCommand, State as Cluster,
+    Catalog, Command, OversightCommand, ProposeError, RaiseError, Receiver, Rejection, Reply, RetentionOrder,
+    SettingsCommand, State as Cluster,
 };
 use reqpath_consensus::{NotFounded, NotOverridden};
 use reqpath_platform::NodeId;
@@ -23,6 +24,7 @@ use crate::membership::{forget_departed_nodes, is_drained, obstacle_to_draining}
 pub const PATH: &str = "/api/operator";
 /// Each span that meets nobody is compared with all of them.
 const UNMONITORED_RANGES_MAX: usize = 256;
+const RECEIVERS_MAX: usize = 16;
 const JOIN_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +68,11 @@ pub enum Order {
     Unmonitored {
         add: Vec<IpNet>,
         remove: Vec<IpNet>,
+    },
+    /// Replaces all receivers of notices. `link` is where people open the UI.
+    Notify {
+        receivers: Vec<Receiver>,
+        link: Option<String>,
     },
 }
 
@@ -159,6 +166,7 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             commit(catalog, Command::Settings(SettingsCommand::Retain(retention))).await
         }
         Order::Unmonitored { add, remove } => declare_unmonitored(catalog, add, remove).await,
+        Order::Notify { receivers, link } => notify(catalog, receivers, link).await,
         Order::AbandonMissing => {
             catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(not_overridden)
         }
@@ -191,6 +199,24 @@ async fn declare_unmonitored(catalog: &Catalog, add: Vec<IpNet>, remove: Vec<IpN
         commit(catalog, Command::Settings(SettingsCommand::Unmonitored { add, remove })).await?;
     }
     Ok(Outcome::Unmonitored { ranges: ranges() })
+}
+
+async fn notify(catalog: &Catalog, receivers: Vec<Receiver>, link: Option<String>) -> Result<Outcome, Refusal> {
+    let is_web = |text| url::Url::parse(text).is_ok_and(|url| ["http", "https"].contains(&url.scheme()));
+    if !receivers.iter().map(Receiver::url).chain(link.as_deref()).all(is_web) {
+        return Err((
+            StatusCode::BAD_REQUEST,
+            "each address must be a URL that begins with http:// or https://".into(),
+        ));
+    }
+    if receivers.len() > RECEIVERS_MAX {
+        return Err((StatusCode::BAD_REQUEST, format!("a cluster has at most {RECEIVERS_MAX} receivers")));
+    }
+    catalog.barrier().await.map_err(unavailable)?;
+    if !catalog.has_third_level() {
+        return Err((StatusCode::CONFLICT, "run `reqpath cluster finish-upgrade` first".into()));
+    }
+    commit(catalog, Command::Oversight(OversightCommand::Notify { receivers, link })).await
 }
 
 fn not_founded(cause: NotFounded) -> Refusal {

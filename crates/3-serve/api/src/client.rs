@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::body::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use reqpath_agent::Urls;
 use reqpath_platform::hedge::{Budget, Health, Hedge};
 use reqpath_records::status::Status;
@@ -21,7 +22,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::problem::Problem;
 use crate::v1::{
-    BINARY_PAGE, Found, InstanceHealth, Overview, OverviewQuery, ProcessUse, Selection, StatusQuery, TraceView,
+    BINARY_PAGE, Found, Incidents, IncidentsQuery, InstanceHealth, Overview, OverviewQuery, ProcessUse, Selection,
+    ServicePage, ServiceQuery, StatusQuery, TraceView,
 };
 use crate::{Length, Moment};
 
@@ -114,6 +116,14 @@ impl Client {
 
     pub async fn overview(&self, query: &OverviewQuery) -> Result<Overview, ClientError> {
         self.json("overview", query).await
+    }
+
+    pub async fn service(&self, name: &str, query: &ServiceQuery) -> Result<ServicePage, ClientError> {
+        self.json(&format!("services/{}", utf8_percent_encode(name, NON_ALPHANUMERIC)), query).await
+    }
+
+    pub async fn incidents(&self, query: &IncidentsQuery) -> Result<Incidents, ClientError> {
+        self.json("incidents", query).await
     }
 
     pub async fn search(&self, selection: &Selection) -> Result<Found, ClientError> {

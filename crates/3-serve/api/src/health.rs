@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use reqpath_assemble::ClockReport;
+use reqpath_catalog::Catalog;
 use reqpath_link::InstanceReport;
 use reqpath_records::status::Status;
 use reqpath_records::{Name, ServedByService};
@@ -40,6 +41,11 @@ pub trait Health: Send + Sync + 'static {
     /// The requests of this node's hosts, counted before any linking.
     fn served(&self) -> ServedByService {
         ServedByService::default()
+    }
+
+    /// This node's copy, which has the services' counters and the incidents.
+    fn catalog(&self) -> Option<&Catalog> {
+        None
     }
 
     /// This node's own counters and queue lengths, for `/metrics`.

@@ -8,8 +8,10 @@ mod isolation;
 mod jaeger;
 mod last_counts;
 mod metrics;
+mod oversight;
 mod problem;
 mod reads;
+mod service_metrics;
 mod sources;
 pub mod text;
 mod time;
@@ -25,6 +27,7 @@ use tower_http::compression::CompressionLayer;
 pub use client::{Client, ClientError, Export};
 pub use hash_keys::HashKeys;
 pub use health::{Health, Measure, MeasureKind};
+pub use oversight::oversee;
 pub use problem::Problem;
 pub use time::{Length, Moment, Period, wall_ns};
 
@@ -51,6 +54,7 @@ fn routes(sources: Sources) -> Router {
         .merge(v1::routes())
         .merge(jaeger::routes())
         .merge(metrics::routes())
+        .merge(service_metrics::routes())
         .route_layer(axum::middleware::from_fn_with_state(isolation::Room::default(), isolation::isolate))
         .route_layer(axum::middleware::from_fn_with_state(sources.clone(), metrics::time_request))
         .merge(assets::routes())

@@ -1,17 +1,24 @@
 //! The routes' only way to stored traces. An answer that may be short comes as a [`Part`], so a route cannot use it
 //! without either refusing a short one or keeping the reason for its `Coverage`.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
 
+use reqpath_catalog::Catalog;
 use reqpath_records::{Name, SpanId, Trace, TraceId};
+use reqpath_store::figures::{Beyond, Listener, Sheet, Site};
 use reqpath_store::{
-    ExportPage, ExportQuery, KeyQuery, LinkedTraces, Operation, Partial, QueryError, Rollup, RollupQuery, Search,
-    SearchAnswer, Traces,
+    ExportPage, ExportQuery, Filter, KeyQuery, LinkedTraces, Operation, Partial, QueryError, Rollup, RollupQuery,
+    Search, SearchAnswer, Traces,
 };
+use rustc_hash::FxHashSet;
+
+const SAMPLE_SPANS_MAX: u32 = 20_000;
 
 type Read<T> = Result<T, QueryError>;
 
-pub(crate) struct Reads(Arc<dyn Traces>);
+pub(crate) struct Reads(Arc<dyn Traces>, Option<Catalog>);
 
 pub(crate) struct Part<T> {
     found: T,
@@ -52,8 +59,29 @@ impl Unread {
 }
 
 impl Reads {
-    pub fn new(traces: Arc<dyn Traces>) -> Self {
-        Reads(traces)
+    pub fn new(traces: Arc<dyn Traces>, catalog: Option<Catalog>) -> Self {
+        Reads(traces, catalog)
+    }
+
+    /// The Kubernetes Service that has this virtual address.
+    pub fn name_of(&self, address: IpAddr) -> Option<String> {
+        self.1.as_ref()?.read(|state| state.oversight.address_names.get(&address).cloned())
+    }
+
+    /// A Service stands in as the listener at its address, where no agent has shown a better one.
+    fn with_services(&self, mut rollup: Rollup) -> Rollup {
+        let Sheet { sites, listeners, .. } = &mut rollup.sheet;
+        let joined = sites.iter().filter(|(site, _)| matches!(site.beyond, Beyond::Service(_)));
+        let joined = FxHashSet::from_iter(joined.map(|(site, _)| (site.service, site.method)));
+        let is_unknown = |site: &Site| {
+            matches!(site.beyond, Beyond::UnobservedAt(_)) || !joined.contains(&(site.service, site.method))
+        };
+        let addresses =
+            BTreeSet::from_iter(sites.iter().filter(|it| is_unknown(&it.0)).filter_map(|it| it.0.address()));
+        listeners.extend(addresses.into_iter().filter_map(|address| {
+            Some((Listener { address, service: Name::new(&self.name_of(address.ip())?), seen_by: "".into() }, 0))
+        }));
+        rollup
     }
 
     pub async fn search(&self, search: &Search) -> Read<Part<SearchAnswer>> {
@@ -65,7 +93,21 @@ impl Reads {
     }
 
     pub async fn rollup(&self, query: &RollupQuery) -> Read<Part<Rollup>> {
-        self.0.rollup(query).await.map(|mut found| Part { partial: found.partial.take(), found })
+        self.0
+            .rollup(query)
+            .await
+            .map(|found| self.with_services(found))
+            .map(|mut found| Part { partial: found.partial.take(), found })
+    }
+
+    /// The newest traces that match, as far as they fit in a few megabytes.
+    pub async fn sample(&self, filter: Filter, limit: usize, unread: &Unread) -> Read<Vec<Trace>> {
+        let (found, mut spans) = (self.search(&Search { filter, limit, after: None }).await?.noting(unread), 0);
+        let fitting = found.traces.into_iter().take_while(|trace| {
+            spans += trace.spans;
+            spans <= SAMPLE_SPANS_MAX
+        });
+        self.traces(&Vec::from_iter(fitting.map(|trace| trace.id))).await
     }
 
     pub async fn linked(&self, trace: &Trace) -> Read<Part<LinkedTraces>> {
@@ -88,6 +130,10 @@ impl Reads {
 
     pub async fn holder(&self, span: SpanId, instance: Name, near_ns: i64) -> Read<Option<Trace>> {
         self.0.holder(span, instance, near_ns).await
+    }
+
+    pub async fn committed_since(&self, sequence: Option<u64>) -> Read<(Rollup, u64)> {
+        self.0.committed_since(sequence).await.map(|(rollup, next)| (self.with_services(rollup), next))
     }
 
     pub async fn export(&self, query: &ExportQuery) -> Read<ExportPage> {

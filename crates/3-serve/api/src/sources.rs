@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
+use reqpath_catalog::Catalog;
 use reqpath_records::status::{AgentState, AgentStatus, Status};
 use reqpath_records::{CaptureGap, FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason, Stuck};
 use reqpath_store::{Filter, Rollup, Traces};
@@ -55,13 +56,21 @@ pub(crate) struct Sources {
 impl Sources {
     pub fn new(traces: Arc<dyn Traces>, health: Option<Arc<dyn Health>>) -> Self {
         let (request_times, last_counts, fronts, pulse, renewing) = Default::default();
-        Sources { traces: Reads::new(traces), health, request_times, last_counts, fronts, pulse, renewing }
+        let catalog = health.as_ref().and_then(|health| health.catalog().cloned());
+        Sources { traces: Reads::new(traces, catalog), health, request_times, last_counts, fronts, pulse, renewing }
     }
 
     pub fn health(&self) -> Result<&dyn Health, Problem> {
         self.health
             .as_deref()
             .ok_or_else(|| Problem::not_found("these traces come from a file, so there is no cluster"))
+    }
+
+    /// With all that was committed before the call. There is none for a file.
+    pub async fn fresh_catalog(&self) -> Result<Option<&Catalog>, Problem> {
+        let Some(catalog) = self.health.as_ref().and_then(|health| health.catalog()) else { return Ok(None) };
+        catalog.readiness().map_err(Problem::unavailable)?;
+        in_time(async { catalog.barrier().await.map_err(|cause| cause.to_string()) }).await.map(|()| Some(catalog))
     }
 
     pub async fn pulse(&self) -> Result<Pulse, Problem> {

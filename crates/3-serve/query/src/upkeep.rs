@@ -9,7 +9,7 @@ use reqpath_blobs::{BlobError, BlobId, Registry};
 use reqpath_catalog::{Command, ProposeError};
 use reqpath_platform::Class;
 use reqpath_records::{Name, SECOND_NS};
-use reqpath_store::{Action, Corrupt, Job, Limits, Merger, Pieces, ReadError, SegmentCommand, plan};
+use reqpath_store::{Action, Corrupt, Job, Limits, Merger, Pieces, ReadError, SegmentCommand, SlowTraces, plan};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::budget::limits;
@@ -146,9 +146,14 @@ impl Node {
     async fn rewrite(&self, job: &Job) -> Result<SegmentCommand, JobError> {
         let (blobs, is_thinning) = (self.blobs.with_class(Class::Bulk), job.action == Action::Thin);
         let source = BlobSource(blobs.clone(), self.platform.disk.clone());
-        let mut merger = Merger::new(&job.inputs, is_thinning);
+        let concerns =
+            |slow: &&SlowTraces| job.inputs.iter().any(|it| it.summary.coverage.start_ns.overlaps(slow.start_ns));
+        let slow: Vec<_> = self
+            .catalog
+            .read(|state| state.oversight.incidents.iter().map(|it| &it.slow).filter(concerns).cloned().collect());
+        let mut merger = Merger::new(&job.inputs, is_thinning).sparing(slow.clone());
         for &input in &job.inputs {
-            let bytes = Pieces::read(&source, &input, is_thinning).await?;
+            let bytes = Pieces::read(&source, &input, is_thinning.then_some(&slow)).await?;
             merger = self.platform.compute_bulk(move || merger.add(&input, &bytes).map(|()| merger)).await?;
         }
         let (merged, expired) = self.platform.compute_bulk(move || merger.finish()).await;
@@ -160,7 +165,7 @@ impl Node {
 
     async fn split(&self, job: &Job, until_ns: i64) -> Result<SegmentCommand, JobError> {
         let (blobs, whole) = (self.blobs.with_class(Class::Bulk), job.inputs[0]);
-        let bytes = Pieces::read(&BlobSource(blobs.clone(), self.platform.disk.clone()), &whole, false).await?;
+        let bytes = Pieces::read(&BlobSource(blobs.clone(), self.platform.disk.clone()), &whole, None).await?;
         let ([earlier, later], cut) =
             self.platform.compute_bulk(move || Merger::split(&whole, &bytes, until_ns)).await?;
         let output = (blobs.put_to_free_room(vec![earlier.bytes]).await?, earlier.summary);

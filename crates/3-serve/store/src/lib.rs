@@ -28,6 +28,7 @@ pub use query::{
 };
 pub use reqpath_segments::{
     Bounds, Coverage, Cut, Effects, EncodedSegment, ExportCursor, RetentionClock, Run, Segment, SegmentCommand,
-    SegmentSummary, SegmentTable, SegmentTotals,
+    SegmentSummary, SegmentTable, SegmentTotals, SlowTraces,
 };
+pub use rollup::{Spread, Spreads};
 pub use scan::{Codec, for_each_trace};

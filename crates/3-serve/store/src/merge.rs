@@ -14,7 +14,7 @@ use crate::format::keys::for_each_key;
 use crate::format::rows::Row;
 use crate::format::{Corrupt, read_page};
 use crate::rollup::Scope;
-use crate::{Bounds, Cut, EncodedSegment, Operation, Pieces, Segment, TraceSummary};
+use crate::{Bounds, Cut, EncodedSegment, Operation, Pieces, Segment, SlowTraces, TraceSummary};
 
 /// Parts with fewer spans are encoded again.
 const SMALL_PART_SPANS: u64 = 32_000;
@@ -24,10 +24,18 @@ pub fn outlasts(trace: &TraceSummary) -> bool {
     trace.failure.is_some() || (trace.caused && trace.entry.kind == Kind::Server)
 }
 
+/// So have the slow traces of incidents.
+pub(crate) fn is_spared(trace: &TraceSummary, slow: &[SlowTraces]) -> bool {
+    let entry = [trace.entry.service, trace.entry.method];
+    let is_slow = |slow: &SlowTraces| slow.hold(entry, trace.start_ns, trace.duration_ns);
+    outlasts(trace) || (trace.entry.kind == Kind::Server && slow.iter().any(is_slow))
+}
+
 /// Takes neighbours one at a time, oldest first, so that only one need be in memory.
 pub struct Merger {
     draft: Draft,
     thin: bool,
+    slow: Vec<SlowTraces>,
     /// Traces on their way into the next part, with their rows and the sum of their spans.
     traces: Vec<Trace>,
     rows: Vec<Row>,
@@ -43,7 +51,11 @@ impl Merger {
     pub fn new(inputs: &[Segment], thin: bool) -> Self {
         let bytes = if thin { 0 } else { inputs.iter().map(|input| input.summary.bytes as usize).sum() };
         let (traces, rows, spans, row_count, hosts) = Default::default();
-        Merger { draft: Draft::with_capacity(bytes), thin, traces, rows, spans, row_count, hosts }
+        Merger { draft: Draft::with_capacity(bytes), thin, slow: Vec::new(), traces, rows, spans, row_count, hosts }
+    }
+
+    pub fn sparing(self, slow: Vec<SlowTraces>) -> Self {
+        Merger { slow, ..self }
     }
 
     pub fn add(&mut self, segment: &Segment, bytes: &Pieces) -> Result<(), Corrupt> {
@@ -59,7 +71,7 @@ impl Merger {
         }
         self.add_descriptions(&head, bytes)?;
         self.draft.coverage = self.draft.coverage.union(segment.summary.coverage);
-        rows.retain(|row| !self.thin || outlasts(&row.summary));
+        rows.retain(|row| !self.thin || is_spared(&row.summary, &self.slow));
         rows.chunk_by(|row, next| row.part == next.part).try_for_each(|rows| self.add_part(&head, bytes, rows))
     }
 

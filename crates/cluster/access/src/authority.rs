@@ -23,6 +23,9 @@ pub struct Authority {
     pub origin: Option<u32>,
     /// It outlasts every generation, so that stored ids are still found. Earlier releases drew none.
     hash_key: Option<HashKey>,
+    /// Further names of every node, such as that of a load balancer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub aliases: Vec<String>,
     current: Generation,
     /// Trusted already, but not yet shown by nodes.
     next: Option<Generation>,
@@ -82,7 +85,16 @@ impl Authority {
     pub fn new() -> Result<Self> {
         let (origin, current) = (Some(rand::random()), Generation::new()?);
         let hash_key = Some(HashKey::derive(&rand::random::<[u8; 32]>()));
-        Ok(Self { nodes: Vec::new(), founders: 0, origin, hash_key, current, next: None, previous: None })
+        Ok(Self {
+            nodes: Vec::new(),
+            founders: 0,
+            origin,
+            hash_key,
+            aliases: Vec::new(),
+            current,
+            next: None,
+            previous: None,
+        })
     }
 
     pub fn load(path: &Path) -> Result<Self> {
@@ -130,7 +142,7 @@ impl Authority {
     /// `host` is a DNS name or an IP address. The certificate never expires, so that no date or wrong clock can stop
     /// a cluster; [`rotate`](Self::rotate) withdraws it.
     pub fn issue_node(&self, host: &str) -> Result<NodeCredentials> {
-        let mut params = timeless_params(vec![host.to_owned()])?;
+        let mut params = timeless_params([&[host.to_owned()], &self.aliases[..]].concat())?;
         params.distinguished_name.push(DnType::CommonName, "reqpath node");
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

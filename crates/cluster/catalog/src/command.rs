@@ -51,6 +51,8 @@ pub enum Command {
     Settings(SettingsCommand),
     /// Lets the nodes of a restored cluster begin to work.
     FinishRestore,
+    /// From level 3.
+    Oversight(crate::OversightCommand),
     /// Only ever read from a log that the first release wrote.
     Released(migration::Command),
 }

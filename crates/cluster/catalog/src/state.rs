@@ -28,6 +28,7 @@ pub struct State {
     pub blobs: BlobTable,
     pub segments: SegmentTable,
     pub settings: Settings,
+    pub oversight: crate::Oversight,
     pub restoring: Option<Restoring>,
     /// Of the cluster whose backup this one was restored from.
     pub(crate) inherited_id: Option<u64>,
@@ -136,6 +137,7 @@ impl State {
             }
             Command::RetireHost(_) => return Err(Rejection::UnknownHost),
             Command::WriteOff => return self.write_off().map(Reply::WrittenOff),
+            Command::Oversight(command) => self.oversight.apply(command)?,
             Command::Released(_) => {}
         }
         Ok(Reply::Done)

@@ -11,6 +11,7 @@ mod listed;
 pub mod packing;
 mod retention_clock;
 mod runs;
+mod slow_traces;
 mod summary;
 mod table;
 
@@ -19,5 +20,6 @@ pub use corrupt::Corrupt;
 pub use cursor::ExportCursor;
 pub use retention_clock::RetentionClock;
 pub use runs::{RUN_SEQUENCES, Run};
+pub use slow_traces::SlowTraces;
 pub use summary::{Bounds, Coverage, SegmentSummary};
 pub use table::{Cut, Effects, SEGMENT_BYTES, Segment, SegmentCommand, SegmentTable, SegmentTotals};

@@ -34,7 +34,7 @@ pub(super) fn routes() -> Router<Arc<Sources>> {
         .route("/api/dependencies", get(dependencies))
 }
 
-fn reply(answer: Result<impl Serialize, Problem>) -> Response {
+pub(super) fn reply(answer: Result<impl Serialize, Problem>) -> Response {
     match answer {
         Ok(data) => Json(BTreeMap::from([("data", data)])).into_response(),
         Err(Problem { status, error }) => {

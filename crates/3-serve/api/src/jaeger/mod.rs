@@ -1,6 +1,7 @@
 //! Jaeger's query API in both its generations, since Grafana needs the old one and Jaeger UI a mix of the two.
 
 mod legacy;
+mod monitor;
 mod parameters;
 mod v3;
 
@@ -21,7 +22,7 @@ use parameters::Parameters;
 const SEARCH_SPANS_MAX: u64 = 200_000;
 
 pub(crate) fn routes() -> Router<Arc<Sources>> {
-    legacy::routes().merge(v3::routes())
+    legacy::routes().merge(v3::routes()).merge(monitor::routes())
 }
 
 /// Jaeger's clients drop an id's leading zeros.

@@ -171,7 +171,7 @@ pub struct ProcessUse {
 }
 
 impl ProcessUse {
-    pub(crate) fn now() -> Self {
+    pub fn now() -> Self {
         const PEAK_UNIT_BYTES: u64 = if cfg!(target_os = "macos") { 1 } else { 1024 };
         let usage = getrusage(UsageWho::RUSAGE_SELF).expect("a process may ask about itself");
         ProcessUse {

@@ -26,6 +26,8 @@ pub(super) struct Scope {
     pub entry_service: Option<String>,
     pub entry_method: Option<String>,
     pub fronts: Vec<String>,
+    /// The earlier steps end here, and not where the period begins.
+    pub usual_until_ms: Option<i64>,
     /// Of all roll-ups that were read for them.
     pub unread: Unread,
 }
@@ -46,7 +48,7 @@ impl Scope {
     }
 
     pub async fn rollup(&self, sources: &Sources, query: RollupQuery) -> Result<Rollup, Problem> {
-        let Scope { entry_service, entry_method, fronts, unread } = self.clone();
+        let Scope { entry_service, entry_method, fronts, unread, .. } = self.clone();
         Ok(sources.traces.rollup(&RollupQuery { entry_service, entry_method, fronts, ..query }).await?.noting(&unread))
     }
 
@@ -56,12 +58,13 @@ impl Scope {
 }
 
 /// The distant samples and then the recent steps, of which one begins with the period. With the number of samples.
-fn queries(period: Period, stored: Period) -> (Vec<RollupQuery>, usize) {
+fn queries(period: Period, usual_until_ms: Option<i64>, stored: Period) -> (Vec<RollupQuery>, usize) {
     let period = period.widened(OPERATION_GRAIN_NS);
+    let usual_until_ms = usual_until_ms.map_or(period.since_ms, |it| it / GRAIN_MS * GRAIN_MS).min(period.since_ms);
     let earlier_ms =
-        (EARLIER_LENGTHS * period.length_ms()).max(EARLIER_MS_MIN).min(period.since_ms - stored.since_ms).max(0);
+        (EARLIER_LENGTHS * period.length_ms()).max(EARLIER_MS_MIN).min(usual_until_ms - stored.since_ms).max(0);
     let step_ms = ((period.length_ms() + earlier_ms - 1) / (STEPS_MAX * GRAIN_MS) + 1) * GRAIN_MS;
-    let since_ms = (period.since_ms - (earlier_ms + step_ms - 1) / step_ms * step_ms).max(0);
+    let mut since_ms = (usual_until_ms - (earlier_ms + step_ms - 1) / step_ms * step_ms).max(0);
     let distant = DISTANCES_MS.into_iter().map(|distance_ms| (since_ms - distance_ms).max(stored.since_ms));
     let mut distant: Vec<_> = distant.filter(|&from_ms| from_ms < since_ms).collect();
     distant.dedup();
@@ -74,6 +77,10 @@ fn queries(period: Period, stored: Period) -> (Vec<RollupQuery>, usize) {
     let rest_ms = if period.until_ms < stored.until_ms { period.length_ms() % step_ms } else { 0 };
     let until_ms = period.until_ms - rest_ms;
     let step_ns = step_ms.saturating_mul(MILLISECOND_NS);
+    if usual_until_ms < period.since_ms {
+        let usual = Period { since_ms: std::mem::replace(&mut since_ms, period.since_ms), until_ms: usual_until_ms };
+        queries.extend((usual.length_ms() > 0).then(|| RollupQuery { step_ns, ..whole(usual, true) }));
+    }
     queries.push(RollupQuery { step_ns, ..whole(Period { since_ms, until_ms }, true) });
     queries.extend((rest_ms > 0).then(|| whole(Period { since_ms: until_ms, ..period }, true)));
     (queries, samples)
@@ -110,7 +117,7 @@ impl Inquest {
         pulse: &Pulse,
     ) -> Result<Self, Problem> {
         let stored = pulse.observed(stored.unwrap_or(period));
-        let (queries, samples) = queries(period, stored);
+        let (queries, samples) = queries(period, scope.usual_until_ms, stored);
         scope.fronts = sources.fronts.lock().clone();
         let stuck = OptionFuture::from(pulse.is_present(period).then(|| sources.stuck()));
         let mut everything = Scope { entry_service: None, entry_method: None, ..scope.clone() };

@@ -5,6 +5,7 @@ use axum::Json;
 use axum::extract::State;
 use reqpath_blame::{Party, topic};
 use reqpath_records::{Exchange, Name};
+use reqpath_store::figures::Beyond;
 use reqpath_store::{Entry, OPERATION_GRAIN_NS, Rollup};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -154,12 +155,23 @@ fn services(rollup: &Rollup, inquest: &Inquest, seconds: f64) -> Vec<MapService>
     let served = BTreeMap::from_iter(rollup.services.iter().map(|it| (Party::Service(it.service), it.load)));
     let (called, callers) =
         (rollup.calls.by(|call| inquest.fleet.party(call)), rollup.calls.by(|call| Party::Service(call.service)));
+    // A Kubernetes Service may stand for peers with no agent.
+    let observed =
+        rollup.calls.by(|call| (!matches!(call.beyond, Beyond::UnobservedAt(_))).then(|| inquest.fleet.party(call)));
     let parties =
         BTreeSet::from_iter(served.keys().chain(called.keys()).chain(callers.keys()).chain(first_failures.keys()));
     let service = |party: &Party| {
         let [served, called] = [&served, &called].map(|loads| loads.get(party).copied().unwrap_or_default());
         let answered = called.count.saturating_sub(called.failed) as f64;
         let seen = match party {
+            Party::Service(_)
+                if served.count == 0
+                    && !observed.contains_key(&Some(*party))
+                    && !callers.contains_key(party)
+                    && called.count > 0 =>
+            {
+                Seen::NoAgent
+            }
             Party::Service(_) if served.count as f64 >= REPORTED_SHARE_MIN * answered - UNREPORTED_CALLS_MAX => {
                 Seen::Reported
             }

@@ -9,6 +9,7 @@ mod example;
 mod export;
 mod finding;
 mod health;
+mod incidents;
 mod inquest;
 mod labels;
 mod map;
@@ -19,6 +20,7 @@ mod recurrence;
 mod related;
 mod search;
 mod selection;
+mod service;
 mod tally;
 mod trace;
 mod tree;
@@ -40,11 +42,14 @@ pub(crate) use export::BINARY_PAGE;
 pub use finding::{Finding, Mood};
 pub(crate) use health::StatusQuery;
 pub use health::{Clock, InstanceHealth, ProcessUse};
+pub use incidents::{IncidentView, Incidents, IncidentsQuery};
 pub use labels::Label;
 pub use map::ServiceMap;
+pub(crate) use overview::overview_of;
 pub use overview::{Overview, OverviewQuery};
 pub use search::{Found, TraceSummary};
 pub use selection::{Order, Selection};
+pub use service::{ServicePage, ServiceQuery, ServiceRow, ServiceRows};
 pub use tally::Place;
 pub use tree::{Link, QueueView, SpanView, TraceView};
 
@@ -62,8 +67,10 @@ struct Description;
 pub(crate) fn routes() -> Router<Arc<Sources>> {
     let (router, mut description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(overview::overview))
+        .routes(routes!(incidents::incidents))
         .routes(routes!(map::map))
         .routes(routes!(names::services))
+        .routes(routes!(service::service))
         .routes(routes!(names::methods))
         .routes(routes!(search::search))
         .routes(routes!(trace::trace))

@@ -101,32 +101,40 @@ pub struct Baseline {
 #[utoipa::path(get, path = "/api/v1/overview", params(OverviewQuery),
     responses((status = OK, body = Overview), (status = "default", body = Problem)))]
 pub(super) async fn overview(State(sources): Shared, Query(query): Query<OverviewQuery>) -> Answer<Overview> {
+    overview_of(&sources, query, None).await.map(Json)
+}
+
+/// With `usual_until_ms`, the period is held against the time before that, and not the time just before itself.
+pub(crate) async fn overview_of(
+    sources: &Sources,
+    query: OverviewQuery,
+    usual_until_ms: Option<i64>,
+) -> Result<Overview, Problem> {
     let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
     let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
     let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(REQUEST_GRAIN_NS);
-    let baseline_period = stored.and_then(|stored| baseline_of(period, stored));
-    let charted = Period { since_ms: baseline_period.unwrap_or(period).since_ms, ..period };
+    let baseline_period = stored.and_then(|stored| baseline_of(period, usual_until_ms, stored));
+    let charted =
+        Period { since_ms: baseline_period.filter(|_| usual_until_ms.is_none()).unwrap_or(period).since_ms, ..period };
     let OverviewQuery { entry_service, entry_method, .. } = query.clone();
-    let mut scope = Scope { entry_service, entry_method, ..Scope::default() };
+    let mut scope = Scope { entry_service, entry_method, usual_until_ms, ..Scope::default() };
     // Requests that hang are in no trace, so the time since the newest one is judged too.
     let watched = stored.and_then(|stored| pulse.observed(stored).overlap(asked)).unwrap_or(asked);
-    let inquest = Inquest::hold(&sources, &mut scope, watched, stored, &pulse).await?;
+    let inquest = Inquest::hold(sources, &mut scope, watched, stored, &pulse).await?;
     let tally = async |period| {
-        let requests = scope.rollup(&sources, whole(period, false)).await?;
+        let requests = scope.rollup(sources, whole(period, false)).await?;
         Ok::<_, Problem>(Tally { seconds: seconds_covered(&requests, stored), requests })
     };
     let (now, before, chart) = tokio::try_join!(
         tally(period),
         async { OptionFuture::from(baseline_period.map(&tally)).await.transpose() },
-        scope.rollup(
-            &sources,
-            RollupQuery { step_ns: step_ns(charted), without_entries: true, ..whole(charted, false) }
-        ),
+        scope
+            .rollup(sources, RollupQuery { step_ns: step_ns(charted), without_entries: true, ..whole(charted, false) }),
     )?;
     let before = before.filter(|before| before.requests.steps[0].requests.count > 0);
     let case = inquest.case();
     let mut verdict = case.decide(&now.requests.failures, now.requests.steps[0].requests.count as f64);
-    verdict.unusual = verdict.unusual.or(recurring(&sources, &scope, &inquest, &verdict.stalls).await?);
+    verdict.unusual = verdict.unusual.or(recurring(sources, &scope, &inquest, &verdict.stalls).await?);
     if scope.unread.cause().is_some() {
         let named = verdict.headline.iter_mut().map(|harm| &mut harm.culprit);
         let listed = verdict.blames.iter_mut().flatten().map(|part| &mut part.culprit);
@@ -156,11 +164,10 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     };
     let mut finding = grounds.finding();
     if let Some(harm) = verdict.headline.as_ref().filter(|harm| harm.symptom == Symptom::Slowness) {
-        finding.example = slow_example(&sources, &scope, period, &inquest, &verdict, harm.culprit.party).await?;
+        finding.example = slow_example(sources, &scope, period, &inquest, &verdict, harm.culprit.party).await?;
     }
     let is_dead_end = totals.requests.calls == 0 && scope.is_narrowed();
-    let reached_from =
-        if is_dead_end { query.reached_from(&sources, period, &scope.unread).await? } else { Vec::new() };
+    let reached_from = if is_dead_end { query.reached_from(sources, period, &scope.unread).await? } else { Vec::new() };
     let similar = match is_dead_end && reached_from.is_empty() {
         true => {
             sources.similar_places(query.entry_service.as_deref(), query.entry_method.as_deref(), &scope.unread).await?
@@ -178,7 +185,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
     let mut coverage = pulse.coverage(asked, Some(&now.requests), &scope.unread);
     coverage.partial_because.extend(removals);
     let step_ms = chart.step_ns / MILLISECOND_NS;
-    Ok(Json(Overview {
+    Ok(Overview {
         finding,
         period,
         totals,
@@ -199,7 +206,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
         similar,
         stored,
         coverage,
-    }))
+    })
 }
 
 fn last_request_ms(chart: &Rollup) -> Option<i64> {
@@ -219,9 +226,9 @@ fn step_ns(charted: Period) -> i64 {
     (charted.length_ms() / CHART_STEPS_MAX + 1).saturating_mul(MILLISECOND_NS)
 }
 
-fn baseline_of(period: Period, stored: Period) -> Option<Period> {
-    let before =
-        Period { since_ms: period.since_ms - BASELINE_LENGTHS * period.length_ms(), until_ms: period.since_ms };
+fn baseline_of(period: Period, usual_until_ms: Option<i64>, stored: Period) -> Option<Period> {
+    let until_ms = usual_until_ms.map_or(period.since_ms, |until_ms| until_ms.min(period.since_ms));
+    let before = Period { since_ms: until_ms - BASELINE_LENGTHS * period.length_ms(), until_ms };
     let beginning = Period { until_ms: period.since_ms + period.length_ms() / OWN_BASELINE_PARTS, ..period };
     let candidates = [beginning, before].into_iter().filter_map(|candidate| candidate.overlap(stored));
     let longer = candidates.max_by_key(|found| found.length_ms());

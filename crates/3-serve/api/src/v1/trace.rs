@@ -1,6 +1,7 @@
 //! Looking up one trace.
 
 use std::collections::VecDeque;
+use std::net::SocketAddr;
 
 use axum::Json;
 use axum::extract::State;
@@ -49,6 +50,9 @@ impl Sources {
                 sure: culprit.is_sure(),
                 explanation: wording::conduct(&culprit) + &wording::hedge(&culprit),
             });
+        }
+        for span in &mut view.spans {
+            span.peer_service = span.peer.parse().ok().and_then(|peer: SocketAddr| self.traces.name_of(peer.ip()));
         }
         view
     }

@@ -146,6 +146,9 @@ pub struct SpanView {
     pub clock_offset_ns: i64,
     pub local: String,
     pub peer: String,
+    /// The Kubernetes Service that has a call's `peer` address now.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer_service: Option<String>,
     pub status: u16,
     /// What went wrong, if anything: `error`, `rejected`, `throttled`, `refused`, `unreachable`, `dropped`, `gave_up`
     /// or `no_end`.
@@ -351,6 +354,7 @@ impl SpanView {
             clock_offset_ns: span.start_ns.saturating_sub(placed.start_ns),
             local: span.local.to_string(),
             peer: span.peer.to_string(),
+            peer_service: None,
             status: span.status,
             trouble: Trouble::of(span).map(|trouble| trouble.code().into()),
             error: span.error,

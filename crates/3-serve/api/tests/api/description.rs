@@ -29,6 +29,7 @@ async fn every_described_route_answers_as_described() {
     assert!(paths.len() >= 13);
     for (path, item) in paths {
         let address = path.replace("{span}", &runner_up.to_string()).replace("{id}", &last.id.to_string());
+        let address = address.replace("{service}", "web");
         assert!(server.json(&format!("{address}?colour=red"), 400).await["error"].is_string(), "{path}");
         let response = server.get(&address).await;
         assert_eq!(response.status(), 200, "{path}");

@@ -112,3 +112,34 @@ async fn v3_warns_of_an_incomplete_trace_and_refuses_what_it_would_ignore() {
         assert_eq!(found["data"].as_array().unwrap().len(), count);
     }
 }
+
+#[tokio::test]
+async fn the_monitor_tab_gets_rates_errors_and_latencies() {
+    let traces = traffic(900..990, |number, usual| Request { fails: number >= 9_600 && number % 5 == 0, ..usual });
+    let server = Server::with(&traces, Cluster::default()).await;
+    let usual = format!("endTs={}&lookback=60000&step=30000&ratePer=600000", START_NS / 1_000_000 + 990_000);
+    let ask = async |route: &str, query: &str| {
+        let family = server.json(&format!("/api/metrics/{route}?{usual}&{query}"), 200).await;
+        let [series] = family["metrics"].as_array().unwrap().as_slice() else { panic!("{family}") };
+        let points = series["metricPoints"].as_array().unwrap().iter();
+        let values = Vec::from_iter(points.map(|point| point["gaugeValue"]["doubleValue"].as_f64().unwrap()));
+        (family["name"].as_str().unwrap().to_owned(), series["labels"].clone(), values)
+    };
+    let cart = json!([{ "name": "service_name", "value": "cart" }]);
+    assert_eq!(ask("calls", "service=cart").await, ("service_call_rate".into(), cart.clone(), vec![10.0, 10.0]));
+    assert_eq!(
+        ask("errors", "service=cart&spanKind=server").await,
+        ("service_error_rate".into(), cart, vec![0.0, 0.2])
+    );
+    let (name, labels, ms) = ask("latencies", "service=web&spanKind=client&groupByOperation=true&quantile=0.95").await;
+    assert_eq!(
+        (&*name, &labels[1]),
+        ("service_operation_latencies", &json!({ "name": "operation", "value": "GET /a" }))
+    );
+    assert!(ms.len() == 2 && ms.iter().all(|ms| (10.5..13.5).contains(ms)), "{ms:?}");
+    for query in
+        ["quantile=0.5", "service=web", "service=web&quantile=0.5&lookback=-1", "service=a&quantile=1&filter=a:b"]
+    {
+        server.json(&format!("/api/metrics/latencies?{query}"), 400).await;
+    }
+}

@@ -154,7 +154,8 @@ async fn no_route_is_short_and_silent() {
         let batches = if seats == Seats::Reached { &[sealed, unsealed][..] } else { &[sealed] };
         let broken = Server::of(router_of(batches, readable_from, seats, None)).await;
         let address = path.replace("{span}", &runner_up.to_string()).replace("{id}", &last.id.to_string());
-        let address = address.replace("{service}", "web");
+        let needed = if path.starts_with("/api/metrics/") { "?service=web&quantile=0.5" } else { "" };
+        let address = address.replace("{service}", "web") + needed;
         let ((whole_status, is_part, whole), (status, is_declared, given)) =
             (answer(&sound, &address).await, answer(&broken, &address).await);
         assert!((whole_status == 200 || path.contains('*')) && !is_part, "{path}: {whole_status} {whole}");

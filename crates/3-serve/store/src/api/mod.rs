@@ -38,6 +38,10 @@ pub trait Traces: Send + Sync + 'static {
 
     async fn rollup(&self, query: &RollupQuery) -> Result<Rollup, QueryError>;
 
+    /// One step with the operations of the commits from this number on, or else of the last minute's, and the number to
+    /// go on from. Data out of reach is an error.
+    async fn committed_since(&self, sequence: Option<u64>) -> Result<(Rollup, u64), QueryError>;
+
     /// The next traces in the order of their commits. Data out of reach is an error, and the cursor stays good.
     async fn export(&self, query: &ExportQuery) -> Result<ExportPage, QueryError>;
 

@@ -50,6 +50,7 @@ pub struct Rollup {
     /// Server spans by service, over the whole range and sorted by name.
     pub services: Vec<ServiceLoad>,
     pub calls: Calls,
+    pub spreads: crate::Spreads,
     pub partial: Option<Partial>,
 }
 

@@ -1,6 +1,7 @@
 //! The logic of queries, for any [`Backend`]: picks segments, has tasks run on them, and joins the outcomes.
 
 mod cache;
+mod committed;
 mod digest;
 mod directory;
 mod export;
@@ -282,6 +283,10 @@ impl<B: Backend> Traces for Engine<B> {
         };
         let (outcome, ()) = self.insist(attempt).await?;
         Ok(window.answer(&outcome.cells, outcome.partial()))
+    }
+
+    async fn committed_since(&self, sequence: Option<u64>) -> Result<(Rollup, u64), QueryError> {
+        self.roll_up_commits(sequence).await
     }
 
     async fn export(&self, query: &ExportQuery) -> Result<ExportPage, QueryError> {

@@ -3,6 +3,7 @@
 mod calls;
 mod count;
 mod pages;
+mod spread;
 mod sums;
 mod tally;
 mod window;
@@ -17,6 +18,7 @@ use count::Scratch;
 use tally::Tally;
 
 pub use calls::Calls;
+pub use spread::{Spread, Spreads};
 pub(crate) use window::Window;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use crate::figures::{Accusation, Beyond, Figures, Listener, Sheet, Site, Trouble
 use reqpath_records::{Kind, Name, Reason};
 use rustc_hash::FxHashMap;
 
-use super::{Calls, Fact, Group, Origin, Tally};
+use super::{Calls, Fact, Group, Origin, Spread, Spreads, Tally};
 use crate::*;
 
 /// Each `Vec` has an item for each step.
@@ -105,13 +105,18 @@ impl Sums {
     pub fn answer(self, from_ns: i64, step_ns: i64, partial: Option<Partial>) -> Rollup {
         let step = |step: usize| Step { requests: self.requests[step].load(), ..self.counts[step].clone() };
         let (services, calls) = self.graph();
+        let entries = self.entries.iter().map(|(&entry, tally)| (entry, Spread(tally.clone()))).collect();
         let figures = |(all, mut figures): (Tally, Figures)| {
             all.latency.values_ns().for_each(|(value_ns, count)| figures.add_to_tail(value_ns, count));
-            Figures { spans: all.count as f64, durations: all.latency.durations(), ..figures }
+            (Figures { spans: all.count as f64, durations: all.latency.durations(), ..figures }, Spread(all))
         };
-        let mut sites: Vec<_> =
-            self.sites.into_iter().map(|(site, steps)| (site, steps.into_iter().map(figures).collect())).collect();
+        let mut sites = Vec::from_iter(self.sites);
         sites.sort_unstable_by_key(|&(site, _)| site);
+        let by_step = |(site, steps): (Site, Vec<_>)| {
+            let (figures, spreads) = steps.into_iter().map(figures).unzip();
+            ((site, figures), (site, spreads))
+        };
+        let (sites, spreads) = sites.into_iter().map(by_step).unzip();
         let accusation = |((site, reason), (all, steps)): (_, (Tally, _))| Accusation {
             site,
             reason,
@@ -139,6 +144,7 @@ impl Sums {
             },
             services,
             calls: Calls(calls),
+            spreads: Spreads { sites: spreads, entries },
             partial,
         }
     }

@@ -131,7 +131,7 @@ impl Histogram {
     }
 
     /// The value of this rank, counted from one.
-    fn value_ns(&self, rank: u64) -> i64 {
+    pub fn value_ns(&self, rank: u64) -> i64 {
         let mut below = 0;
         let reaches = |count: &u64| {
             below += count;

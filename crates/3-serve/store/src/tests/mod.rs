@@ -1,5 +1,6 @@
 //! Every answer is checked against plain scans of the traces that went in.
 
+mod counting;
 mod fixtures;
 mod format;
 mod keys;
@@ -70,7 +71,7 @@ impl Rig {
     fn prepare(&self, job: &Job) -> SegmentCommand {
         let (store, is_thinning) = (&*self.store.backend().store, job.action == Action::Thin);
         if let Action::Split { until_ns } = job.action {
-            let bytes = block_on(Pieces::read(store, &job.inputs[0], false)).unwrap();
+            let bytes = block_on(Pieces::read(store, &job.inputs[0], None)).unwrap();
             let (parts, cut) = Merger::split(&job.inputs[0], &bytes, until_ns).unwrap();
             let [output, (later, _)] = parts.map(|part| {
                 let (id, bytes) = (store.write().put(part.bytes), part.summary.bytes);
@@ -80,7 +81,7 @@ impl Rig {
         }
         let mut merger = Merger::new(&job.inputs, is_thinning);
         for input in &job.inputs {
-            merger.add(input, &block_on(Pieces::read(store, input, is_thinning)).unwrap()).unwrap();
+            merger.add(input, &block_on(Pieces::read(store, input, is_thinning.then_some(&[]))).unwrap()).unwrap();
         }
         let mut store = store.write();
         let (merged, expired) = merger.finish();

@@ -5,9 +5,11 @@ import { ApiError } from "./api.js";
 import { byId, h, isTyping } from "./dom.js";
 import { sayCatchingUp, sayLive, sayNothing, sayStale, sayStill } from "./freshness.js";
 import { healthView } from "./health/view.js";
+import { incidentsView } from "./incidents/view.js";
 import { mapView } from "./map/view.js";
 import { overviewView } from "./overview/view.js";
 import { searchView } from "./search/view.js";
+import { serviceView } from "./service/view.js";
 import { main, reasonToPause, show, showAgain, showInPlace } from "./stage.js";
 import { runnerUpView, traceView } from "./trace/view.js";
 import { card, empty } from "./widgets/blocks.js";
@@ -20,10 +22,12 @@ const SECTIONS = new Map([
   ["map", { title: "Map", view: mapView, defaultSince: "5m", refreshes: true, addsUp: true }],
   ["search", { title: "Search", view: searchView, defaultSince: "15m" }],
   ["health", { title: "Health", view: healthView, refreshes: true }],
+  ["service", { title: "Services", view: serviceView, defaultSince: "5m", refreshes: true, addsUp: true }],
+  ["incidents", { title: "Incidents", view: incidentsView, refreshes: true }],
   ["trace", { title: "Trace", view: traceView }],
   ["runner-up", { title: "Trace", view: runnerUpView }],
 ]);
-const IN_MENU = ["", "map", "search", "health"];
+const IN_MENU = ["", "map", "search", "health", "service", "incidents"];
 const REFRESH_MS = 3000;
 /** A view that is costly to answer is refreshed less often: after this many times as long as it took. */
 const REFRESH_PER_LOAD = 20;

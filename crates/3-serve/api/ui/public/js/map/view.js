@@ -23,8 +23,9 @@ export async function mapView({ query }) {
   const map = withQueues(fleet);
   const focus = query.service;
   const whole = focus && h("a", { class: "button", href: linkWith({ service: null }) }, "Whole fleet");
-  const traces =
-    focus && !isQueue(focus) && h("a", { class: "button", href: linkTo("search", { service: focus }) }, "Its traces");
+  const button = (/** @type {string} */ path, /** @type {string} */ text) =>
+    h("a", { class: "button", href: linkTo(path, { service: focus }) }, text);
+  const traces = focus && !isQueue(focus) && [button("service", "Its page"), button("search", "Its traces")];
   const finder = filterForm("Show", serviceField("Centre on service", "service", query));
   if (!map.services.some(({ name }) => !focus || name === focus)) {
     const title = focus ? `No calls to or from ${focus} were seen` : "No calls were seen in this period";

@@ -78,7 +78,7 @@ export const isUnsure = ({ first }) => (first.confidence ?? first.queue?.confide
 export const isDetached = ({ first, last }) => first.link === "caused" || last.link === "caused";
 
 /** Who was called: a service if it was observed, else an address. @param {Call} call */
-export const calleeOf = ({ server, first }) => server?.service ?? first.peer;
+export const calleeOf = ({ server, first }) => server?.service ?? first.peer_service ?? first.peer;
 
 /** @param {Span} span */
 export const endOf = (span) => span.offset_ns + (span.duration_ns ?? 0);

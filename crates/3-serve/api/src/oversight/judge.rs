@@ -1,0 +1,161 @@
+//! When a run of verdicts becomes an incident, and when that is over. It reads no clock.
+//!
+//! A verdict may be wrong once, or right about a hiccup that nobody should be woken for. A hiccup stays in view for as
+//! long as the period that is judged, so anything short of sure failures of users' requests must outlast that.
+
+use reqpath_catalog::{Charge, Ending};
+
+use crate::Period;
+
+/// A look takes in this much at least, and up to a roll-up's grain more. The long one is for services with few requests.
+pub(super) const REACHES_MS: [i64; 2] = [12_000, 120_000];
+const GRAIN_MS: i64 = 10_000;
+/// Sure failures must be seen twice, this far apart.
+const CONFIRMED_AFTER_MS: i64 = 1_500;
+const CLEAR_FOR_MS: i64 = 10_000;
+/// Without an all-clear, an incident ends when it has not been seen for this long: with many requests, and with few.
+const UNSEEN_FOR_MS: [i64; 2] = [60_000, 300_000];
+const MANY_REQUESTS: u64 = 100;
+
+/// The verdict on a period that ends now.
+pub(super) struct Look {
+    pub period: Period,
+    pub charge: Option<Charge>,
+    pub is_all_clear: bool,
+    pub requests: u64,
+    pub has_failed_requests: bool,
+}
+
+/// Follows the looks of one reach while there is no incident.
+pub(super) struct Suspicion {
+    reach_ms: i64,
+    /// The period of the first look in this run of accusations.
+    first: Option<Period>,
+    /// Who has been surely failing, and since when.
+    failing: Option<(String, i64)>,
+}
+
+/// Follows an incident.
+pub(super) struct Vigil {
+    seen_ms: i64,
+    /// Another service that has been surely accused in its place, and since when.
+    rival: Option<(String, i64)>,
+}
+
+pub(super) enum Turn {
+    /// A hedged charge has become sure.
+    Confirmed(Charge),
+    Ended(Ending),
+}
+
+fn since_ms(time_ms: i64) -> i64 {
+    time_ms.div_euclid(GRAIN_MS) * GRAIN_MS
+}
+
+/// For how long it has been the same service.
+fn lasted_ms(run: &mut Option<(String, i64)>, service: Option<&String>, now_ms: i64) -> Option<i64> {
+    *run = service.map(|service| run.take().filter(|it| it.0 == *service).unwrap_or((service.clone(), now_ms)));
+    run.as_ref().map(|(_, since_ms)| now_ms - since_ms)
+}
+
+impl Suspicion {
+    pub fn new(reach_ms: i64) -> Self {
+        Suspicion { reach_ms, first: None, failing: None }
+    }
+
+    /// It leaves out the last incident, which was seen until `after_ms`.
+    pub fn period(&self, now_ms: i64, after_ms: i64) -> Period {
+        Period { since_ms: since_ms((now_ms - self.reach_ms).max(after_ms.min(now_ms - 1))), until_ms: now_ms }
+    }
+
+    /// If this makes an incident, gives it with the time since which it has been seen.
+    pub fn weigh(&mut self, Look { period, charge, has_failed_requests, .. }: Look) -> Option<(Charge, i64)> {
+        let failing =
+            charge.as_ref().filter(|it| it.is_failing && it.is_sure && has_failed_requests).map(|it| &it.service);
+        let is_confirmed = lasted_ms(&mut self.failing, failing, period.until_ms) >= Some(CONFIRMED_AFTER_MS);
+        self.first = charge.as_ref().map(|_| self.first.unwrap_or(period));
+        let first = self.first?;
+        let has_lasted = period.until_ms - first.until_ms > self.reach_ms + GRAIN_MS;
+        (is_confirmed || has_lasted).then_some((charge?, first.since_ms))
+    }
+}
+
+impl Vigil {
+    pub fn new(now_ms: i64) -> Self {
+        Vigil { seen_ms: now_ms, rival: None }
+    }
+
+    /// It grows for as long as nothing is seen, so that few requests can tell too.
+    pub fn period(&self, now_ms: i64) -> Period {
+        Period { since_ms: since_ms(self.seen_ms.min(now_ms - REACHES_MS[0])), until_ms: now_ms }
+    }
+
+    pub fn weigh(&mut self, declared: &Charge, look: Look) -> Option<Turn> {
+        let now_ms = look.period.until_ms;
+        let rival = look.charge.as_ref().filter(|it| it.is_sure && it.service != declared.service);
+        let rival_ms = lasted_ms(&mut self.rival, rival.map(|it| &it.service), now_ms);
+        let Some(charge) = look.charge else {
+            let unseen_ms = UNSEEN_FOR_MS[usize::from(look.requests < MANY_REQUESTS)];
+            let is_over = now_ms - self.seen_ms >= if look.is_all_clear { CLEAR_FOR_MS } else { unseen_ms };
+            return is_over.then_some(Turn::Ended(Ending { until_ms: self.seen_ms, is_all_clear: look.is_all_clear }));
+        };
+        self.seen_ms = now_ms;
+        match rival_ms {
+            Some(ms) if ms > REACHES_MS[0] + GRAIN_MS => {
+                Some(Turn::Ended(Ending { until_ms: now_ms - ms, is_all_clear: false }))
+            }
+            None if charge.is_sure && !declared.is_sure => Some(Turn::Confirmed(charge)),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A letter for each look, 2 s apart: sure failures of `A` or `B`, hedged ones of `a`, a `J`ob's, `S`low, `.` all clear, or `?`.
+    fn looks(letters: &str) -> impl Iterator<Item = Look> {
+        (0..).zip(letters.chars()).map(|(step, letter)| Look {
+            period: Period { since_ms: 2_000 * step - 12_000, until_ms: 2_000 * step },
+            charge: letter.is_alphabetic().then(|| Charge {
+                service: letter.to_uppercase().collect(),
+                is_failing: letter != 'S',
+                is_sure: letter.is_uppercase(),
+                ..Charge::default()
+            }),
+            is_all_clear: letter == '.',
+            requests: 500,
+            has_failed_requests: letter != 'J',
+        })
+    }
+
+    fn declared_at(letters: &str) -> Option<usize> {
+        let mut suspicion = Suspicion::new(REACHES_MS[0]);
+        looks(letters).position(|look| suspicion.weigh(look).is_some())
+    }
+
+    fn ended_at(letters: &str) -> Option<(usize, bool)> {
+        let (mut vigil, declared) = (Vigil::new(0), looks("A").next()?.charge?);
+        looks(letters).enumerate().find_map(|(step, look)| match vigil.weigh(&declared, look)? {
+            Turn::Ended(end) => Some((step, end.is_all_clear)),
+            Turn::Confirmed(_) => None,
+        })
+    }
+
+    #[test]
+    fn sure_failures_are_declared_at_the_second_look_and_the_rest_only_if_they_outlast_a_hiccup() {
+        assert_eq!([".AA", "aAA", "A.A.A", "ABAB"].map(declared_at), [Some(2), Some(2), None, None]);
+        let hiccup = "S".repeat(12);
+        assert_eq!(declared_at(&[&*hiccup; 3].join(".")), None);
+        assert_eq!(["S", "a", "J"].map(|letter| declared_at(&letter.repeat(20))), [Some(12); 3]);
+    }
+
+    #[test]
+    fn an_incident_outlasts_pauses_and_doubts_and_ends_when_clear_or_replaced() {
+        assert_eq!(ended_at(&"A....a????????BBBB".repeat(5)), None);
+        assert_eq!(ended_at("AA......"), Some((6, true)));
+        assert_eq!(ended_at(&"?".repeat(40)), Some((30, false)));
+        assert_eq!(ended_at(&"B".repeat(20)), Some((12, false)));
+    }
+}

@@ -1,0 +1,191 @@
+//! The leader's task: tells each receiver of each incident's beginning and end.
+//!
+//! The catalog records a notice once it is accepted. If the leader dies between the two, the next sends it again, with
+//! the same key.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use reqpath_catalog::{Catalog, Command, Incident, OversightCommand, Receiver, Stage, State};
+use reqpath_records::MILLISECOND_NS;
+use reqwest::{Client, RequestBuilder, Url};
+use serde_json::{Value, json};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::v1::IncidentView;
+
+const LOOK_PAUSE: Duration = Duration::from_millis(250);
+const ANSWER_LIMIT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
+/// Alertmanager forgets its alerts when it restarts, and wants them repeated. That sends no second notification.
+const REPEAT_AFTER: Duration = Duration::from_secs(30);
+/// An alert that is not repeated ends by itself after this long, as when the cluster is gone.
+const ALERT_LIFE_MS: i64 = 3_600_000;
+/// A receiver that was down for longer is spared what has ended meanwhile.
+const STALE_AFTER_MS: i64 = 24 * 3_600_000;
+
+pub(super) async fn keep_telling(catalog: Catalog) -> Infallible {
+    let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
+    loop {
+        let receivers = catalog.read(|state| state.oversight.notify.receivers.clone());
+        let removed = running.extract_if(.., |number, _| !receivers.contains_key(number));
+        removed.for_each(|(_, task): (u32, tokio::task::AbortHandle)| task.abort());
+        while tasks.try_join_next().is_some() {}
+        running.retain(|_, task| !task.is_finished());
+        for (number, receiver) in receivers {
+            running.entry(number).or_insert_with(|| tasks.spawn(serve(catalog.clone(), number, receiver)));
+        }
+        sleep(LOOK_PAUSE).await;
+    }
+}
+
+/// Each receiver has its own, so that a dead one holds up no other.
+async fn serve(catalog: Catalog, number: u32, receiver: Receiver) -> Infallible {
+    let (mut told_at, mut retry_pause) = (Instant::now(), RETRY_PAUSE_MIN);
+    loop {
+        let repeats = matches!(receiver, Receiver::Alertmanager(_)) && told_at.elapsed() > REPEAT_AFTER;
+        if catalog.read(|state| due(state, number, repeats)).is_some() {
+            if let Err(cause) = tell(&catalog, number, &receiver, repeats).await {
+                tracing::warn!("a notice to {receiver} will be sent again: {cause}");
+                sleep(retry_pause).await;
+                retry_pause = RETRY_PAUSE_MAX.min(2 * retry_pause);
+                continue;
+            }
+            (told_at, retry_pause) = (Instant::now(), RETRY_PAUSE_MIN);
+        }
+        sleep(LOOK_PAUSE).await;
+    }
+}
+
+/// The oldest notice that this receiver lacks. An end never comes without its beginning.
+fn due(state: &State, receiver: u32, repeats: bool) -> Option<(Incident, Stage)> {
+    let (oversight, now_ms) = (&state.oversight, crate::wall_ns() / MILLISECOND_NS);
+    oversight.notify.receivers.get(&receiver)?;
+    oversight.incidents.iter().find_map(|incident| {
+        let stage = match (incident.told.get(&receiver), incident.end) {
+            (_, Some(end)) if now_ms - end.until_ms > STALE_AFTER_MS => return None,
+            (None, _) => Stage::Begun,
+            (Some(Stage::Begun), None) if repeats => Stage::Begun,
+            (Some(Stage::Begun), Some(_)) => Stage::Ended,
+            (Some(_), _) => return None,
+        };
+        Some((incident.clone(), stage))
+    })
+}
+
+async fn tell(catalog: &Catalog, number: u32, receiver: &Receiver, repeats: bool) -> Result<(), String> {
+    // A leader that has been replaced does not get past this with what it knew before.
+    catalog.barrier().await.map_err(|cause| cause.to_string())?;
+    let Some((incident, stage)) = catalog.read(|state| due(state, number, repeats)).filter(|_| catalog.leads()) else {
+        return Ok(());
+    };
+    let own_url = |state: &State| state.roster.nodes().get(&catalog.id()).map(|node| node.url.clone());
+    let link = catalog.read(|state| state.oversight.notify.link.clone().or_else(|| own_url(state)));
+    let notice = Notice {
+        incident: IncidentView::of(&incident),
+        stage,
+        link: link.unwrap_or_default(),
+        cluster: catalog.cluster_id(),
+    };
+    let send = async { notice.request(receiver)?.send().await?.error_for_status() };
+    // An address may hold a token.
+    let answer = send.await.map_err(|cause| format!("{:#}", anyhow::Error::from(cause.without_url())))?;
+    if !answer.status().is_success() {
+        return Err(format!("it answered {}, and no redirect is followed", answer.status()));
+    }
+    if incident.told.get(&number) < Some(&stage) {
+        let told = OversightCommand::Told { id: incident.id, receiver: number, stage };
+        catalog.propose(Command::Oversight(told)).await.map_err(|cause| cause.to_string())?;
+    }
+    Ok(())
+}
+
+struct Notice {
+    incident: IncidentView,
+    stage: Stage,
+    link: String,
+    cluster: u64,
+}
+
+fn time(unix_ms: i64) -> String {
+    Timestamp::from_millisecond(unix_ms).unwrap_or_default().to_string()
+}
+
+impl Notice {
+    fn request(&self, receiver: &Receiver) -> reqwest::Result<RequestBuilder> {
+        let http = Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ANSWER_LIMIT);
+        // A machine with no certificates of its own can still use plain HTTP.
+        let is_plain = Url::parse(receiver.url()).is_ok_and(|url| url.scheme() == "http");
+        let http = if is_plain { http.tls_certs_only([]) } else { http }.build()?;
+        Ok(match receiver {
+            Receiver::Alertmanager(url) => {
+                let url = url.trim_end_matches('/').trim_end_matches("/api/v2/alerts");
+                http.post(format!("{url}/api/v2/alerts")).json(&[self.alert()])
+            }
+            Receiver::Webhook(url) => {
+                let key = format!("{:x}-{}-{}", self.cluster, self.incident.id, self.status());
+                http.post(url).header("idempotency-key", key).json(&self.webhook())
+            }
+        })
+    }
+
+    fn status(&self) -> &'static str {
+        if self.stage == Stage::Begun { "firing" } else { "resolved" }
+    }
+
+    fn overview(&self) -> String {
+        let until = self.incident.until_ms.map_or(String::new(), |until_ms| format!("&until={}", time(until_ms)));
+        format!("{}/#/?since={}{until}", self.link.trim_end_matches('/'), time(self.incident.since_ms))
+    }
+
+    fn example(&self) -> Option<String> {
+        self.incident.example.map(|id| format!("{}/#/trace/{id}", self.link.trim_end_matches('/')))
+    }
+
+    /// Alertmanager knows an alert by its labels, so none of them may change during an incident.
+    fn alert(&self) -> Value {
+        let (incident, now_ms) = (&self.incident, crate::wall_ns() / MILLISECOND_NS);
+        let ends_ms = if self.stage == Stage::Ended { incident.until_ms } else { None };
+        let confined_to = incident.confined_to.iter().map(|(key, value)| format!("{key}={value}"));
+        json!({
+            "labels": {
+                "alertname": "ReqpathIncident",
+                "cluster_id": format!("{:x}", self.cluster),
+                "incident": incident.id.to_string(),
+                "service": incident.service,
+            },
+            "annotations": {
+                "summary": incident.headline,
+                "description": incident.detail,
+                "mood": incident.mood,
+                "confined_to": Vec::from_iter(confined_to).join(" "),
+                "link": self.overview(),
+                "example": self.example().unwrap_or_default(),
+            },
+            "startsAt": time(incident.since_ms),
+            "endsAt": time(ends_ms.unwrap_or(now_ms + ALERT_LIFE_MS).max(incident.since_ms)),
+            "generatorURL": self.overview(),
+        })
+    }
+
+    /// Chat services show `text`, and take `<` and `&` for markup.
+    fn webhook(&self) -> Value {
+        let opening = match (self.stage, self.incident.all_clear) {
+            (Stage::Begun, _) => "",
+            (Stage::Ended, true) => "Over: ",
+            (Stage::Ended, false) => "No longer seen: ",
+        };
+        let headline = self.incident.headline.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
+        json!({
+            "status": self.status(),
+            "text": format!("{opening}{headline}. {}", self.overview()),
+            "link": self.overview(),
+            "example_link": self.example(),
+            "incident": self.incident,
+        })
+    }
+}

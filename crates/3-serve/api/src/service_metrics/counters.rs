@@ -1,0 +1,116 @@
+//! The counters, and the bounds on their number.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use reqpath_blame::{Directory, Party};
+use reqpath_platform::tagged;
+use reqpath_records::Kind;
+use reqpath_store::{Spread, Spreads};
+use serde::{Deserialize, Serialize};
+
+use crate::problem::Problem;
+
+/// Past these, a service's further operations or callees are counted as one. Past half as many again, so are services.
+const OPERATIONS_MAX: usize = 6_000;
+const EDGES_MAX: usize = 4_000;
+const OTHER: &str = "(other)";
+/// As in Grafana's graph.
+const USER: &str = "user";
+const FORGOTTEN_AFTER_S: i64 = 6 * 3600;
+
+/// Buckets end at powers of two microseconds, where the roll-ups' do: from 2 ms to 16.8 s.
+pub(super) const FIRST_BOUND_LOG2_US: usize = 11;
+pub(super) const BOUNDS: usize = 14;
+
+/// The catalog keeps them, so a new field needs a default.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Counters {
+    /// By service and name, and whether they are calls.
+    pub operations: BTreeMap<Key, Series>,
+    /// By client and server, and whether either has no agent.
+    pub edges: BTreeMap<Key, Series>,
+}
+
+pub(super) type Key = (String, String, bool);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Series {
+    pub count: u64,
+    pub failed: u64,
+    pub sum_us: u64,
+    /// Of the spans that ended. The last is for those beyond every bound.
+    pub buckets: [u64; BOUNDS + 1],
+    seen_s: i64,
+}
+
+/// For a duration of at least 2ⁿ microseconds, and less than twice that.
+pub(super) fn bucket_of(doubling: usize) -> usize {
+    (doubling + 1).saturating_sub(FIRST_BOUND_LOG2_US).min(BOUNDS)
+}
+
+impl Counters {
+    pub fn decode(bytes: &[u8]) -> Result<Self, Problem> {
+        if bytes.is_empty() { Ok(Counters::default()) } else { tagged::decode(bytes).map_err(Problem::unavailable) }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        tagged::encode_compressed(self)
+    }
+
+    pub fn add(&mut self, spreads: &Spreads, directory: &Directory, now_s: i64) {
+        let operations = spreads.by(|site| Some((site.service, site.method, site.kind == Kind::Client)));
+        let operations = operations.into_iter().map(|((service, method, is_call), steps)| {
+            ((service.to_string(), method.to_string(), is_call), Spread::sum(&steps))
+        });
+        add_all(&mut self.operations, operations.collect(), |_| OPERATIONS_MAX, now_s);
+
+        let calls = spreads.by(|site| (site.kind == Kind::Client).then(|| (site.service, directory.party(site))));
+        let calls = calls.into_iter().map(|((client, server), steps)| {
+            let name = if let Party::CalleeOf(_) = server { OTHER.into() } else { server.to_string() };
+            ((client.to_string(), name, server.service().is_none()), Spread::sum(&steps))
+        });
+        let entries = spreads.entries.iter();
+        let entries = entries.map(|(entry, spread)| ((USER.into(), entry.service.to_string(), true), spread.clone()));
+        // A crawler's endless addresses must leave room for services.
+        let room =
+            |(client, _, is_virtual): &Key| if *is_virtual && client != USER { EDGES_MAX / 2 } else { EDGES_MAX };
+        add_all(&mut self.edges, calls.chain(entries).collect(), room, now_s);
+    }
+}
+
+fn add_all(all: &mut BTreeMap<Key, Series>, mut more: Vec<(Key, Spread)>, room: fn(&Key) -> usize, now_s: i64) {
+    all.retain(|_, series| now_s - series.seen_s < FORGOTTEN_AFTER_S);
+    more.sort_by_cached_key(|(_, spread)| Reverse(spread.load().count));
+    for (mut key, spread) in more {
+        let room = room(&key);
+        if all.len() >= room && !all.contains_key(&key) {
+            key.1 = OTHER.into();
+        }
+        if all.len() >= room + room / 2 && !all.contains_key(&key) {
+            key.0 = OTHER.into();
+        }
+        let (series, load) = (all.entry(key).or_default(), spread.load());
+        (series.count, series.failed, series.seen_s) = (series.count + load.count, series.failed + load.failed, now_s);
+        series.sum_us = series.sum_us.saturating_add(spread.sum_us());
+        spread.doublings().for_each(|(doubling, count)| series.buckets[bucket_of(doubling)] += count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn series_are_bounded_and_idle_ones_make_room() {
+        let keys =
+            |count: usize| Vec::from_iter((0..count).map(|it| (format!("s{}", it / 2), format!("m{it}"), false)));
+        let of = |keys: Vec<Key>| keys.into_iter().map(|key| (key, Spread::default())).collect();
+        let mut all = BTreeMap::new();
+        add_all(&mut all, of(keys(100)), |_| 4, 0);
+        let names = Vec::from_iter(all.keys().map(|(service, name, _)| format!("{service} {name}")));
+        assert_eq!(names, ["(other) (other)", "s0 m0", "s0 m1", "s1 m2", "s1 m3", "s2 (other)", "s3 (other)"]);
+        add_all(&mut all, of(keys(100).split_off(99)), |_| 4, FORGOTTEN_AFTER_S);
+        assert_eq!(Vec::from_iter(all.into_keys()), keys(100).split_off(99));
+    }
+}

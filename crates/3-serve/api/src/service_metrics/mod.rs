@@ -1,0 +1,44 @@
+//! `/metrics/services`: every service's and edge's counters, under the names that Grafana's service graph reads.
+//!
+//! The leader adds each commit's roll-ups to counters that the catalog keeps. So all nodes give the same figures, and no
+//! restart or loss of a node sets them back.
+
+mod counters;
+mod counting;
+mod exemplars;
+mod exposition;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use futures::future::OptionFuture;
+
+use self::counters::Counters;
+pub(crate) use self::counting::keep_counting;
+use self::exemplars::Exemplars;
+use crate::problem::Problem;
+use crate::sources::{Shared, Sources};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub(crate) fn routes() -> Router<Arc<Sources>> {
+    Router::new().route("/metrics/services", get(scrape))
+}
+
+async fn scrape(State(sources): Shared, headers: HeaderMap) -> Result<Response, Problem> {
+    // A node that is behind would give lower counts than another has, which reads as a restart.
+    let catalog = sources.fresh_catalog().await?.ok_or_else(|| Problem::not_found("only a cluster keeps counters"))?;
+    let (counted, end) = catalog.read(|state| (state.oversight.counted.clone(), state.segments.next_sequence()));
+    let accepted = headers.get(ACCEPT).and_then(|accepted| accepted.to_str().ok()).unwrap_or_default();
+    let is_open_metrics = accepted.contains("application/openmetrics-text");
+    let exemplars = OptionFuture::from(is_open_metrics.then(|| Exemplars::find(&sources))).await;
+    let uncounted = end.saturating_sub(counted.next_sequence.unwrap_or(end));
+    let text = exposition::write(&Counters::decode(&counted.counters)?, exemplars.as_ref(), uncounted);
+    let format = if is_open_metrics { OPEN_METRICS } else { "text/plain; version=0.0.4; charset=utf-8" };
+    Ok(([(CONTENT_TYPE, format)], text).into_response())
+}

@@ -1,0 +1,185 @@
+//! One service: what it serves, who calls it, whom it calls, and where it runs.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use axum::Json;
+use axum::extract::State;
+use reqpath_blame::{Directory, Party};
+use reqpath_records::{Kind, MILLISECOND_NS, Name, TraceId};
+use reqpath_store::figures::Site;
+use reqpath_store::{Filter, OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX, RollupQuery, Spread};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Coverage;
+use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
+use crate::problem::{Answer, Path, Problem, Query};
+use crate::reads::Unread;
+use crate::sources::{Shared, Sources};
+use crate::{Moment, Period};
+
+const ROWS_MAX: usize = 100;
+const SAMPLED_TRACES: usize = 200;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams, clap::Args)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ServiceQuery {
+    /// The period's start: `15m` (ago), RFC 3339, or Unix time. Five minutes before its end unless given
+    #[arg(long, value_name = "TIME")]
+    #[param(value_type = Option<String>)]
+    pub since: Option<Moment>,
+    /// The period's end. Now unless given
+    #[arg(long, value_name = "TIME")]
+    #[param(value_type = Option<String>)]
+    pub until: Option<Moment>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ServicePage {
+    /// What every list of `steps` covers.
+    pub period: Period,
+    /// On a cluster, later steps still lack their slower requests.
+    pub settled_until_ms: Option<i64>,
+    /// Null if nothing served a request under this name, nor was called by it.
+    pub requests: Option<ServiceRow>,
+    /// The service reported no request of its own, so `requests` and `routes` are as its callers saw them.
+    pub by_callers: bool,
+    pub routes: ServiceRows,
+    /// These three are as the caller saw them.
+    pub callers: ServiceRows,
+    pub callees: ServiceRows,
+    /// By callee and method, such as `SELECT orders`.
+    pub calls: ServiceRows,
+    /// The queries that it sent or served in up to 200 of its newest traces, those that took most time first.
+    pub statements: Vec<Statement>,
+    pub coverage: Coverage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ServiceRows {
+    /// Those with most failures first, then the busiest.
+    pub rows: Vec<ServiceRow>,
+    pub left_out: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ServiceRow {
+    /// A route's method, or the name of a service, instance or version.
+    pub name: String,
+    /// A call's method, or an instance's host.
+    pub detail: Option<String>,
+    pub traffic: Traffic,
+    pub steps: Vec<Traffic>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Statement {
+    /// Without its literals.
+    pub text: String,
+    pub sampled: u64,
+    pub mean_ns: i64,
+    pub slowest_ns: i64,
+    /// The trace in which it was slowest.
+    #[schema(value_type = String)]
+    pub example: TraceId,
+}
+
+/// A row's name and detail.
+type Names = (String, Option<String>);
+
+/// How long the period and each of its steps were watched, in seconds.
+struct Lengths(f64, Vec<f64>);
+
+impl Lengths {
+    fn row(&self, (name, detail): Names, steps: &[Spread]) -> ServiceRow {
+        let traffic = Traffic::of(Spread::sum(steps).load(), self.0);
+        let steps = steps.iter().zip(&self.1).map(|(step, &seconds)| Traffic::of(step.load(), seconds)).collect();
+        ServiceRow { name, detail, traffic, steps }
+    }
+
+    fn rows(&self, all: BTreeMap<Names, Vec<Spread>>) -> ServiceRows {
+        let mut rows = Vec::from_iter(all.into_iter().map(|(names, steps)| self.row(names, &steps)));
+        rows.sort_by_key(|row| Reverse((row.traffic.failed, row.traffic.calls)));
+        let left_out = rows.drain(ROWS_MAX.min(rows.len())..).len();
+        ServiceRows { rows, left_out }
+    }
+}
+
+/// One service's routes, statements, instances, versions, callers and callees, over time
+#[utoipa::path(get, path = "/api/v1/services/{service}",
+    params(("service" = String, Path, description = "Its name, or the address of a peer with no agent"), ServiceQuery),
+    responses((status = OK, body = ServicePage), (status = "default", body = Problem)))]
+pub(super) async fn service(
+    State(sources): Shared,
+    Path(name): Path<String>,
+    Query(query): Query<ServiceQuery>,
+) -> Answer<ServicePage> {
+    let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
+    let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
+    let watched = stored.map(|stored| pulse.observed(stored));
+    let period = watched.and_then(|watched| watched.overlap(asked)).unwrap_or(asked).widened(OPERATION_GRAIN_NS);
+    let step_ms = (period.length_ms() - 1) / ROLLUP_OPERATION_STEPS_MAX as i64 + 1;
+    let query = RollupQuery { step_ns: step_ms.saturating_mul(MILLISECOND_NS), ..whole(period, true) };
+    let unread = Unread::default();
+    let (rollup, statements) =
+        tokio::join!(sources.traces.rollup(&query), statements(&sources, &name, period, &unread));
+    let (rollup, mut directory) = (rollup?.noting(&unread), Directory::default());
+    directory.learn(&rollup.sheet);
+
+    let at_ns = |step: usize| rollup.from_ns.saturating_add(rollup.step_ns.saturating_mul(step as i64));
+    let seconds = |step: usize| {
+        let covered = watched.and_then(|watched| watched.overlap(Period::around(at_ns(step), at_ns(step + 1))));
+        (covered.map_or(0, Period::length_ms) as f64 / 1e3).max(1.0)
+    };
+    let lengths = Lengths(seconds_covered(&rollup, watched), (0..rollup.steps.len()).map(seconds).collect());
+    // A peer in a capture file has a service's name that is its address.
+    let parties = [name.parse().ok().map(Party::Address), Name::existing(&name).map(Party::Service)];
+    let is_own = |site: &Site, kind| site.kind == kind && site.service.as_str() == name;
+    let is_inbound = |site: &Site| site.kind == Kind::Client && parties.contains(&Some(directory.party(site)));
+    let by = |key: &dyn Fn(&Site) -> Option<Names>| rollup.spreads.by(key);
+    let by_callers = !rollup.services.iter().any(|served| served.service.as_str() == name);
+    let is_request = |site: &Site| if by_callers { is_inbound(site) } else { is_own(site, Kind::Server) };
+    let callee = |site: &Site| is_own(site, Kind::Client).then(|| directory.party(site).to_string());
+    let requests = by(&|site| is_request(site).then(|| (name.clone(), None))).pop_first();
+    let requests = requests.map(|(names, steps)| lengths.row(names, &steps));
+    let mut coverage = pulse.coverage(asked, Some(&rollup), &unread);
+    coverage.partial_because.extend(sources.removals(pulse.now_ns).of_rollups(asked));
+    Ok(Json(ServicePage {
+        period: Period::around(at_ns(0), at_ns(rollup.steps.len())),
+        settled_until_ms: pulse.settled_until_ms(requests.as_ref().and_then(|it| it.traffic.p99_ns).unwrap_or(0)),
+        by_callers: by_callers && requests.is_some(),
+        requests,
+        routes: lengths.rows(by(&|site| is_request(site).then(|| (site.method.to_string(), None)))),
+        callers: lengths.rows(by(&|site| is_inbound(site).then(|| (site.service.to_string(), None)))),
+        callees: lengths.rows(by(&|site| Some((callee(site)?, None)))),
+        calls: lengths.rows(by(&|site| Some((callee(site)?, Some(site.method.to_string()))))),
+        statements,
+        coverage,
+    }))
+}
+
+/// Roll-ups know a query by its verb and table, so its text is taken from traces. The page is worth showing without.
+async fn statements(sources: &Sources, service: &str, period: Period, unread: &Unread) -> Vec<Statement> {
+    let (from_ns, until_ns) = (Some(period.since_ns()), Some(period.until_ns()));
+    let filter = Filter { from_ns, until_ns, service: Some(service.into()), ..Filter::default() };
+    let traces = sources.traces.sample(filter, SAMPLED_TRACES, unread).await.unwrap_or_default();
+    let mut found = BTreeMap::<Name, Vec<(i64, TraceId)>>::new();
+    for trace in &traces {
+        for placed in trace.spans.iter().filter(|placed| placed.span.instance.service().as_str() == service) {
+            if let Some((text, end_ns)) = placed.span.facts.statement.zip(placed.end_ns) {
+                found.entry(text).or_default().push((end_ns.saturating_sub(placed.start_ns), trace.id));
+            }
+        }
+    }
+    let statement = |(text, runs): (Name, Vec<(i64, TraceId)>)| {
+        let (&(slowest_ns, example), sampled) = (runs.iter().max()?, runs.len() as u64);
+        let mean_ns = runs.iter().map(|run| run.0 / sampled as i64).sum();
+        Some(Statement { text: text.to_string(), sampled, mean_ns, slowest_ns, example })
+    };
+    let mut statements = Vec::from_iter(found.into_iter().filter_map(statement));
+    statements.sort_by_key(|it| Reverse(it.mean_ns.saturating_mul(it.sampled as i64)));
+    statements.truncate(ROWS_MAX);
+    statements
+}

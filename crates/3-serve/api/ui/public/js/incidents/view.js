@@ -1,0 +1,66 @@
+// The incidents that the cluster has declared, newest first.
+
+import { fixedPeriod, linkTo } from "../address.js";
+import { get } from "../api.js";
+import { h } from "../dom.js";
+import { dateTime, duration } from "../format.js";
+import { card, chip, empty, line, stack, toned } from "../widgets/blocks.js";
+import { figure, table } from "../widgets/table.js";
+
+/** @typedef {import("schema").Incident} Incident */
+
+export async function incidentsView() {
+  const { incidents, receivers } = await get("incidents");
+  const told = receivers.length
+    ? `Notices go to ${receivers.join(", ")}.`
+    : ["No notices are sent. To be told, see ", h("code", {}, "reqpath cluster notify --help")];
+  if (incidents.length === 0) return stack(card(null, null, empty("No incidents so far", told)));
+  const rows = table(
+    "Incidents",
+    incidents,
+    [
+      { title: "Seen from", cell: (it) => h("a", { href: linkTo("", during(it)) }, dateTime(it.since_ms)) },
+      figure(
+        "For",
+        ({ since_ms, until_ms }) => Math.round(((until_ms ?? Date.now()) - since_ms) / 1000) * 1e9,
+        duration,
+      ),
+      { title: "State", cell: state },
+      {
+        title: "Culprit",
+        sortBy: ({ service }) => service,
+        cell: (it) => h("a", { href: linkTo("service", { service: it.service, ...during(it) }) }, it.service),
+      },
+      { title: "Verdict", cell: ({ headline, detail }) => h("span", { title: `${headline}. ${detail}` }, headline) },
+      { title: "Traces", cell: traces },
+    ],
+    25,
+  );
+  return stack(card("Incidents", told, rows));
+}
+
+/** @param {Incident} incident */
+function during({ since_ms, until_ms }) {
+  const { since, until } = fixedPeriod(since_ms, until_ms ?? since_ms);
+  return { since, until: until_ms == null ? null : until };
+}
+
+/** @param {Incident} incident */
+function state({ until_ms, all_clear, mood, untold = [] }) {
+  const ended = all_clear ? chip("good", "over") : chip("muted", "no longer seen");
+  return line(
+    until_ms == null ? chip(mood === "slow" ? "warn" : "bad", `still ${mood}`) : ended,
+    untold.length > 0 && toned("warn", `not told: ${untold.join(", ")}`),
+  );
+}
+
+/** @param {Incident} incident */
+function traces(incident) {
+  const search = (/** @type {string} */ text, /** @type {import("../address.js").Parameters} */ more) =>
+    h("a", { href: linkTo("search", { ...during(incident), ...more }) }, text);
+  return line(
+    incident.example && h("a", { href: linkTo(`trace/${incident.example}`) }, "example"),
+    search("failed", { failed: true }),
+    search("slowest", { order: "slowest" }),
+  );
+}

@@ -1,0 +1,182 @@
+// One service over time. Every row leads to its traces, and can take the charts' place.
+
+import { linkTo, linkWith } from "../address.js";
+import { get } from "../api.js";
+import { h } from "../dom.js";
+import { count, counted, duration, percent, period, quantile, rate } from "../format.js";
+import { card, coverageNotice, empty, line, notice, stack, tiles, toned } from "../widgets/blocks.js";
+import { filterForm, serviceField } from "../widgets/fields.js";
+import { seriesChart, sparkline } from "../widgets/series.js";
+import { didYouMean, nearNames } from "../widgets/suggestions.js";
+import { figure, table } from "../widgets/table.js";
+import { failedShare, failureTone, TRAFFIC_COLUMNS } from "../widgets/traffic.js";
+
+/** @typedef {import("schema").ServicePage} ServicePage */
+/** @typedef {import("schema").ServiceRow} Row */
+/** @typedef {import("../address.js").Parameters} Parameters */
+/**
+ * @typedef {object} Section
+ * @property {"routes" | "callers" | "callees" | "calls"} key
+ * @property {string} title
+ * @property {string | null} hint
+ * @property {(row: Row, service: string) => Parameters} traces
+ * @property {boolean} [isOfServices]
+ */
+
+/** @type {Section[]} */
+const SECTIONS = [
+  { key: "routes", title: "Routes", hint: null, traces: ({ name }, service) => ({ service, method: name }) },
+  {
+    key: "calls",
+    title: "Calls that it makes",
+    hint: "by callee and method",
+    traces: ({ detail }, service) => ({ service, method: detail }),
+  },
+  {
+    key: "callers",
+    title: "Callers",
+    hint: "as they saw it",
+    traces: ({ name }) => ({ service: name }),
+    isOfServices: true,
+  },
+  { key: "callees", title: "Callees", hint: null, traces: ({ name }) => ({ service: name }), isOfServices: true },
+];
+
+/** @param {Row} row */
+const titleOf = ({ name, detail }) => (detail ? `${name} ${detail}` : name);
+
+/** @param {import("../address.js").Address} address */
+export async function serviceView({ query }) {
+  const { service, since, until } = query;
+  const finder = filterForm("Show", serviceField("Service", "service", query));
+  if (!service) return stack(line(finder), await allServices(since, until));
+  const page = await get("services/{service}", { service, since, until });
+  const around = h("a", { class: "button", href: linkTo("map", { service }) }, "On the map");
+  if (!page.requests && page.calls.rows.length === 0) {
+    const near = nearNames(service, await get("services")).filter((name) => name !== service);
+    const offers = didYouMean(near.map((name) => [name, { service: name }])) || "Try a longer period.";
+    const nothing = empty(`Nothing was seen of ${service}`, `Looked at ${period(page.period)}.`, offers);
+    return stack(coverageNotice(page.coverage), line(finder), card(null, null, nothing));
+  }
+  const section = SECTIONS.find(({ key }) => key === query.chart);
+  const chosen = section && page[section.key].rows.find((row) => titleOf(row) === query.row);
+  const [shown, traces] = chosen ? [chosen, section.traces(chosen, service)] : [page.requests, { service }];
+  const search = (/** @type {string} */ text, /** @type {Parameters} */ more) =>
+    h("a", { class: "button", href: linkTo("search", { ...traces, ...more }) }, text);
+  const whole = chosen && h("a", { class: "button", href: linkWith({ chart: null, row: null }) }, "Whole service");
+  const title = h("h1", {}, service, chosen && toned("muted", ` · ${titleOf(chosen)}`));
+  const cards = SECTIONS.filter(({ key }) => page[key].rows.length > 0).map((it) => rowsCard(it, page, service));
+  return stack(
+    coverageNotice(page.coverage),
+    line(finder, around),
+    line(
+      title,
+      search("Traces", {}),
+      search("Failed", { failed: true }),
+      search("Slowest", { order: "slowest" }),
+      whole,
+    ),
+    page.by_callers && notice("muted", "As its callers saw it.", "No agent reported a request that it served."),
+    shown ? [figures(shown), charts(shown, page)] : notice("muted", "It served no request.", "It only makes calls."),
+    h("div", { class: "columns wide" }, cards),
+    page.statements.length > 0 && statementsCard(page),
+  );
+}
+
+/** @param {string | undefined} since @param {string | undefined} until */
+async function allServices(since, until) {
+  const map = await get("map", { since, until });
+  const rows = map.services.map((it) => (it.traffic.calls > 0 ? it : { ...it, traffic: it.called }));
+  if (rows.length === 0) return card(null, null, empty("No calls were seen in this period", "Try a longer period."));
+  const name = {
+    title: "Service",
+    sortBy: (/** @type {{ name: string }} */ row) => row.name,
+    cell: (/** @type {{ name: string }} */ row) => h("a", { href: linkWith({ service: row.name }) }, row.name),
+  };
+  const hint = `those where failures began first; ${period(map.period)}`;
+  const list = card(counted(rows.length, "service"), hint, table("Each service", rows, [name, ...TRAFFIC_COLUMNS], 25));
+  return [coverageNotice(map.coverage), list];
+}
+
+/** @param {Row} row */
+function figures(row) {
+  return tiles([
+    { label: "Requests", value: rate(row.traffic.per_second), note: `${count(row.traffic.calls)} in all` },
+    {
+      label: "Seen to fail",
+      value: percent(failedShare(row)),
+      note: `${count(row.traffic.failed)} in all`,
+      tone: failureTone(failedShare(row)),
+    },
+    { label: "Median latency", value: quantile(row.traffic.p50_ns) },
+    { label: "99th percentile", value: quantile(row.traffic.p99_ns) },
+  ]);
+}
+
+/** @param {Row} row @param {ServicePage} page */
+function charts({ steps }, page) {
+  const frame = { period: page.period, baseline: null, settledUntilMs: page.settled_until_ms };
+  const failed = steps.map((traffic) => traffic.per_second * failedShare({ traffic }));
+  const others = steps.map(({ per_second }, step) => per_second - failed[step]);
+  const requests = [
+    { name: "failed", colour: "var(--bad)", values: failed },
+    { name: "others", colour: "var(--series-4)", values: others },
+  ];
+  const latencies = [
+    { name: "99th percentile", colour: "var(--series-2)", values: steps.map(({ p99_ns }) => p99_ns ?? null) },
+    { name: "median", colour: "var(--accent)", values: steps.map(({ p50_ns }) => p50_ns ?? null) },
+  ];
+  const bars = seriesChart({ ...frame, label: "Requests over time", kind: "bars", series: requests, format: rate });
+  const curves = seriesChart({
+    ...frame,
+    label: "Latency over time",
+    kind: "curves",
+    series: latencies,
+    format: quantile,
+  });
+  return h(
+    "div",
+    { class: "columns" },
+    card("Requests per second", "drag to zoom", bars),
+    card("Latency", period(page.period), curves),
+  );
+}
+
+/** @param {Section} section @param {ServicePage} page @param {string} service */
+function rowsCard({ key, title, hint, traces, isOfServices }, page, service) {
+  const { rows, left_out } = page[key];
+  /** @param {Row} row */
+  function name(row) {
+    const href = isOfServices ? linkTo("service", { service: row.name }) : linkTo("search", traces(row, service));
+    return h("a", { href, title: titleOf(row) }, row.name, row.detail && toned("muted", ` ${row.detail}`));
+  }
+  /** @param {Row} row */
+  function overTime(row) {
+    const isFailing = failureTone(failedShare(row)) !== "";
+    const values = row.steps.map(({ failed, per_second }) => (isFailing ? failed : per_second));
+    const link = { href: linkWith({ chart: key, row: titleOf(row) }), "aria-label": `Chart ${titleOf(row)}` };
+    return h("a", link, sparkline(values, isFailing ? "var(--bad)" : "var(--series-4)"));
+  }
+  const columns = [
+    { title: "Name", sortBy: titleOf, cell: name },
+    ...TRAFFIC_COLUMNS,
+    { title: "Over time", help: "Failures if there are any, else requests. Choose one to chart it", cell: overTime },
+  ];
+  const cut = left_out > 0 && h("p", { class: "muted more" }, `${count(left_out)} smaller ones are not listed.`);
+  return card(title, hint, table(title, rows, columns, 8), cut);
+}
+
+/** @param {ServicePage} page */
+function statementsCard({ statements }) {
+  const rows = table("Statements", statements, [
+    { title: "Statement", cell: ({ text }) => h("code", { title: text }, text) },
+    figure("Sampled", ({ sampled }) => sampled, count),
+    figure("Mean", ({ mean_ns }) => mean_ns, duration),
+    figure(
+      "Slowest",
+      ({ slowest_ns }) => slowest_ns,
+      (ns, { example }) => h("a", { href: linkTo(`trace/${example}`) }, duration(ns)),
+    ),
+  ]);
+  return card("Statements", "from up to 200 of its newest traces, most time first", rows);
+}

@@ -1,0 +1,56 @@
+//! What the services' counters and the incidents need of the store.
+
+use std::collections::BTreeMap;
+
+use super::*;
+
+#[test]
+fn counting_by_commits_takes_each_span_once_whatever_is_merged_across_its_place() {
+    let (mut rig, mut next, mut counted) = (Rig::new(41), None, BTreeMap::<_, [u64; 3]>::new());
+    for commit in 0..600 {
+        rig.advance(SECOND_NS / 5, 1 + commit % 7);
+        match commit % 50 {
+            7 | 31 if commit < 200 => rig.merge_all(),
+            3 | 30 | 49 => {
+                let (rollup, after) = block_on(rig.store.committed_since(next)).unwrap();
+                for (operation, steps) in rollup.spreads.by(|site| Some((site.service, site.kind))) {
+                    let (sum, load) = (counted.entry(operation).or_default(), steps[0].load());
+                    let quick = steps[0].doublings().filter(|&(doubling, _)| doubling < 12).map(|it| it.1).sum::<u64>();
+                    *sum = [sum[0] + load.count, sum[1] + load.failed, sum[2] + quick];
+                }
+                next = Some(after);
+            }
+            _ => {}
+        }
+    }
+    let mut expected = BTreeMap::<_, [u64; 3]>::new();
+    for placed in rig.published.iter().flat_map(|trace| &trace.spans).filter(|it| !figures::Site::alone(it).is_mark()) {
+        let is_quick = placed.end_ns.is_some_and(|end_ns| end_ns - placed.start_ns < 4_095_500);
+        let sum = expected.entry((placed.span.instance.service(), placed.span.kind)).or_default();
+        *sum = [sum[0] + 1, sum[1] + u64::from(placed.span.failed()), sum[2] + u64::from(is_quick)];
+    }
+    assert_eq!(counted, expected);
+}
+
+#[test]
+fn thinning_spares_the_slow_traces_of_an_incident_and_no_others() {
+    let mut rig = Rig::new(42);
+    rig.advance(SECOND_NS, 10_000);
+    let segment = rig.table().visible().next().unwrap();
+    let all = Vec::from_iter(rig.published.iter().map(TraceSummary::of));
+    let usual = all.iter().find(|it| it.entry.kind == reqpath_records::Kind::Server && !outlasts(it)).unwrap();
+    let start_ns = Bounds { min: usual.start_ns, max: i64::MAX };
+    let usual_by_entry_ns = vec![([usual.entry.service, usual.entry.method], usual.duration_ns.unwrap())];
+    let slow = [SlowTraces { start_ns, usual_ns: i64::MAX, usual_by_entry_ns }];
+    let mut merger = Merger::new(&[segment], true).sparing(slow.to_vec());
+    let store = &*rig.store.backend().store;
+    merger.add(&segment, &block_on(Pieces::read(store, &segment, Some(&slow))).unwrap()).unwrap();
+
+    let is_slow = |it: &TraceSummary| match it.duration_ns {
+        Some(_) => it.entry == usual.entry && it.duration_ns > usual.duration_ns,
+        None => it.entry.kind == usual.entry.kind,
+    };
+    let spared = all.iter().filter(|it| !outlasts(it) && it.start_ns >= usual.start_ns && is_slow(it)).count();
+    assert!(segment.is_large() && spared > 0);
+    assert_eq!(merger.finish().0.summary.traces as usize, all.iter().filter(|it| outlasts(it)).count() + spared);
+}

@@ -1,0 +1,54 @@
+//! Keeps the folder of `reqpath init` in Kubernetes Secrets, one for each kind of holder.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use reqpath_access::{ClientCredentials, Role};
+use reqpath_kubernetes::{Api, Files};
+
+/// The authority is written first. If the command is broken off, it can then issue the rest again.
+const HOLDERS: [&str; 5] = ["authority", "node", "agent", "reader", "operator"];
+
+#[derive(clap::Args)]
+pub struct Secrets {
+    /// In a pod: keep the folder's files in the Secrets PREFIX-authority, -node, -agent, -reader and -operator
+    #[arg(long = "kubernetes-secrets", value_name = "PREFIX")]
+    prefix: Option<String>,
+}
+
+impl Secrets {
+    /// Fills the folder from the Secrets, has it changed, and writes it back.
+    pub fn around(&self, dir: &Path, change: impl FnOnce() -> Result<()>) -> Result<()> {
+        let Some(prefix) = &self.prefix else { return change() };
+        let api = Api::in_pod().context("--kubernetes-secrets")?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        for holder in HOLDERS {
+            for (name, text) in runtime.block_on(api.read_secret(&format!("{prefix}-{holder}")))? {
+                ensure!(!name.contains('/'), "{name:?} is no name of a file");
+                std::fs::write(dir.join(name), text)?;
+            }
+        }
+        change()?;
+        for holder in HOLDERS {
+            runtime.block_on(api.write_secret(&format!("{prefix}-{holder}"), &files_of(holder, dir)?))?;
+        }
+        Ok(())
+    }
+}
+
+fn files_of(holder: &str, dir: &Path) -> Result<Files> {
+    let mut files = Files::new();
+    for entry in std::fs::read_dir(dir)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if name.starts_with(holder) && (name.ends_with(".credentials") || name.ends_with(".toml")) {
+            files.insert(name.clone(), std::fs::read_to_string(dir.join(name))?);
+        }
+    }
+    // Prometheus, Grafana and proxies take these two by themselves.
+    if holder == Role::Reader.name() {
+        let ClientCredentials { token, authorities, .. } = ClientCredentials::load(&dir.join("reader.credentials"))?;
+        files.extend([("token".into(), token), ("authority.pem".into(), authorities)]);
+    }
+    Ok(files)
+}

@@ -1,0 +1,65 @@
+//! `reqpath service`: one service's routes, statements, instances, versions, callers and callees.
+
+use reqpath_api::text::{count, duration, percent, period, rate};
+use reqpath_api::v1::{ServiceQuery, ServiceRow, ServiceRows};
+
+use crate::remote::Remote;
+use crate::terminal::{Page, print_json};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Its name, or the address of a peer with no agent
+    name: String,
+    #[command(flatten)]
+    remote: Remote,
+    #[command(flatten)]
+    query: ServiceQuery,
+    /// How many rows to show of each table
+    #[arg(long, default_value_t = 10)]
+    limit: usize,
+    /// Print the API's whole answer, which has each row over time
+    #[arg(long)]
+    json: bool,
+}
+
+fn cells(ServiceRow { name, detail, traffic, .. }: &ServiceRow) -> [String; 5] {
+    let name = detail.as_ref().map_or(name.clone(), |detail| format!("{name} {detail}"));
+    let [median, slow] = [traffic.p50_ns, traffic.p99_ns].map(|ns| ns.map_or("-".into(), duration));
+    [name, rate(traffic.per_second), percent(traffic.failed as f64 / traffic.calls.max(1) as f64), median, slow]
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let service = args.remote.client()?.service(&args.name, &args.query).await?;
+    if args.json {
+        return print_json(&service);
+    }
+    let mut page = Page::default();
+    page.line(match (&service.requests, service.by_callers) {
+        (None, _) if service.calls.rows.is_empty() => {
+            format!("Nothing was seen of {}, {}.", args.name, period(service.period))
+        }
+        (_, true) => format!("{}, {}, as its callers saw it.", args.name, period(service.period)),
+        _ => format!("{}, {}.", args.name, period(service.period)),
+    });
+    page.note_coverage(&service.coverage);
+    let all = ServiceRows { rows: Vec::from_iter(service.requests), left_out: 0 };
+    let tables =
+        [("ALL REQUESTS", all), ("ROUTE", service.routes), ("CALLER", service.callers), ("CALL", service.calls)];
+    for (title, ServiceRows { rows, left_out }) in tables.into_iter().filter(|(_, table)| !table.rows.is_empty()) {
+        page.line("");
+        page.row([title, "RATE", "FAILED", "MEDIAN", "99TH"]);
+        rows.iter().take(args.limit).for_each(|row| page.row(cells(row)));
+        if let more @ 1.. = rows.len().saturating_sub(args.limit) + left_out {
+            page.line(format!("and {more} more"));
+        }
+    }
+    if !service.statements.is_empty() {
+        page.line("");
+        page.row(["SAMPLED", "MEAN", "SLOWEST IN", "STATEMENT"]);
+    }
+    for it in service.statements.into_iter().take(args.limit) {
+        page.row([count(it.sampled), duration(it.mean_ns), it.example.to_string(), it.text]);
+    }
+    page.print()
+}

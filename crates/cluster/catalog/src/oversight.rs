@@ -1,0 +1,265 @@
+//! What the leader has found out about the fleet's services, kept so that any node can show it and the next leader can go
+//! on: their counters, their incidents, and who has been told of those. It is used from level 3.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqpath_records::TraceId;
+use reqpath_segments::SlowTraces;
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Rejection};
+
+const LEAD_LOOK_PAUSE: Duration = Duration::from_millis(200);
+const INCIDENTS_MAX: usize = 1_000;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Oversight {
+    pub counted: Counted,
+    /// Oldest first. Only the last may still go on.
+    pub incidents: VecDeque<Incident>,
+    pub notify: Notify,
+    /// The Kubernetes Service at each virtual address.
+    pub address_names: BTreeMap<IpAddr, String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counted {
+    /// The first segment that is not in the counters. `None` until counting has begun.
+    pub next_sequence: Option<u64>,
+    /// In a form that only the API reads.
+    pub counters: Bytes,
+}
+
+/// Times are Unix milliseconds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Incident {
+    /// When it was declared.
+    pub id: i64,
+    /// The start of the period in which it was first seen.
+    pub since_ms: i64,
+    pub end: Option<Ending>,
+    pub charge: Charge,
+    pub slow: SlowTraces,
+    /// The last that each receiver has accepted, by its number.
+    pub told: BTreeMap<u32, Stage>,
+}
+
+/// The verdict that declared an incident.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Charge {
+    pub service: String,
+    pub method: String,
+    /// Otherwise requests were only slow.
+    pub is_failing: bool,
+    pub is_sure: bool,
+    pub headline: String,
+    pub detail: String,
+    pub confined_to: BTreeMap<String, String>,
+    pub example: Option<TraceId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    /// When it was last seen.
+    pub until_ms: i64,
+    /// Otherwise it was only no longer seen, or another took its place.
+    pub is_all_clear: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    Begun,
+    Ended,
+}
+
+/// Where an operator wants notices to go.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Notify {
+    /// By a number that is never used again.
+    pub receivers: BTreeMap<u32, Receiver>,
+    /// Where people open the UI.
+    pub link: Option<String>,
+    last_number: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Receiver {
+    Alertmanager(String),
+    Webhook(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OversightCommand {
+    /// Replaces the counters that ended before the segment `after`.
+    Count {
+        after: Option<u64>,
+        counted: Counted,
+    },
+    Declare(Box<Incident>),
+    /// Of the incident that goes on.
+    Revise {
+        id: i64,
+        charge: Box<Charge>,
+        slow: SlowTraces,
+        end: Option<Ending>,
+    },
+    Told {
+        id: i64,
+        receiver: u32,
+        stage: Stage,
+    },
+    Notify {
+        receivers: Vec<Receiver>,
+        link: Option<String>,
+    },
+    NameAddresses(Vec<(IpAddr, Option<String>)>),
+}
+
+impl Catalog {
+    /// Whether this node is the one to oversee.
+    pub fn leads(&self) -> bool {
+        self.leader() == Some(self.id()) && self.has_third_level()
+    }
+
+    /// Waits until this node leads, and gives the work up when it no longer does.
+    pub async fn while_leading(&self, work: impl Future) {
+        let until = async |leads: bool| {
+            while self.leads() != leads {
+                tokio::time::sleep(LEAD_LOOK_PAUSE).await;
+            }
+        };
+        until(true).await;
+        tokio::select! {
+            _ = work => {}
+            () = until(false) => {}
+        }
+    }
+}
+
+impl Receiver {
+    pub fn url(&self) -> &str {
+        let (Receiver::Alertmanager(url) | Receiver::Webhook(url)) = self;
+        url
+    }
+}
+
+/// Without the rest of its address, which may hold a password or a token.
+impl fmt::Display for Receiver {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = if let Receiver::Alertmanager(_) = self { "Alertmanager" } else { "the webhook" };
+        let url = url::Url::parse(self.url()).ok();
+        let host = url.as_ref().map_or("?", |url| &url[url::Position::BeforeHost..url::Position::AfterPort]);
+        write!(f, "{kind} at {host}")
+    }
+}
+
+impl Incident {
+    pub fn stage(&self) -> Stage {
+        if self.end.is_some() { Stage::Ended } else { Stage::Begun }
+    }
+}
+
+impl Oversight {
+    pub fn ongoing(&self) -> Option<&Incident> {
+        self.incidents.back().filter(|incident| incident.end.is_none())
+    }
+
+    /// A leader that has been replaced may still propose, so each command says what it builds on.
+    pub(crate) fn apply(&mut self, command: OversightCommand) -> Result<(), Rejection> {
+        match command {
+            OversightCommand::Count { after, counted } if after == self.counted.next_sequence => self.counted = counted,
+            OversightCommand::Declare(incident)
+                if self.incidents.back().is_none_or(|last| last.end.is_some() && last.id < incident.id) =>
+            {
+                self.incidents.push_back(*incident);
+                self.incidents.drain(..self.incidents.len().saturating_sub(INCIDENTS_MAX));
+            }
+            OversightCommand::Count { .. } | OversightCommand::Declare(_) => return Err(Rejection::Conflict),
+            OversightCommand::Revise { id, charge, slow, end } => {
+                let incident = self.incidents.back_mut().filter(|last| last.id == id && last.end.is_none());
+                let incident = incident.ok_or(Rejection::Conflict)?;
+                (incident.charge, incident.slow, incident.end) = (*charge, slow, end);
+            }
+            OversightCommand::Told { id, receiver, stage } => {
+                let incident = self.incidents.iter_mut().rfind(|it| it.id == id).ok_or(Rejection::Conflict)?;
+                let told = incident.told.entry(receiver).or_insert(stage);
+                *told = stage.max(*told);
+            }
+            OversightCommand::Notify { receivers, link } => self.notify_only(receivers, link),
+            OversightCommand::NameAddresses(changes) => {
+                for (address, name) in changes {
+                    match name {
+                        Some(name) => self.address_names.insert(address, name),
+                        None => self.address_names.remove(&address),
+                    };
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A receiver that stays is told nothing twice, and a new one nothing of the past.
+    fn notify_only(&mut self, wanted: Vec<Receiver>, link: Option<String>) {
+        let notify = &mut self.notify;
+        notify.receivers.retain(|_, receiver| wanted.contains(receiver));
+        for receiver in wanted {
+            if !notify.receivers.values().any(|known| *known == receiver) {
+                notify.last_number += 1;
+                notify.receivers.insert(notify.last_number, receiver);
+                let past = self.incidents.iter_mut().filter(|incident| incident.end.is_some());
+                past.for_each(|incident| _ = incident.told.insert(notify.last_number, Stage::Ended));
+            }
+        }
+        notify.link = link;
+        self.incidents.iter_mut().for_each(|it| it.told.retain(|number, _| notify.receivers.contains_key(number)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn declare(id: i64) -> OversightCommand {
+        let (charge, slow, told) = Default::default();
+        OversightCommand::Declare(Box::new(Incident { id, since_ms: 0, end: None, charge, slow, told }))
+    }
+
+    fn end(id: i64) -> OversightCommand {
+        let end = Some(Ending { until_ms: 0, is_all_clear: true });
+        OversightCommand::Revise { id, charge: Box::default(), slow: SlowTraces::default(), end }
+    }
+
+    #[test]
+    fn two_leaders_declare_one_incident_and_count_a_segment_once() {
+        let count = |after, next| OversightCommand::Count {
+            after,
+            counted: Counted { next_sequence: Some(next), counters: Bytes::new() },
+        };
+        let mut oversight = Oversight::default();
+        let commands = [declare(5), declare(6), end(5), end(5), declare(5), count(None, 9), count(None, 7)];
+        assert_eq!(commands.map(|it| oversight.apply(it).is_ok()), [true, false, true, false, false, true, false]);
+    }
+
+    #[test]
+    fn a_receiver_that_stays_keeps_its_place_and_a_new_one_hears_only_of_the_present() {
+        let notify = |urls: &[&str]| OversightCommand::Notify {
+            receivers: urls.iter().map(|url| Receiver::Webhook(url.to_string())).collect(),
+            link: None,
+        };
+        let (mut oversight, told) =
+            (Oversight::default(), OversightCommand::Told { id: 2, receiver: 1, stage: Stage::Begun });
+        for command in [notify(&["a"]), declare(1), end(1), declare(2), told, notify(&["b", "a"])] {
+            oversight.apply(command).unwrap();
+        }
+        let told = oversight.incidents.iter().map(|incident| Vec::from_iter(incident.told.clone()));
+        assert_eq!(Vec::from_iter(told), [[(2, Stage::Ended)], [(1, Stage::Begun)]]);
+    }
+}

@@ -1,0 +1,148 @@
+"""A real Prometheus and a real Alertmanager beside a cluster whose leader is killed in the middle of an incident."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+import urllib.parse
+import urllib.request
+from collections import Counter
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+from waiting import eventually
+
+REQPATH, DEPLOY = sys.argv[1], Path(__file__).resolve().parents[1]
+NODES = [f"127.0.0.1:{port}" for port in range(7700, 7703)]
+URLS = ",".join(f"http://{node}" for node in NODES)
+ONSET_S = 20
+received: dict[str, list[Any]] = {"/paged": [], "/hook": [], "/refused": []}
+hook_is_up = threading.Event()
+
+
+class Receiver(BaseHTTPRequestHandler):
+    def do_POST(self) -> None:
+        path = self.path if self.path == "/paged" or hook_is_up.is_set() else "/refused"
+        received[path].append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+        self.send_response(503 if path == "/refused" else 200)
+        self.end_headers()
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+def start(stack: ExitStack, name: str, *command: str) -> subprocess.Popen[bytes]:
+    with open(f"{name}.log", "w") as log:
+        process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
+    stack.callback(process.terminate)
+    return process
+
+
+def ask(*arguments: str) -> str:
+    done = subprocess.run([REQPATH, *arguments, "--from", URLS], capture_output=True, text=True, check=False)
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+def get(address: str) -> Any:
+    return json.load(urllib.request.urlopen(f"http://{address}"))
+
+
+def query(expression: str, route: str = "query") -> Any:
+    return get(f"127.0.0.1:9090/api/v1/{route}?query={urllib.parse.quote(expression)}")["data"]
+
+
+def start_monitoring(stack: ExitStack) -> None:
+    targets = [{"targets": NODES}]
+    scrape = {"job_name": "services", "metrics_path": "/metrics/services", "static_configs": targets}
+    timing = {"scrape_interval": "1s", "evaluation_interval": "1s"}
+    rules = [str(DEPLOY / "service-alerts.yml")]
+    Path("prometheus.yml").write_text(json.dumps({"global": timing, "rule_files": rules, "scrape_configs": [scrape]}))
+    route = {"receiver": "pager", "group_by": ["..."], "group_wait": "0s", "group_interval": "1s"}
+    pager = {"name": "pager", "webhook_configs": [{"url": "http://127.0.0.1:9000/paged"}]}
+    Path("alertmanager.yml").write_text(json.dumps({"route": route, "receivers": [pager]}))
+    prometheus = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", "--enable-feature=exemplar-storage"]
+    start(stack, "prometheus", "prometheus", *prometheus, "--web.listen-address=127.0.0.1:9090")
+    alertmanager = ["--config.file=alertmanager.yml", "--storage.path=alerts", "--cluster.listen-address="]
+    start(stack, "alertmanager", "prometheus-alertmanager", *alertmanager, "--web.listen-address=127.0.0.1:9093")
+    threading.Thread(target=ThreadingHTTPServer(("127.0.0.1", 9000), Receiver).serve_forever, daemon=True).start()
+
+
+def check_counts() -> bool:
+    records = map(json.loads, Path("spans.jsonl").read_text().splitlines())
+    load = Counter((it["service"], it["method"], it["kind"], bool(it["error"])) for it in records)
+    for node in NODES:
+        scraped: Counter[tuple[str, str, str, bool]] = Counter()
+        for series in query(f'traces_spanmetrics_calls_total{{instance="{node}"}}')["result"]:
+            labels = series["metric"]
+            kind, has_failed = labels["span_kind"].split("_")[-1].lower(), labels["status_code"].endswith("ERROR")
+            scraped[labels["service"], labels["span_name"], kind, has_failed] = int(series["value"][1])
+        assert scraped == load, f"{node} lacks {load - scraped}, and adds {scraped - load}"
+    return True
+
+
+def check_metrics() -> None:
+    eventually("every node's counts equal the load's", check_counts)
+    assert query("resets(traces_spanmetrics_calls_total[10m]) > 0")["result"] == []
+    calls = 'sum by (instance) (traces_spanmetrics_calls_total{span_kind="SPAN_KIND_CLIENT"})'
+    edges = 'sum by (instance) (traces_service_graph_request_total{client!="user"})'
+    assert len(query(f"{calls} == {edges}")["result"]) == len(NODES)
+    for series in (
+        'traces_spanmetrics_calls_total{status_code="STATUS_CODE_ERROR"}',
+        "traces_spanmetrics_latency_bucket",
+    ):
+        found = query(series, "query_exemplars")[0]
+        trace = get(f"{NODES[0]}/api/v1/traces/{found['exemplars'][0]['labels']['trace_id']}")
+        assert found["seriesLabels"]["service"] in {span["service"] for span in trace["spans"]}
+    for panel in json.loads((DEPLOY / "dashboard.json").read_text())["panels"]:
+        for target in panel["targets"]:
+            expression = target["expr"].replace("$service", ".+").replace("$__rate_interval", "5m")
+            assert query(expression)["result"], f"the panel {panel['title']!r} is empty"
+    plain = urllib.request.urlopen(f"http://{NODES[0]}/metrics/services").read()
+    subprocess.run(["promtool", "check", "metrics"], input=plain, check=True)
+
+
+def check_notices() -> None:
+    eventually("both receivers know of the end", lambda: min(len(received[it]) for it in ("/paged", "/hook")) >= 2)
+    (incident,) = json.loads(ask("incidents", "--json"))["incidents"]
+    print(ask("incidents"))
+    for path in ("/paged", "/hook"):
+        assert [notice["status"] for notice in received[path]] == ["firing", "resolved"], received[path]
+    (alert,) = received["/paged"][0]["alerts"]
+    assert alert["labels"]["service"] == received["/hook"][0]["incident"]["service"] == incident["service"] == "ledger"
+    assert alert["generatorURL"].startswith("https://traces.example.com/#/?since="), alert
+
+
+def main(stack: ExitStack) -> None:
+    workload = ["sim", "shop", "--seed=3", "--seconds=80", f"--incident={ONSET_S}..35", "--prompt-agents", "--out=."]
+    subprocess.run([REQPATH, *workload], check=True)
+    start_monitoring(stack)
+    start(stack, "cluster", REQPATH, "cluster", "up", "--dir=.")
+    receivers = ["--alertmanager=http://127.0.0.1:9093", "--webhook=http://127.0.0.1:9000/hook"]
+    eventually(
+        "the receivers are set", lambda: ask("cluster", "notify", *receivers, "--link=https://traces.example.com")
+    )
+    replay, began = start(stack, "replay", REQPATH, "replay", "spans.jsonl", "--to", URLS), time.monotonic()
+    eventually("Alertmanager pages", lambda: received["/paged"] and received["/refused"])
+    print(f"that is {time.monotonic() - began - ONSET_S:.1f} s after the onset")
+    assert time.monotonic() - began > ONSET_S, received
+
+    leader = next(node for node in json.loads(ask("status", "--json"))["nodes"] if node["leader"])
+    number = NODES.index(leader["url"].removeprefix("http://")) + 1
+    os.kill(int(Path(f"node-{number}.pid").read_text()), signal.SIGKILL)
+    hook_is_up.set()
+    eventually("the next leader tells the webhook", lambda: received["/hook"])
+    start(stack, "again", REQPATH, "node", f"--config=node-{number}.toml")
+    assert replay.wait() == 0
+    check_notices()
+    check_metrics()
+
+
+if __name__ == "__main__":
+    with ExitStack() as running:
+        main(running)

@@ -1,0 +1,54 @@
+# Burn-rate alerts on /metrics/services. Copy the file, and set each service's objective in the first group.
+# Every node gives the same counters, so `max without (instance)` makes it safe to scrape several.
+groups:
+  - name: reqpath-objectives
+    rules:
+      # The share of a service's requests that may fail in 30 days: 0.1%, unless a line says otherwise.
+      - record: service:error_budget:ratio
+        expr: |
+          label_replace(vector(0.01), "service", "a-service-with-its-own-objective", "", "")
+          or on (service) 0.001 * group by (service) (traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"})
+
+  - name: reqpath-services
+    rules:
+      - record: service:errors:ratio_rate5m
+        expr: |
+          sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[5m])))
+          / sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[5m])))
+      - record: service:errors:ratio_rate30m
+        expr: |
+          sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[30m])))
+          / sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[30m])))
+      - record: service:errors:ratio_rate1h
+        expr: |
+          sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[1h])))
+          / sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[1h])))
+      - record: service:errors:ratio_rate6h
+        expr: |
+          sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[6h])))
+          / sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[6h])))
+
+      - alert: ServiceErrorBudgetBurningFast
+        expr: |
+          service:errors:ratio_rate1h > on (service) group_left 14.4 * service:error_budget:ratio
+          and service:errors:ratio_rate5m > on (service) group_left 14.4 * service:error_budget:ratio
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.service }} has spent over 2% of its error budget in an hour, and goes on"
+
+      - alert: ServiceErrorBudgetBurningSlow
+        expr: |
+          service:errors:ratio_rate6h > on (service) group_left 6 * service:error_budget:ratio
+          and service:errors:ratio_rate30m > on (service) group_left 6 * service:error_budget:ratio
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.service }} has spent over 5% of its error budget in six hours, and goes on"
+
+      - alert: ReqpathServiceCountersStalled
+        expr: min by (job) (min_over_time(reqpath_commits_uncounted[5m])) > 0 and on (job) sum by (job) (changes(traces_spanmetrics_calls_total[5m])) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: New traces are not being counted, so the burn-rate alerts are blind
