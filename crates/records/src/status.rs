@@ -35,11 +35,16 @@ pub struct Status {
 }
 
 impl Status {
-    /// How far back answers may lack traces, leaving out a backlog that some agent's own lag already tells of.
+    /// How far back answers may lack traces, leaving out a backlog that a late agent's own lag already tells of. The lag of
+    /// one that has gone grows for ever, and tells of no backlog.
     pub fn unexplained_lag_ms(&self) -> u64 {
         let slack_ms = (crate::FINAL_WITHIN_NS / crate::MILLISECOND_NS) as u64;
         let explains = |agent: &AgentStatus| agent.lag_ms > slack_ms && agent.lag_ms + slack_ms > self.backlog_ms;
-        self.lag_ms.max(if self.agents.iter().any(explains) { 0 } else { self.backlog_ms })
+        self.lag_ms.max(if self.agents.iter().filter(|it| it.state == AgentState::Late).any(explains) {
+            0
+        } else {
+            self.backlog_ms
+        })
     }
 }
 
@@ -159,4 +164,19 @@ pub struct StorageStatus {
     pub all_kept_since_ns: Option<i64>,
     /// The same for failed traces.
     pub failed_kept_since_ns: Option<i64>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_late_agent_explains_a_backlog() {
+        let beside = |state| {
+            let (host, (retired, node, heard_ns, ledger, gaps, losses)) = ("h".into(), Default::default());
+            let agent = AgentStatus { host, state, retired, node, heard_ns, lag_ms: 145_000, ledger, gaps, losses };
+            Status { agents: vec![agent], lag_ms: 9000, backlog_ms: 150_000, ..Status::default() }.unexplained_lag_ms()
+        };
+        assert_eq!([AgentState::Late, AgentState::Stopped, AgentState::Silent].map(beside), [9000, 150_000, 150_000]);
+    }
 }
