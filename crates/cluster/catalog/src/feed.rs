@@ -76,6 +76,10 @@ impl Feed {
         Some(self.entries.range(skipped..).cloned().collect())
     }
 
+    pub(crate) fn get(&self, position: u64) -> Option<&FeedEntry> {
+        self.entries.get(position.checked_sub(self.first_position)? as usize).map(|entry| &**entry)
+    }
+
     pub fn is_written_off(&self, blob: BlobId) -> bool {
         self.written_off.contains_key(&blob)
     }

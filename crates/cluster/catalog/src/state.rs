@@ -57,6 +57,9 @@ impl State {
         if self.now.uptime_ns >= self.trim_due_ns {
             self.trim_due_ns = self.now.uptime_ns + TRIM_INTERVAL_NS;
             self.trim();
+            if self.settings.has_third_level() {
+                self.replace_lost_checkpoints();
+            }
         }
         reply
     }

@@ -1,13 +1,18 @@
 //! The operator's way on after every copy of a blob is lost. Only what that blob held is given up.
 
 use reqpath_blobs::BlobId;
+use reqpath_records::SECOND_NS;
 use reqpath_records::status::Ledger;
 use reqpath_segments::{Segment, SegmentCommand};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{MISSING, WRITTEN_OFF, add_count, take_count};
 use crate::migration::Released;
-use crate::{Rejection, State};
+use crate::{Rejection, Start, State};
+
+/// A checkpoint with no copy left keeps its hosts waiting and the whole feed on the disks. Packs and traces can nearly
+/// replace it, so it is waited for only this long, in case a node that was taken for dead brings it back.
+const CHECKPOINT_WAIT_NS: i64 = 600 * SECOND_NS;
 
 /// In spans. Which hosts they came from was known only to the lost blobs.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -53,13 +58,27 @@ impl State {
         let needed = needed.chain(self.released.iter().flat_map(Released::blobs));
         let lost: Vec<BlobId> = needed.filter(|&blob| self.blobs.is_lost(blob)).collect();
         let spans = self.write_off_segments();
-        for &blob in &lost {
-            self.feed.write_off(blob);
-            self.groups.write_off(blob, self.now);
-            self.blobs.release(blob);
-            self.written_off.has_pending_spans = true;
-        }
+        lost.iter().for_each(|&blob| self.write_off_blob(blob));
         spans.or((!lost.is_empty()).then_some(0)).ok_or(Rejection::NothingLost)
+    }
+
+    fn write_off_blob(&mut self, blob: BlobId) {
+        self.feed.write_off(blob);
+        self.groups.write_off(blob, self.now);
+        self.blobs.release(blob);
+        self.written_off.has_pending_spans = true;
+    }
+
+    /// Only where that gives up no span of which a copy is left, as it would during a loan.
+    pub(crate) fn replace_lost_checkpoints(&mut self) {
+        let is_old = |at| self.feed.get(at).is_some_and(|it| self.now.uptime_ns - it.at.uptime_ns > CHECKPOINT_WAIT_NS);
+        let is_overdue = |&checkpoint: &BlobId| {
+            let mut holdings = self.groups.iter().map(|(_, holding)| holding);
+            let needs = |start: &Start| matches!(*start, Start::Checkpoint { blob, .. } if blob == checkpoint);
+            holdings.all(|it| !needs(&it.resume.start) || it.lenders.is_empty() && is_old(it.resume.packs_position))
+        };
+        let lost = self.checkpoints.iter().copied().filter(|&blob| self.blobs.is_lost(blob));
+        Vec::from_iter(lost.filter(is_overdue)).into_iter().for_each(|blob| self.write_off_blob(blob));
     }
 
     /// `None` if no segment is lost.
