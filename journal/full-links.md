@@ -24,3 +24,24 @@ from 31 to 12 s. The two were not measured apart.
 
 That test is not steady. On a later build it failed again (1,778 spans a second in one period, and one agent pushed back for 51 s), and on the next it passed with no change aimed at it. A host that is taken
 for greedy during a node-wide overload would explain the 51 s, but I did not confirm that.
+
+## After the two lanes
+
+The same test then sealed 3,028 spans a second in its worst 10 s. Rows are seed 1 unless said, with a floor of 3,350.
+
+| Change | Worst 10 s |
+| --- | --- |
+| Call deliveries slow from 0.15 to 0.5 s, smoothed, with leads from -3 to 3 s | 3,346 to 3,878 in nine runs |
+| Commits in the acknowledgements' class, always or once they have waited | 3,071 and 1,236 |
+| Lots of at least 4,000 spans; a tighter credit for timely batches | 3,546; 3,548 |
+| Nobody is benched while a peer's links are filling, and an overdue checkpoint stops giving way | 3,929; 3,829 and 3,126 for seeds 2 and 3 |
+| Also no slices | 3,953 |
+| Also a seat whose commits queue holds *all* agents 3 s past the horizon | 3,601 to 5,102 in four seeds |
+| The same at the horizon itself. **Taken,** for when most seats' links are filling | 5,051 to 5,180 in four seeds |
+
+The first three rows were guesses from totals, and all wrong. One line a second from each seat showed the cause at once. The seat with the most roots had one commit of 3 s, so it stopped
+linking, trailed, and was benched as a slow node, since its peers' processors were idle. Its last checkpoint was 22 s old, as checkpoints are in the lowest class, and two survivors linked all that again
+on the same links. Deliveries stayed far under the second that counted as congestion, so nobody was pushed back.
+
+A delivery's time alone cannot tell a queue from a distance, which is why waiting had been taken out of "busy". Its excess over the link's quickest delivery can. Pushing back whenever links are filling gave
+5,729 with no slices, but shipping a backlog fills them too, and the present would wait for the horizon.

@@ -47,3 +47,12 @@ Real nodes, in an optimised build without LTO, on a 32-core virtual machine whos
 | A cut of 240 s: new requests with no trace after 10 s | 300 of 300 | 0 of 378, with a median of 0.5 s. Memory rose from 114 to 143 MiB a node to 136 to 162 in the drain's first 7 s |
 | A narrow link: scrapes with a lag over 10 s | 124 of 124 | 0 of 25 |
 | A slow node across zones: late traces | 1.3 to 26% | 3.1% once waiting no longer counted as busy, as it was set aside seven times. None once it was judged in 2.25 s instead of 4, and barred for 30 s instead of 2 |
+
+## A cut of 25 minutes
+
+Three real nodes on seven shared cores, with a load of 50 to 100 from other work, took 12,200 spans a second from 48 hosts. One run.
+
+The agents shipped their 18 million spans in 9 s, and the backlog was linked in 170 s. Every sampled request from 2 s after the return was in time, but for one of 965.
+
+The three nodes held 885 MiB after a minute of steady load, and at most 1,551 in the drain, which looks like 1.75 times. But it rose with the spans stored and not with the backlog: 1,209 while the agents
+shipped, and the most when all was over. The caches of segments fill as traces are stored, so the fair control is a steady run that has stored as many. That one held 1,257 MiB within 5 minutes, which makes the drain 1.23 times.

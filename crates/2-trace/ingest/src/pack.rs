@@ -58,7 +58,7 @@ impl Parcel {
         let standing = state.roster.standing(owner);
         let limit_ns = standing.map_or(state.roster.linked_ns(), |it| it.linked_ns) + AHEAD_OF_HORIZON_NS_MAX;
         let limit_ns = if state.slice().is_some() { i64::MAX } else { limit_ns };
-        let limit_ns = standing.and_then(|it| it.takes_until_ns).map_or(limit_ns, |until_ns| until_ns.min(limit_ns));
+        let limit_ns = state.takes_until_ns(owner).map_or(limit_ns, |until_ns| until_ns.min(limit_ns));
         let cut_ns_max = match standing.is_some_and(|standing| standing.throttled.contains(&shipment.host)) {
             true => i64::MIN,
             false if limit_ns < now_ns => limit_ns,

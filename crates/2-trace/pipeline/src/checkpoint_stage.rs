@@ -10,13 +10,15 @@ use bytes::Bytes;
 use reqpath_catalog::{Command, Cost, Group, Progress};
 use reqpath_platform::Class;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::assemble_stage::Input;
 use crate::lane::Lane;
 use crate::linking::ready_to_leave;
 
 const INTERVAL: Duration = Duration::from_millis(2500);
+/// Full links starve a checkpoint, and a takeover then reads all the feed since the last. After this long it stops giving way.
+const OVERDUE_AFTER: Duration = Duration::from_secs(6);
 /// Even if hosts wait to be handed over.
 const PAUSE: Duration = Duration::from_millis(500);
 /// Hosts that stop at nearly the same time are handed over together.
@@ -25,18 +27,20 @@ const GATHER_TIME: Duration = Duration::from_millis(30);
 pub(crate) async fn run(main: Arc<Lane>) -> Result<()> {
     // Uneven at first, so that the seats do not all write at once.
     let mut interval = INTERVAL.mul_f64((main.context.platform.machine.random() % 100) as f64 / 200.0 + 0.5);
+    let mut committed = Instant::now();
     for number in 1.. {
         let _ = timeout(std::mem::replace(&mut interval, INTERVAL), main.checkpoint_now.notified()).await;
         sleep(GATHER_TIME).await;
-        if let Err(cause) = commit(&main, number).await {
-            tracing::debug!(%cause, "a checkpoint was not committed");
+        match commit(&main, number, committed.elapsed() > OVERDUE_AFTER).await {
+            Ok(()) => committed = Instant::now(),
+            Err(cause) => tracing::debug!(%cause, "a checkpoint was not committed"),
         }
         sleep(PAUSE).await;
     }
     Ok(())
 }
 
-async fn commit(main: &Arc<Lane>, number: u64) -> Result<()> {
+async fn commit(main: &Arc<Lane>, number: u64, is_overdue: bool) -> Result<()> {
     let (context, shared) = (&main.context, main.clone());
     let lore = main.with_assembler(|assembler| assembler.lore()).await;
     let (bytes, progress) = context.platform.compute(move || draft(&shared, lore)).await;
@@ -48,7 +52,7 @@ async fn commit(main: &Arc<Lane>, number: u64) -> Result<()> {
         main.tell_assembler(Input::Flush(sent));
     }
     tracing::trace!(bytes = bytes.len(), "checkpoint");
-    let class = if progress.handed_over.is_empty() { Class::Bulk } else { Class::Live };
+    let class = if progress.handed_over.is_empty() && !is_overdue { Class::Bulk } else { Class::Live };
     let blob = context.blobs.with_class(class).put(vec![bytes]).await?;
     all_sent.await?;
     let mut keeps: Vec<Group> = main.assembled.lock().hosts.iter().copied().map(Group::of).collect();

@@ -1,6 +1,7 @@
 //! Carries messages between seats. Between two of them each arrives once and in order, for as long as both are kept.
 
 mod flow;
+mod queueing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -20,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use flow::Flow;
+use queueing::Queueing;
 
 /// Past this for any one peer, the assembler is given no new fragments.
 const UNSENT_BYTES_MAX: usize = 64 << 20;
@@ -109,6 +111,7 @@ struct Backlog {
     unsent_bytes: AtomicUsize,
     /// The last delivery took long since its posting. One that never ends says nothing of the links.
     is_slow: AtomicBool,
+    is_queueing: AtomicBool,
 }
 
 impl Exchange {
@@ -209,8 +212,17 @@ impl Exchange {
 
     /// Whether the ways to most peers are full.
     pub fn is_congested(&self) -> bool {
+        self.is_so_for_most(|backlog| &backlog.is_slow)
+    }
+
+    /// Whether the links have no room for more work, though they may still carry all that they are given.
+    pub fn is_filling(&self) -> bool {
+        self.is_so_for_most(|backlog| &backlog.is_queueing)
+    }
+
+    fn is_so_for_most(&self, flag: impl Fn(&Backlog) -> &AtomicBool) -> bool {
         let outboxes = self.outboxes.lock();
-        2 * outboxes.values().filter(|outbox| outbox.backlog.is_slow.load(Relaxed)).count() > outboxes.len()
+        2 * outboxes.values().filter(|outbox| flag(&outbox.backlog).load(Relaxed)).count() > outboxes.len()
     }
 
     pub fn cannot_reach(&self) -> Vec<NodeId> {
@@ -243,6 +255,7 @@ struct Link {
 impl Link {
     /// Delivers all that is queued, for as long as it takes.
     async fn send(self, mut queue: mpsc::UnboundedReceiver<Queued>) {
+        let mut queueing = Queueing::default();
         let (mut first_number, mut unsent, mut flow) = (0, VecDeque::new(), Flow::default());
         loop {
             while unsent.pop_front_if(|first| matches!(first, Queued::Marker(_))).is_some() {}
@@ -263,6 +276,7 @@ impl Link {
             self.deliver(parts, bytes, &mut flow).await;
             self.backlog.unsent_bytes.fetch_sub(bytes, Relaxed);
             self.backlog.is_slow.store(posted.elapsed() > SLOW_DELIVERY, Relaxed);
+            self.backlog.is_queueing.store(queueing.note(posted.elapsed(), Instant::now()), Relaxed);
         }
     }
 

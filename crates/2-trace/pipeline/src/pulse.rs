@@ -73,14 +73,19 @@ pub(crate) async fn run(context: Arc<Context>, address: String, url: String) {
 fn standing(Stay { main, express }: &Stay, busy_percent: u8) -> Standing {
     let Assembled { view, horizon_ns, slowest_ns, .. } = *main.assembled.lock();
     let express = express.lock().as_ref().map(|lane| (lane.channel(), lane.flow.lock().pacing.clone()));
-    let (takes_until_ns, flow) =
-        (main.context.exchange.is_congested().then_some(slowest_ns + CONGESTED_LEAD_NS), main.flow.lock());
+    let (exchange, is_filling) = (&main.context.exchange, main.context.exchange.is_filling());
+    let takes_until_ns = match is_filling && main.sealing.is_backed_up() {
+        true => Some(slowest_ns),
+        false => exchange.is_congested().then_some(slowest_ns + CONGESTED_LEAD_NS),
+    };
+    let flow = main.flow.lock();
     let (throttled, pacing) = (flow.throttled.clone(), flow.pacing.clone());
     Standing {
         seat: main.seat,
         linked_ns: horizon_ns,
         view,
         busy_percent,
+        is_filling,
         throttled,
         takes_until_ns,
         main: pacing,

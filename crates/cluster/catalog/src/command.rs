@@ -119,6 +119,9 @@ pub struct Standing {
     pub view: u64,
     /// How much of the time its busiest stage computes.
     pub busy_percent: u8,
+    /// Its deliveries queue on most of its links.
+    #[serde(default)]
+    pub is_filling: bool,
     /// The hosts whose agents should keep their batches for now.
     pub throttled: Vec<Name>,
     /// The credit of all its agents: they should keep the batches that were cut after this.

@@ -98,6 +98,13 @@ impl State {
         medians.into_iter().find(is_middle).map(|(median_ns, _)| median_ns)
     }
 
+    /// The credit of a seat's agents. When most links are filling, every agent's spans crowd those of the seat that is worst off.
+    pub fn takes_until_ns(&self, owner: Seat) -> Option<i64> {
+        let standings = || self.roster.seated().map(|(seat, seated)| (seat, &seated.standing));
+        let is_shared = 2 * standings().filter(|(_, it)| it.is_filling).count() > standings().count();
+        standings().filter(|&(seat, _)| is_shared || seat == owner).filter_map(|(_, it)| it.takes_until_ns).min()
+    }
+
     pub fn backlogs(&self, slice: Option<Slice>) -> impl Iterator<Item = &Backlog> {
         self.pacings(slice).flat_map(|(_, pacing)| &pacing.backlogs)
     }

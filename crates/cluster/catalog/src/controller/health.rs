@@ -74,6 +74,7 @@ impl Health {
         let has_room = |it: &Standing| {
             usize::from(it.busy_percent) * linked.len() <= BUSY_PERCENT_MAX * (linked.len() - 1)
                 && it.takes_until_ns.is_none()
+                && !it.is_filling
         };
         let others_cope = now.time_ns.saturating_sub(median_ns) < MEDIAN_BEHIND_NS_MAX
             && others.all(|seated| has_room(&seated.standing));

@@ -129,6 +129,26 @@ fn a_trailing_node_is_benched_only_if_it_is_not_catching_up_and_the_others_have_
 }
 
 #[test]
+fn on_filling_links_nobody_is_benched_and_one_seat_holds_back_all_agents() {
+    for (filling, workers, held_back) in [(&[2][..], 2, 1), (&[1, 2][..], 3, 3)] {
+        let mut rig = Rig::with_nodes(3);
+        let stalled_ns = rig.at.time_ns;
+        let adjust = |pulse: &mut reqpath_catalog::Pulse| {
+            let Some(standing) = &mut pulse.work else { return };
+            standing.is_filling = filling.contains(&pulse.node.0);
+            if pulse.node == NodeId(2) {
+                (standing.linked_ns, standing.takes_until_ns) = (stalled_ns, Some(stalled_ns));
+            }
+        };
+        rig.run(400, &[1, 2, 3], adjust);
+        let credits_ns = (1..=3).filter_map(|node| rig.state.takes_until_ns(rig.seat(node)?));
+        assert_eq!(credits_ns.count(), held_back);
+        rig.run(9000, &[1, 2, 3], adjust);
+        assert_eq!(rig.workers().len(), workers);
+    }
+}
+
+#[test]
 fn hosts_move_when_measured_costs_are_uneven_and_then_stay() {
     let mut rig = Rig::with_nodes(2);
     let (view, [one, other]) = (rig.view(), rig.hosts_of(1));
