@@ -102,7 +102,9 @@ class Stack:
         psql(self.hosts["postgres"], "--command", ORDERS)
 
     def start_mysql(self) -> None:
-        options = ("--no-defaults", f"--datadir={self.folder}/mysql", "--user=root", "--innodb-log-file-size=8M")
+        # A server that starts deletes the temporary tables of any other in the same folder.
+        folders = (f"--datadir={self.folder}/mysql", f"--tmpdir={self.folder}")
+        options = ("--no-defaults", *folders, "--user=root", "--innodb-log-file-size=8M")
         run("mariadb-install-db", *options, "--skip-test-db")
         (self.folder / "parcels.sql").write_text(PARCELS)
         files = (f"--socket={self.folder}/mysql.sock", f"--init-file={self.folder}/parcels.sql")
