@@ -78,10 +78,10 @@ def main() -> None:
     if options.stage:
         sys.exit(10 + stage(options))
     from rig.faults import FAULTS
-    from rig.stack import BROKERS
+    from rig.stack import ANONYMOUS, BROKERS
 
     known = {"calls": ["calls"], "messages": list(BROKERS), "faults": list(FAULTS), "install": []}[options.board]
-    if unknown := set(options.names) - set(known):
+    if unknown := set(options.names) - {*known, *(ANONYMOUS if options.board == "messages" else [])}:
         sys.exit(f"{', '.join(unknown)} is none of {', '.join(known)}")
 
     def grade(name: str) -> str:

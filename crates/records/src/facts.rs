@@ -40,6 +40,9 @@ pub struct Facts {
     /// The same from `end_ns`, for the response.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub end_lag_us: Option<i32>,
+    /// The same to the start of the millisecond in which a send's message was made, by its producer's stamp. Not stored.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub made_lag_us: Option<i32>,
     /// The same on both sides of a call whose `seq` may differ, as inside TLS. Not stored.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub join_key: Option<Fingerprint>,
@@ -61,7 +64,7 @@ impl Facts {
 
     /// Without those that only serve to build the tree.
     pub fn stored(self) -> Facts {
-        Facts { observed: None, join_key: None, ..self }
+        Facts { observed: None, made_lag_us: None, join_key: None, ..self }
     }
 }
 
@@ -129,7 +132,7 @@ macro_rules! number {
 }
 
 /// A field's tag is its place here.
-const NUMBERS: [Number; 11] = [
+const NUMBERS: [Number; 12] = [
     number!([observed], |SpanId(other), id: u64| id.wrapping_sub(other) as i64, |back, id: u64| SpanId(
         id.wrapping_sub(back as u64)
     )),
@@ -143,6 +146,7 @@ const NUMBERS: [Number; 11] = [
     number!(fingerprint ids.0[3]),
     number!(fingerprint ids.0[4]),
     number!(fingerprint ids.0[5]),
+    number!(made_lag_us),
 ];
 
 /// What many spans' facts have in common: the repeating fields, and which numbers they have.

@@ -22,6 +22,8 @@ HOSTS = ["edge", "track", *APPS, "rates", "stock", *CONSUMERS, *STORES]
 UNWATCHED = ["nats"]
 # The host of each kind of queue that `events.py` knows.
 BROKERS = {"kafka": "kafka", "amqp": "rabbitmq", "nats": "nats", "list": "redis", "stream": "redis"}
+# Their messages hold no value of their requests.
+ANONYMOUS = {f"{queue}-anonymous": broker for queue, broker in BROKERS.items()}
 
 ORDERS = f"""
 CREATE TABLE orders (id serial PRIMARY KEY, reference integer, note text, is_mailed boolean);

@@ -14,7 +14,7 @@ from harness.sandbox import Process, run, wait_for
 
 from . import leaks, trees
 from .faults import FAULTS, judge
-from .stack import BROKERS, HOSTS, UNWATCHED, Stack
+from .stack import ANONYMOUS, BROKERS, HOSTS, UNWATCHED, Stack
 
 CLUSTER = "http://127.0.0.1:7700"
 REQUESTS_PER_SECOND, MESSAGES_PER_SECOND = 20, 1000
@@ -114,7 +114,7 @@ def stage_calls(program: Path, folder: Path, options: list[str], seed: int, seco
 
 
 def stage_messages(program: Path, folder: Path, options: list[str], seed: int, seconds: float, queue: str) -> bool:
-    staging = Staging(program, folder, ["app-1", "audit", "memcached", BROKERS[queue]], options)
+    staging = Staging(program, folder, ["app-1", "audit", "memcached", (BROKERS | ANONYMOUS)[queue]], options)
     staging.stack.start_events(queue)
     staging.stack.start_users("events", MESSAGES_PER_SECOND, seed)
     result = staging.score(seconds)

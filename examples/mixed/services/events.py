@@ -16,7 +16,9 @@ from stores import stores
 from truth import SECRET, call, processing
 
 app = flask.Flask("events")
-QUEUE = os.environ["QUEUE"]
+QUEUE, _, VARIANT = os.environ["QUEUE"].partition("-")
+# It makes the message's number one that its request never held.
+MASK = 0x5A5A5A5 if VARIANT == "anonymous" else 0
 KAFKA = {"bootstrap.servers": "kafka:9092"}
 
 
@@ -55,7 +57,7 @@ def record(reference: int) -> str:
     with call(reference, "get"):
         stores.cache.get("settings")
     with call(reference, "send events", is_awaited=False):
-        sender()(json.dumps({"reference": reference, "note": SECRET}).encode())
+        sender()(json.dumps({"number": reference ^ MASK, "note": SECRET}).encode())
     return "ok"
 
 
@@ -89,10 +91,11 @@ def received() -> Iterator[bytes]:
 if __name__ == "__main__":
     print("ready", flush=True)
     for body in received():
-        reference = json.loads(body)["reference"]
+        number = json.loads(body)["number"]
+        reference = number ^ MASK
         processing(reference, "events")
         with call(reference, "set"):
-            stores.cache.set(f"event:{reference}", SECRET, 60)
+            stores.cache.set(f"event:{number}", SECRET, 60)
         # This one holds no value of the message.
         with call(reference, "incr"):
             stores.cache.incr("events", 1)

@@ -145,7 +145,7 @@ impl<I: Identity> Tracker<I> {
 
     #[cfg(target_os = "linux")]
     pub fn begun_spans(&self) -> usize {
-        self.cutter.ended_spans() + self.load.open_spans
+        self.cutter.ended_spans() + self.load.open_spans + self.consumers.held()
     }
 
     pub fn handle(&mut self, packet: &Packet) {

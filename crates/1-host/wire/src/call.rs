@@ -30,6 +30,7 @@ pub struct Call {
     pub(crate) message_key: Option<Fingerprint>,
     /// What a send to Kafka has of its key, until the answer brings the rest.
     pub(crate) batch_stamp: u64,
+    pub(crate) made_lag_us: Option<i32>,
     pub(crate) ids: Ids,
     pub req_bytes: u32,
     pub resp_bytes: u32,
@@ -96,6 +97,7 @@ impl Call {
             exchange: Some(self.exchange).filter(|exchange| *exchange != Exchange::Call),
             statement: self.statement,
             message_key: self.message_key,
+            made_lag_us: self.made_lag_us,
             ids: self.ids,
             ..Facts::default()
         }

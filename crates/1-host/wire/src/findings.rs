@@ -119,6 +119,7 @@ impl Findings {
             statement: None,
             message_key: None,
             batch_stamp: 0,
+            made_lag_us: None,
             ids: Ids::default(),
             req_bytes: 0,
             resp_bytes: 0,

@@ -3,7 +3,7 @@
 
 use reqpath_wire::{Chunk, Conversation, Ending, Findings, IdRules, Names, Side};
 
-const OPENINGS: [(Side, &[u8]); 19] = [
+const OPENINGS: [(Side, &[u8]); 24] = [
     (Side::First, b""),
     (Side::First, b"GET / HTTP/1.1\r\n\r\n"),
     (Side::First, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x02\x01\x04\0\0\0\x01\x83\x84"),
@@ -17,6 +17,11 @@ const OPENINGS: [(Side, &[u8]); 19] = [
     (Side::First, b"\0\0\0\x0c\0\x01\0\x10\0\0\0\0\0\x01a\0"),
     (Side::First, b"\0\0\0\x1e\0\0\0\x09\0\0\0\0\0\x01a\0\0\0\x01\0\0\0\0\x02\x02a\x02\0\0\0\0\0\0\0"),
     (Side::First, b"\x01\x01\0\x01\0\x08\0\0\0\x01\0\0\0\0\0\0"),
+    (Side::First, b"\0\0\0\xff\0\0\0\x02\0\0\0\0\0\x01a\0\x01\0\0\0\0\0\0\0\x01\0\x01a\0\0\0\x01\0\0\0\0\0\0\0\x80\0\0\0\0\0\0\0\0\0\0\0\x74\0\0\0\0\x02\0\0\0\0\0"),
+    (Side::First, b"*9\r\n$5\r\nRPUSH\r\n$1\r\na\r\n"),
+    (Side::First, b"*9\r\n$4\r\nXADD\r\n$1\r\na\r\n"),
+    (Side::First, b"*2\r\n$5\r\nXREAD\r\n$1\r\na\r\n"),
+    (Side::First, b"*2\r\n$5\r\nBLPOP\r\n$1\r\na\r\n*2\r\n$4\r\nLPOP\r\n$1\r\na\r\n"),
     (Side::First, b"get a\r\n"),
     (Side::First, b"\x80\x0a\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0"),
     (Side::First, b"PUB a _INBOX 0\r\n\r\n"),

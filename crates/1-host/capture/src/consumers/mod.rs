@@ -132,6 +132,10 @@ fn is_work(span: &Span) -> bool {
 }
 
 impl Consumers {
+    pub fn held(&self) -> usize {
+        self.consumers.values().map(|consumer| consumer.messages.len()).sum()
+    }
+
     /// Takes the messages out of `ended` until their work is over, and lists them in `open` meanwhile. Both hold all
     /// spans that began before `settled_ns`. Gives the time before which no held message will end.
     pub fn follow(&mut self, ended: &mut Vec<Span>, open: &mut Vec<Span>, settled_ns: i64) -> i64 {
@@ -148,7 +152,7 @@ impl Consumers {
             by_instance.entry(span.instance).or_default().push(*span);
         }
         let open_ids = HashSet::from_iter(open.iter().map(|span| span.id));
-        let mut room = HELD_MAX.saturating_sub(self.consumers.values().map(|it| it.messages.len()).sum());
+        let mut room = HELD_MAX.saturating_sub(self.held());
         for (instance, mut spans) in by_instance {
             spans.sort_unstable_by_key(|span| (span.start_ns, span.id));
             let consumer = self.consumers.get_mut(&instance).expect("its spans were chosen by it");

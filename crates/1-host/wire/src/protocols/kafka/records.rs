@@ -13,6 +13,8 @@ const HEADER_BYTES: u64 = 61;
 /// A larger batch is bulk data, which no request waits for record by record. It counts as one message.
 const RECORDS_MAX: u64 = 500;
 const UNPACKED_BYTES_MAX: usize = 1 << 20;
+const UNPACKED_FACTOR_MAX: usize = 256;
+const LINGER_US_MAX: i32 = 2_000_000;
 const ZSTD_WINDOW_LOG_MAX: u32 = 23;
 
 const COMPRESSION: u64 = 0x07;
@@ -38,6 +40,7 @@ pub(super) struct Batch {
 
 pub(super) struct Record<'a> {
     pub offset_delta: u64,
+    stamp_delta: u64,
     key: &'a [u8],
     value: &'a [u8],
     headers: &'a [u8],
@@ -66,7 +69,8 @@ impl Batch {
     /// As much of its records as can be had from the start of the batch.
     pub fn unpack<'a>(&self, start: &'a [u8]) -> Cow<'a, [u8]> {
         let (packed, mut plain) = (start.get(HEADER_BYTES as usize..).unwrap_or_default(), Vec::new());
-        let mut read = |reader: &mut dyn Read| _ = reader.take(UNPACKED_BYTES_MAX as u64).read_to_end(&mut plain);
+        let limit = UNPACKED_BYTES_MAX.min(UNPACKED_FACTOR_MAX * packed.len());
+        let mut read = |reader: &mut dyn Read| _ = reader.take(limit as u64).read_to_end(&mut plain);
         match self.compression {
             Some(0) => return packed.into(),
             Some(1) => read(&mut flate2::bufread::GzDecoder::new(packed)),
@@ -110,13 +114,21 @@ fn counted<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 pub(super) fn records(mut plain: &[u8]) -> impl Iterator<Item = Record<'_>> {
     std::iter::from_fn(move || {
         let mut record = counted(&mut plain)?.get(1..)?;
-        let (_timestamp, offset_delta) = (varint(&mut record)?, varint(&mut record)?);
+        let (stamp_delta, offset_delta) = (varint(&mut record)?, varint(&mut record)?);
         let (key, value) = (counted(&mut record)?, counted(&mut record)?);
-        Some(Record { offset_delta, key, value, headers: record })
+        Some(Record { offset_delta, stamp_delta, key, value, headers: record })
     })
 }
 
 impl Record<'_> {
+    /// A producer stamps a record as it is given it, unless it is told another time, which is then seldom so recent.
+    pub fn made_lag_us(&self, batch: &Batch, sent_ns: i64) -> Option<i32> {
+        let made_us = i64::try_from(batch.stamp.checked_add(self.stamp_delta)?.checked_mul(1000)?).ok()?;
+        i32::try_from(made_us.saturating_sub(sent_ns / 1000))
+            .ok()
+            .filter(|lag_us| (-LINGER_US_MAX..=0).contains(lag_us))
+    }
+
     pub fn scan(&self, scanner: &mut Scanner) {
         scanner.field(self.key);
         let mut rest = self.headers;

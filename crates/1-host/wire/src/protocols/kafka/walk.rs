@@ -207,7 +207,7 @@ impl Walk {
         let first = calls.open.back().filter(|call| call.tag == send).map(|call| call.for_server);
         let position = positions.0.get(&(self.topic, self.partition)).copied().unwrap_or(0);
         let is_crowded = role == Role::Client && calls.open.len() >= SENDS_MAX;
-        for index in 0..if is_crowded { 1 } else { batch.messages } {
+        for index in 0..if is_crowded { batch.messages.min(1) } else { batch.messages } {
             // Each needs a number of its own, by which its two sides are joined.
             let (record, at) = (records.next(), Position { seq: head.at.seq.wrapping_add(index as u32), ..head.at });
             let delta = record.as_ref().map(|it| it.offset_delta).or(batch.is_dense.then_some(index));
@@ -222,7 +222,10 @@ impl Walk {
                     calls.begin_process(&topic, at).message_key = offset.map(|it| self.message_key(batch.stamp, it));
                 }
             }
-            calls.open.back_mut().into_iter().for_each(|call| call.batch_stamp = batch.stamp);
+            if let Some(send) = calls.open.back_mut().filter(|_| role == Role::Client) {
+                send.batch_stamp = batch.stamp;
+                send.made_lag_us = record.as_ref().and_then(|record| record.made_lag_us(&batch, send.start_ns));
+            }
             calls.add_bytes(Role::Client, batch.length / batch.messages);
             record.into_iter().for_each(|record| calls.search(Role::Client, |scanner| record.scan(scanner)));
             if role == Role::Server {

@@ -1,19 +1,24 @@
 //! What timing cannot tell of a queue's clients.
 //!
 //! A producer's client sends what many requests have given it in one batch, from a thread of its own, and often after
-//! their responses. So the time of a send says little, and what the message holds overrules it.
+//! their responses. So the time of a send says little, and what the message holds overrules it: a value, or else a stamp.
 //! A consumer's polls keep step with its work, but are made for no message.
+
+mod stamps;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 
 use reqpath_records::{Call, Exchange, Fragment, Inference, Kind, Parentless, Protocol, SECOND_NS, Span, SpanId};
 use rustc_hash::FxHashMap;
 
+use self::stamps::{Stamps, made_ns, share_within};
 use crate::window::Tally;
 
 /// A send comes within 2 s of its request's end, and a call that nobody wants can be held for 6 s.
 const KEPT_NS: i64 = 10 * SECOND_NS;
-/// Requests are noted for this long after a send that shares a value.
+/// Requests are noted for this long after a send that has a value or a stamp.
 const WATCH_NS: i64 = 600 * SECOND_NS;
 /// On real services fewer than one shared value in 10,000 points to a wrong request.
 const CONFIDENCE: f32 = 0.999;
@@ -31,7 +36,9 @@ struct Owner {
 pub struct Queues {
     is_consumer: bool,
     watched_until_ns: Option<i64>,
+    /// Of requests, of calls that have left in them, and of sends by their stamps.
     owners: FxHashMap<SpanId, (Owner, i64)>,
+    stamps: Stamps,
     /// When each was noted, in order.
     noted: VecDeque<(i64, SpanId)>,
 }
@@ -88,7 +95,7 @@ impl Queues {
         tally: &mut Tally,
         watermark_ns: i64,
     ) {
-        if spans[0].iter().any(|span| shared_by(span).is_some()) {
+        if spans[0].iter().any(|span| shared_by(span).is_some() || made_ns(span).is_some()) {
             self.watched_until_ns = Some(watermark_ns.saturating_add(WATCH_NS));
         }
         while let Some((at_ns, id)) =
@@ -104,21 +111,23 @@ impl Queues {
         for request in spans.into_iter().flatten().filter(|span| span.kind == Kind::Server) {
             self.note(request.id, Owner::of(request, 1.0), watermark_ns);
         }
+        for (send, owner) in self.stamps.place(spans, watermark_ns) {
+            self.note(send.id, owner, watermark_ns);
+        }
         let mut places = FxHashMap::default();
         for (place, fragment) in fragments.iter().enumerate().skip(first) {
             if let Fragment::Request { request, calls, .. } = fragment {
                 places.insert(request.id, place);
-                for call in calls {
+                for call in calls.iter().filter(|call| made_ns(&call.span).is_none()) {
                     self.note(call.span.id, Owner::of(request, call.inference.confidence), watermark_ns);
                 }
             }
         }
         let mut moved = Vec::new();
         for (place, fragment) in fragments.iter_mut().enumerate().skip(first) {
-            let owner_of = |call: &Span| self.owners.get(&shared_by(call)?).map(|(owner, _)| *owner);
             let (call, cause) = match fragment {
                 Fragment::Request { request, calls, .. } => {
-                    let foreign = |call: &Span| owner_of(call).filter(|owner| owner.request != request.id);
+                    let foreign = |call: &Span| self.better_owner(call, Some(request.id));
                     moved.extend(calls.iter().filter_map(|call| Some((None, call.span, foreign(&call.span)?))));
                     calls.retain(|call| foreign(&call.span).is_none());
                     continue;
@@ -127,7 +136,7 @@ impl Queues {
                 Fragment::Detached { call, cause, .. } => (call.span, Some(*cause)),
                 Fragment::Unmatched { .. } => continue,
             };
-            if let Some(owner) = owner_of(&call).filter(|owner| Some(owner.request) != cause) {
+            if let Some(owner) = self.better_owner(&call, cause) {
                 moved.push((Some(place), call, owner));
                 if cause.is_none() {
                     (tally.lone_calls, tally.linked_calls) =
@@ -149,6 +158,17 @@ impl Queues {
         }
         let mut places = 0..;
         fragments.retain(|_| places.next().is_some_and(|place| emptied.binary_search(&place).is_err()));
+    }
+
+    /// For a call that the matcher has given to this request, or to none.
+    fn better_owner(&self, call: &Span, chosen: Option<SpanId>) -> Option<Owner> {
+        let owner_of = |id| self.owners.get(&id).map(|(owner, _)| *owner);
+        let by_stamp = || {
+            let times_ns = made_ns(call)?;
+            let fits = chosen.and_then(owner_of).is_some_and(|it| share_within(it.times_ns, times_ns) > 0.0);
+            owner_of(call.id).filter(|_| !fits)
+        };
+        shared_by(call).and_then(owner_of).or_else(by_stamp).filter(|owner| Some(owner.request) != chosen)
     }
 
     fn note(&mut self, id: SpanId, owner: Owner, now_ns: i64) {
