@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use reqpath_records::{Name, Trouble};
+use reqpath_records::{Exchange, Name, Trouble};
 use reqpath_store::figures::Figures;
 
 use crate::change::{Contrast, Measure, largest};
 use crate::flow::{FAILED, Flow, Track};
 use crate::inquiry::{Complaint, Inquiry, Lead};
+use crate::purpose::topic;
 use crate::scale::*;
 use crate::{Case, Culprit, Doubt, Fault, Harm, Party, Symptom};
 
@@ -51,8 +52,9 @@ impl Case<'_> {
         // Of a great many requests, some are always slow.
         let per_second = flow.per(|it| it.spans, &timeline.seconds).over(timeline.recent()).rate();
         let accused = Culprit::new(Party::Service(service), Fault::Hangs, method);
+        let symptom = if topic(method, Exchange::Process).is_some() { Symptom::Backlog } else { Symptom::Hanging };
         (amount >= SEVERAL.max(SLIGHT * per_second))
-            .then(|| self.harm(Symptom::Hanging, amount, contrast, accused, Complaint::Time(0.0)))
+            .then(|| self.harm(symptom, amount, contrast, accused, Complaint::Time(0.0)))
     }
 
     /// An entry whose host refuses connections, while its requests are missing.

@@ -1,0 +1,40 @@
+# Following a request through a queue
+
+## The problem
+
+On [the mixed stack](../examples/mixed/README.md), with sends and deliveries already parsed, 52% of a request's calls were in its tree under a useful name, and none of 344 messages had its consumer.
+Three links were missing: a send to its request, a send to its `process`, and a consumer's call to its `process`. Timing gives neither the first nor the last.
+A producer's thread sends many requests' messages at once, after their responses. A consumer is given hundreds at once, and mostly never says when it has done with one.
+
+## Decisions
+
+The options that were dropped were weighed on paper, except where a figure is given.
+
+| Question | Chosen | Dropped |
+| --- | --- | --- |
+| Kafka's unit | A record, up to 500 in a batch | A batch, as [before](more-protocols.md). It can have only one parent. With no limit, a log pipeline would give a span for each line |
+| Where the two sides meet | At query time, by an index of keys | In the assembler. A message may wait for days, and a final trace never changes |
+| A send's request | A shared value overrules the matcher, after it has decided. An ended request holds its values for 2 s more, for sends alone | Marking the send as observed. That hands the whole process to the flow engine for the sake of one class of calls |
+| A send with no such value | The record's own timestamp, which the producer takes in the request's thread | Dating the span by it, as `start_lag_us` would. The flow engine would then get a message 20 ms out of order |
+| The end of a `process` | The agent holds the span, and stretches it over its calls | The commit, which comes every 5 s. The next fetch, which librdkafka and Java's client send at once. Leaving it without length, which makes each call a trace of its own |
+| Its start | The delivery. `start_lag_us` says when the work began | The first call. A span that waits in the consumer's buffer must be listed as open meanwhile, or a stuck handler shows nothing |
+| A call with no shared value | By order, with one habit for each method: whether it opens a message | Stretching every pending message over it, for the matcher to choose. A span's end is the matcher's anchor, so a wrong stretch would decide the link |
+| Redis's streams | A key from the entry's fields | The entry's id. `XADD` in a transaction, which is what redis-py's pipelines are, ends before its id is known |
+| Like bodies | Paired in turn for each consumer. AMQP's ids are part of the key | The nearest send before, which is wrong for all of a backlog |
+| A Redis key as a topic | Dictionary words only | As for topics, whose first part may be any word. A key can be a user's name as a whole |
+
+## What went wrong
+
+- **A key with the topic in it found nothing.** The first live run followed RabbitMQ, and none of 117 Kafka messages. The consumer fetched by topic id, and had asked for the name before its agent started;
+  it asks again only after five minutes. The batch's timestamp now stands for the topic, and the names are compared at query time. A commit gives the name meanwhile: it pairs a name with the offset that a nameless topic has come to.
+- **A span that ended with its last call's last packet lost a fifth of its calls.** Probes date a call by its write and its read, which lie outside the packets' times.
+- **Polls passed for late calls of the message before them,** or for calls whose parent was lost. They keep exact step with the work.
+- **Messages that waited for a stuck handler ended behind the watermark,** once enough had timed out to change the consumer's habit. A test that checks the watermark at every cut found it.
+
+## Not solved
+
+- A handler that pauses for over 250 ms between calls, with no acknowledgement to come, is cut there. Longer would hold the host's watermark. A span that may be extended after it is reported would mend it.
+- A broker that confirms nothing has no span on an old connection, so the map calls it a peer with no agent. Its agent could declare what listens where.
+- Roll-ups hold no time in the queue, since no one trace has both ends. A growing wait is inferred from counts and from the `process` span's length.
+- Apache Kafka and its Java client are untried: neither is packaged for these machines. The broker was librdkafka's. Snappy in Java's framing is written from its format.
+- OTLP and Jaeger get the key as an attribute, and no span link.
