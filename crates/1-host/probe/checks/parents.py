@@ -17,6 +17,8 @@ from harness.truth import GRPC_PORT, grpc_messages
 from relays import COMMANDS, Lab, served
 
 MARK = re.compile(rb"mk[0-9a-f]{16}")
+RULE = re.compile(r"^parents: (?!timing)\w+ +1 +relay$", re.MULTILINE)
+WARM_UPS_MAX = 5
 SURE = 0.9
 # Of all calls. Where timing has no signal, two runs of the matcher differ by this much.
 NOISE = 0.01
@@ -122,7 +124,11 @@ def main() -> None:
     agent = lab.relay.start_agent(REQPATH, *output)
     if options.against_packets:
         rival = lab.relay.start_agent(REQPATH, "--out", folder / "packets.jsonl", "--no-probes", log="rival")
-    served(lab.start_users(50, options.warm_up, options.shapes))
+    # A busy machine can take seconds to place the uprobes.
+    for _ in range(WARM_UPS_MAX if options.right else 1):
+        served(lab.start_users(50, options.warm_up, options.shapes))
+        if RULE.search(run(REQPATH, "status")) if options.cluster else '"observed"' in records.read_text():
+            break
     since_ns = time.time_ns()
     served(lab.start_users(500, options.seconds, options.shapes))
     status = run(REQPATH, "status") if options.cluster else ""
@@ -133,7 +139,7 @@ def main() -> None:
 
     title = f"{options.runtime} {options.load} {','.join(options.shapes)}"
     counts, faults = score(title, records, since_ns), re.findall(".*(?:probing|following|lost_probe_events).*", summary)
-    if status and options.right >= 99 and not re.search(r"^parents: (?!timing)\w+ +1 +relay$", status, re.MULTILINE):
+    if status and options.right >= 99 and not RULE.search(status):
         faults.append(f"the status does not name the rule:\n{status}")
     if counts["calls"] < 500 or 100 * counts["right"] < options.right * counts["calls"]:
         faults.append(f"at least 500 calls are needed, and {options.right}% of them must be right")

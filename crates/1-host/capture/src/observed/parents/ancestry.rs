@@ -1,7 +1,7 @@
 //! For a Python server whose requests are read in one task and served in another, as aiohttp's are.
 //!
-//! Tasks form a tree. A branch from which only one connection is answered belongs to that connection, and the calls
-//! that are made in it belong to the next response that comes from it.
+//! Tasks form a tree. A branch from which only one connection is read or answered belongs to that connection. Its calls
+//! are for the request that was read in it or, where reads run in no task, for the next response that comes from it.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -52,12 +52,13 @@ impl Ancestry {
         (id != 0).then(|| &*self.0.get_or_insert_with(id, Rc::default))
     }
 
-    fn respond(&mut self, event: &Event) -> Option<Work> {
+    /// For a read or a write of a client's connection.
+    fn branch_of(&mut self, event: &Event) -> Option<&Task> {
         let (task, own) = (self.task(event.task)?, Answers::Socket(event.socket));
         for task in task.lineage() {
             task.answers.update(|answers| if [Answers::None, own].contains(&answers) { own } else { Answers::Several });
         }
-        task.branch()?.work.take()
+        task.branch()
     }
 }
 
@@ -69,7 +70,9 @@ impl Follow for Ancestry {
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {
         for message in messages {
             if act == Act::Respond {
-                ledger.respond(message, self.respond(event));
+                ledger.respond(message, self.branch_of(event).and_then(|branch| branch.work.take()));
+            } else if act == Act::TakeRequests {
+                self.branch_of(event).inspect(|branch| branch.work.set(Some(Work::of_request(message))));
             } else if act == Act::Call
                 && let Some(branch) = self.task(event.task).and_then(|task| task.branch())
             {
