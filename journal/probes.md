@@ -73,6 +73,34 @@ Counting through the queue was weighed and not built: a transaction's next state
 
 On Netty and Tokio the last read is right about nine times in ten, and runs of 20 passes kept bringing it back. Credit can now fall below zero.
 
+## Tokio, and Python's pools
+
+On Tokio the task that serves a request makes no system call for its calls: it sends each to the connection's task. The last read got 34% of links when saturated.
+Three uprobes follow that: on each `raw::poll`, on `wake_by_val` and on `bind_inner`. The first two are called through tables, so they are never inlined, and their arguments are the tasks' addresses.
+The thread-local id of the running task would have spared the first, but its offset changes with the compiler, and a wake names no id.
+
+| Axum and reqwest, on six threads | Right | Wrongly observed |
+| --- | --- | --- |
+| A connection writes for its last waker | 97.8% | 1.3% |
+| The previous caller, which wakes it as it reads its body, does not displace the next; a first call with no waker is its maker's | 99.0% | 0.2% |
+
+A `ThreadPoolExecutor` passes its items through `SimpleQueue`, which is in C, and Python never moves an object. So a uprobe on `put` and a return probe on `get` follow each item:
+Flask with fan-outs went from 1% to 100%. They are placed only once a thread has called that neither reads nor answers requests. The first try got 32%. I suspected the return probes, but gunicorn's workers
+call `epoll_wait` on a new connection, and I had taken any such thread for a loop.
+
+## Services that were written after the rules
+
+Nine relays, on frameworks that no rule had met, each run once and saturated, before any change.
+
+| Relay | Links right | What it showed |
+| --- | --- | --- |
+| Fastify with axios, Gin, fasthttp, Sanic, Quart, Jetty with Apache's client | 100% | |
+| Tornado | 99.95% | |
+| Django on waitress | 99.96%, but 32% observed; 59% in a later run | Each of 512 threads had to show by itself that it is handed its requests. Now the last that answered speaks for new ones |
+| Koa with undici | 1% | See [Node's queues](#nodes-queues) |
+
+So two of nine needed a change, and the next unseen library may too.
+
 ## What no observer can tell
 
 | One truth | The other | The same evidence |
@@ -82,6 +110,8 @@ On Netty and Tokio the last read is right about nine times in ten, and runs of 2
 
 ## Not solved
 
-- **Node's full pool.** 15 to 37% of calls get a parent before the rule fails, and 1 to 2% a wrong one.
-- **A call between two timers** in Node, and asynchronous Java: nothing is observed. Node's async ids count up, so the counter at each read would date any later callback's creation.
-- **Without probes,** a call whose owner was not found is taken for a Unix hop's only on a quiet host.
+- **A plain queue in Node,** as in `pg` and undici's `Pool`, and **a call between two awaited timers.** Only the chains that begin at a request or end in a response are observed.
+- **Java's pools, its `HttpClient` and Netty.** Work moves through queues in compiled code, where no uprobe can go, and objects move. A busy thread is not woken, so futexes show only the idle case.
+- **Tokio** when stripped, with HTTP/2, or with a channel that many requests share.
+- **grpcio's own threads** write some of an asyncio client's calls.
+- **Without probes,** a call whose owner was not found is taken for a Unix hop's only on a quiet host. The calls behind such a hop still count as requests of their own.

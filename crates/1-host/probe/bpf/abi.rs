@@ -25,6 +25,8 @@ pub enum Action {
     Spawn,
     /// An event loop turns to its timers, its deferred callbacks, or to what another thread has finished.
     Turn,
+    /// `parent` has woken `task`.
+    Wake,
     /// `len` bytes of plain text from `seq` on, of which some follow the event. Their records begin at `ack` or later.
     Encrypt,
     /// The same, from one record that ends at `ack` or earlier. `parent` is 1 if they are known to be its last.
@@ -41,7 +43,11 @@ pub enum Runtime {
     Python,
     /// Its events are not marked, since its rule is that of any event loop.
     Node,
+    Tokio,
 }
+
+/// A thread of Tokio's reports a turn after so many polls, so that the agent knows what they cost.
+pub const POLLS_PER_TURN: u32 = 1024;
 
 /// Something that a watched thread did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -83,6 +89,15 @@ pub struct Event {
 /// path. The client's follows from its inode.
 pub const UNIX_SERVER: [u8; 4] = [127, 255, 0, 1];
 
+/// What a process has been seen to have. Python gets only the uprobes that these call for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traits {
+    /// In its first thread.
+    pub has_event_loop: bool,
+    /// Threads that call, and neither read nor answer a request.
+    pub has_helpers: bool,
+}
+
 /// What is watched in a network namespace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]
@@ -112,6 +127,7 @@ pub struct Layout {
     pub python_state: u64,
     pub python_context: u64,
     pub python_thread_id: u64,
+    pub is_tokio: u64,
     /// Only its connecting and closing is reported.
     pub is_muted: u64,
 }

@@ -16,6 +16,7 @@ mod python;
 mod sockets;
 mod tcp;
 mod tls;
+mod tokio;
 mod unix;
 mod watch;
 

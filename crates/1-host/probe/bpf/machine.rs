@@ -8,7 +8,6 @@ pub const EPOLL_PWAIT2: u32 = 441;
 mod of_target {
     pub const CALL_NUMBER: u64 = 120;
     pub const CALL_ARGUMENTS: [u64; 5] = [112, 104, 96, 56, 72];
-    pub const C_ARGUMENT: u64 = 112;
     pub const RESULT: u64 = 80;
     pub const ARGUMENTS: [u64; 4] = [112, 104, 96, 88];
     pub const GO_ARGUMENTS: [u64; 6] = [80, 40, 88, 112, 104, 72];
@@ -29,7 +28,6 @@ mod of_target {
 mod of_target {
     pub const CALL_NUMBER: u64 = 280;
     pub const CALL_ARGUMENTS: [u64; 5] = [272, 8, 16, 24, 32];
-    pub const C_ARGUMENT: u64 = 0;
     pub const RESULT: u64 = 0;
     pub const ARGUMENTS: [u64; 4] = [0, 8, 16, 24];
     pub const GO_ARGUMENTS: [u64; 6] = [0, 8, 16, 24, 32, 40];

@@ -58,7 +58,7 @@ program! {
     "uprobe" fn node_timers(task, registers) {
         let thread = task.thread()?;
         if thread.node_ids == 0 {
-            thread.node_ids = find_ids(registers.register(machine::C_ARGUMENT));
+            thread.node_ids = find_ids(registers.register(machine::ARGUMENTS[0]));
         }
         (thread.round, thread.wakeups) = (thread.round.wrapping_add(1), thread.wakeups.wrapping_add(1));
         report_turn(task)

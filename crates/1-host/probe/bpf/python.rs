@@ -1,8 +1,9 @@
-//! Python: each of asyncio's tasks runs in a `contextvars.Context` of its own, which is a copy of its maker's.
+//! Python: each of asyncio's tasks runs in a `contextvars.Context` of its own, which is a copy of its maker's. A
+//! pool's thread works on the item that it took from its queue.
 
 use crate::abi::{Action, Event, Layout, Runtime};
 use crate::kernel::read_user;
-use crate::watch::{Task, Thread, emit};
+use crate::watch::{Task, Thread};
 use crate::{machine, program};
 
 const THREADS_MAX: u32 = 128;
@@ -11,8 +12,11 @@ const SEARCH_PERIOD_NS: i64 = 1_000_000_000;
 
 #[inline(always)]
 pub unsafe fn name_task(task: Task, thread: &mut Thread, layout: &Layout, event: &mut Event) -> Option<()> {
+    // A thread with an event loop has tasks of its own, whatever it may have taken from a queue.
+    event.task = if thread.round == 0 && event.runtime == Runtime::Unknown { thread.task } else { event.task };
     (layout.python_state != 0).then_some(())?;
     event.runtime = Runtime::Python;
+    (event.task == 0).then_some(())?;
     let is_main = event.thread == event.pid;
     let state = if is_main { layout.python_state } else { own_state(task, thread, layout, event.time_ns)? };
     event.task = read_user(state + layout.python_context);
@@ -42,9 +46,20 @@ unsafe fn own_state(task: Task, thread: &mut Thread, layout: &Layout, now_ns: i6
 program! {
     /// On the return of `PyContext_CopyCurrent`, and of `Context()`.
     "uretprobe" fn python_make_context(task, registers) {
-        let event = &mut Event::default();
-        task.begin(event, Action::Spawn)?;
-        (event.parent, event.task) = (event.task, registers.register(machine::RESULT));
-        emit(event)
+        task.report_step(Action::Spawn, registers.register(machine::RESULT))
+    }
+}
+
+program! {
+    /// On `SimpleQueue.put`.
+    "uprobe" fn python_put(task, registers) {
+        task.report_step(Action::Spawn, read_user(registers.register(machine::ARGUMENTS[1])))
+    }
+}
+
+program! {
+    "uretprobe" fn python_get(task, registers) {
+        task.thread()?.task = registers.register(machine::RESULT);
+        Some(())
     }
 }

@@ -104,7 +104,7 @@ program! {
         let call = task.system_call();
         if call == EPOLL_WAIT || call == EPOLL_PWAIT || call == EPOLL_PWAIT2 {
             let thread = task.thread()?;
-            thread.round = thread.round.wrapping_add(1);
+            (thread.round, thread.task) = (thread.round.wrapping_add(1), 0);
         } else if call == READ && context.argument(1) == COUNTER_BYTES {
             let thread = task.known_thread()?;
             (thread.round > 0 && subject(task).is_none()).then_some(())?;

@@ -8,7 +8,7 @@ use core::ptr::read_volatile;
 use crate::abi::Field::*;
 use crate::abi::{Action, Event, Layout, Network};
 use crate::kernel::*;
-use crate::{go, machine, map, node, program, python};
+use crate::{go, machine, map, node, program, python, tokio};
 
 map!(NETWORKS: HASH<u32, Network>, 4096);
 map!(LAYOUTS: HASH<u32, Layout>, 4096);
@@ -43,6 +43,9 @@ pub struct Thread {
     pub sought_ns: i64,
     /// Its `async_id_fields`, once its timers have run.
     pub node_ids: u64,
+    /// The task that Tokio last polled on it in this round, or the item that it last took from a queue of Python's.
+    pub task: u64,
+    pub polls: u32,
     pub wakeups: u32,
     pub pid: u32,
     id: u32,
@@ -124,6 +127,15 @@ impl Task {
         Some(read(socket, SocketSock))
     }
 
+    /// For something that its running task does to another.
+    #[inline(always)]
+    pub unsafe fn report_step(self, action: Action, other: u64) -> Option<()> {
+        let event = &mut Event::default();
+        self.begin(event, action)?;
+        (event.parent, event.task) = (event.task, other);
+        emit(event)
+    }
+
     /// With its time and its actor.
     #[inline(always)]
     pub unsafe fn begin(self, event: &mut Event, action: Action) -> Option<()> {
@@ -139,6 +151,7 @@ impl Task {
             go::name_task(self, layout, event);
             python::name_task(self, thread, layout, event);
             node::name_task(thread, event);
+            tokio::name_task(thread, layout, event);
         }
         Some(())
     }

@@ -18,7 +18,9 @@ def has_uprobes(relay: Process) -> bool:
     """Whether its code differs from its file's."""
     with open(f"/proc/{relay.child.pid}/mem", "rb") as memory:
         for words in map(str.split, Path(f"/proc/{relay.child.pid}/maps").read_text().splitlines()):
-            if words[1] == "r-xp" and Path(words[-1]).name.startswith(("relay", "python", "libpython", "libssl", "peer")):
+            if words[1] == "r-xp" and Path(words[-1]).name.startswith(
+                ("relay", "python", "libpython", "libssl", "peer")
+            ):
                 start, end = (int(address, 16) for address in words[0].split("-"))
                 memory.seek(start)
                 if not Path(words[-1]).read_bytes().startswith(memory.read(end - start), int(words[2], 16)):

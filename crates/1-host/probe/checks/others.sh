@@ -36,8 +36,10 @@ for load in paced saturated; do
     echo "$runtime $load chain,loop,fan,wait --right 99 --cluster"
   done
   for runtime in django{,-old} jetty; do echo "$runtime $load chain,loop,wait --right 99 --cluster"; done
-  for runtime in java-async netty tokio; do echo "$runtime $load chain,wait --against-packets"; done
-  for runtime in java flask netty tokio; do echo "$runtime $load fan --against-packets"; done
-  for runtime in node fastify koa; do echo "$runtime $load pool --against-packets"; done
+  echo "tokio $load chain,loop,fan,wait --right 95 --cluster"
+  for runtime in node fastify; do echo "$runtime $load pool --right 99 --cluster"; done
+  for runtime in java-async netty; do echo "$runtime $load chain,wait --against-packets"; done
+  for runtime in java netty; do echo "$runtime $load fan --against-packets"; done
+  echo "koa $load pool --against-packets"
   for shape in database waits; do echo "node $load $shape --against-packets"; done
 done | grep -E "${1:-.}" | xargs -L1 -P$((($(nproc) + 1) / 2)) python $checks/parents.py

@@ -120,8 +120,7 @@ impl Probes {
 
     /// From now on the process's events name its runtime's tasks.
     pub fn follow(&mut self, plan: &Plan) -> Result<(), Error> {
-        let uprobes = Vec::from_iter(plan.uprobes.iter().map(|&(name, offset)| (name, plan.file.clone(), offset, 0)));
-        let links = self.attach(plan.pid, &uprobes)?;
+        let links = self.attach(plan.pid, &plan.uprobes)?;
         self.layouts.insert(plan.pid, plan.layout, 0).map_err(failed)?;
         self.uprobes.insert(plan.pid, links);
         Ok(())

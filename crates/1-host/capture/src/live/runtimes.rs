@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use reqpath_probe::{Probes, Runtime};
+use reqpath_probe::{Plan, Probes, Runtime, Traits};
 
 use super::processes::{self, Image};
 use crate::observed::Relay;
@@ -19,14 +19,14 @@ const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 const SPAWNS_MAX: u32 = 150_000;
 
 pub(super) enum Order {
-    Follow { has_event_loop: bool },
+    Follow(Traits),
     Mute,
     Release,
 }
 
 #[derive(Clone, Default)]
 struct State {
-    has_event_loop: bool,
+    traits: Traits,
     /// Why its runtime is not followed.
     hindrance: Option<String>,
 }
@@ -45,11 +45,11 @@ impl Runtimes {
     }
 
     /// Says why its runtime cannot be followed, once that is known.
-    pub fn follow(&self, &Relay { pid, has_event_loop, spawns, .. }: &Relay) -> Option<String> {
+    pub fn follow(&self, &Relay { pid, traits, spawns, .. }: &Relay) -> Option<String> {
         let mut states = self.states.lock();
-        if states.get(&pid).is_none_or(|state| has_event_loop && !state.has_event_loop) {
-            states.insert(pid, State { has_event_loop, hindrance: None });
-            drop(self.orders.send((pid, Order::Follow { has_event_loop })));
+        if states.get(&pid).is_none_or(|state| state.traits != traits && state.hindrance.is_none()) {
+            states.insert(pid, State { traits, hindrance: None });
+            drop(self.orders.send((pid, Order::Follow(traits))));
         }
         if spawns > SPAWNS_MAX {
             drop(self.orders.send((pid, Order::Release)));
@@ -60,12 +60,13 @@ impl Runtimes {
 
 fn serve(orders: &Receiver<(u32, Order)>, probes: &Mutex<Probes>, states: &Mutex<HashMap<u32, State>>) {
     let mut images: HashMap<u32, Option<Image>> = HashMap::default();
+    let mut plans: HashMap<u32, Plan> = HashMap::default();
     let mut reviewed = std::time::Instant::now();
     loop {
         match orders.recv_timeout(REVIEW_PERIOD) {
             Ok((pid, order)) => {
                 images.entry(pid).or_insert_with(|| processes::image(pid as i32));
-                if let Err(hindrance) = obey(pid, order, probes) {
+                if let Err(hindrance) = obey(pid, order, probes, &mut plans) {
                     tracing::warn!("in process {pid}, {hindrance}");
                     states.lock().entry(pid).or_default().hindrance = Some(hindrance);
                 }
@@ -77,6 +78,7 @@ fn serve(orders: &Receiver<(u32, Order)>, probes: &Mutex<Probes>, states: &Mutex
             for (pid, _) in images.extract_if(|pid, image| image.is_none() || processes::image(*pid as i32) != *image) {
                 let uprobes = probes.lock().forget(pid);
                 states.lock().remove(&pid);
+                plans.remove(&pid);
                 drop(uprobes);
             }
             reviewed = std::time::Instant::now();
@@ -84,20 +86,22 @@ fn serve(orders: &Receiver<(u32, Order)>, probes: &Mutex<Probes>, states: &Mutex
     }
 }
 
-fn obey(pid: u32, order: Order, probes: &Mutex<Probes>) -> Result<(), String> {
-    let has_event_loop = match order {
-        Order::Follow { has_event_loop } => has_event_loop,
+fn obey(pid: u32, order: Order, probes: &Mutex<Probes>, plans: &mut HashMap<u32, Plan>) -> Result<(), String> {
+    let traits = match order {
+        Order::Follow(traits) => traits,
         Order::Mute => return probes.lock().mute(pid).map_err(|cause| format!("turning the probes off {cause}")),
         Order::Release => {
             let _uprobes = probes.lock().forget(pid);
             return Err("following so many tasks would slow it".into());
         }
     };
-    match Runtime::of(pid) {
-        // Python's threads need no uprobe.
-        Some((runtime, plan)) if runtime != Runtime::Python || has_event_loop => {
-            plan.and_then(|plan| probes.lock().follow(&plan)).map_err(|cause| format!("following {runtime:?} {cause}"))
+    let Some((runtime, plan)) = Runtime::of(pid, traits) else { return Ok(()) };
+    let follow = |plan| {
+        if plans.get(&pid) != Some(&plan) {
+            probes.lock().follow(&plan)?;
+            plans.insert(pid, plan);
         }
-        _ => Ok(()),
-    }
+        Ok(())
+    };
+    plan.and_then(follow).map_err(|cause| format!("following {runtime:?} {cause}"))
 }

@@ -16,7 +16,7 @@ mod sockets;
 
 use std::collections::VecDeque;
 
-use reqpath_probe::{Action, Event};
+use reqpath_probe::{Action, Event, Traits};
 use reqpath_records::{Instance, Rule, Span};
 
 use self::messages::Notes;
@@ -52,7 +52,7 @@ impl Observer {
         }
         if event.action == Action::Ask {
             self.queries.handle(event);
-        } else if !matches!(event.action, Action::HandOver | Action::Spawn | Action::Turn) {
+        } else if !matches!(event.action, Action::HandOver | Action::Spawn | Action::Turn | Action::Wake) {
             self.sockets.handle(event);
             self.signals.handle(event, payload, &self.sockets);
         }
@@ -134,8 +134,7 @@ pub(crate) struct Relay {
     pub pid: u32,
     pub instance: Instance,
     pub rule: Option<Rule>,
-    /// In its first thread.
-    pub has_event_loop: bool,
-    /// The tasks that it has made within a second.
+    pub traits: Traits,
+    /// The tasks that it has made, woken or polled within a second.
     pub spawns: u32,
 }

@@ -7,7 +7,7 @@ use procfs::process::Process;
 use super::Plan;
 use super::image::{Elf, Image, bytes_at, file_offset, find, word_at};
 use crate::Error;
-use crate::abi::Layout;
+use crate::abi::{Layout, Traits};
 
 const ROUND_TRIP: &str = "net/http.(*persistConn).roundTrip";
 const GRPC_PACKAGE: &str = "google.golang.org/grpc/internal/transport";
@@ -33,7 +33,7 @@ const SHORT_FUNCTION_BYTES: u64 = 160;
 /// It follows the two bounds of the stack in every version, since compiled code reads it.
 const STACK_GUARD_OFFSET: u64 = 16;
 
-pub(super) fn inspect(process: &Process) -> Option<Result<Plan, Error>> {
+pub(super) fn inspect(process: &Process, _: Traits) -> Option<Result<Plan, Error>> {
     let image = Image::of_program(process)?;
     let elf = image.elf().filter(is_go)?;
     Some(plan(process, &image, &elf).ok_or(Error::Lacks("a known version of Go")))
@@ -72,7 +72,7 @@ fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
         uprobes.push(("go_round_trip", entry_site(elf, entry)?));
     }
     uprobes.extend((0..GRPC_SIDES.len()).filter_map(|side| grpc_uprobe(elf, module, scale, side, &mut layout)));
-    Some(Plan { pid: process.pid as u32, layout, file: image.path.clone(), uprobes })
+    Some(Plan { pid: process.pid as u32, layout, uprobes: image.uprobes(uprobes) })
 }
 
 /// Its calls are left to timing if it is not found.

@@ -9,6 +9,8 @@ use memmap2::Mmap;
 use object::{Object, ObjectSegment, ObjectSymbol};
 use procfs::process::{MMapPath, Process};
 
+use crate::loader::Uprobe;
+
 pub(crate) type Elf<'a> = object::read::elf::ElfFile64<'a>;
 
 pub(crate) struct Image {
@@ -39,6 +41,11 @@ impl Image {
             let bytes = unsafe { Mmap::map(&File::open(&path).ok()?) }.ok()?;
             Some(Image { path: path.into(), start: map.address.0, bytes })
         })
+    }
+
+    /// For programs, and their offsets in this file.
+    pub fn uprobes(&self, places: impl IntoIterator<Item = (&'static str, u64)>) -> Vec<Uprobe> {
+        places.into_iter().map(|(program, offset)| (program, self.path.clone(), offset, 0)).collect()
     }
 
     pub fn elf(&self) -> Option<Elf<'_>> {

@@ -6,34 +6,37 @@ pub(crate) mod go;
 pub(crate) mod image;
 mod node;
 mod python;
-
-use std::path::PathBuf;
+mod python_queue;
+mod tokio;
 
 use procfs::process::Process;
 
 use crate::Error;
-use crate::abi::{Layout, Runtime};
+use crate::abi::{Layout, Runtime, Traits};
+use crate::loader::Uprobe;
 
 /// Gives `None` for a program of another runtime.
-type Inspect = fn(&Process) -> Option<Result<Plan, Error>>;
+type Inspect = fn(&Process, Traits) -> Option<Result<Plan, Error>>;
 
-const RUNTIMES: [(Runtime, Inspect); 3] =
-    [(Runtime::Go, go::inspect), (Runtime::Python, python::inspect), (Runtime::Node, node::inspect)];
+const RUNTIMES: [(Runtime, Inspect); 4] = [
+    (Runtime::Go, go::inspect),
+    (Runtime::Python, python::inspect),
+    (Runtime::Node, node::inspect),
+    (Runtime::Tokio, tokio::inspect),
+];
 
 /// How to follow one process.
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Plan {
     pub(crate) pid: u32,
     pub(crate) layout: Layout,
-    pub(crate) file: PathBuf,
-    /// Programs, and their offsets in the file.
-    pub(crate) uprobes: Vec<(&'static str, u64)>,
+    pub(crate) uprobes: Vec<Uprobe>,
 }
 
 impl Runtime {
     /// It only reads, but may take as long as a pass over the program's file.
-    pub fn of(pid: u32) -> Option<(Runtime, Result<Plan, Error>)> {
+    pub fn of(pid: u32, traits: Traits) -> Option<(Runtime, Result<Plan, Error>)> {
         let process = Process::new(pid as i32).ok()?;
-        RUNTIMES.iter().find_map(|(runtime, inspect)| Some((*runtime, inspect(&process)?)))
+        RUNTIMES.iter().find_map(|(runtime, inspect)| Some((*runtime, inspect(&process, traits)?)))
     }
 }

@@ -6,10 +6,10 @@ use std::path::Path;
 use procfs::KernelVersion;
 use procfs::process::Process;
 
-use super::Plan;
 use super::image::{Elf, Image, file_offset, symbol};
+use super::{Plan, python_queue};
 use crate::Error;
-use crate::abi::Layout;
+use crate::abi::{Layout, Traits};
 
 /// `offsetof(PyThreadState, context)`, which is the same in all releases of a minor version.
 const CONTEXT_OFFSETS: [(&str, u64); 7] =
@@ -25,14 +25,19 @@ const TYPE_CONSTRUCTOR: u64 = 312;
 const STATE_WORDS: usize = 26;
 const THREADS_MAX: usize = 10_000;
 
-pub(super) fn inspect(process: &Process) -> Option<Result<Plan, Error>> {
+pub(super) fn inspect(process: &Process, traits: Traits) -> Option<Result<Plan, Error>> {
     Image::all(process, |path| version(path).is_some()).find_map(|image| {
         let elf = image.elf()?;
         symbol(&elf, "_PyRuntime")?;
-        Some(match dies_of_return_probes(process) {
-            true => Err(Error::Lacks("Linux 6.14 or later, for a process under seccomp")),
-            false => plan(process, &image, &elf).ok_or(Error::Lacks("a known version of Python")),
-        })
+        if traits != Traits::default() && dies_of_return_probes(process) {
+            return Some(Err(Error::Lacks("Linux 6.14 or later, for a process under seccomp")));
+        }
+        let for_threads = Plan { pid: process.pid as u32, layout: Layout::default(), uprobes: Vec::new() };
+        let mut plan = if traits.has_event_loop { plan(process, &image, &elf) } else { Some(for_threads) };
+        if let Some(plan) = plan.as_mut().filter(|_| traits.has_helpers) {
+            plan.uprobes.extend(python_queue::uprobes(process, &image).unwrap_or_default());
+        }
+        Some(plan.ok_or(Error::Lacks("a known version of Python")))
     })
 }
 
@@ -53,6 +58,7 @@ fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
     let (_, context) = CONTEXT_OFFSETS.iter().find(|(known, _)| Some(*known) == version(&name))?;
     let state = main_thread(process, image.mapped(elf, symbol(elf, "_PyRuntime")?)?)?;
     let makers = [symbol(elf, "PyContext_CopyCurrent")?, context_constructor(process, image, elf)?];
+    let makers = [file_offset(elf, makers[0])?, file_offset(elf, makers[1])?];
     Some(Plan {
         pid: process.pid as u32,
         layout: Layout {
@@ -61,11 +67,7 @@ fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
             python_thread_id: thread_id_offset(process, state).unwrap_or(0),
             ..Layout::default()
         },
-        file: image.path.clone(),
-        uprobes: makers
-            .iter()
-            .map(|maker| Some(("python_make_context", file_offset(elf, *maker)?)))
-            .collect::<Option<_>>()?,
+        uprobes: image.uprobes(makers.map(|maker| ("python_make_context", maker))),
     })
 }
 

@@ -6,7 +6,7 @@ use crate::runtimes::image::{Elf, bytes_at};
 
 /// Which registers a uprobe reads, so that nothing may have changed them by its place.
 #[derive(Clone, Copy)]
-pub(super) enum Needs {
+pub(crate) enum Needs {
     Arguments,
     /// Also the stack pointer, by which a return probe finds the return address.
     Entry,
@@ -20,7 +20,7 @@ pub(super) struct Call {
 }
 
 /// The first such instruction on the straight way from this address.
-pub(super) fn cheap_place(elf: &Elf, address: u64, needs: Needs) -> Option<u64> {
+pub(crate) fn cheap_place(elf: &Elf, address: u64, needs: Needs) -> Option<u64> {
     of_target::cheap_place(bytes_at(elf, address)?, address, needs)
 }
 

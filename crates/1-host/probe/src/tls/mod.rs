@@ -2,7 +2,7 @@
 //!
 //! A further library is a file here with its line in `LIBRARIES`, and its programs in `bpf/tls.rs`.
 
-mod code;
+pub(crate) mod code;
 mod go;
 mod openssl;
 

@@ -13,9 +13,10 @@ mod tasks;
 #[cfg(test)]
 mod tests;
 mod threads;
+mod wakes;
 
 use foldhash::HashMap;
-use reqpath_probe::{Action, Event, Runtime};
+use reqpath_probe::{Action, Event, POLLS_PER_TURN, Runtime, Traits};
 use reqpath_records::{Instance, Rule, SECOND_NS, SpanId};
 
 use self::ancestry::Ancestry;
@@ -24,8 +25,10 @@ use self::ledger::Ledger;
 use self::proof::Proof;
 use self::tasks::Tasks;
 use self::threads::Threads;
+use self::wakes::Wakes;
 use super::Relay;
 use super::messages::Message;
+use crate::recent::Recent;
 
 /// Of the requests, the calls and the tasks that a process has at once.
 const KEPT: usize = 28_000;
@@ -68,6 +71,7 @@ fn rules(runtime: Runtime) -> Vec<Box<dyn Follow>> {
     match runtime {
         Runtime::Unknown | Runtime::Node => vec![threads, last_read],
         Runtime::Go => vec![Box::new(Tasks::new(Rule::Goroutine))],
+        Runtime::Tokio => vec![Box::<Wakes>::default()],
         Runtime::Python => vec![threads, Box::new(Tasks::new(Rule::Context)), Box::<Ancestry>::default(), last_read],
     }
 }
@@ -76,7 +80,9 @@ fn rules(runtime: Runtime) -> Vec<Box<dyn Follow>> {
 struct Process {
     trials: Vec<(Box<dyn Follow>, Ledger)>,
     caller: Option<Instance>,
-    has_event_loop: bool,
+    traits: Traits,
+    /// The threads that have read or answered a request.
+    servers: Recent<u32, (), LINGERING_KEPT>,
     runtime: Option<Runtime>,
     active_ns: i64,
     /// The tasks that it has made in the current second, and which that is.
@@ -115,8 +121,8 @@ impl Parents {
     pub fn relays(&self) -> impl Iterator<Item = Relay> {
         self.processes.iter().filter_map(|(&pid, process)| {
             let rule = process.trials.iter().find(|(_, ledger)| ledger.proof.is_earned()).map(|(it, _)| it.rule());
-            let (has_event_loop, spawns) = (process.has_event_loop, process.spawns.0);
-            Some(Relay { pid, instance: process.caller?, rule, has_event_loop, spawns })
+            let (traits, spawns) = (process.traits, process.spawns.0);
+            Some(Relay { pid, instance: process.caller?, rule, traits, spawns })
         })
     }
 }
@@ -142,11 +148,21 @@ impl Process {
                 })
                 .collect();
         }
-        self.has_event_loop |= act != Act::Other && event.round > 0 && event.thread == event.pid;
+        if event.round == 0 && matches!(act, Act::TakeRequests | Act::Respond) {
+            self.servers.insert(event.thread, ());
+        }
+        self.traits.has_helpers |=
+            act == Act::Call && event.round == 0 && !messages.is_empty() && self.servers.get(event.thread).is_none();
+        self.traits.has_event_loop |= act != Act::Other && event.round > 0 && event.thread == event.pid;
         if let (Act::Call, [call, ..]) = (act, messages) {
             self.caller = Some(call.instance);
         }
-        let (spawns, second) = (self.spawns.0 + u32::from(event.action == Action::Spawn), event.time_ns / SECOND_NS);
+        let steps = match event.action {
+            Action::Spawn | Action::Wake => 1,
+            Action::Turn if event.runtime == Runtime::Tokio => POLLS_PER_TURN,
+            _ => 0,
+        };
+        let (spawns, second) = (self.spawns.0 + steps, event.time_ns / SECOND_NS);
         self.spawns = if second > self.spawns.1 { (0, second) } else { (spawns, self.spawns.1) };
     }
 }

@@ -15,6 +15,8 @@ const CREDIT_MAX: i32 = PASSES_MIN + 4 * FAILURE_COST - 1;
 const CREDIT_MIN: i32 = -10 * FAILURE_COST;
 /// For one kind of work, in a process on which the rule holds.
 const OWN_PASSES_MIN: i32 = 2;
+/// A rare route would take long to work off more.
+const OWN_CREDIT_MIN: i32 = -FAILURE_COST;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Credit(i32);
@@ -61,7 +63,9 @@ impl Proof {
         let [own, given] = works.map(kind_of);
         for kind in [own].into_iter().chain(Some(given).filter(|given| *given != own)) {
             let first = self.first_credit(kind);
-            self.by_kind.get_or_insert_with(kind, || first).record(has_passed);
+            let credit = self.by_kind.get_or_insert_with(kind, || first);
+            credit.record(has_passed);
+            credit.0 = credit.0.max(OWN_CREDIT_MIN);
         }
     }
 
@@ -69,8 +73,14 @@ impl Proof {
     pub fn record_unnamed(&mut self, own: &Work) {
         if self.advance == Credit(0) {
             let Credit(credit) = self.by_kind.get_or_insert_with(kind_of(own), Credit::default);
-            *credit = CREDIT_MIN.max(*credit - 1);
+            *credit = OWN_CREDIT_MIN.max(*credit - 1);
         }
+    }
+
+    /// For a rule that has just been given more to go by.
+    pub fn forgive(&mut self) {
+        self.credit = self.credit.max(Credit(0));
+        self.by_kind.retain(|credit| *credit > Credit(0));
     }
 
     pub fn is_earned(&self) -> bool {

@@ -186,7 +186,8 @@ fn a_rule_that_errs_once_in_ten_is_not_brought_back_by_a_run_of_luck() {
 #[test]
 fn a_thread_that_is_handed_requests_calls_for_the_next_that_it_answers() {
     let links = Story::of(Runtime::Unknown).repeat(20, |story, a, b| {
-        story.thread(1).read(a).read(b).thread(3).write(b + 1).thread(2).write(a + 1).write(a).thread(3).write(b);
+        story.thread(1).read(a).read(b).thread(b as u32).write(b + 1).thread(2).write(a + 1).write(a);
+        story.thread(b as u32).write(b);
     });
     assert_eq!(links, [[10, 11], [20, 21]]);
 }
@@ -227,4 +228,32 @@ fn one_that_its_connections_task_makes_later_is_claimed_by_the_response() {
         story.round().write(b + 1).task(a + 1).write(a + 1).write(a + 2).write(a).task(b + 1).write(b);
     });
     assert_eq!(links, [[10, 11], [12, 11], [20, 21]]);
+}
+
+#[test]
+fn a_connections_task_writes_for_the_task_that_woke_it_though_another_made_it() {
+    let links = Story::of(Runtime::Tokio).repeat(1, |story, a, b| {
+        let wake = |story: &mut Story, waker, task| {
+            story.now.parent = waker;
+            story.task(task).act(Action::Wake, Act::Other, 0);
+        };
+        story.task(1).read(a).act_together(Action::Connect, Act::Other, 7, &[]).spawn(3).task(2).read(b);
+        wake(story, 2, 3);
+        story.act_together(Action::Write, Act::Call, 7, &[b + 1]).task(1).spawn(4);
+        wake(story, 4, 3);
+        story.act_together(Action::Write, Act::Call, 7, &[a + 1]).act_together(Action::Write, Act::Call, 7, &[a + 5]);
+        wake(story, 2, 4);
+        story.write(a + 2).task(1).write(a).task(2).write(b);
+    });
+    assert_eq!(links, [[11, 10], [12, 10], [21, 20]]);
+}
+
+#[test]
+fn a_pools_thread_calls_for_the_thread_that_queued_its_item() {
+    let links = Story::of(Runtime::Unknown).repeat(1, |story, a, b| {
+        story.thread(1).task(0).read(a).spawn(a).thread(2).task(0).read(b).spawn(b);
+        story.thread(3).task(b).write(b + 1).task(a).write(a + 1).task(99).write(a + 5);
+        story.thread(1).task(0).write(a).thread(2).write(b);
+    });
+    assert_eq!(links, [[11, 10], [21, 20]]);
 }

@@ -1,11 +1,12 @@
 //! A thread that serves one request at a time calls for the one that it has read, or else for the next that it answers.
+//! One of a pool calls for the thread that queued its item.
 
-use reqpath_probe::Event;
+use reqpath_probe::{Action, Event};
 use reqpath_records::Rule;
 
 use super::ledger::{Ledger, Work};
 use super::proof::Proof;
-use super::{Act, Follow, LINGERING_KEPT, Message};
+use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
 
 /// A thread that takes a request while it holds another is passed over for this many.
@@ -23,8 +24,19 @@ struct Thread {
     is_handed_requests: bool,
 }
 
+impl Thread {
+    fn work_at(&self, event: &Event) -> Option<Work> {
+        self.work.filter(|_| self.penalty == 0 && !(self.is_loop && self.rounds[0] != event.round))
+    }
+}
+
 #[derive(Default)]
-pub(super) struct Threads(Recent<u32, Thread, LINGERING_KEPT>);
+pub(super) struct Threads {
+    threads: Recent<u32, Thread, LINGERING_KEPT>,
+    items: Recent<u64, Work, KEPT>,
+    /// As for the last that answered. A pool of hundreds takes long to show it of each.
+    are_handed_requests: bool,
+}
 
 impl Follow for Threads {
     fn rule(&self) -> Rule {
@@ -36,16 +48,30 @@ impl Follow for Threads {
     }
 
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {
-        let thread =
-            self.0.get_or_insert_with(event.thread, || Thread { rounds: [event.round; 2], ..Thread::default() });
+        let is_handed_requests = self.are_handed_requests && event.round == 0 && event.task == 0;
+        let first = || Thread { rounds: [event.round; 2], is_handed_requests, ..Thread::default() };
+        let thread = self.threads.get_or_insert_with(event.thread, first);
+        let of_item = self.items.get(event.task).copied().filter(|work| event.round == 0 && ledger.is_open(work));
+        if event.action == Action::Spawn {
+            let own = thread.work_at(event).filter(|_| event.round == 0 || ledger.proof.is_earned());
+            match own.or(self.items.get(event.parent).copied()) {
+                Some(work) => self.items.insert(event.task, work),
+                None => _ = self.items.remove(event.task),
+            }
+        }
         for message in messages {
-            let work =
-                thread.work.filter(|_| thread.penalty == 0 && !(thread.is_loop && thread.rounds[0] != event.round));
+            let work = thread.work_at(event);
             match act {
                 Act::TakeRequests if thread.work.is_none_or(|work| work.first != message.id) => {
                     let overlaps = thread.work.replace(Work::of_request(message)).is_some_and(|it| ledger.is_open(&it));
                     thread.penalty = if overlaps { OVERLAP_PENALTY } else { thread.penalty.saturating_sub(1) };
                     (thread.is_loop, thread.rounds[0]) = (thread.rounds[1] != event.round, event.round);
+                }
+                Act::Call
+                    if thread.work.is_none()
+                        && let Some(work) = of_item =>
+                {
+                    ledger.call(message, work)
                 }
                 Act::Call if thread.work.is_none() && thread.is_handed_requests => {
                     ledger.call(message, *thread.work.insert(Work::begun_by(message, event.time_ns)));
@@ -56,6 +82,7 @@ impl Follow for Threads {
                 Act::Respond => {
                     let has_read = thread.work.take().is_some_and(|work| work.unclaimed_since_ns.is_none());
                     thread.is_handed_requests = !has_read && event.round == 0;
+                    self.are_handed_requests = thread.is_handed_requests;
                     ledger.respond(message, work);
                 }
                 _ => {}

@@ -130,6 +130,7 @@ struct Memory {
 pub(super) struct LastRead {
     rounds: HashMap<u32, Round>,
     memory: Memory,
+    has_numbers: bool,
 }
 
 /// What follows a read's outputs.
@@ -148,6 +149,10 @@ impl Follow for LastRead {
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {
         if event.round == 0 {
             return messages.iter().filter(|_| act == Act::Respond).for_each(|it| ledger.respond(it, None));
+        }
+        if event.tasks_made != 0 && !std::mem::replace(&mut self.has_numbers, true) {
+            ledger.proof.forgive();
+            self.memory.handovers = Handovers::default();
         }
         if self.rounds.len() > LOOPS_MAX {
             self.rounds.clear();
