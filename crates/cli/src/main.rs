@@ -19,6 +19,7 @@ mod allocator;
 mod backup;
 mod bench;
 mod cluster;
+mod compare;
 mod completions;
 mod credentials;
 mod demo;
@@ -27,6 +28,7 @@ mod failures;
 mod incidents;
 mod init;
 mod kubernetes_secrets;
+mod labels;
 mod local_cluster;
 mod node;
 mod reconstruct;
@@ -95,6 +97,10 @@ enum Command {
     Service(service::Args),
     /// Find traces
     Search(search::Args),
+    /// Show rate, errors and latency by version, zone, host or another label, and releases
+    Labels(labels::Args),
+    /// Compare slow requests with usual ones, failed with good, or those after a release with those before
+    Compare(compare::Args),
     /// Show one trace as a tree
     Trace(trace::Args),
     /// Write final traces to a file, or send them to an OTLP collector
@@ -124,6 +130,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Service(args) => service::run(args),
         Command::Size(args) => size::run(args),
         Command::Search(args) => search::run(args),
+        Command::Labels(args) => labels::run(args),
+        Command::Compare(args) => compare::run(args),
         Command::Trace(args) => trace::run(args),
         Command::Export(args) => export::run(args),
         Command::Completions(args) => completions::run(args),

@@ -21,6 +21,12 @@ pub struct Args {
     /// Print the workload, to edit and run as a file
     #[arg(long)]
     print: bool,
+    /// Give users' requests ids, and instances labels
+    #[arg(long)]
+    labels: bool,
+    /// That too, and make the incident a release, on one more instance of each service that it harms
+    #[arg(long, conflicts_with = "print")]
+    bad_release: bool,
     #[command(flatten)]
     live: LiveArgs,
     #[command(flatten, next_help_heading = "The mesh")]
@@ -118,7 +124,9 @@ impl MeshArgs {
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     let workload = Workload::named(&args.workload)?;
-    let options = args.mesh.options(1.0);
+    let workload = if args.bad_release { workload.with_bad_release()? } else { workload };
+    let hash_key = (args.labels || args.bad_release).then(|| args.live.credentials.hash_key(args.live.to.as_ref()));
+    let options = Options { hash_key: hash_key.transpose()?, ..args.mesh.options(1.0) };
     match (&args.out, &args.live.to) {
         (Some(dir), _) => write(&workload, &options, dir),
         (_, Some(urls)) => tokio::runtime::Runtime::new()?.block_on(feed(&workload, options, urls, &args.live)),

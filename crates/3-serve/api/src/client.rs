@@ -22,8 +22,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::problem::Problem;
 use crate::v1::{
-    BINARY_PAGE, Found, Incidents, IncidentsQuery, InstanceHealth, Overview, OverviewQuery, ProcessUse, Selection,
-    ServicePage, ServiceQuery, StatusQuery, TraceView,
+    BINARY_PAGE, CompareQuery, Compared, Found, Groups, GroupsQuery, Incidents, IncidentsQuery, InstanceHealth,
+    Overview, OverviewQuery, ProcessUse, Releases, ReleasesQuery, Selection, ServicePage, ServiceQuery, StatusQuery,
+    TraceView,
 };
 use crate::{Length, Moment};
 
@@ -124,6 +125,18 @@ impl Client {
 
     pub async fn incidents(&self, query: &IncidentsQuery) -> Result<Incidents, ClientError> {
         self.json("incidents", query).await
+    }
+
+    pub async fn labels(&self, query: &GroupsQuery) -> Result<Groups, ClientError> {
+        self.json("labels", query).await
+    }
+
+    pub async fn releases(&self, query: &ReleasesQuery) -> Result<Releases, ClientError> {
+        self.json("releases", query).await
+    }
+
+    pub async fn compare(&self, query: &CompareQuery) -> Result<Compared, ClientError> {
+        self.json("compare", query).await
     }
 
     pub async fn search(&self, selection: &Selection) -> Result<Found, ClientError> {

@@ -10,7 +10,7 @@ use reqpath_records::{Name, SpanId, Trace, TraceId};
 use reqpath_store::figures::{Beyond, Listener, Sheet, Site};
 use reqpath_store::{
     ExportPage, ExportQuery, Filter, KeyQuery, LinkedTraces, Operation, Partial, QueryError, Rollup, RollupQuery,
-    Search, SearchAnswer, Traces,
+    Sample, Search, SearchAnswer, Traces,
 };
 use rustc_hash::FxHashSet;
 
@@ -86,6 +86,10 @@ impl Reads {
 
     pub async fn search(&self, search: &Search) -> Read<Part<SearchAnswer>> {
         self.0.search(search).await.map(|mut found| Part { partial: found.partial.take(), found })
+    }
+
+    pub async fn draw(&self, filter: &Filter, limit: usize) -> Read<Part<Sample>> {
+        self.0.sample(filter, limit).await.map(|mut found| Part { partial: found.partial.take(), found })
     }
 
     pub async fn keyed(&self, query: &KeyQuery) -> Read<Part<Vec<Trace>>> {

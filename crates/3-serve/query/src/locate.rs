@@ -50,6 +50,7 @@ impl Node {
                 share.iter().zip(answers).for_each(|(&at, answer)| located[at] = answer);
             }
         }
+        self.count("runs_located", located.iter().flatten().count() as u64);
         located
     }
 }

@@ -36,7 +36,7 @@ fn a_secured_cluster_grows_and_changes_its_credentials_without_losing_a_span() {
     run(dir, "rotate-credentials --dir .").unwrap();
     all_serve("reader");
     all_serve("old");
-    let feed = format!("sim tiny --seconds 6 --credentials agent.credentials --to {}", urls.join(","));
+    let feed = format!("sim tiny --labels --seconds 6 --credentials agent.credentials --to {}", urls.join(","));
     let mut feed = Running(reqpath(dir, &feed).stdout(Stdio::null()).spawn().unwrap());
     eventually(|| (status("reader", &urls[0])?.ledger.stored > 0).then_some(()).ok_or("nothing is stored".into()));
     let old_token = std::fs::read_to_string(dir.join("old.credentials")).unwrap();
@@ -54,6 +54,11 @@ fn a_secured_cluster_grows_and_changes_its_credentials_without_losing_a_span() {
         let ledger = status("reader", &urls[2])?.ledger;
         (ledger.in_traces == ledger.captured && ledger.adds_up()).then_some(()).ok_or(format!("{ledger:?}"))
     });
+    let read = |what| run(dir, &format!("{what} --credentials reader.credentials --from {}", urls[1])).unwrap();
+    assert!(read("search --id 203.0.113.1 --label namespace=prod").starts_with("TRACE"));
+    assert!(read("search --id 203.0.113.255").contains("never seen"));
+    let key = reqpath_access::ClientCredentials::load(&dir.join("agent.credentials")).unwrap().hash_key.unwrap();
+    assert!(!read("export --out -").contains(&String::from(key)));
 }
 
 #[test]

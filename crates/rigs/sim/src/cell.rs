@@ -157,8 +157,12 @@ impl Cell {
     }
 
     pub fn in_incident(&self) -> bool {
+        self.is_incident_at(self.now_ns)
+    }
+
+    pub fn is_incident_at(&self, elapsed_ns: i64) -> bool {
         let Range { start, end } = self.schedule.incident;
-        self.now_ns >= start && (self.now_ns - start) % self.schedule.incident_every_ns < end - start
+        elapsed_ns >= start && (elapsed_ns - start) % self.schedule.incident_every_ns < end - start
     }
 
     fn load(&self) -> f64 {

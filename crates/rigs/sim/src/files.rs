@@ -37,7 +37,11 @@ pub fn write_files(mesh: Mesh, pilot: Mesh, dir: &Path) -> Result<Written, FileE
     let (start_ns, mut meshes) = (mesh.start_ns(), mesh.split());
     for until_ns in (start_ns..).step_by(BATCH_NS as usize) {
         let steps = meshes.par_iter_mut().map(|mesh| mesh.pieces[0].advance(until_ns));
-        let steps: Vec<_> = steps.map(|step| (encode(&step, &concurrency), step)).collect();
+        let encoded = |mut step: Step| {
+            step.handovers.iter_mut().for_each(|handover| handover.batch.label_spans());
+            (encode(&step, &concurrency), step)
+        };
+        let steps: Vec<_> = steps.map(encoded).collect();
         for (texts, step) in &steps {
             written.count(step, &concurrency, &mut services);
             for ((output, text), path) in outputs.iter_mut().zip(texts).zip(&paths) {

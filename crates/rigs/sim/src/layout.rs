@@ -234,7 +234,9 @@ impl Builder<'_> {
             let machine = self.machine_for(index, replica);
             let instance = format!("{name}-{}", earlier_cells * replicas as usize + replica + 1);
             let instance = Instance::named(self.layout.machines[machine].agent.host.as_str(), &name, &instance);
-            let seat = Seat { instance, service: index, machine, port, runtime, trouble: self.trouble(service) };
+            let is_spared = file.incident.is_release && replica + 1 < replicas as usize;
+            let trouble = if is_spared { Trouble::NONE } else { self.trouble(service) };
+            let seat = Seat { instance, service: index, machine, port, runtime, trouble };
             let caller = self.layout.add_process(seat, 0, self.rng);
             for (timer, target) in service.timers.iter().zip(&self.workload.plans.timers[index]) {
                 self.add_source(caller, target.clone(), timer.every_ms.0 * 1e6, false);

@@ -41,6 +41,7 @@ mod production;
 mod queues;
 mod scheduler;
 mod schema;
+mod tags;
 mod truth;
 mod workload;
 

@@ -12,6 +12,7 @@ use crate::cell::Cell;
 use crate::copies::Copies;
 use crate::journey::Journey;
 use crate::layout::Layout;
+use crate::tags::Tags;
 use crate::{BUSY_REQUESTS_MIN, Concurrency, Handover, HostClock, Options, OptionsError, TrueTrace, Workload};
 
 /// The addresses of 10.0.0.0/8 would allow more, but this many take gigabytes.
@@ -22,6 +23,9 @@ const QUICK_STEP_NS: usize = 20_000_000;
 
 /// Each thread simulates a connected fleet's one cell anew, and can then still ship this many copies in real time.
 const COPIES_PER_THREAD: usize = 5;
+
+/// A bad release runs from this long before its incident until as long after it.
+const RELEASE_MARGIN_NS: i64 = 1_000_000_000;
 
 #[derive(Debug, Default)]
 pub struct Step {
@@ -61,6 +65,8 @@ pub trait Wanted: Send + Sync {
 pub(crate) struct Piece {
     cell: Cell,
     copies: Option<Copies>,
+    tags: Option<Tags>,
+    has_release: bool,
     start_ns: i64,
     keeps_batches: bool,
     keeps_truth: fn(&Journey) -> bool,
@@ -71,7 +77,8 @@ impl Piece {
     /// Returns the batches as they are cut, so a late agent's are not yet due.
     pub fn advance(&mut self, until_ns: i64) -> Step {
         let (output, mut step) = (self.cell.advance(until_ns), Step::default());
-        let is_wanted = |id| self.wanted.as_ref().is_none_or(|wanted| wanted.span(id));
+        let wanted = self.wanted.clone();
+        let is_wanted = |id| wanted.as_ref().is_none_or(|wanted| wanted.span(id));
         for (machine, mut handover) in output.handovers.into_iter().filter(|_| self.keeps_batches) {
             if let Some(copies) = &mut self.copies {
                 copies.hand_over(&self.cell.layout, machine, &handover, is_wanted, &mut step.handovers);
@@ -81,6 +88,7 @@ impl Piece {
                 step.handovers.push(handover);
             }
         }
+        self.tag(&mut step.handovers);
         for journey in output.journeys.iter().filter(|journey| (self.keeps_truth)(journey)) {
             let began_ns = self.start_ns + journey.began_ns;
             let is_whole = self.wanted.as_ref().is_none_or(|wanted| wanted.trace(began_ns));
@@ -91,6 +99,25 @@ impl Piece {
             }
         }
         step
+    }
+
+    fn tag(&mut self, handovers: &mut [Handover]) {
+        let processes = self.cell.layout.processes.iter().zip(0..).take_while(|_| self.has_release);
+        let harmed =
+            processes.filter(|(it, _)| it.trouble.waits * it.trouble.gaps != 1.0 || it.trouble.error_chance.0 > 0.0);
+        let harmed = Vec::from_iter(harmed.flat_map(|(_, number)| self.instances(number)));
+        let Some(tags) = &mut self.tags else { return };
+        for Handover { batch, .. } in handovers {
+            let elapsed_ns = batch.watermark_ns - self.start_ns;
+            let is_released =
+                [-RELEASE_MARGIN_NS, RELEASE_MARGIN_NS].iter().any(|ns| self.cell.is_incident_at(elapsed_ns + ns));
+            tags.add_to(batch, if is_released { &harmed } else { &[] });
+        }
+    }
+
+    fn users(&self) -> Vec<IpAddr> {
+        let everywhere = |model| self.copies.as_ref().map_or(vec![model], |copies| copies.everywhere(model));
+        self.cell.layout.users().map_or(Vec::new(), everywhere)
     }
 
     fn hosts(&self) -> Vec<Host> {
@@ -125,7 +152,13 @@ impl Piece {
         let with_cells_from = |first: usize| {
             let mut copies = copies.clone();
             copies.own = first..copies.own.end.min(first + COPIES_PER_THREAD);
-            Piece { cell: Cell::new(workload, options, 0), copies: Some(copies), wanted: self.wanted.clone(), ..self }
+            Piece {
+                cell: Cell::new(workload, options, 0),
+                copies: Some(copies),
+                wanted: self.wanted.clone(),
+                tags: self.tags.clone(),
+                ..self
+            }
         };
         copies.own.clone().step_by(COPIES_PER_THREAD).map(with_cells_from).collect()
     }
@@ -149,7 +182,18 @@ impl Mesh {
         let piece = |number| {
             let cell = Cell::new(workload, options, number);
             let copies = workload.file.connected.map(|_| Copies::new(&workload.file, options, &cell.layout));
-            Piece { cell, copies, start_ns: options.start_ns, keeps_batches: true, keeps_truth: |_| true, wanted: None }
+            let (start_ns, has_release) = (options.start_ns, workload.file.incident.is_release);
+            let piece = Piece {
+                cell,
+                copies,
+                tags: None,
+                has_release,
+                start_ns,
+                keeps_batches: true,
+                keeps_truth: |_| true,
+                wanted: None,
+            };
+            Piece { tags: options.hash_key.map(|key| Tags::new(key, piece.users().into_iter().collect())), ..piece }
         };
         let simulated = if workload.file.connected.is_some() { 0..1 } else { options.part.cells(cells) };
         let pieces = simulated.map(piece).collect();
@@ -210,8 +254,7 @@ impl Mesh {
 
     /// The addresses from which users' requests reach its hosts.
     pub fn users(&self) -> FxHashSet<IpAddr> {
-        let models = self.pieces.iter().filter_map(|piece| Some((piece.cell.layout.users()?, piece.copies.as_ref())));
-        models.flat_map(|(model, copies)| copies.map_or(vec![model], |copies| copies.everywhere(model))).collect()
+        self.pieces.iter().flat_map(Piece::users).collect()
     }
 
     /// Runs up to a true Unix time, on the calling thread. The size of the steps makes no difference to the result.

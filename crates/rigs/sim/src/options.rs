@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 use std::str::FromStr;
 
-use reqpath_records::SECOND_NS;
+use reqpath_records::{HashKey, SECOND_NS};
 
 use crate::nanoseconds;
 use crate::schema::File;
@@ -44,6 +44,8 @@ pub struct Options {
     pub evidence: bool,
     /// On most hosts they carry what probes observe. The traffic stays the same.
     pub probes: bool,
+    /// With it, users' requests carry ids, hashed under it, and instances have labels.
+    pub hash_key: Option<HashKey>,
 }
 
 impl Options {
@@ -63,6 +65,7 @@ impl Options {
             incident: None,
             evidence: false,
             probes: false,
+            hash_key: None,
         }
     }
 

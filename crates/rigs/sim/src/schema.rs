@@ -251,6 +251,9 @@ pub struct Incident {
     pub during_s: Option<Between>,
     pub every_s: Option<Within<1, 1_000_000>>,
     pub effects: Vec<Effect>,
+    /// It harms only each service's last instance.
+    #[serde(skip)]
+    pub is_release: bool,
 }
 
 #[derive(Debug, Deserialize)]

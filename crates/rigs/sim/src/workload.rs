@@ -70,6 +70,26 @@ impl Workload {
 
     /// `path` is only for errors.
     pub fn parse(text: &str, path: &Path) -> Result<Self, FileError> {
+        Self::parse_changed(text, path, |_| ())
+    }
+
+    /// Each service that its incident harms gets one more instance. That alone is harmed, and runs a new version then.
+    pub fn with_bad_release(&self) -> Result<Self, FileError> {
+        Self::parse_changed(
+            &self.text,
+            Path::new("the workload with a release"),
+            |File { incident, service, .. }| {
+                incident.is_release = true;
+                // As many requests then fail on one of two instances as did on one alone.
+                incident.effects.iter_mut().for_each(|it| it.error_chance.0 = (2.0 * it.error_chance.0).min(1.0));
+                let harmed =
+                    service.iter_mut().filter(|service| incident.effects.iter().any(|it| it.service == service.name));
+                harmed.for_each(|service| service.replicas.0 += 1);
+            },
+        )
+    }
+
+    fn parse_changed(text: &str, path: &Path, change: impl FnOnce(&mut File)) -> Result<Self, FileError> {
         let refuse = |place: Option<Range<usize>>, cause: &str| {
             let line = place.map(|place| 1 + text.bytes().take(place.start).filter(|&b| b == b'\n').count() as u64);
             FileError::new(path, line, cause)
@@ -78,6 +98,7 @@ impl Workload {
         for (name, runtime) in runtimes() {
             file.runtime.entry(name).or_insert(runtime);
         }
+        change(&mut file);
         let plans = Plans::resolve(&file).map_err(|Flaw { place, cause }| refuse(place, &cause))?;
         Ok(Workload { file: Arc::new(file), plans: Arc::new(plans), text: text.into() })
     }

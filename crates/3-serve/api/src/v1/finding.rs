@@ -59,6 +59,12 @@ pub struct Finding {
     /// A request that shows it.
     #[schema(value_type = Option<String>)]
     pub example: Option<TraceId>,
+    /// The labels of the culprit's instances that have the trouble, such as `{"version":"2"}`, if its others do not.
+    #[serde(default)]
+    pub confined_to: Option<std::collections::BTreeMap<String, String>>,
+    /// The culprit's release that came within ten minutes before the trouble.
+    #[serde(default)]
+    pub release: Option<super::Release>,
 }
 
 /// All that a finding is made from.
@@ -247,6 +253,8 @@ impl Grounds<'_> {
                 .find_map(|group| group.examples.first().copied())
                 .filter(|_| harm.symptom == Symptom::Failures),
             place: Some(place),
+            confined_to: None,
+            release: None,
         }
     }
 
@@ -353,6 +361,8 @@ impl Grounds<'_> {
             through: Vec::new(),
             rivals: Vec::new(),
             example: None,
+            confined_to: None,
+            release: None,
         }
     }
 }

@@ -25,6 +25,7 @@ const DISTANT_MS: i64 = 40_000;
 pub(super) struct Scope {
     pub entry_service: Option<String>,
     pub entry_method: Option<String>,
+    pub labels: Vec<(String, String)>,
     pub fronts: Vec<String>,
     /// The earlier steps end here, and not where the period begins.
     pub usual_until_ms: Option<i64>,
@@ -44,12 +45,16 @@ pub(super) struct Inquest {
 
 impl Scope {
     pub fn is_narrowed(&self) -> bool {
-        self.entry_service.is_some() || self.entry_method.is_some()
+        self.entry_service.is_some() || self.entry_method.is_some() || !self.labels.is_empty()
     }
 
     pub async fn rollup(&self, sources: &Sources, query: RollupQuery) -> Result<Rollup, Problem> {
-        let Scope { entry_service, entry_method, fronts, unread, .. } = self.clone();
-        Ok(sources.traces.rollup(&RollupQuery { entry_service, entry_method, fronts, ..query }).await?.noting(&unread))
+        let Scope { entry_service, entry_method, labels, fronts, unread, .. } = self.clone();
+        Ok(sources
+            .traces
+            .rollup(&RollupQuery { entry_service, entry_method, labels, fronts, ..query })
+            .await?
+            .noting(&unread))
     }
 
     async fn rollups(&self, sources: &Sources, queries: &[RollupQuery]) -> Result<Vec<Rollup>, Problem> {
@@ -120,7 +125,7 @@ impl Inquest {
         let (queries, samples) = queries(period, scope.usual_until_ms, stored);
         scope.fronts = sources.fronts.lock().clone();
         let stuck = OptionFuture::from(pulse.is_present(period).then(|| sources.stuck()));
-        let mut everything = Scope { entry_service: None, entry_method: None, ..scope.clone() };
+        let mut everything = Scope { entry_service: None, entry_method: None, labels: Vec::new(), ..scope.clone() };
         let (rollups, stuck) = tokio::join!(everything.rollups(sources, &queries), stuck);
         let lacks_open_requests = matches!(stuck, Some(None));
         let (mut rollups, stuck) = (rollups?, stuck.flatten());

@@ -10,9 +10,9 @@ use reqpath_store::{Entry, OPERATION_GRAIN_NS, Rollup};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::Coverage;
 use super::inquest::{Inquest, Scope};
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
+use super::{Coverage, Label};
 use crate::problem::{Answer, Problem, Query};
 use crate::sources::Shared;
 use crate::{Moment, Period};
@@ -30,6 +30,10 @@ pub(super) struct MapQuery {
     /// Now unless given
     #[param(value_type = Option<String>)]
     until: Option<Moment>,
+    /// Only the calls of requests that pass through an instance with this label, such as `namespace=prod`. Repeat it for more
+    #[serde(default)]
+    #[param(value_type = Option<Vec<String>>)]
+    label: Vec<Label>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -102,6 +106,7 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
     let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(OPERATION_GRAIN_NS);
     let mut scope = Scope::default();
     let inquest = Inquest::hold(&sources, &mut scope, period, stored, &pulse).await?;
+    scope.labels = Label::pairs(&query.label);
     let rollup = scope.rollup(&sources, whole(period, true)).await?;
     let roots = scope.rollup(&sources, whole(period, false)).await?;
     let seconds = seconds_covered(&rollup, stored);

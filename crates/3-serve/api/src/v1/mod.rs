@@ -4,10 +4,13 @@
 //! milliseconds, as offsets, or as text. Only the status and the trace file format keep their 64-bit integers.
 
 mod absence;
+mod compare;
 mod comparison;
+mod confinement;
 mod example;
 mod export;
 mod finding;
+mod groups;
 mod health;
 mod incidents;
 mod inquest;
@@ -18,6 +21,7 @@ mod names;
 mod overview;
 mod recurrence;
 mod related;
+mod releases;
 mod search;
 mod selection;
 mod service;
@@ -37,9 +41,11 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use absence::{Absence, AbsenceCause};
+pub use compare::{CompareQuery, Compared, ComparedCall, Contrast, Difference};
 pub use comparison::{FailureGroup, Slowdown};
 pub(crate) use export::BINARY_PAGE;
 pub use finding::{Finding, Mood};
+pub use groups::{Groups, GroupsQuery};
 pub(crate) use health::StatusQuery;
 pub use health::{Clock, InstanceHealth, ProcessUse};
 pub use incidents::{IncidentView, Incidents, IncidentsQuery};
@@ -47,6 +53,7 @@ pub use labels::Label;
 pub use map::ServiceMap;
 pub(crate) use overview::overview_of;
 pub use overview::{Overview, OverviewQuery};
+pub use releases::{Release, Releases, ReleasesQuery};
 pub use search::{Found, TraceSummary};
 pub use selection::{Order, Selection};
 pub use service::{ServicePage, ServiceQuery, ServiceRow, ServiceRows};
@@ -69,6 +76,9 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
         .routes(routes!(overview::overview))
         .routes(routes!(incidents::incidents))
         .routes(routes!(map::map))
+        .routes(routes!(groups::labels))
+        .routes(routes!(releases::releases))
+        .routes(routes!(compare::compare))
         .routes(routes!(names::services))
         .routes(routes!(service::service))
         .routes(routes!(names::methods))

@@ -15,7 +15,7 @@ use super::finding::Grounds;
 use super::inquest::{Inquest, Scope};
 use super::recurrence::recurring;
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
-use super::{Coverage, Finding, Place};
+use super::{Coverage, Finding, Label, Place};
 use crate::problem::{Answer, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources, unreported_share};
@@ -50,6 +50,11 @@ pub struct OverviewQuery {
     /// Only requests that entered with this method
     #[arg(long, value_name = "METHOD")]
     pub entry_method: Option<String>,
+    /// Only requests that pass through an instance with this label, such as `namespace=prod`. Repeat it for more
+    #[arg(long, value_name = "KEY=VALUE")]
+    #[serde(default)]
+    #[param(value_type = Option<Vec<String>>)]
+    pub label: Vec<Label>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -117,7 +122,8 @@ pub(crate) async fn overview_of(
     let charted =
         Period { since_ms: baseline_period.filter(|_| usual_until_ms.is_none()).unwrap_or(period).since_ms, ..period };
     let OverviewQuery { entry_service, entry_method, .. } = query.clone();
-    let mut scope = Scope { entry_service, entry_method, usual_until_ms, ..Scope::default() };
+    let mut scope =
+        Scope { entry_service, entry_method, labels: Label::pairs(&query.label), usual_until_ms, ..Scope::default() };
     // Requests that hang are in no trace, so the time since the newest one is judged too.
     let watched = stored.and_then(|stored| pulse.observed(stored).overlap(asked)).unwrap_or(asked);
     let inquest = Inquest::hold(sources, &mut scope, watched, stored, &pulse).await?;
@@ -166,7 +172,8 @@ pub(crate) async fn overview_of(
     if let Some(harm) = verdict.headline.as_ref().filter(|harm| harm.symptom == Symptom::Slowness) {
         finding.example = slow_example(sources, &scope, period, &inquest, &verdict, harm.culprit.party).await?;
     }
-    let is_dead_end = totals.requests.calls == 0 && scope.is_narrowed();
+    finding.confine(sources, &verdict, &inquest, watched, &scope.unread).await?;
+    let is_dead_end = totals.requests.calls == 0 && scope.is_narrowed() && scope.labels.is_empty();
     let reached_from = if is_dead_end { query.reached_from(sources, period, &scope.unread).await? } else { Vec::new() };
     let similar = match is_dead_end && reached_from.is_empty() {
         true => {

@@ -131,6 +131,9 @@ pub struct SpanView {
     pub host: String,
     pub service: String,
     pub instance: String,
+    /// Its instance's, but for `host`.
+    #[serde(default, skip_serializing_if = "std::collections::BTreeMap::is_empty")]
+    pub labels: std::collections::BTreeMap<String, String>,
     pub method: String,
     /// After clock correction.
     pub offset_ns: i64,
@@ -345,6 +348,7 @@ impl SpanView {
             host: span.instance.host().to_string(),
             service: span.instance.service().to_string(),
             instance: span.instance.name().to_string(),
+            labels: span.member().labels().skip(1).map(|(key, value)| (key.into(), value.into())).collect(),
             method: span.method.to_string(),
             offset_ns: placed.start_ns.saturating_sub(origin_ns),
             duration_ns: placed.end_ns.map(|end_ns| end_ns.saturating_sub(placed.start_ns)),

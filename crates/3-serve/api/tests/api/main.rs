@@ -8,6 +8,7 @@ mod description;
 mod export;
 mod hedges;
 mod jaeger;
+mod labels;
 mod out_of_reach;
 mod overview;
 mod queues;

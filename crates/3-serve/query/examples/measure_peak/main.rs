@@ -17,7 +17,7 @@ use cpu_time::ThreadTime;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use reqpath_records::SECOND_NS;
+use reqpath_records::{Fingerprint, SECOND_NS};
 use reqpath_store::*;
 use shelf::{SECONDS, START_NS, Shelf};
 use tower::ServiceExt;
@@ -44,6 +44,11 @@ impl Backend for Local {
         Ok(read(&self.table))
     }
 
+    async fn locate(&self, keys: &[Fingerprint], runs: &[RunStamp]) -> Vec<Located> {
+        self.rounds.fetch_add(1, Relaxed);
+        futures::future::join_all(runs.iter().map(|&run| self.reader.locate(run, keys))).await
+    }
+
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
         self.rounds.fetch_add(1, Relaxed);
         task.run_all(&self.reader, &segments).await
@@ -61,7 +66,8 @@ impl Store {
         let reader = Reader::new(shelf.clone(), CACHE_BYTES);
         let engine =
             Arc::new(Engine::over(Local { table: shelf.table(), shelf: shelf.clone(), reader, rounds: 0.into() }));
-        Store { router: reqpath_api::router_without_cluster(engine.clone()), engine }
+        let keys = reqpath_api::HashKeys::new([shelf::hash_key()]);
+        Store { router: keys.give_to(reqpath_api::router_without_cluster(engine.clone())), engine }
     }
 
     /// Does what nodes do in the background.
@@ -70,6 +76,9 @@ impl Store {
         for run in table.runs() {
             if let Warmed::Made(Some(digests)) = reader.warm(&Vec::from_iter(run.segments().rev())).await? {
                 shelf.digests.lock().insert(run.number, digests.into());
+            }
+            if let Some(locator) = reader.make_locator(run).await? {
+                std::fs::write(shelf.locator(run.number), locator)?;
             }
         }
         for segment in table.visible() {
@@ -117,16 +126,21 @@ impl Store {
                     .replace("ID", &trace.id.to_string())
                     .replace("ENTRY", trace.entry.service.as_str())
                     .replace("SERVICE", service.as_str())
+                    .replace(
+                        "VALUE",
+                        &format!("{}-{}-0", random.random_range(0..SECONDS), random.random_range(0..1000)),
+                    )
                     .replace("TIME", &format!("{}ms", random.random_range(500..5000)))
             };
-            let is_repeated = !route.contains("ID") && !route.contains("SERVICE") && !route.contains("TIME");
+            let is_repeated = !["ID", "SERVICE", "TIME", "VALUE"].iter().any(|word| route.contains(word));
+            let is_repeated = is_repeated || route.contains("compare");
             (route, traces.iter().take(if is_repeated { REPEATS } else { SAMPLES }).map(&mut fill).collect())
         };
         Ok(ROUTES.map(&mut vary).into())
     }
 }
 
-const ROUTES: [&str; 18] = [
+const ROUTES: [&str; 29] = [
     "/api/v1/traces/ID",
     "/api/v1/traces/ID/tree",
     "/api/traces/ID",
@@ -136,6 +150,17 @@ const ROUTES: [&str; 18] = [
     "/api/v1/traces?min_duration=TIME",
     "/api/v1/traces?service=SERVICE&min_duration=TIME",
     "/api/v1/traces?client=192.0.2.1",
+    "/api/v1/traces?id=VALUE",
+    "/api/v1/traces?id=never-VALUE",
+    "/api/v1/traces?service=SERVICE&label=zone=zone-a",
+    "/api/v1/traces?label=version=none",
+    "/api/v1/traces?label=host=none",
+    "/api/v1/labels?service=SERVICE&by=version&since=15m",
+    "/api/v1/labels?by=zone&since=15m",
+    "/api/v1/releases?since=15m",
+    "/api/v1/compare?by=slow",
+    "/api/v1/compare?by=failed",
+    "/api/v1/overview?label=zone=zone-a",
     "/api/traces?service=SERVICE",
     "/api/v3/trace-summaries",
     "/api/v1/overview",

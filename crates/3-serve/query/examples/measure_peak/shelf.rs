@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
@@ -17,7 +17,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use reqpath_blobs::BlobId;
-use reqpath_records::{SECOND_NS, Trace, TraceId, TraceLine, files};
+use reqpath_records::{HashKey, SECOND_NS, Trace, TraceId, TraceLine, files};
 use reqpath_store::{EncodedSegment, SegmentSummary, SegmentTable, Source, encode};
 
 pub const SECONDS: i64 = 900;
@@ -29,6 +29,7 @@ const SECONDS_AT_ONCE: usize = 16;
 /// Segments one after another in a file, with their summaries in another.
 pub struct Shelf {
     file: File,
+    folder: PathBuf,
     /// Each second's segment, with its place in the file.
     segments: Vec<(u64, SegmentSummary)>,
     /// By run.
@@ -48,11 +49,16 @@ impl Shelf {
         let segments = postcard::from_bytes(&std::fs::read(list)?)?;
         Ok(Shelf {
             file: File::open(data)?,
+            folder: folder.into(),
             segments,
             digests: Mutex::default(),
             reads: 0.into(),
             read_bytes: 0.into(),
         })
+    }
+
+    pub fn locator(&self, run: u64) -> PathBuf {
+        self.folder.join(format!("locator-{run}"))
     }
 
     /// Each segment is listed under many names, so that nothing cached for one serves another.
@@ -82,6 +88,13 @@ impl Source for Shelf {
     async fn read_digests(&self, run: u64) -> Option<Bytes> {
         self.digests.lock().get(&run).cloned()
     }
+
+    async fn read_locator(&self, run: u64, range: Range<u64>) -> Option<Bytes> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.reads.fetch_add(1, Relaxed);
+        self.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        File::open(self.locator(run)).ok()?.read_exact_at(&mut bytes, range.start).ok().map(|()| bytes.into())
+    }
 }
 
 fn fill(traces: &Path, data: &Path) -> Result<Vec<(u64, SegmentSummary)>> {
@@ -100,7 +113,11 @@ fn fill(traces: &Path, data: &Path) -> Result<Vec<(u64, SegmentSummary)>> {
     Ok(segments)
 }
 
-/// Traces drawn at random, and moved so that they end in this second.
+pub fn hash_key() -> HashKey {
+    HashKey::derive(b"peak")
+}
+
+/// Traces drawn at random, and moved so that they end in this second. Their ids become `SECOND-TRACE-PLACE`.
 fn commit(traces: &[Trace], second: i64) -> EncodedSegment {
     let mut random = SmallRng::seed_from_u64(second as u64);
     let (mut drawn, mut spans) = (Vec::new(), 0);
@@ -113,6 +130,9 @@ fn commit(traces: &[Trace], second: i64) -> EncodedSegment {
             ends_ns.chain([&mut placed.start_ns, &mut placed.span.start_ns]).for_each(|time_ns| *time_ns += shift_ns);
         }
         trace.id = TraceId::new(end_ns + SECOND_NS, 0, trace.root().span.id);
+        let ids = &mut trace.spans[0].span.facts.ids;
+        let id = |place| hash_key().of_id(format!("{second}-{}-{place}", drawn.len()).as_bytes());
+        *ids = Vec::from_iter((0..ids.iter().count()).map(id)).try_into().expect("they are as many");
         spans += trace.spans.len();
         drawn.push(trace);
     }

@@ -2,6 +2,7 @@
 
 mod budget;
 mod copies;
+mod locators;
 mod restore;
 mod rig;
 mod thinning;

@@ -169,7 +169,7 @@ fn one_call(random: u64, assembler: u16, now_ns: i64) -> Trace {
             thread: 0,
             end_thread: 0,
             shares: None,
-            facts: Default::default(),
+            facts: Facts { message_key: Some(Fingerprint::of(random)), ..Facts::default() },
         };
         PlacedSpan { span, parent, start_ns, end_ns, inference: None, unobserved_beyond: false }
     };

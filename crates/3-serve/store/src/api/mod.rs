@@ -31,6 +31,9 @@ pub trait Traces: Send + Sync + 'static {
 
     async fn search(&self, search: &Search) -> Result<SearchAnswer, QueryError>;
 
+    /// Up to `limit` traces, each as likely to be drawn as any other.
+    async fn sample(&self, filter: &Filter, limit: usize) -> Result<Sample, QueryError>;
+
     async fn keyed(&self, query: &KeyQuery) -> Result<Keyed, QueryError>;
 
     /// The services and methods of stored spans. It may name a few from just outside the range.

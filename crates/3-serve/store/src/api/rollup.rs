@@ -4,10 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use super::{Operation, Partial};
 use crate::rollup::Calls;
+pub use crate::rollup::{MemberStep, Requests, VersionStep};
 
 pub const ROLLUP_STEPS_MAX: usize = 1_000;
 /// With [`RollupQuery::operations`], whose cells are many.
 pub const ROLLUP_OPERATION_STEPS_MAX: usize = 30;
+pub const ROLLUP_MEMBER_STEPS_MAX: usize = 120;
 pub const REQUEST_GRAIN_NS: i64 = SECOND_NS;
 pub const OPERATION_GRAIN_NS: i64 = 10 * SECOND_NS;
 
@@ -28,6 +30,22 @@ pub struct RollupQuery {
     pub without_entries: bool,
     /// Services whose own requests cannot be read, so that their calls count as requests.
     pub fronts: Vec<String>,
+    pub about: About,
+    /// For members and versions: only this service's.
+    pub service: Option<String>,
+    /// Only the members that have all of them, or the traces that pass through such a member. Those are counted anew,
+    /// from a sample if they are many, and `partial` then says so.
+    pub labels: Vec<(String, String)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum About {
+    #[default]
+    Traces,
+    /// Fills only `members`, at [`OPERATION_GRAIN_NS`].
+    Members,
+    /// Fills only `versions`.
+    Versions,
 }
 
 /// Every list named `steps` has one item for each step. A request is a trace whose root was called from outside
@@ -51,6 +69,9 @@ pub struct Rollup {
     pub services: Vec<ServiceLoad>,
     pub calls: Calls,
     pub spreads: crate::Spreads,
+    /// Both are sorted, and leave out the steps with no request.
+    pub members: Vec<MemberStep>,
+    pub versions: Vec<VersionStep>,
     pub partial: Option<Partial>,
 }
 

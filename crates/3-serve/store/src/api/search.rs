@@ -77,6 +77,15 @@ pub struct Search {
     pub after: Option<SearchCursor>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Sample {
+    /// In random order. Labels and keys have only narrowed them, so check each trace with [`Filter::holds`].
+    pub traces: Vec<TraceSummary>,
+    /// How many there were to draw from, which is an estimate if they are many.
+    pub of: u64,
+    pub partial: Option<Partial>,
+}
+
 /// The traces in which some span has one of the keys as an id or a message key.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct KeyQuery {

@@ -29,18 +29,22 @@ const WARMING_NS: i64 = 10 * SECOND_NS;
 const READS_AT_ONCE: usize = 16;
 
 /// Seeds the checksum of saved digests. Raise it when their form or meaning changes, and older ones are made again.
-const SAVED_VERSION: u64 = 3;
+const SAVED_VERSION: u64 = 4;
 /// Fewer are quick to add up again, and small ones are about to be merged.
 const SAVED_SEGMENTS_MIN: usize = 32;
 
 /// The digests that every long run gets ahead of any query.
-const WARMED: [(Detail, Grain); 6] = [
+const WARMED: [(Detail, Grain); 10] = [
     (Detail::Requests, Grain::Whole),
     (Detail::Requests, Grain::Total),
     (Detail::Requests, Grain::AnyEntry),
     (Detail::Operations, Grain::Whole),
     (Detail::Operations, Grain::Total),
     (Detail::Operations, Grain::AnyEntry),
+    (Detail::Members, Grain::Whole),
+    (Detail::Members, Grain::Total),
+    (Detail::Versions, Grain::Whole),
+    (Detail::Versions, Grain::Total),
 ];
 
 type Digest = Vec<(Detail, Bounds, Bytes)>;
@@ -105,8 +109,8 @@ impl Grain {
     /// The coarsest that serves.
     fn for_query(window: &Window, run: &[Segment], detail: Detail) -> Self {
         match (detail, window.is_narrowed(), window.is_one_step(usual_start_ns(run))) {
-            (Detail::Requests, _, true) | (Detail::Operations, false, true) => Grain::Total,
-            (_, false, false) if window.query.without_entries => Grain::AnyEntry,
+            (Detail::Requests, _, true) | (_, false, true) => Grain::Total,
+            (Detail::Requests | Detail::Operations, false, false) if window.query.without_entries => Grain::AnyEntry,
             _ => Grain::Whole,
         }
     }

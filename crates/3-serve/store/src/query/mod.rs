@@ -9,6 +9,8 @@ mod filter;
 mod keyed;
 mod locator;
 mod reader;
+mod recount;
+mod sample;
 mod sieve;
 mod task;
 
@@ -28,6 +30,7 @@ use task::{ANSWER_SPANS_MAX, EFFECTS_MAX, Work};
 pub use digest::{Warmed, digest_number};
 pub use locator::{Located, RunStamp};
 pub use reader::{ReadError, Reader, Source};
+pub(crate) use recount::Strides;
 pub use task::{Effort, Outcome, Task};
 
 /// How far a root may begin outside the trace that caused it.
@@ -251,6 +254,12 @@ impl<B: Backend> Traces for Engine<B> {
         Ok(SearchAnswer { partial: outcome.partial(), traces: outcome.summaries, next })
     }
 
+    async fn sample(&self, filter: &Filter, limit: usize) -> Result<Sample, QueryError> {
+        check_limit("the limit", limit, SEARCH_LIMIT_MAX)?;
+        let (outcome, stride) = self.insist(|| self.sample_in_rounds(filter, limit)).await?;
+        Ok(Sample::of(outcome, stride))
+    }
+
     async fn keyed(&self, query: &KeyQuery) -> Result<Keyed, QueryError> {
         check_limit("the limit", query.limit, SEARCH_LIMIT_MAX)?;
         Ok(Keyed::of(self.insist(|| self.keyed_in_rounds(query)).await?.0, query))
@@ -274,15 +283,16 @@ impl<B: Backend> Traces for Engine<B> {
         let window = Window::new(query)?;
         let attempt = || async {
             let select = |table: &SegmentTable| {
-                let task =
-                    Task(Work::Rollup(Window { first_fresh_run: digest::first_fresh_run(table), ..window.clone() }));
-                (task.select(table), task)
+                (Task(Work::Rollup(window.clone())).select(table), digest::first_fresh_run(table))
             };
-            let (runs, task) = self.backend.table(select).await?;
-            Ok((self.run_in_rounds(&task, runs).await, ()))
+            let (runs, first_fresh_run) = self.backend.table(select).await?;
+            let strides = Strides::new(&runs, &window);
+            let shortfall = strides.shortfall(&runs).filter(|_| window.is_recounted());
+            let task = Task(Work::Rollup(Window { first_fresh_run, strides, ..window.clone() }));
+            Ok((self.run_in_rounds(&task, runs).await, shortfall))
         };
-        let (outcome, ()) = self.insist(attempt).await?;
-        Ok(window.answer(&outcome.cells, outcome.partial()))
+        let (outcome, shortfall) = self.insist(attempt).await?;
+        Ok(window.answer(&outcome.cells, outcome.partial().or(shortfall)))
     }
 
     async fn committed_since(&self, sequence: Option<u64>) -> Result<(Rollup, u64), QueryError> {

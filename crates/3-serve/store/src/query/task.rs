@@ -14,7 +14,8 @@ use crate::format::index::{Field, Term, Terms};
 use crate::format::rows::{Row, Selection};
 use crate::rollup::{Cells, Window};
 use crate::{
-    Bounds, Coverage, Filter, KeyQuery, Operation, Partial, Run, SearchCursor, Segment, SegmentTable, TraceSummary,
+    About, Bounds, Coverage, Filter, KeyQuery, Operation, Partial, Run, SearchCursor, Segment, SegmentTable,
+    TraceSummary,
 };
 
 /// A trace's effects are listed up to this many.
@@ -56,6 +57,10 @@ pub(super) enum Work {
     /// With the table's first run that may still lack its digest.
     Operations(u64),
     Keyed(KeyQuery),
+    Sample {
+        filter: Filter,
+        limit: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +80,9 @@ pub struct Outcome {
     pub(super) traces: Vec<(u64, Trace)>,
     /// Newest first, and no more than the search's limit.
     pub(super) summaries: Vec<TraceSummary>,
+    /// How many a sample was drawn from.
+    #[serde(default)]
+    pub(super) passed: u64,
     pub(super) cells: Cells,
     /// Each with the times of the segments that have it.
     pub(super) operations: FxHashMap<Operation, Bounds>,
@@ -110,6 +118,7 @@ impl Outcome {
     pub fn merge(&mut self, other: Outcome) {
         self.traces.extend(other.traces);
         self.summaries.extend(other.summaries);
+        self.passed += other.passed;
         self.cells.merge(other.cells);
         other.operations.into_iter().for_each(|(operation, seen_ns)| self.add_operation(operation, seen_ns));
         if !other.unread.is_empty() {
@@ -149,10 +158,9 @@ impl Task {
     pub fn suits_previous_release(&self) -> bool {
         match &self.0 {
             Work::Search { filter, .. } | Work::Export { filter, .. } => filter.suits_previous_release(),
-            Work::Keyed(_) => false,
-            Work::LookUp(_) | Work::Effects { .. } | Work::Holder { .. } | Work::Rollup(_) | Work::Operations(_) => {
-                true
-            }
+            Work::Keyed(_) | Work::Sample { .. } => false,
+            Work::Rollup(window) => window.query.about == About::Traces && !window.is_recounted(),
+            Work::LookUp(_) | Work::Effects { .. } | Work::Holder { .. } | Work::Operations(_) => true,
         }
     }
 
@@ -187,7 +195,7 @@ impl Task {
                 coverage.start_ns.overlaps(filter.start_ns())
                     && after.is_none_or(|after| coverage.start_ns.min <= after.start_ns)
             }
-            Work::Export { filter, .. } => coverage.start_ns.overlaps(filter.start_ns()),
+            Work::Export { filter, .. } | Work::Sample { filter, .. } => coverage.start_ns.overlaps(filter.start_ns()),
             Work::Rollup(window) => coverage.start_ns.overlaps(window.start_ns()),
             Work::Keyed(query) => coverage.start_ns.overlaps(query.start_ns()),
             Work::Operations(_) => true,
@@ -202,18 +210,24 @@ impl Task {
     /// Takes runs from the end until there are so many segments to read, and adds those newest first. A roll-up reads
     /// whole runs, which have digests.
     pub(super) fn unpack(&self, runs: &mut Vec<Run>, segments: &mut Vec<Segment>, count: usize) {
-        let is_rollup = matches!(self.0, Work::Rollup(_));
+        let is_wanted = |segment: &Segment| match &self.0 {
+            Work::Rollup(window) if !window.is_recounted() => true,
+            Work::Rollup(window) if !window.strides.reads(segment) => false,
+            _ => self.concerns(&segment.summary.coverage),
+        };
         while segments.len() < count
             && let Some(run) = runs.pop()
         {
-            segments.extend(run.segments().rev().filter(|it| is_rollup || self.concerns(&it.summary.coverage)));
+            segments.extend(run.segments().rev().filter(is_wanted));
         }
     }
 
     /// Leaves out the segments that this reader knows to hold nothing for it.
     pub fn sift(&self, reader: &Reader, segments: &[Segment]) -> Vec<Segment> {
         let probe = match &self.0 {
-            Work::Search { filter, .. } | Work::Export { filter, .. } => Probe::new(&filter.conditions(false), filter),
+            Work::Search { filter, .. } | Work::Export { filter, .. } | Work::Sample { filter, .. } => {
+                Probe::new(&filter.conditions(false), filter)
+            }
             Work::Effects { spans, .. } => Probe::new(&[causes(spans)], &Filter::default()),
             _ => return segments.to_vec(),
         };
@@ -223,7 +237,7 @@ impl Task {
     /// Cuts segments into the batches that `run` takes. Each is one segment, or a run that is read through a digest.
     pub fn batches<'a>(&self, segments: &'a [Segment]) -> Vec<&'a [Segment]> {
         match &self.0 {
-            Work::Rollup(window) => digestible_batches(segments, window.first_fresh_run),
+            Work::Rollup(window) if !window.is_recounted() => digestible_batches(segments, window.first_fresh_run),
             &Work::Operations(first_fresh_run) => digestible_batches(segments, first_fresh_run),
             _ => segments.chunks(1).collect(),
         }
@@ -261,7 +275,7 @@ impl Task {
             Work::Search { limit, .. } => outcome.keep_newest(*limit) > Some(segment.summary.coverage.start_ns.max),
             Work::Keyed(query) => query.is_settled(&segment.summary.coverage, outcome),
             Work::Export { .. } => self.spans_left(outcome) == 0,
-            Work::Rollup(_) | Work::Operations(_) => false,
+            Work::Rollup(_) | Work::Operations(_) | Work::Sample { .. } => false,
         }
     }
 
@@ -296,6 +310,8 @@ impl Task {
                 self.fetch(open, open.passing(filter).await?, outcome, wanted, |it| filter.admits_spans(it)).await
             }
             Work::Keyed(query) => query.visit(open, outcome).await,
+            Work::Sample { filter, limit } => self.sample(open, filter, *limit, outcome).await,
+            Work::Rollup(window) if window.is_recounted() => window.recount(open, &mut outcome.cells).await,
             Work::Search { filter, limit, after } => self.search(open, filter, *limit, *after, outcome).await,
             Work::Rollup(_) | Work::Operations(_) => self.sum(reader, &[*segment], outcome).await,
         }
@@ -321,7 +337,7 @@ impl Task {
     /// With all that its filter needs to check them.
     async fn rows(&self, open: &OpenSegment<'_>, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
         let mut rows = open.rows(page, selection).await?;
-        if let Work::Search { filter, .. } | Work::Export { filter, .. } = &self.0
+        if let Work::Search { filter, .. } | Work::Export { filter, .. } | Work::Sample { filter, .. } = &self.0
             && filter.client.is_some()
         {
             open.find_clients(&mut rows).await?;
@@ -365,6 +381,24 @@ impl Task {
                 outcome.traces.extend(traces.filter(|(_, trace)| wants_trace(trace)));
                 rows = &rows[taken.len()..];
             }
+        }
+        Ok(())
+    }
+
+    async fn sample(
+        &self,
+        open: &OpenSegment<'_>,
+        filter: &Filter,
+        limit: usize,
+        outcome: &mut Outcome,
+    ) -> Result<(), ReadError> {
+        let passing = open.passing(filter).await?;
+        for (number, page) in open.head.rows.iter().enumerate() {
+            let Some(selection) = passing.in_page(number).filter(|_| self.concerns(&page.coverage)) else { continue };
+            let mut rows =
+                self.rows(open, number, Selection { start_ns: Some(filter.start_ns()), ..selection }).await?;
+            rows.retain(|row| filter.admits(&row.summary));
+            outcome.offer_to_sample(rows.into_iter().map(|row| row.summary), limit);
         }
         Ok(())
     }

@@ -27,6 +27,7 @@ pub(super) struct Scratch {
     walker: Walker,
     addresses: FxHashMap<Name, FxHashSet<Endpoint>>,
     traces: u64,
+    pub versions: super::members::Versions,
 }
 
 impl Scratch {
@@ -77,6 +78,7 @@ impl Cells {
                 self.count_for_all(Detail::Requests, summary, Fact::Gap(reason));
             }
         }
+        self.add_members(trace, summary);
         let origin = Origin::of(trace, &self.scratch.sites);
         self.add_spans(trace, Group::new(Detail::Operations, summary, origin));
         if self.scratch.is_sampled() {
@@ -185,7 +187,7 @@ impl Cells {
 
 impl Group {
     /// For facts that hold whatever the entry.
-    fn for_all(detail: Detail, summary: &TraceSummary) -> Self {
+    pub(super) fn for_all(detail: Detail, summary: &TraceSummary) -> Self {
         Group { entry: None, ..Group::new(detail, summary, Origin::Loose) }
     }
 }

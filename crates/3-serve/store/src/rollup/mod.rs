@@ -2,6 +2,7 @@
 
 mod calls;
 mod count;
+mod members;
 mod pages;
 mod spread;
 mod sums;
@@ -9,7 +10,7 @@ mod tally;
 mod window;
 
 use crate::figures::{Listener, Site, is_probe, is_web};
-use reqpath_records::{Kind, Name, Reason, SECOND_NS, Trouble};
+use reqpath_records::{Kind, Member, Name, Reason, SECOND_NS, Trouble};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,7 @@ use count::Scratch;
 use tally::Tally;
 
 pub use calls::Calls;
+pub use members::{MemberStep, Requests, VersionStep};
 pub use spread::{Spread, Spreads};
 pub(crate) use window::Window;
 
@@ -26,6 +28,9 @@ pub(crate) enum Detail {
     Requests,
     /// Facts about spans, and not about whole traces.
     Operations,
+    /// These two are in the addendum of a segment's head.
+    Members,
+    Versions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,6 +77,10 @@ enum Fact {
     Gap(Reason),
     /// Requests whose answers went to users. The histogram is of those answers' sorts.
     Answers(Site),
+    /// The requests that it served.
+    Member(Member),
+    /// Likewise, for a service and a version.
+    Version(Name, Name),
 }
 
 #[derive(Clone, Default)]
@@ -99,7 +108,10 @@ impl Origin {
 
 impl Group {
     fn new(detail: Detail, summary: &TraceSummary, origin: Origin) -> Self {
-        let grain_s = if detail == Detail::Operations { OPERATION_GRAIN_NS / SECOND_NS } else { 1 };
+        let grain_s = match detail {
+            Detail::Operations | Detail::Members => OPERATION_GRAIN_NS / SECOND_NS,
+            Detail::Requests | Detail::Versions => 1,
+        };
         let second = summary.start_ns.div_euclid(SECOND_NS * grain_s) * grain_s;
         Group { detail, second, entry: Some(summary.entry), origin }
     }
@@ -130,6 +142,18 @@ impl Scope<'_> {
         !matches!(self, Scope::Window(window) if !window.start_ns().overlaps(start_ns))
     }
 
+    fn wants_service(&self, service: &str) -> bool {
+        !matches!(self, Scope::Window(window) if window.query.service.as_ref().is_some_and(|it| it != service))
+    }
+
+    fn wants(&self, fact: &Fact) -> bool {
+        match (fact, self) {
+            (Fact::Member(member), Scope::Window(window)) => member.has_all(&window.query.labels),
+            (Fact::Version(service, _), _) => self.wants_service(service.as_str()),
+            _ => true,
+        }
+    }
+
     fn regroup(&self, mut group: Group) -> Option<Group> {
         group.origin = group.entry.map_or(group.origin, |entry| group.origin.refined(entry));
         match self {
@@ -146,6 +170,11 @@ impl Scope<'_> {
 impl Cells {
     pub fn merge(&mut self, other: Cells) {
         if self.groups.is_empty() { *self = other } else { self.add_cells(&other, &Scope::Everything) }
+    }
+
+    /// For cells that were counted from one trace in so many.
+    pub fn scale(&mut self, factor: u64) {
+        self.groups.values_mut().flat_map(|facts| facts.values_mut()).for_each(|tally| tally.scale(factor));
     }
 
     pub fn add_cells(&mut self, other: &Cells, scope: &Scope) {

@@ -4,12 +4,13 @@ use std::cmp::Reverse;
 
 use crate::figures::{Beyond, Site};
 use bytes::Bytes;
-use reqpath_records::{Kind, Name, TraceId};
+use reqpath_records::{Instance, Kind, Labels, Member, Name, TraceId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Cells, Detail, Fact, Group, Scope, Tally};
 use crate::Bounds;
+use crate::format::draft::sorted;
 use crate::format::names::Names;
 use crate::format::packing::{Codes, Numbering, Packer, Unpacker};
 use crate::format::{Corrupt, read_page, write_page};
@@ -29,8 +30,20 @@ struct Directory {
 /// Most facts are about spans, and these are much quicker to read with numbers for their names.
 #[derive(Serialize, Deserialize)]
 enum StoredFact {
-    Spans { service: u32, method: u32, kind: Kind, beyond: Result<u32, Beyond> },
+    Spans {
+        service: u32,
+        method: u32,
+        kind: Kind,
+        beyond: Result<u32, Beyond>,
+    },
     Other(Fact),
+    /// A fleet has thousands, which are passed over unread unless their service is wanted.
+    Member {
+        service: u32,
+        name: String,
+        labels: String,
+        host: String,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -71,8 +84,8 @@ impl Cells {
     /// Groups outside the scope are passed over unread.
     pub fn add_page(&mut self, page: &[u8], scope: &Scope) -> Result<(), Corrupt> {
         let (directory, bytes) = read_page::<Directory>(page)?;
-        let known = directory.facts.iter().map(|fact| fact.resolve(&directory.names));
-        let known: Vec<Fact> = known.collect::<Option<_>>().ok_or(Corrupt::BAD_REFERENCE)?;
+        let known = directory.facts.iter().map(|fact| fact.resolve(&directory.names, scope));
+        let known: Vec<Option<Fact>> = known.collect::<Result<_, _>>()?;
         let (mut start, mut tally) = (0, Tally::default());
         for &(group, end) in &directory.groups {
             let cells = bytes.get(std::mem::replace(&mut start, end as usize)..).ok_or(Corrupt::BAD_REFERENCE)?;
@@ -81,7 +94,7 @@ impl Cells {
             for _ in 0..values.get(Field::Cells as u32).min(known.len() as i64) {
                 let fact = *values.pick(Field::Fact as u32, &known)?;
                 get_tally(&mut values, &mut tally);
-                facts.entry(fact).or_default().merge(&tally);
+                fact.into_iter().for_each(|fact| facts.entry(fact).or_default().merge(&tally));
             }
         }
         Ok(())
@@ -105,28 +118,45 @@ impl<'de> Deserialize<'de> for Cells {
 
 impl StoredFact {
     fn new(fact: Fact, names: &mut Numbering<Name>) -> Self {
+        if let Fact::Member(Member { instance, labels }) = fact {
+            let (service, labels) = (names.number(instance.service()), Labels::stored_text(labels, instance.name()));
+            let [name, host] = [instance.name(), instance.host()].map(|name| name.to_string());
+            return StoredFact::Member { service, name, labels, host };
+        }
         let Fact::Spans(Site { service, method, kind, beyond }) = fact else { return StoredFact::Other(fact) };
         let (service, method) = (names.number(service), names.number(method));
         let beyond = if let Beyond::Service(callee) = beyond { Ok(names.number(callee)) } else { Err(beyond) };
         StoredFact::Spans { service, method, kind, beyond }
     }
 
-    fn resolve(&self, names: &Names) -> Option<Fact> {
-        let name = |number: u32| names.get(number).ok();
-        match *self {
-            StoredFact::Other(fact) => Some(fact),
-            StoredFact::Spans { service, method, kind, beyond } => Some(Fact::Spans(Site {
-                service: name(service)?,
-                method: name(method)?,
+    /// `None` if it is outside the scope.
+    fn resolve(&self, names: &Names, scope: &Scope) -> Result<Option<Fact>, Corrupt> {
+        let fact = match *self {
+            StoredFact::Other(fact) => fact,
+            StoredFact::Spans { service, method, kind, beyond } => Fact::Spans(Site {
+                service: names.get(service)?,
+                method: names.get(method)?,
                 kind,
-                beyond: beyond.map_or_else(Some, |callee| name(callee).map(Beyond::Service))?,
-            })),
-        }
+                beyond: beyond.map_or_else(Ok, |callee| names.get(callee).map(Beyond::Service))?,
+            }),
+            StoredFact::Member { service, .. } if !scope.wants_service(names.text(service)?) => return Ok(None),
+            StoredFact::Member { service, ref name, ref labels, ref host } => {
+                let instance = Instance::new(Name::new(host), names.get(service)?, Name::new(name));
+                Fact::Member(Member { instance, labels: Labels::from_stored_text(labels, instance.name()) })
+            }
+        };
+        Ok(Some(fact).filter(|fact| scope.wants(fact)))
     }
 }
 
 fn encode_page(groups: &[(&Group, &FxHashMap<Fact, Tally>)]) -> Vec<u8> {
     let (mut packer, mut known, mut names) = (Packer::default(), Numbering::default(), Numbering::default());
+    // Neighbours then have most of their text in common.
+    let members = groups.iter().flat_map(|(_, facts)| facts.keys()).filter_map(|fact| match fact {
+        Fact::Member(member) => Some((member.instance.service().stable_hash(), member.instance.name(), *fact)),
+        _ => None,
+    });
+    sorted(members).into_iter().for_each(|(.., fact)| _ = known.number(fact));
     for (_, facts) in groups {
         packer.put(Field::Cells as u32, facts.len() as u32);
         for (&fact, tally) in *facts {

@@ -24,6 +24,8 @@ pub(super) struct Sums {
     failed_connections: BTreeMap<Listener, Vec<f64>>,
     relays: BTreeMap<Name, bool>,
     gaps: BTreeMap<Reason, u64>,
+    members: Vec<MemberStep>,
+    versions: Vec<VersionStep>,
 }
 
 impl Sums {
@@ -81,6 +83,10 @@ impl Sums {
                 self.failed_connections.entry(listener).or_insert_with(|| vec![0.0; steps])[step] += count;
             }
             Fact::Listens(listener) => *self.listeners.entry(listener).or_default() += tally.count,
+            Fact::Member(member) => self.members.push(MemberStep::new(member, step, tally)),
+            Fact::Version(service, version) => {
+                self.versions.push(VersionStep { service, version, step, requests: tally.count });
+            }
             Fact::Gap(reason) => *self.gaps.entry(reason).or_default() += tally.count,
         }
     }
@@ -102,7 +108,9 @@ impl Sums {
         &mut self.sites.entry(site).or_insert_with(|| vec![Default::default(); self.counts.len()])[step]
     }
 
-    pub fn answer(self, from_ns: i64, step_ns: i64, partial: Option<Partial>) -> Rollup {
+    pub fn answer(mut self, from_ns: i64, step_ns: i64, partial: Option<Partial>) -> Rollup {
+        self.members.sort_unstable_by_key(|it| (it.member, it.step));
+        self.versions.sort_unstable();
         let step = |step: usize| Step { requests: self.requests[step].load(), ..self.counts[step].clone() };
         let (services, calls) = self.graph();
         let entries = self.entries.iter().map(|(&entry, tally)| (entry, Spread(tally.clone()))).collect();
@@ -145,6 +153,8 @@ impl Sums {
             services,
             calls: Calls(calls),
             spreads: Spreads { sites: spreads, entries },
+            members: self.members,
+            versions: self.versions,
             partial,
         }
     }

@@ -36,6 +36,11 @@ impl Tally {
         self.add_examples(&other.examples);
     }
 
+    pub fn scale(&mut self, factor: u64) {
+        let figures = [&mut self.count, &mut self.failed, &mut self.amount, &mut self.latency.sum_us];
+        figures.into_iter().chain(&mut self.latency.counts).for_each(|it| *it = it.saturating_mul(factor));
+    }
+
     pub fn add_examples(&mut self, examples: &[(u16, Reverse<TraceId>)]) {
         if !examples.is_empty() {
             self.examples.extend_from_slice(examples);

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::sums::Sums;
 use super::{Cells, Detail, Group, Origin};
+use crate::query::Strides;
 use crate::*;
 
 /// A query with its steps laid on the grain.
@@ -14,13 +15,17 @@ pub(crate) struct Window {
     pub steps: usize,
     /// Of the table that it is asked of: the first run that may still lack its digest.
     pub first_fresh_run: u64,
+    /// Only if it is [recounted](Self::is_recounted).
+    #[serde(default)]
+    pub strides: Strides,
 }
 
 impl Window {
     pub fn new(query: &RollupQuery) -> Result<Self, QueryError> {
-        let (grain_ns, steps_max) = match query.operations {
-            true => (OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX),
-            false => (REQUEST_GRAIN_NS, ROLLUP_STEPS_MAX),
+        let (grain_ns, steps_max) = match query.about {
+            About::Members => (OPERATION_GRAIN_NS, ROLLUP_MEMBER_STEPS_MAX),
+            About::Traces if query.operations => (OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX),
+            About::Traces | About::Versions => (REQUEST_GRAIN_NS, ROLLUP_STEPS_MAX),
         };
         if query.from_ns < 0 || query.until_ns <= query.from_ns || query.step_ns < 0 {
             return Err(QueryError::Invalid(
@@ -41,6 +46,7 @@ impl Window {
             query: RollupQuery { from_ns, until_ns, step_ns: clamp(step_ns), ..query.clone() },
             steps: steps as usize,
             first_fresh_run: 0,
+            strides: Strides::default(),
         })
     }
 
@@ -49,7 +55,17 @@ impl Window {
     }
 
     pub fn details(&self) -> &'static [Detail] {
-        if self.query.operations { &[Detail::Requests, Detail::Operations] } else { &[Detail::Requests] }
+        match self.query.about {
+            About::Traces if self.query.operations => &[Detail::Requests, Detail::Operations],
+            About::Traces => &[Detail::Requests],
+            About::Members => &[Detail::Members],
+            About::Versions => &[Detail::Versions],
+        }
+    }
+
+    /// Whether it is counted from the traces themselves.
+    pub fn is_recounted(&self) -> bool {
+        self.query.about == About::Traces && !self.query.labels.is_empty()
     }
 
     pub fn is_narrowed(&self) -> bool {
@@ -71,7 +87,8 @@ impl Window {
     fn admits(&self, group: &Group) -> bool {
         let is = |wanted: &Option<String>, name: Name| wanted.as_ref().is_none_or(|wanted| wanted == name.as_str());
         let RollupQuery { entry_service, entry_method, .. } = &self.query;
-        group.entry.is_none_or(|entry| is(entry_service, entry.service) && is(entry_method, entry.method))
+        self.details().contains(&group.detail)
+            && group.entry.is_none_or(|entry| is(entry_service, entry.service) && is(entry_method, entry.method))
     }
 
     fn step_of(&self, group: &Group) -> usize {

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::Rng;
 use reqpath_blobs::BlobId;
-use reqpath_records::Fingerprint;
+use reqpath_records::{Fingerprint, Kind};
 
 use super::traffic::key;
 use super::*;
+use crate::format::draft::sorted;
 
 fn holding(rig: &Rig, keys: &[Fingerprint]) -> Vec<Trace> {
     let has = |facts: reqpath_records::Facts| {
@@ -114,4 +115,57 @@ fn locators_spare_the_segments_and_a_damaged_or_outdated_one_costs_only_time() {
     let inputs = Vec::from_iter(rig.table().visible().take(9));
     rig.apply(rig.prepare(&Job { action: Action::Merge, inputs }));
     assert!(segments_read(&rig) > 730);
+}
+
+#[test]
+fn a_sample_is_even_over_time_and_whole_if_few_pass() {
+    let mut rig = Rig::new(34);
+    // A burst holds a third of the traces in a tenth of the commits.
+    (0..1_200).for_each(|commit| rig.advance(SECOND_NS / 40, if (500..620).contains(&commit) { 9 } else { 2 }));
+    let sample = block_on(rig.store.sample(&Filter::default(), 300)).unwrap();
+    let burst = Vec::from_iter(rig.published[1_000..2_080].iter().map(|trace| trace.id));
+    assert!((75..125).contains(&sample.traces.iter().filter(|trace| burst.contains(&trace.id)).count()));
+    assert!(sample.traces.len() == 300 && sample.of.abs_diff(3_240) < 100, "{}", sample.of);
+    let filter = Filter { failed: Some(true), entry_service: Some("s1".into()), ..Filter::default() };
+    let expected = sorted(rig.published.iter().filter(|trace| filter.holds(trace)).map(|trace| trace.id));
+    let sample = block_on(rig.store.sample(&filter, 2_000)).unwrap();
+    assert_eq!(
+        (sorted(sample.traces.iter().map(|trace| trace.id)), sample.of),
+        (expected.clone(), expected.len() as u64)
+    );
+}
+
+#[test]
+fn roll_ups_by_labels_agree_with_those_of_the_traces_that_have_them() {
+    let labels = vec![("version".to_owned(), "2".to_owned())];
+    let query = RollupQuery {
+        from_ns: START_NS - 20 * SECOND_NS,
+        until_ns: START_NS + 60 * SECOND_NS,
+        ..RollupQuery::default()
+    };
+    Rig::filled(35).at_every_stage(|rig| {
+        let spans = |trace: &Trace| {
+            Vec::from_iter(trace.spans.iter().map(|it| it.span).filter(|it| it.member().has_all(&labels)))
+        };
+        let having = Vec::from_iter(rig.published.iter().filter(|trace| !spans(trace).is_empty()).cloned());
+        let query = RollupQuery { operations: true, step_ns: 10 * SECOND_NS, ..query.clone() };
+        let expected = block_on(MemoryTraces::new(&having).rollup(&query)).unwrap();
+        let narrowed = block_on(rig.store.rollup(&RollupQuery { labels: labels.clone(), ..query.clone() })).unwrap();
+        assert_eq!(
+            (&narrowed.steps, &narrowed.services, &narrowed.partial),
+            (&expected.steps, &expected.services, &None)
+        );
+
+        let served = having
+            .iter()
+            .flat_map(spans)
+            .filter(|it| it.kind == Kind::Server && it.instance.service().as_str() == "s1");
+        let ask = |about| RollupQuery { about, service: Some("s1".into()), labels: labels.clone(), ..query.clone() };
+        let [members, versions] =
+            [About::Members, About::Versions].map(|about| block_on(rig.store.rollup(&ask(about))).unwrap());
+        let by_member: u64 = members.members.iter().map(|it| it.requests.count()).sum();
+        let by_version = versions.versions.iter().filter(|it| it.version.as_str() == "2").map(|it| it.requests).sum();
+        assert_eq!([by_member, by_version], [served.count() as u64; 2]);
+        assert!(by_member > 100);
+    });
 }

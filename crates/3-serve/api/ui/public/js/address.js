@@ -1,6 +1,6 @@
 // All state that is worth sharing lives in the address, after its `#`, so the UI also works behind a path prefix.
 
-/** @typedef {Record<string, string | number | boolean | null | undefined>} Parameters */
+/** @typedef {Record<string, string | string[] | number | boolean | null | undefined>} Parameters */
 /** @typedef {{ section: string, item: string | undefined, query: Record<string, string | undefined> }} Address */
 
 /** @returns {Address} */
@@ -12,8 +12,9 @@ export function currentAddress() {
 
 /** @param {Parameters} parameters */
 export function queryString(parameters) {
-  const given = Object.entries(parameters).filter(([, value]) => value != null && value !== "");
-  return given.length ? `?${new URLSearchParams(given.map(([name, value]) => [name, String(value)]))}` : "";
+  const pairs = Object.entries(parameters).flatMap(([name, values]) => [values].flat().map((value) => [name, value]));
+  const given = pairs.filter(([, value]) => value != null && value !== "");
+  return given.length ? `?${new URLSearchParams(given.map((pair) => pair.map(String)))}` : "";
 }
 
 /** The address of another view, over the same period. @param {string} path @param {Parameters} parameters */

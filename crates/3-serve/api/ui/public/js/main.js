@@ -2,12 +2,15 @@
 
 import { currentAddress, go, linkTo, remember } from "./address.js";
 import { ApiError } from "./api.js";
+import { compareView } from "./compare/view.js";
 import { byId, h, isTyping } from "./dom.js";
 import { sayCatchingUp, sayLive, sayNothing, sayStale, sayStill } from "./freshness.js";
 import { healthView } from "./health/view.js";
 import { incidentsView } from "./incidents/view.js";
+import { labelsView } from "./labels/view.js";
 import { mapView } from "./map/view.js";
 import { overviewView } from "./overview/view.js";
+import { findById } from "./search/box.js";
 import { searchView } from "./search/view.js";
 import { serviceView } from "./service/view.js";
 import { main, reasonToPause, show, showAgain, showInPlace } from "./stage.js";
@@ -21,13 +24,15 @@ const SECTIONS = new Map([
   ["", { title: "Overview", view: overviewView, defaultSince: "5m", refreshes: true, addsUp: true }],
   ["map", { title: "Map", view: mapView, defaultSince: "5m", refreshes: true, addsUp: true }],
   ["search", { title: "Search", view: searchView, defaultSince: "15m" }],
+  ["labels", { title: "Labels", view: labelsView, defaultSince: "15m", refreshes: true, addsUp: true }],
+  ["compare", { title: "Compare", view: compareView, defaultSince: "15m" }],
   ["health", { title: "Health", view: healthView, refreshes: true }],
   ["service", { title: "Services", view: serviceView, defaultSince: "5m", refreshes: true, addsUp: true }],
   ["incidents", { title: "Incidents", view: incidentsView, refreshes: true }],
   ["trace", { title: "Trace", view: traceView }],
   ["runner-up", { title: "Trace", view: runnerUpView }],
 ]);
-const IN_MENU = ["", "map", "search", "health", "service", "incidents"];
+const IN_MENU = ["", "map", "search", "health", "service", "incidents", "labels", "compare"];
 const REFRESH_MS = 3000;
 /** A view that is costly to answer is refreshed less often: after this many times as long as it took. */
 const REFRESH_PER_LOAD = 20;
@@ -159,9 +164,7 @@ byId("theme").addEventListener("click", switchTheme);
 byId("jump").addEventListener("submit", (event) => {
   event.preventDefault();
   const field = /** @type {HTMLInputElement} */ (byId("jump").firstElementChild);
-  // It may come with quotes, or in a whole address.
-  const id = field.value.match(/\b[0-9a-f]{32}\b/i)?.[0].toLowerCase() ?? field.value.trim();
-  go(linkTo(`trace/${encodeURIComponent(id)}`));
+  findById(field.value);
   field.value = "";
 });
 addEventListener("keydown", handleShortcut);

@@ -3,7 +3,7 @@ import { get } from "../api.js";
 import { h } from "../dom.js";
 import { count, counted, period } from "../format.js";
 import { card, chip, coverageNotice, empty, line, stack, toned } from "../widgets/blocks.js";
-import { filterForm, serviceField } from "../widgets/fields.js";
+import { filterForm, labelField, listOf, serviceField } from "../widgets/fields.js";
 import { didYouMean, nearNames } from "../widgets/suggestions.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
@@ -19,14 +19,20 @@ const KEY =
 
 /** @param {import("../address.js").Address} address */
 export async function mapView({ query }) {
-  const fleet = withCallersFigures(await get("map", { since: query.since, until: query.until }));
+  const fleet = withCallersFigures(
+    await get("map", { since: query.since, until: query.until, label: listOf(query.label) }),
+  );
   const map = withQueues(fleet);
   const focus = query.service;
   const whole = focus && h("a", { class: "button", href: linkWith({ service: null }) }, "Whole fleet");
   const button = (/** @type {string} */ path, /** @type {string} */ text) =>
     h("a", { class: "button", href: linkTo(path, { service: focus }) }, text);
   const traces = focus && !isQueue(focus) && [button("service", "Its page"), button("search", "Its traces")];
-  const finder = filterForm("Show", serviceField("Centre on service", "service", query));
+  const finder = filterForm(
+    "Show",
+    serviceField("Centre on service", "service", query),
+    labelField("Requests through", query),
+  );
   if (!map.services.some(({ name }) => !focus || name === focus)) {
     const title = focus ? `No calls to or from ${focus} were seen` : "No calls were seen in this period";
     const near = focus

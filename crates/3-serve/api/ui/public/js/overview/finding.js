@@ -6,7 +6,7 @@ import { verdict } from "../widgets/blocks.js";
 
 /** @param {import("schema").Overview} overview */
 export function findingBanner({ finding, coverage }) {
-  const { mood, place, headline, detail, sure, rivals, example } = finding;
+  const { mood, place, headline, detail, sure, rivals, example, confined_to, release } = finding;
   if (mood === "unknown") return verdict({ tone: "warn", label: "No all-clear", isSure: false }, headline, detail);
   if (!place) {
     const isPartial = coverage.partial_because.length > 0;
@@ -18,11 +18,21 @@ export function findingBanner({ finding, coverage }) {
   const others = rivals.length > 0 && ` It may also be ${[...new Set(rivals)].join(" or ")}.`;
   const trouble = mood === "slow" ? "Slow" : "Failing";
   const open = `Open a ${mood === "slow" ? "slow" : "failed"} request`;
+  const contrast = release ? { by: "release", service: release.service } : { by: mood === "slow" ? "slow" : "failed" };
+  const places = Object.entries(confined_to ?? {}).map(([key, value]) => [
+    " ",
+    h("a", { class: "chip", href: linkTo("labels", { service: place.service, by: key }) }, `only ${key} ${value}`),
+  ]);
   return verdict(
     { tone: mood === "slow" ? "warn" : "bad", label: sure ? trouble : `${trouble}, cause not certain`, isSure: sure },
-    [h("strong", { id: "culprit" }, place.service), " ", headline],
+    [h("strong", { id: "culprit" }, place.service), " ", headline, ...places],
     [detail, others],
     example && h("a", { class: "button primary", href: linkTo(`trace/${example}`) }, open),
+    h(
+      "a",
+      { class: "button", href: linkTo("compare", contrast) },
+      release ? "See what the release changed" : "Compare",
+    ),
     h("a", { class: "button", href: onMap }, "Show on the map"),
   );
 }

@@ -5,7 +5,8 @@ import { get } from "../api.js";
 import { h } from "../dom.js";
 import { clock, count, percent, period, quantile, rate } from "../format.js";
 import { card, coverageNotice, empty, line, placeName, stack, tiles } from "../widgets/blocks.js";
-import { filterForm, operationFields } from "../widgets/fields.js";
+import { filterForm, labelField, listOf, operationFields } from "../widgets/fields.js";
+import { releasesIn } from "../widgets/releases.js";
 import { seriesChart } from "../widgets/series.js";
 import { didYouMean, operationOffers } from "../widgets/suggestions.js";
 import { findingBanner } from "./finding.js";
@@ -19,10 +20,12 @@ const QUIET_MS_MIN = 15_000;
 /** @param {import("../address.js").Address} address */
 export async function overviewView({ query }) {
   const { since, until, entry_service, entry_method } = query;
-  const overview = await get("overview", { since, until, entry_service, entry_method });
-  const filter = filterForm("Filter", operationFields(["Requests entering at", "with endpoint"], "entry_", query));
-  const all = linkWith({ entry_service: null, entry_method: null });
-  const isNarrowed = Boolean(entry_service || entry_method);
+  const overview = await get("overview", { since, until, entry_service, entry_method, label: listOf(query.label) });
+  const releases = await releasesIn(fixedPeriod(overview.chart.since_ms, overview.chart.until_ms));
+  const entry = operationFields(["Requests entering at", "with endpoint"], "entry_", query);
+  const filter = filterForm("Filter", entry, labelField("through", query));
+  const all = linkWith({ entry_service: null, entry_method: null, label: null });
+  const isNarrowed = Boolean(entry_service || entry_method || query.label);
   const toolbar = line(filter, isNarrowed && h("a", { class: "button", href: all }, "All requests"));
   if (overview.totals.requests.calls === 0) {
     const offers = await offersFor(overview, query);
@@ -44,8 +47,8 @@ export async function overviewView({ query }) {
     h(
       "div",
       { class: "columns" },
-      card("Failed requests per second", "by where the failure began; drag to zoom", failuresChart(overview)),
-      card("Request latency", `${period(overview.period)}, ${against}`, latencyChart(overview)),
+      card("Failed requests per second", "by where the failure began; drag to zoom", failuresChart(overview, releases)),
+      card("Request latency", `${period(overview.period)}, ${against}`, latencyChart(overview, releases)),
     ),
     card("Where failures began", "each request counts by how sure its links are", failuresTable(overview, query)),
     card(
@@ -79,7 +82,12 @@ function nothingHere({ stored }, isFiltered) {
     const command = h("code", {}, `reqpath agent --to ${location.origin}`);
     return empty("No traces yet", ["This page fills in a few seconds after the first agent reports: ", command]);
   }
-  const everything = { ...fixedPeriod(stored.since_ms, stored.until_ms), entry_service: null, entry_method: null };
+  const everything = {
+    ...fixedPeriod(stored.since_ms, stored.until_ms),
+    entry_service: null,
+    entry_method: null,
+    label: null,
+  };
   return empty(
     isFiltered ? "No request entered there in this period" : "No requests in this period",
     `The stored traces are from ${period(stored)}.`,
@@ -119,8 +127,8 @@ function totalTiles({ totals, baseline, period: covered, stored, settled_until_m
   );
 }
 
-/** @param {Overview} overview */
-function failuresChart({ chart, baseline, settled_until_ms, step_ms, steps, failures }) {
+/** @param {Overview} overview @param {import("schema").Release[]} releases */
+function failuresChart({ chart, baseline, settled_until_ms, step_ms, steps, failures }, releases) {
   const perSecond = (/** @type {number} */ requests) => (requests * 1000) / step_ms;
   const charted = failures.slice(0, CHARTED_FAILURES);
   const series = charted.map((failure, index) => ({
@@ -144,11 +152,12 @@ function failuresChart({ chart, baseline, settled_until_ms, step_ms, steps, fail
     settledUntilMs: settled_until_ms,
     series,
     format: rate,
+    releases,
   });
 }
 
-/** @param {Overview} overview */
-function latencyChart({ chart, baseline, settled_until_ms, steps }) {
+/** @param {Overview} overview @param {import("schema").Release[]} releases */
+function latencyChart({ chart, baseline, settled_until_ms, steps }, releases) {
   const series = [
     { name: "99th percentile", colour: "var(--series-2)", values: steps.map(({ p99_ns }) => p99_ns ?? null) },
     { name: "median", colour: "var(--accent)", values: steps.map(({ p50_ns }) => p50_ns ?? null) },
@@ -161,5 +170,6 @@ function latencyChart({ chart, baseline, settled_until_ms, steps }) {
     settledUntilMs: settled_until_ms,
     series,
     format: quantile,
+    releases,
   });
 }

@@ -4,7 +4,16 @@ import { h, percentOf } from "../dom.js";
 import { clock, count, counted, dateTime, duration, percent, period, words } from "../format.js";
 import { SURE_FROM } from "../trace/calls.js";
 import { card, chip, coverageNotice, empty, notice, placeName, stack, toned } from "../widgets/blocks.js";
-import { applyFilters, choiceField, filterForm, instanceField, operationFields, textField } from "../widgets/fields.js";
+import {
+  applyFilters,
+  choiceField,
+  filterForm,
+  instanceField,
+  labelField,
+  listOf,
+  operationFields,
+  textField,
+} from "../widgets/fields.js";
 import { logScale, plot, shareOfPeriod } from "../widgets/plot.js";
 import { didYouMean, operationOffers } from "../widgets/suggestions.js";
 import { table } from "../widgets/table.js";
@@ -12,9 +21,19 @@ import { table } from "../widgets/table.js";
 /** @typedef {import("schema").TraceSummary} Summary */
 /** @typedef {import("../address.js").Address["query"]} Query */
 
+/** @type {Record<import("schema").AbsenceCause, string>} */
+const ABSENCE_TITLES = {
+  never_seen: "Never seen",
+  expired: "Expired",
+  never_seen_or_expired: "Not among the stored traces",
+  filtered_out: "Stored, but filtered out",
+  out_of_reach: "Not found so far",
+};
+const IP_ADDRESS = /^(\d+\.){3}\d+$|^[\da-f]*:[\da-f]*:[\da-f:]+$/i;
+
 /** @param {import("../address.js").Address} address */
 export async function searchView({ query }) {
-  const results = await get("traces", { related: true, ...query }).then(
+  const results = await get("traces", { related: true, ...query, label: listOf(query.label) }).then(
     (found) => resultCards(found, query),
     (error) => {
       // A mistyped filter is shown beside the form, where it can be put right.
@@ -32,6 +51,8 @@ function searchForm(query) {
     operationFields(["Passes through service", "and method"], "", query),
     operationFields(["Entered at service", "and endpoint"], "entry_", query),
     operationFields(["First failed in service", "and method"], "failure_", query),
+    labelField("Passes through labels", query),
+    textField("Request or trace id", "id", query),
     instanceField("Passes through instance", "instance", query),
     textField("Takes at least", "min_duration", query, "such as 250ms"),
     textField("Takes at most", "max_duration", query, "such as 2s"),
@@ -58,7 +79,21 @@ function searchForm(query) {
 }
 
 /** @param {import("schema").Found} found @param {Query} query */
-async function resultCards({ traces, next, period: searched, coverage }, query) {
+async function resultCards({ traces, next, period: searched, coverage, absence }, query) {
+  if (absence) {
+    const anyTime = h(
+      "a",
+      { class: "button", href: linkTo("search", { id: query.id, since: null, until: null }) },
+      "Search by the id alone",
+    );
+    const direct = h(
+      "a",
+      { class: "button", href: linkTo("search", { client: query.id }) },
+      "Look for it as a direct client",
+    );
+    const action = absence.cause === "filtered_out" ? anyTime : IP_ADDRESS.test(query.id ?? "") && direct;
+    return card(null, null, empty(ABSENCE_TITLES[absence.cause], absence.explanation, action));
+  }
   if (traces.length === 0 && query.after) {
     const back = h("a", { class: "button", href: linkWith({}) }, "Back to the newest");
     const advice = `The earlier pages hold all that was found from ${period(searched)}.`;

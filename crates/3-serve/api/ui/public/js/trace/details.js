@@ -102,6 +102,13 @@ function side(title, span, trace) {
   const pairs = facts([
     ["Service", h("a", { href: linkTo("map", { service: span.service }) }, span.service)],
     ["Instance", `${span.instance} on ${span.host}`],
+    ...Object.entries(span.labels ?? {}).map(
+      ([key, value]) =>
+        /** @type {[string, HTMLElement]} */ ([
+          key,
+          h("a", { href: linkTo("labels", { service: span.service, by: key }) }, value),
+        ]),
+    ),
     ["Took", span.duration_ns == null ? toned("warn", "no end was seen") : duration(span.duration_ns)],
     ["Outcome", outcome(span)],
     ["Connection", span.kind === "client" ? `${span.local} → ${span.peer}` : `${span.peer} → ${span.local}`],

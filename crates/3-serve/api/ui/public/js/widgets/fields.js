@@ -4,7 +4,7 @@ import { h } from "../dom.js";
 
 /** @typedef {import("../address.js").Address["query"]} Query */
 
-const INLINE_FIELDS_MAX = 2;
+const INLINE_FIELDS_MAX = 3;
 
 /** @param {string} label @param {string} name @param {Query} query @param {string} placeholder */
 export function textField(label, name, query, placeholder = "any") {
@@ -45,6 +45,21 @@ export function instanceField(label, name, query) {
   const names = async () => [...new Set((await get("instances")).map(({ instance }) => instance))].sort();
   return suggesting(textField(label, name, query), names);
 }
+
+/** @param {string} label @param {Query} query */
+export function labelField(label, query, name = "label") {
+  const pairs = async () => {
+    const service = /** @type {HTMLInputElement | null} */ (
+      document.querySelector("main [name=service]")
+    )?.value.trim();
+    const { keys } = await get("labels", { since: query.since, until: query.until, service });
+    return keys.flatMap(({ key, values }) => values.map((value) => `${key}=${value}`));
+  };
+  return suggesting(textField(label, name, query, "such as version=2"), pairs);
+}
+
+/** `version=2, zone=a` as the API takes it. @param {string | undefined} labels */
+export const listOf = (labels = "") => labels.split(/,\s*(?=[^,=]+=)/).filter(Boolean);
 
 /**
  * A service and one of its methods, as the parameters `${prefix}service` and `${prefix}method`.

@@ -40,15 +40,17 @@ export function inWholeSteps({ since, until }) {
 export const isOver = ({ until }) => fixedMs(until) < Date.now() - SETTLED_AFTER_MS;
 
 /** @param {import("../address.js").Address["query"]} query @param {string} defaultSince */
-export function periodPicker({ since, until }, defaultSince) {
+export function periodPicker({ since, until, id }, defaultSince) {
   const [since_ms, until_ms] = [fixedMs(since), fixedMs(until)];
   const chosen = since ?? defaultSince;
+  // An id is looked for in all that is stored, unless a period is given.
+  const isAll = id && !since && !until;
   const label = since_ms && until_ms ? period({ since_ms, until_ms }) : `${chosen} to ${until ?? "now"}`;
-  const isRecent = !until && RECENT.has(chosen);
+  const isRecent = !until && !isAll && RECENT.has(chosen);
   const options = [...RECENT].map(([value, text]) =>
     h("option", { value, selected: isRecent && value === chosen }, text),
   );
-  const current = !isRecent && h("option", { selected: true, disabled: true }, label);
+  const current = !isRecent && h("option", { selected: true, disabled: true }, isAll ? "All that is stored" : label);
   const form = periodForm(since_ms || Date.now() - 900_000, until_ms || Date.now());
   const select = h(
     "select",

@@ -4,9 +4,14 @@ import { h, percentOf, svg } from "../dom.js";
 import { clock } from "../format.js";
 import { swatch } from "./blocks.js";
 import { linearScale, plot, shareOfPeriod } from "./plot.js";
+import { releaseMarks, releaseText } from "./releases.js";
 
 /** @typedef {{ name: string, colour: string, values: (number | null)[] }} Series */
 /** @typedef {import("./plot.js").Scale} Scale */
+
+/** The read-out names releases within this share of the chart's width. */
+const RELEASE_REACH = 0.02;
+const RELEASES_READ_OUT = 6;
 
 /** One unit wide for each step, and one unit high. @param {number} steps @param {SVGElement[]} paths @param {string} [kind] */
 function canvas(steps, paths, kind) {
@@ -59,8 +64,9 @@ export function sparkline(values, colour) {
  * @param {number | null | undefined} chart.settledUntilMs
  * @param {Series[]} chart.series
  * @param {(value: number) => string} chart.format
+ * @param {import("schema").Release[]} [chart.releases]
  */
-export function seriesChart({ label, kind, period, baseline, settledUntilMs, series, format }) {
+export function seriesChart({ label, kind, period, baseline, settledUntilMs, series, format, releases = [] }) {
   const steps = series[0].values.length;
   const heights = series[0].values.map((_, step) => {
     const values = series.map(({ values }) => values[step] ?? 0);
@@ -73,7 +79,12 @@ export function seriesChart({ label, kind, period, baseline, settledUntilMs, ser
   // The newest steps lack their slowest requests, and would read as a recovery.
   const settled = Math.max(0, Math.floor(shareOfPeriod(period, settledUntilMs ?? period.until_ms) * steps));
   const veil = settled < steps && h("div", { class: "arriving", style: { left: percentOf(settled / steps) } });
-  const marks = [shade, canvas(steps, (kind === "bars" ? stackedBars : curves)(series, scale.share)), veil];
+  const marks = [
+    shade,
+    canvas(steps, (kind === "bars" ? stackedBars : curves)(series, scale.share)),
+    veil,
+    ...releaseMarks(period, releases),
+  ];
 
   /** @param {number} share */
   function readOut(share) {
@@ -84,6 +95,12 @@ export function seriesChart({ label, kind, period, baseline, settledUntilMs, ser
     return [
       h("div", { class: "muted" }, clock(period.since_ms + (step * (period.until_ms - period.since_ms)) / steps)),
       ...rows,
+      ...releases
+        .filter(
+          ({ at_ms }) => at_ms >= period.since_ms && Math.abs(shareOfPeriod(period, at_ms) - share) < RELEASE_REACH,
+        )
+        .slice(0, RELEASES_READ_OUT)
+        .map((release) => h("div", {}, releaseText(release))),
       ...(step < settled ? [] : [h("div", { class: "muted" }, "still arriving")]),
     ];
   }

@@ -1,0 +1,226 @@
+//! Chooses the two sets, and draws their samples.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use reqpath_records::{Kind, Labels, MILLISECOND_NS, Trace, TraceId};
+use reqpath_store::{Filter, Operation, Sample, TraceSummary};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{CompareQuery, Contrast};
+use crate::Period;
+use crate::problem::Problem;
+use crate::reads::Unread;
+use crate::sources::Sources;
+use crate::text::duration;
+use crate::v1::{Label, Place, Release};
+
+/// Summaries are cheap, so the entry and the bound of the slow are chosen from more.
+const SURVEYED: usize = 2_000;
+const DRAWN: usize = 500;
+const DRAWN_SPANS_MAX: u32 = 100_000;
+const SLOW_SHARE: f64 = 0.05;
+/// Fewer would show nothing, so the slow set takes more than its share, up to a quarter.
+const SLOW_MIN: usize = 20;
+/// A time that is this near to a release means that release.
+const NEAR_NS: u64 = 1_000_000_000;
+const ENTRIES_MAX: usize = 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ComparedSet {
+    /// Such as `slower than 250 ms`.
+    pub name: String,
+    /// Exact if it equals `sampled`, and otherwise an estimate.
+    pub requests: u64,
+    pub sampled: usize,
+    pub mean_ns: i64,
+    pub median_ns: i64,
+    pub failed_share: f64,
+    /// The request of the median duration.
+    #[schema(value_type = Option<String>)]
+    pub example: Option<TraceId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ComparedEntry {
+    pub place: Place,
+    /// Of the subject's requests or, for `slow`, of the time that requests take beyond their entry's median.
+    pub share: f64,
+}
+
+pub(super) struct Sets {
+    pub entry: Option<Place>,
+    pub entries: Vec<ComparedEntry>,
+    pub release: Option<Release>,
+    /// The subject and the baseline.
+    pub drawn: [Drawn; 2],
+}
+
+pub(super) struct Drawn {
+    pub set: ComparedSet,
+    pub traces: Vec<Trace>,
+}
+
+struct Wanted {
+    name: String,
+    filter: Filter,
+    /// No index knows what a trace lacks.
+    unless: Option<Filter>,
+}
+
+impl Wanted {
+    fn new(name: impl ToString, filter: Filter) -> Self {
+        Wanted { name: name.to_string(), filter, unless: None }
+    }
+
+    async fn draw(self, sources: &Sources, unread: &Unread) -> Result<Drawn, Problem> {
+        let Sample { traces: summaries, of, .. } = sources.traces.draw(&self.filter, DRAWN).await?.noting(unread);
+        let mut spans = 0;
+        let fitting = summaries.iter().take_while(|trace| {
+            let has_room = spans < DRAWN_SPANS_MAX;
+            spans += trace.spans;
+            has_room
+        });
+        let ids = Vec::from_iter(fitting.map(|trace| trace.id));
+        let mut traces = sources.traces.traces(&ids).await?;
+        let is_excluded = |trace: &Trace| self.unless.as_ref().is_some_and(|unless| unless.holds(trace));
+        traces.retain(|trace| trace.caused_by.is_none() && self.filter.holds(trace) && !is_excluded(trace));
+        let took_ns = |trace: &Trace| trace.root().last_ns().saturating_sub(trace.root().start_ns);
+        traces.sort_by_key(took_ns);
+        let (count, median) = (traces.len().max(1) as f64, traces.get(traces.len() / 2));
+        let set = ComparedSet {
+            name: self.name,
+            requests: of * traces.len() as u64 / ids.len().max(1) as u64,
+            sampled: traces.len(),
+            mean_ns: (traces.iter().map(|trace| took_ns(trace) as f64).sum::<f64>() / count) as i64,
+            median_ns: median.map_or(0, took_ns),
+            failed_share: traces.iter().filter(|trace| trace.first_failure.is_some()).count() as f64 / count,
+            example: median.map(|trace| trace.id),
+        };
+        Ok(Drawn { set, traces })
+    }
+}
+
+fn labelled(filter: &Filter, key: &str, value: &str) -> Filter {
+    Filter { labels: [filter.labels.clone(), vec![(key.into(), value.into())]].concat(), ..filter.clone() }
+}
+
+/// By version as well as by time, since the old one goes on serving during a roll-out.
+fn around(Release { service, version, previous, at_ms }: &Release, all: Filter) -> [Wanted; 2] {
+    let (all, at_ns) = (Filter { service: Some(service.clone()), ..all }, Some(at_ms * MILLISECOND_NS));
+    let after = Filter { from_ns: at_ns, ..labelled(&all, Labels::VERSION, version) };
+    let before = Filter { until_ns: at_ns, ..labelled(&all, Labels::VERSION, previous) };
+    [Wanted::new(format!("{service} {version}"), after), Wanted::new(format!("{service} {previous} before it"), before)]
+}
+
+impl CompareQuery {
+    fn check(&self) -> Result<(), Problem> {
+        let options = [
+            (self.slower_than.is_some(), Contrast::Slow, "`slower_than` is for comparing by `slow`"),
+            (self.at.is_some(), Contrast::Release, "`at` is for comparing by `release`"),
+            (self.with.is_some(), Contrast::Label, "`with` is for comparing by `label`"),
+        ];
+        let misplaced = options.into_iter().find(|&(is_given, by, _)| is_given && by != self.by);
+        misplaced.map_or(Ok(()), |(.., why)| Err(Problem::invalid(why)))
+    }
+}
+
+pub(super) async fn draw(
+    sources: &Sources,
+    query: &CompareQuery,
+    period: Period,
+    now_ns: i64,
+    unread: &Unread,
+) -> Result<Sets, Problem> {
+    query.check()?;
+    let CompareQuery { entry_service, entry_method, service, .. } = query.clone();
+    let (from_ns, until_ns, labels) = (Some(period.since_ns()), Some(period.until_ns()), Label::pairs(&query.label));
+    let all = Filter { from_ns, until_ns, entry_service, entry_method, service, labels, ..Filter::default() };
+    let (mut release, with_duration_ns_min) = (None, query.slower_than.map(|length| length.0));
+    let mut wanted = match query.by {
+        Contrast::Slow => [
+            Wanted::new("slow", Filter { duration_ns_min: with_duration_ns_min, ..all.clone() }),
+            Wanted::new("usual", all),
+        ],
+        Contrast::Failed => [("failed", true), ("good", false)]
+            .map(|(name, failed)| Wanted::new(name, Filter { failed: Some(failed), ..all.clone() })),
+        Contrast::Label => {
+            let with = query.with.as_ref().ok_or_else(|| Problem::invalid("give the label to compare by as `with`"))?;
+            let having = labelled(&all, &with.key, &with.value);
+            [
+                Wanted::new(format!("with {with}"), having.clone()),
+                Wanted { unless: Some(having), ..Wanted::new(format!("without {with}"), all) },
+            ]
+        }
+        Contrast::Release => {
+            let at_ns = query.at.map(|at| at.unix_ns(now_ns));
+            if at_ns.is_some() && (at_ns <= from_ns || at_ns >= until_ns) {
+                return Err(Problem::invalid("`at` must lie between `since` and `until`"));
+            }
+            let is_meant =
+                |it: &Release| at_ns.is_none_or(|at_ns| at_ns.abs_diff(it.at_ms * MILLISECOND_NS) <= NEAR_NS);
+            release = sources.releases(query.service.as_deref(), period, unread).await?.into_iter().rfind(is_meant);
+            match (&release, at_ns) {
+                (Some(release), _) => around(release, all),
+                (None, Some(_)) => [
+                    Wanted::new("after", Filter { from_ns: at_ns, ..all.clone() }),
+                    Wanted::new("before", Filter { until_ns: at_ns, ..all }),
+                ],
+                (None, None) => {
+                    unread.refuse()?;
+                    return Err(Problem::not_found(
+                        "no release was seen in this period; widen it, or give its time as `at`",
+                    ));
+                }
+            }
+        }
+    };
+    let seeks_bound = query.by == Contrast::Slow && query.slower_than.is_none();
+    let survey = sources.traces.draw(&wanted[0].filter, SURVEYED).await?.noting(unread);
+    let ranked = rank_entries(&survey.traces, seeks_bound);
+    if let Some((entry, _, durations_ns)) = ranked.first() {
+        for Wanted { filter, .. } in &mut wanted {
+            (filter.entry_service, filter.entry_method) =
+                (Some(entry.service.to_string()), Some(entry.method.to_string()));
+        }
+        let requests = durations_ns.len();
+        let slow = ((requests as f64 * SLOW_SHARE) as usize).max(SLOW_MIN.min(requests / 4)).max(1);
+        let bound_ns =
+            if seeks_bound { durations_ns.get(requests.wrapping_sub(slow)).copied() } else { with_duration_ns_min };
+        if let (Some(bound_ns), [slow, usual]) = (bound_ns, &mut wanted) {
+            (slow.name, slow.filter.duration_ns_min) = (format!("{} or slower", duration(bound_ns)), Some(bound_ns));
+            usual.filter.duration_ns_max = Some(bound_ns - 1);
+        }
+    }
+    let [subject, baseline] = wanted.map(|wanted| wanted.draw(sources, unread));
+    let total: f64 = ranked.iter().map(|(_, weight, _)| *weight as f64).sum();
+    let entry = |&(entry, weight, _): &(Operation, i64, _)| ComparedEntry {
+        place: entry.into(),
+        share: weight as f64 / total.max(1.0),
+    };
+    let entries = Vec::from_iter(ranked.iter().take(ENTRIES_MAX).map(entry));
+    Ok(Sets {
+        entry: entries.first().map(|it| it.place.clone()),
+        entries,
+        release,
+        drawn: tokio::try_join!(subject, baseline)?.into(),
+    })
+}
+
+/// Each with its weight and its sorted durations. Requests come before background work.
+fn rank_entries(traces: &[TraceSummary], by_slowness: bool) -> Vec<(Operation, i64, Vec<i64>)> {
+    let mut entries = BTreeMap::<_, Vec<_>>::new();
+    for trace in traces.iter().filter(|trace| !trace.caused) {
+        entries.entry(trace.entry).or_default().push(trace.duration_ns.unwrap_or(0));
+    }
+    let weighed = |(entry, mut durations_ns): (Operation, Vec<i64>)| {
+        durations_ns.sort_unstable();
+        let upper = &durations_ns[durations_ns.len() / 2..];
+        let weight = if by_slowness { upper.iter().map(|ns| ns - upper[0]).sum() } else { durations_ns.len() as i64 };
+        (entry, weight, durations_ns)
+    };
+    let mut entries = Vec::from_iter(entries.into_iter().map(weighed));
+    entries.sort_by_key(|&(entry, weight, _)| (entry.kind == Kind::Client, Reverse(weight)));
+    entries
+}

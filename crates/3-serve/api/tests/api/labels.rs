@@ -1,0 +1,184 @@
+//! Ids, labels, releases, where trouble is confined, and comparisons.
+
+use std::sync::Arc;
+
+use reqpath_api::HashKeys;
+use reqpath_records::{HashKey, Instance, Labels, MILLISECOND_NS, SECOND_NS, Trace};
+use reqpath_store::MemoryTraces;
+use serde_json::{Value, json};
+
+use crate::support::{Cluster, Request, START_NS, Server, traffic};
+
+const RELEASE_S: i64 = 940;
+
+fn key() -> HashKey {
+    HashKey::derive(b"a secret")
+}
+
+/// From 600 s on. `cart` has six instances, two on each host, and its first two hosts are in zone `a`. The functions are
+/// given the instance and the second.
+fn fleet(version: fn(i64, i64) -> &'static str, harm: impl Fn(i64, i64, Request) -> Request) -> Vec<Trace> {
+    let mut traces = traffic(600..1000, |number, usual| {
+        harm(number % 6, number / 10, Request { callee_ms: 8 + number % 5, ..usual })
+    });
+    for (number, trace) in (6000..).zip(&mut traces) {
+        let (instance, cart) = (number % 6, &mut trace.spans[2].span);
+        cart.instance = Instance::named(&format!("h{}", instance / 2), "cart", &format!("cart-{instance}"));
+        let zone = if instance < 4 { "a" } else { "b" };
+        cart.facts.labels = Labels::new([
+            ("version", version(instance, number / 10)),
+            ("zone", zone),
+            ("pod", cart.instance.name().as_str()),
+        ]);
+        trace.spans[0].span.facts.ids.insert(key().of_id(format!("order-{number}").as_bytes()));
+    }
+    traces
+}
+
+fn canary(instance: i64, second: i64) -> &'static str {
+    if instance == 1 && second >= RELEASE_S { "2" } else { "1" }
+}
+
+fn failing(is_harmed: fn(i64) -> bool) -> impl Fn(i64, i64, Request) -> Request {
+    move |instance, second, usual| Request { fails: is_harmed(instance) && second > RELEASE_S, ..usual }
+}
+
+fn slow(is_harmed: fn(i64) -> bool) -> impl Fn(i64, i64, Request) -> Request {
+    move |instance, second, usual| Request {
+        callee_ms: usual.callee_ms + if is_harmed(instance) && second > RELEASE_S { 400 } else { 0 },
+        ..usual
+    }
+}
+
+async fn serve(traces: &[Trace], cluster: Cluster) -> Server {
+    let router = reqpath_api::router(Arc::new(MemoryTraces::new(traces)), Arc::new(cluster));
+    Server::of(HashKeys::new([HashKey::derive(b"another"), key()]).give_to(router)).await
+}
+
+async fn ask(traces: &[Trace], route: &str) -> Value {
+    serve(traces, Cluster::default()).await.json(&format!("/api/v1/{route}"), 200).await
+}
+
+#[tokio::test]
+async fn an_id_is_found_with_no_time_and_its_absence_is_explained() {
+    let mut traces = fleet(canary, |_, _, usual| usual);
+    traces.extend(traffic(0..1, |_, usual| usual));
+    traces[4000].spans[1].span.facts.ids.insert(key().of_id(b"4bf92f3577b34da6a3ce929d0e0e4736"));
+    let server = serve(&traces, Cluster::default()).await;
+    let search = async |query: &str| server.json(&format!("/api/v1/traces?{query}"), 200).await;
+    for (id, trace) in [
+        ("order-6007", &traces[7]),
+        ("00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01", &traces[4000]),
+        (&traces[4001].id.to_string(), &traces[4001]),
+    ] {
+        let found = search(&format!("id={id}")).await;
+        assert_eq!((found["traces"].as_array().unwrap().len(), &found["traces"][0]["id"]), (1, &json!(trace.id)));
+        assert_eq!(search(&format!("id={id}&failed=true")).await["absence"]["cause"], "filtered_out");
+    }
+    assert_eq!(search("id=order-6007&since=1m").await["absence"]["cause"], "filtered_out");
+    assert_eq!(search("id=order-1").await["absence"]["cause"], "never_seen");
+    assert_eq!(server.get("/api/v1/export?id=order-6007").await.text().await.unwrap().lines().count(), 1);
+    let by_tags = server.json("/api/traces?tag=id:order-9403&tag=service.version:2", 200).await;
+    assert_eq!(by_tags["data"][0]["traceID"], json!(traces[3403].id));
+
+    let server =
+        serve(&traces[..4000], Cluster { kept_since_ns: Some(START_NS + 600 * SECOND_NS), ..Cluster::default() }).await;
+    for (id, cause) in [("order-1", "never_seen_or_expired"), (&traces[4001].id.to_string(), "expired")] {
+        assert_eq!(server.json(&format!("/api/v1/traces?id={id}"), 200).await["absence"]["cause"], cause);
+    }
+}
+
+#[tokio::test]
+async fn labels_narrow_every_view_and_group_requests() {
+    let traces = fleet(canary, failing(|instance| instance == 1));
+    let labels = "label=version=2&label=zone%3Da&since=100s";
+    assert_eq!(ask(&traces, &format!("traces?{labels}&limit=500")).await["traces"].as_array().unwrap().len(), 100);
+    let requests = &ask(&traces, &format!("overview?{labels}")).await["totals"]["requests"];
+    assert_eq!([&requests["calls"], &requests["failed"]], [100, 98]);
+    assert_eq!(ask(&traces, &format!("map?{labels}")).await["edges"][0]["traffic"]["calls"], 100);
+    assert_eq!(ask(&traces, "traces?label=version=2&label=zone=b").await["traces"], json!([]));
+
+    let answer = ask(&traces, "labels?service=cart&by=version&by=zone&since=120s").await;
+    let row = |group: &Value| {
+        json!([group["values"], group["instances"], group["traffic"]["calls"], group["traffic"]["failed"]])
+    };
+    let rows = Vec::from_iter(answer["groups"].as_array().unwrap().iter().map(row));
+    assert_eq!(json!(rows), json!([[["2", "a"], 1, 100, 98], [["1", "a"], 4, 700, 0], [["1", "b"], 2, 400, 0]]));
+    assert_eq!(answer["keys"][0], json!({"key": "host", "values": ["h0", "h1", "h2"], "values_left_out": 0}));
+    assert_eq!(ask(&traces, "labels?by=zone&since=300s&until=90s").await["groups"][0]["traffic"]["calls"], 2100);
+}
+
+#[tokio::test]
+async fn a_release_and_a_roll_back_have_their_second_and_a_rare_version_is_neither() {
+    let traces = fleet(|_, second| if (703..857).contains(&second) { "2" } else { "1" }, |_, _, usual| usual);
+    let release = |version, previous, second: i64| json!({"service": "cart", "version": version, "previous": previous, "at_ms": START_NS / MILLISECOND_NS + second * 1000});
+    assert_eq!(
+        ask(&traces, "releases?since=1h").await["releases"],
+        json!([release("2", "1", 703), release("1", "2", 857)])
+    );
+    assert_eq!(ask(&traces, "releases?since=200s").await["releases"], json!([release("1", "2", 857)]));
+    let rare = fleet(|instance, second| if instance == 0 && second % 30 == 0 { "0" } else { "1" }, |_, _, usual| usual);
+    assert_eq!(ask(&rare, "releases?since=1h").await["releases"], json!([]));
+}
+
+#[tokio::test]
+async fn the_finding_says_where_trouble_is_confined_and_only_then() {
+    let steady = |_, _| "1";
+    type Case = (fn(i64, i64) -> &'static str, fn(i64) -> bool, Value, Value);
+    let cases: [Case; _] = [
+        (canary, |instance| instance == 1, json!({"version": "2"}), json!("2")),
+        (steady, |instance| instance / 2 == 1, json!({"host": "h1"}), Value::Null),
+        (canary, |instance| instance / 2 == 1, json!({"host": "h1"}), Value::Null),
+        (steady, |instance| instance < 4, json!({"zone": "a"}), Value::Null),
+        (steady, |instance| instance == 5, json!({"pod": "cart-5"}), Value::Null),
+        (steady, |_| true, Value::Null, Value::Null),
+        (steady, |instance| instance % 2 == 0, Value::Null, Value::Null),
+        (|_, second| if second >= RELEASE_S { "2" } else { "1" }, |_| true, Value::Null, json!("2")),
+    ];
+    for (version, is_harmed, confined_to, release) in cases {
+        for traces in [fleet(version, failing(is_harmed)), fleet(version, slow(is_harmed))] {
+            let finding = &ask(&traces, "overview?since=100s").await["finding"];
+            assert_eq!(finding["place"]["service"], "cart", "{finding}");
+            assert_eq!(
+                [&finding["confined_to"], &finding["release"]["version"]],
+                [&confined_to, &release],
+                "{finding}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_comparison_finds_the_call_and_the_label_that_differ() {
+    let differing = |answer: &Value| {
+        let calls = answer["calls"].as_array().unwrap().iter().filter(|call| call["differs"] != json!([]));
+        json!(Vec::from_iter(calls.map(|call| json!([call["depth"], call["place"]["service"], call["differs"]]))))
+    };
+    let slowed = fleet(canary, slow(|instance| instance == 1));
+    for query in ["since=100s", "slower_than=100ms", "by=release", "by=label&with=version=2&service=cart"] {
+        let answer = ask(&slowed, &format!("compare?{query}")).await;
+        assert_eq!(differing(&answer), json!([[1, "cart", ["time"]]]), "{query}: {answer}");
+        assert_eq!(answer["markers"][0]["labels"], json!({"version": "2"}), "{query}: {answer}");
+        let own_ns: i64 =
+            answer["calls"].as_array().unwrap().iter().map(|it| it["subject"]["own_ns"].as_i64().unwrap()).sum();
+        assert!(own_ns.abs_diff(answer["subject"]["mean_ns"].as_i64().unwrap()) < 10);
+    }
+    let answer = ask(&fleet(canary, failing(|instance| instance == 1)), "compare?by=failed").await;
+    assert_eq!(differing(&answer), json!([[0, "web", ["errors"]], [1, "cart", ["errors"]]]));
+    assert_eq!([&answer["subject"]["requests"], &answer["baseline"]["requests"]], [98, 3902]);
+    assert_eq!(answer["headline"], "cart GET /a fails in 100% of its calls, against 0%");
+
+    // After 800 s each request calls twice, and the second call has lost its callee's side.
+    let mut doubled = fleet(canary, |_, _, usual| usual);
+    doubled[2000..].iter_mut().for_each(|trace| trace.spans.push(trace.spans[1].clone()));
+    let answer = ask(&doubled, "compare?by=release&at=200s").await;
+    assert_eq!(
+        (differing(&answer), &answer["calls"][1]["subject"]["per_request"]),
+        (json!([[1, "cart", ["calls"]]]), &json!(2.0))
+    );
+
+    let healthy = fleet(canary, |_, _, usual| usual);
+    let answer = ask(&healthy, "compare?by=release").await;
+    assert_eq!((differing(&answer), &answer["headline"]), (json!([]), &json!("No call differs by more than chance")));
+    assert_eq!(ask(&healthy, "compare?by=failed").await["headline"], "Nothing to compare");
+}

@@ -1,0 +1,35 @@
+// Releases, and their marks on a chart.
+
+import { get } from "../api.js";
+import { h, percentOf } from "../dom.js";
+import { clock } from "../format.js";
+import { shareOfPeriod } from "./plot.js";
+
+/** @typedef {import("schema").Release} Release */
+
+/** A name takes about this share of a chart, and marks that are closer share one. */
+const NAME_SHARE = 0.2;
+
+/** A view works without them, and its own request reports an outage. @param {import("../address.js").Parameters} question */
+export function releasesIn(question) {
+  return get("releases", question).then(
+    ({ releases }) => releases,
+    () => [],
+  );
+}
+
+/** @param {Release} release */
+export const releaseText = ({ service, version, at_ms }) => `${service} ${version} released at ${clock(at_ms)}`;
+
+/** @param {import("schema").Period} period @param {Release[]} releases Oldest first. */
+export function releaseMarks(period, releases) {
+  const shown = releases.filter(({ at_ms }) => period.since_ms <= at_ms && at_ms < period.until_ms);
+  let namedAt = -1;
+  return shown.map((release) => {
+    const at = shareOfPeriod(period, release.at_ms);
+    const hasRoom = at - namedAt >= NAME_SHARE;
+    if (hasRoom) namedAt = at;
+    const name = h("span", { class: at > 1 - NAME_SHARE && "leftward" }, `${release.service} ${release.version}`);
+    return h("div", { class: "release", style: { left: percentOf(at) } }, hasRoom && name);
+  });
+}

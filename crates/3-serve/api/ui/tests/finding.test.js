@@ -1,0 +1,72 @@
+// From an id to its request, and from trouble to the release and what it changed.
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { arrive, open, see } from "./support/browser.js";
+import { viewSimulated } from "./support/reqpath.js";
+
+const server = await viewSimulated("shop", "--bad-release", "--seconds", "90", "--incident", "62..90");
+after(server.stop);
+
+/** @param {import("playwright-core").Page} page @param {string} text */
+async function find(page, text) {
+  await page.getByLabel("Trace id, request id or address").fill(text);
+  await page.keyboard.press("Enter");
+}
+
+test("the box opens the one request with an id, lists several, and says that another was never seen", async (t) => {
+  const page = await open(t, `${server.url}/#/?since=30s`);
+  await find(page, "X-Request-Id: gateway-1-100");
+  await arrive(page, /#\/trace\/[0-9a-f]{32}/);
+  await see(page, "zone-");
+  await find(page, "203.0.113.7");
+  await arrive(page, /#\/search\?id=203.0.113.7$/);
+  assert.ok((await page.getByRole("table", { name: "Traces" }).getByRole("link").count()) > 15);
+  assert.equal(
+    await page.getByLabel("Period").evaluate((it) => it.querySelector(":checked")?.textContent),
+    "All that is stored",
+  );
+  await page.getByLabel("Request or trace id").fill("gateway-1-100");
+  await page.getByLabel("Takes at least").fill("1h");
+  await page.keyboard.press("Enter");
+  await see(page, "Stored, but filtered out");
+  await find(page, "<b>order 1</b>");
+  await see(page, "Never seen");
+});
+
+test("the overview names the bad release, marks it, and leads to what it changed", async (t) => {
+  const page = await open(t, `${server.url}/#/?since=40s`);
+  await see(page, "is confined to version 2.0.0");
+  assert.equal(await page.locator(".release", { hasText: "ledger 2.0.0" }).count(), 2);
+  await page.getByRole("link", { name: "See what the release changed" }).click();
+  await arrive(page, /#\/compare/);
+  assert.match(await page.locator(".verdict h1").innerText(), /^ledger POST \/entries/);
+  const calls = page.getByRole("table", { name: "Calls" });
+  assert.ok((await calls.locator(".differs", { hasText: "ledger" }).count()) > 0);
+  assert.equal(await calls.locator(".differs", { hasText: "auth" }).count(), 0);
+  await page.getByRole("link", { name: "Failed with good" }).click();
+  await page.getByRole("table", { name: "Labels" }).getByText("version=2.0.0").waitFor();
+  await calls.getByRole("link", { name: "ledger POST /entries" }).click();
+  await arrive(page, /#\/trace\//);
+});
+
+test("labels group a service's requests, and narrow the search, the overview and the map", async (t) => {
+  const page = await open(t, `${server.url}/#/?since=40s`);
+  await page.getByRole("link", { name: "only version 2.0.0" }).click();
+  const rows = page.getByRole("table", { name: "By version" }).getByRole("row");
+  await rows.nth(2).waitFor();
+  assert.match(await rows.nth(1).innerText(), /^2\.0\.0\s+1\s.*\s[78]\d(\.\d)?%/s);
+  assert.match(await rows.nth(2).innerText(), /\s0%/);
+  await page.getByRole("table", { name: "Releases" }).getByText("2.0.0").waitFor();
+  await rows.nth(1).getByRole("link", { name: "Traces" }).click();
+  await arrive(page, /#\/search.*label=version%3D2.0.0/);
+  assert.equal(await page.getByRole("table", { name: "Traces" }).getByText("GET /search").count(), 0);
+  await page.goto(`${server.url}/#/?label=pod=ledger-1, namespace=prod`);
+  assert.equal(
+    await page.getByRole("table", { name: "Entry points" }).getByRole("link").innerText(),
+    "gateway POST /checkout",
+  );
+  await page.goto(`${server.url}/#/map?label=version=2.0.0`);
+  await page.getByRole("table", { name: "Services" }).getByText("ledger").waitFor();
+  assert.equal(await page.getByRole("table", { name: "Services" }).getByText("storefront").count(), 0);
+});
