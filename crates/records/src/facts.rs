@@ -43,9 +43,6 @@ pub struct Facts {
     /// The same to the start of the millisecond in which a send's message was made, by its producer's stamp. Not stored.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub made_lag_us: Option<i32>,
-    /// The same on both sides of a call whose `seq` may differ, as inside TLS. Not stored.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub join_key: Option<Fingerprint>,
     /// The same where a message is sent and where it is processed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message_key: Option<Fingerprint>,
@@ -64,7 +61,7 @@ impl Facts {
 
     /// Without those that only serve to build the tree.
     pub fn stored(self) -> Facts {
-        Facts { observed: None, made_lag_us: None, join_key: None, ..self }
+        Facts { observed: None, made_lag_us: None, ..self }
     }
 }
 
@@ -132,13 +129,12 @@ macro_rules! number {
 }
 
 /// A field's tag is its place here.
-const NUMBERS: [Number; 12] = [
+const NUMBERS: [Number; 11] = [
     number!([observed], |SpanId(other), id: u64| id.wrapping_sub(other) as i64, |back, id: u64| SpanId(
         id.wrapping_sub(back as u64)
     )),
     number!(start_lag_us),
     number!(end_lag_us),
-    number!(fingerprint join_key),
     number!(fingerprint message_key),
     number!(fingerprint ids.0[0]),
     number!(fingerprint ids.0[1]),

@@ -25,7 +25,7 @@ prop_compose! {
     fn facts()(
         [protocol, outcome, exchange, rule] in any::<[Option<u8>; 4]>().prop_map(|codes| codes.map(|it| Some(it? % 16))),
         (real_peer, statement) in (option::of(endpoint()), option::of(name())),
-        [observed, join_key, message_key] in any::<[Option<u64>; 3]>(),
+        [observed, message_key] in any::<[Option<u64>; 2]>(),
         (start_lag_us, end_lag_us) in any::<(Option<i32>, Option<i32>)>(),
         ids in vec(any::<u64>().prop_map(Fingerprint::of), 0..=Ids::MAX),
     ) -> Facts {
@@ -34,7 +34,7 @@ prop_compose! {
             real_peer, statement, observed: observed.map(SpanId), observed_by: rule.map(Into::into),
             start_lag_us, end_lag_us, made_lag_us: end_lag_us.xor(start_lag_us), ids: ids.try_into().unwrap(),
             labels: statement.and_then(|it| reqpath_records::Labels::new([("version", it.as_str())])),
-            join_key: join_key.map(Fingerprint::of), message_key: message_key.map(Fingerprint::of),
+            message_key: message_key.map(Fingerprint::of),
         }
     }
 }

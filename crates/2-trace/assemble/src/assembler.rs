@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::coverage::News;
 use crate::fleet::Fleet;
-use crate::mail::{LANES, SeqHash, Standing, join_number, place, seat_at, shard_at};
+use crate::mail::{LANES, SeqHash, Standing, place, seat_at, shard_at};
 use crate::post::{Outbox, Post};
 use crate::progress::Progress;
 use crate::shard::{Shard, letters_in};
@@ -264,8 +264,7 @@ impl Assembler {
     pub fn announce_again(&mut self, since_view: u64, unfinished: &[Span], sealed_calls: &[Span]) {
         for (spans, standing) in [(unfinished, Standing::Open), (sealed_calls, Standing::Sealed)] {
             let Some(shard) = spans.first().map(|span| self.shard_of(span.instance.host())) else { continue };
-            let has_moved =
-                |span: &&Span| self.stay.view.joins_since[SeqHash::of(join_number(span)).sector()] > since_view;
+            let has_moved = |span: &&Span| self.stay.view.joins_since[SeqHash::of(span.seq).sector()] > since_view;
             self.shards[shard].post.stubs(spans.iter().filter(has_moved), standing);
         }
     }

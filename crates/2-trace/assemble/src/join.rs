@@ -10,7 +10,7 @@ use self::search::{Search, search};
 use self::table::{Slot, Table, Waiting};
 use crate::edge::{Edge, GAP_KEPT_NS, LoneSpan, RECHECK_NS, RECHECK_NS_MAX};
 use crate::fleet::{Fleet, Lessons};
-use crate::mail::{Beyond, SeqHash, Stub, Verdict, join_number, seat_at};
+use crate::mail::{Beyond, SeqHash, Stub, Verdict, seat_at};
 use crate::pairing::{Pair, route_lesson};
 use crate::post::Post;
 use crate::reasons::Gap;
@@ -81,15 +81,15 @@ impl Joiner {
     }
 
     pub fn warm_buckets(&self, stubs: &[Stub]) {
-        stubs.iter().for_each(|stub| self.table.warm_bucket(join_number(&stub.span)));
+        stubs.iter().for_each(|stub| self.table.warm_bucket(stub.span.seq));
     }
 
     pub fn warm_partners(&self, stubs: &[Stub]) {
-        stubs.iter().for_each(|stub| self.table.warm_newest(join_number(&stub.span)));
+        stubs.iter().for_each(|stub| self.table.warm_newest(stub.span.seq));
     }
 
     fn is_sampled(&self, span: &Span) -> bool {
-        SeqHash::of(join_number(span)).is_one_in(self.sample_one_in)
+        SeqHash::of(span.seq).is_one_in(self.sample_one_in)
     }
 }
 
@@ -104,7 +104,7 @@ impl Joining<'_> {
     /// Keeps a span that has had its verdict, so that its partner can still name it. One that still waits is withdrawn.
     pub fn take_sealed(&mut self, stub: &Stub) {
         let table = &mut self.joiner.table;
-        let sharing: Vec<Slot> = table.with_seq(join_number(&stub.span)).map(|(slot, _)| slot).collect();
+        let sharing: Vec<Slot> = table.with_seq(stub.span.seq).map(|(slot, _)| slot).collect();
         if let Some(&known) = sharing.iter().find(|&&other| identity(&table[other].stub.span) == identity(&stub.span)) {
             let waiting = &mut table[known];
             waiting.answered |= !waiting.is_open();
@@ -154,7 +154,7 @@ impl Joining<'_> {
     /// Returns the stub's slot, unless it could be dealt with at once.
     fn take(&mut self, stub: &Stub) -> Option<Slot> {
         let (mut sharing, mut last, mut announced) = (0, None, None);
-        for (slot, other) in self.joiner.table.with_seq(join_number(&stub.span)) {
+        for (slot, other) in self.joiner.table.with_seq(stub.span.seq) {
             if other.stub.spot.is_none_or(|spot| stub.spot == Some(spot))
                 && identity(&other.stub.span) == identity(&stub.span)
             {

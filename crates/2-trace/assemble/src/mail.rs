@@ -180,12 +180,6 @@ impl Mail<'_> {
     }
 }
 
-/// What the two sides of a call meet by.
-#[inline]
-pub(crate) fn join_number(span: &Span) -> u32 {
-    span.facts.join_key.map_or(span.seq, |key| key.bits() as u32)
-}
-
 /// Spreads sequence numbers evenly, however regular they are. Separate bits choose the sector, the lane and the sample.
 #[derive(Clone, Copy)]
 pub(crate) struct SeqHash(u64);

@@ -39,12 +39,9 @@ impl<'a> Pair<'a> {
         if one.kind == Kind::Client { Pair { client: one, server: other } } else { Pair { client: other, server: one } }
     }
 
-    /// A join key does not agree by chance, and nor do an ephemeral port and a sequence number together.
+    /// An ephemeral port and a sequence number do not both agree by chance.
     pub fn is_certain(self) -> bool {
-        match (self.client.facts.join_key, self.server.facts.join_key) {
-            (None, None) => talks_to(self.server, self.client),
-            (one, other) => one == other,
-        }
+        talks_to(self.server, self.client)
     }
 
     /// Whether the server span can leave to the client span all that [a twin shares](crate::wire).
@@ -62,13 +59,12 @@ impl<'a> Pair<'a> {
             times_agree: apart_ns <= TIGHT_NS,
             methods_agree: names_agree(self.client, self.server) || self.client.opaque || self.server.opaque,
         };
-        let has_key = self.client.facts.join_key.or(self.server.facts.join_key).is_some();
         // Earlier calls of the connection outweigh the clocks.
         let leads_to = |one, other: &Span| fleet.routes.connected.get(one) == Some(other.instance.host());
         let is_connected = || leads_to(self.client, self.server) || leads_to(self.server, self.client);
         let is_likely = evidence.methods_agree && (apart_ns <= LOOSE_NS || is_connected())
             || evidence.server_end_agrees && evidence.times_agree;
-        (evidence.is_certain || is_likely && !has_key).then_some(evidence)
+        (evidence.is_certain || is_likely).then_some(evidence)
     }
 
     /// Whether there is no need to wait for a better partner: each end that differs is known to be translated.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reqpath_records::wire::Writer;
 use reqpath_records::{Seat, Span, View};
 
-use crate::mail::{Claim, LANES, Root, SeqHash, Spot, Standing, Verdict, join_number, seat_at, shard_at};
+use crate::mail::{Claim, LANES, Root, SeqHash, Spot, Standing, Verdict, seat_at, shard_at};
 use crate::wire::letters::Lane;
 use crate::wire::{Core, Encoder, PieceParts};
 
@@ -88,7 +88,7 @@ impl Post {
 
     /// Whether the span's sector has changed hands after that view.
     pub fn has_moved(&self, span: &Span, since_view: u64) -> bool {
-        self.view.joins_since[SeqHash::of(join_number(span)).sector()] > since_view
+        self.view.joins_since[SeqHash::of(span.seq).sector()] > since_view
     }
 
     #[inline]
@@ -123,7 +123,7 @@ impl Post {
 
     #[inline]
     fn lane_to_join(&mut self, span: &Span) -> &mut Lane {
-        let hash = SeqHash::of(join_number(span));
+        let hash = SeqHash::of(span.seq);
         let Outbox { lanes, ways } = self.outbox_mut(self.view.joiners[hash.sector()]);
         &mut lanes[usize::from(ways[hash.lane()])]
     }

@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 
 use super::table::{Slot, Table, Waiting};
 use crate::fleet::Fleet;
-use crate::mail::join_number;
 use crate::pairing::{Evidence, Pair};
 
 pub(super) enum Search {
@@ -41,7 +40,7 @@ fn best_for(table: &Table, waiting: &Waiting, fleet: &Fleet) -> Option<(Slot, Ev
     let span = &waiting.stub.span;
     let candidates = || {
         let free = table
-            .with_seq(join_number(span))
+            .with_seq(span.seq)
             .filter(|(_, other)| other.partner.is_none() && !(other.answered && waiting.answered));
         free.filter(|(_, other)| other.stub.span.kind != span.kind).filter_map(|(slot, other)| {
             let pair = Pair::of(span, &other.stub.span);

@@ -5,7 +5,7 @@
 use std::ops::{Index, IndexMut};
 
 use super::alarms::Alarms;
-use crate::mail::{SeqHash, Stub, join_number};
+use crate::mail::{SeqHash, Stub};
 use crate::warm::warm;
 
 const BUCKETS_PER_STUB_MIN: usize = 4;
@@ -74,7 +74,7 @@ impl Table {
 
     #[inline]
     pub fn insert(&mut self, stub: &Stub, deadline_ns: i64, has_company: bool) -> Slot {
-        let (seq, bucket) = (join_number(&stub.span), self.bucket(join_number(&stub.span)));
+        let (seq, bucket) = (stub.span.seq, self.bucket(stub.span.seq));
         let slot = self.free.pop().unwrap_or(self.stubs.len() as Slot);
         if let Some(&soon) = self.free.iter().nth_back(FREE_SLOTS_AHEAD) {
             self.warm(soon);

@@ -73,14 +73,13 @@ impl Lane {
             Standing::Open => (OTHER, OPEN_STUB),
             Standing::Sealed => (OTHER, SEALED_STUB),
         };
-        let Facts { real_peer, join_key, exchange, .. } = span.facts;
+        let Facts { real_peer, exchange, .. } = span.facts;
         // A stub lacks the sizes that tell whether a send has another side.
         let exchange =
             span.is_one_sided().then_some(Exchange::OneWay).or(exchange.filter(|&it| it == Exchange::Connect));
-        if real_peer.is_some() || join_key.is_some() || exchange.is_some() {
+        if real_peer.is_some() || exchange.is_some() {
             self.open_letter(OTHER, FACTS);
-            Span { facts: Facts { real_peer, join_key, exchange, ..Facts::default() }, ..*span }
-                .write_facts(&mut self.out);
+            Span { facts: Facts { real_peer, exchange, ..Facts::default() }, ..*span }.write_facts(&mut self.out);
         }
         self.open_letter(kind, field);
         let Lane { out, latest } = self;

@@ -2,8 +2,7 @@
 
 use reqpath_assemble::{Assembler, Backlog, Holder};
 use reqpath_records::{
-    Announced, Batch, BatchEnd, Coverage, Endpoint, Facts, Fingerprint, Fragment, KnownHost, Linked, SECOND_NS, Span,
-    Trace,
+    Announced, Batch, BatchEnd, Coverage, Endpoint, Facts, Fragment, KnownHost, Linked, SECOND_NS, Span, Trace,
 };
 
 use crate::scenes::{START_NS, assemble, batch, behind_nat, call, host_name, lone, outline, request};
@@ -82,15 +81,4 @@ fn calls_that_look_alike_through_a_nat_are_told_apart_by_their_real_peers() {
 fn a_real_peer_names_the_host_that_lacks_a_callee_behind_a_virtual_ip() {
     let [client, server] = behind_nat(call(1, 1, 2, 5000, 5010));
     assert_eq!(outline(&assemble(vec![lone(seeing(server.local, client))])), ["2 callee_missing:h2"]);
-}
-
-#[test]
-fn join_keys_outweigh_sequence_numbers() {
-    let keyed = |number: u32, seqs: [u32; 2]| {
-        let (sides, join_key) = (behind_nat(call(number, 1, 2, 0, 10)), Some(Fingerprint::of(u64::from(number) << 32)));
-        [0, 1].map(|side| Span { seq: seqs[side], facts: Facts { join_key, ..Facts::default() }, ..sides[side] })
-    };
-    let traces = assemble(fragments([keyed(1, [7, 8]), keyed(2, [8, 7])]));
-    assert_eq!(outline(&traces), ["2 3", "4 5"]);
-    assert_eq!(traces[0].spans[1].span.seq, 8);
 }
