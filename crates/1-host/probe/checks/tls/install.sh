@@ -1,6 +1,7 @@
 # Installs the clients and servers that speak TLS, and sets PEERS. Source it from the repository's root, after .ci/support.sh.
 # shellcheck shell=bash disable=SC2154
 source crates/1-host/probe/checks/install.sh
+need bssl-tool android-boringssl
 need curl curl
 need mariadbd mariadb-server
 python_with aiohttp==3.14.5 httpx==0.28.1 urllib3==2.8.1 uvloop==0.24.0

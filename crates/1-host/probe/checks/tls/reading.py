@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import sys
 import time
@@ -88,8 +89,11 @@ CASES = {
     "psql": Case("postgres", ["psql", "--no-psqlrc", "postgres://shop@server/postgres?sslmode=require"], POSTGRES),
     "mariadb": Case("mariadb", ["mariadb", "--no-defaults", "--ssl", "-hserver", "-uroot", "-Nnf", "test"], MARIADB),
     "redis-cli": Case("redis", ["stdbuf", "-oL", "redis-cli", "--tls", "--insecure", "-h", "server"], REDIS),
+    "boringssl": Case("redis", ["bssl-tool", "s_client", "-connect", "server:6379"], REDIS),
 }
 RELAYS = {"go": "goroutine", "node": "last_read", "threads": "thread", "tasks": "context"}
+# More than the events of so many fill the probes' ring.
+RING_REQUESTS = 20_000
 SIDES = ["client", "server"]
 
 
@@ -114,6 +118,8 @@ class Run:
         self.servers = {name: start.result() for name, start in started.items()}
         self.clients = {name: Client(stack, name, *case.words()) for name, case in CASES.items()}
         self.ask_all({name: case.script.opening for name, case in CASES.items()})
+        # As an upgrade of the library would.
+        (folder / "lib/libssl.so.3").unlink()
         self.agents = []
         for host in (stack.client, stack.server):
             self.agents.append(host.start_agent(REQPATH, "--out", folder / f"{host.name}.jsonl"))
@@ -212,8 +218,8 @@ def an_unread_end_takes_the_others_name(done: Run) -> None:
 def the_status_says_who_is_read() -> None:
     instances = json.loads(run(REQPATH, "status", "--instances", "--json"))
     states = {it["service"]: it["evidence"].get("tls", "") for it in instances}
-    found = [states[name].split(", as")[0] for name in ["node", "go", "psql", "java"]]
-    expect(found, ["read, in OpenSSL", "read, in Go", "read, in OpenSSL", "not read"], "states")
+    found = [states[name].split(", as")[0] for name in ["node", "go", "boringssl", "java"]]
+    expect(found, ["read, in OpenSSL", "read, in Go", "read, in BoringSSL", "not read"], "states")
 
 
 def parents_are_observed(done: Run, relay: str) -> str:
@@ -252,6 +258,47 @@ def a_frozen_server_shows_its_request_once(done: Run) -> None:
         expect((summary(spans), spans[0]["end_ns"] - spans[0]["start_ns"] > 10**9), (Counter([BROKEN]), True), "spans")
 
 
+def lost_events_give_no_false_span(done: Run) -> str:
+    """The agent stands still until its ring has overflowed. A status follows from a name, so another call's shows."""
+    agent, records, since_ns = done.agents[2], done.folder / "server.jsonl", time.time_ns()
+    script = done.folder / "turns.lua"
+    script.write_text("""delay = function() return 1 end
+        request = function() return wrk.format(nil, math.random(2) == 1 and '/broken' or '/orders/7') end""")
+    command = ("wrk", "-t1", "-c8", "-d600", "-s", script, f"https://server:{PORTS['nginx']}")
+    load = done.stack.client.start("wrk", *command)
+
+    def requests() -> int:
+        """As wrk's connections count them."""
+        return sum(map(int, re.findall(r"data_segs_out:(\d+)", done.stack.client.run("ss", "-Htin"))))
+
+    def wait_for_requests(count: int) -> None:
+        first = requests()
+        wait_for("requests", lambda: requests() - first > count)
+
+    wait_for_requests(1000)
+    agent.child.send_signal(signal.SIGSTOP)
+    wait_for_requests(RING_REQUESTS)
+    agent.child.send_signal(signal.SIGCONT)
+    resumed_ns = time.time_ns()
+    wait_for("the agent to catch up", lambda: last_start_ns(records) > resumed_ns + 10**9)
+    until_ns = time.time_ns()
+    wait_for_requests(1000)
+    load.stop()
+    done.settle()
+    spans = [it for it in done.spans() if it["host"] == "server" and it["start_ns"] > since_ns and "exchange" not in it]
+    # Each connection's last call may be cut off by wrk's end.
+    spans = [it for it in spans if it["local"].endswith(f":{PORTS['nginx']}") and it["start_ns"] < until_ns]
+    found = summary([span for span in spans if span["error"] is not None])
+    expect(set(found), {ORDER, BROKEN}, "calls with an outcome")
+    expect(len({(span["peer"], span["seq"]) for span in spans}), len(spans), "different calls")
+    expect(any(span["status"] for span in spans if span["start_ns"] > resumed_ns), True, "whether reading went on")
+    return f"{found.total()} of {len(spans)} spans have an outcome"
+
+
+def last_start_ns(records: Path) -> int:
+    return int(json.loads(run("tail", "-n", 2, records).splitlines()[0])["start_ns"])
+
+
 def a_server_outside_the_namespaces_is_left_alone(done: Run) -> None:
     command = ("env", "OTEL_SERVICE_NAME=outside", *SERVERS["threads"], 443)
     outside = done.stack.outside.serve("outside", 443, *command, cwd=done.folder)
@@ -272,6 +319,7 @@ def the_uprobes_go_with_the_agents(done: Run) -> None:
         agent.child.send_signal(ending)
     for agent in done.agents:
         agent.child.wait()
+    expect("lost_probe_events" in done.agents[2].log.read_text(), True, "whether events were lost earlier")
     expect(users.child.wait(), 0, users.log.read_text())
     expect([name for name, server in done.servers.items() if has_uprobes(server)], [], "servers with uprobes")
     done.ask_all({name: case.script.warm_up for name, case in CASES.items()})
@@ -305,6 +353,7 @@ def main() -> None:
         "one end": lambda: an_unread_end_takes_the_others_name(done),
         "status": the_status_says_who_is_read,
         "another namespace": lambda: a_server_outside_the_namespaces_is_left_alone(done),
+        "lost events": lambda: lost_events_give_no_false_span(done),
         "the end": lambda: the_uprobes_go_with_the_agents(done),
         "secrets": lambda: no_secret_has_left(done),
     })  # fmt: skip

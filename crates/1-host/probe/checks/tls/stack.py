@@ -99,4 +99,8 @@ class Stack:
     def serve_redis(self) -> Process:
         keys = ("--tls-cert-file", self.certificate, "--tls-key-file", self.key, "--tls-auth-clients", "no")
         settings = ("--port", 0, "--tls-port", PORTS["redis"], "--save", "", "--protected-mode", "no")
-        return self.server.serve("redis", PORTS["redis"], "redis-server", *keys, *settings, cwd=self.folder)
+        (own := self.folder / "lib").mkdir()
+        shutil.copy(next(Path("/usr/lib").glob("*/libssl.so.3")), own)
+        return self.server.serve(
+            "redis", PORTS["redis"], "env", f"LD_LIBRARY_PATH={own}", "redis-server", *keys, *settings, cwd=self.folder
+        )

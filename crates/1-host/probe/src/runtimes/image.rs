@@ -27,13 +27,15 @@ impl Image {
         Image::all(process, move |path| path == program).next()
     }
 
-    /// A library that has been replaced since it was mapped is left out.
+    /// A library that has been replaced since it was mapped is left out, unless the agent has `CAP_SYS_ADMIN`.
     pub fn all(process: &Process, is_wanted: impl Fn(&Path) -> bool) -> impl Iterator<Item = Image> {
         process.maps().into_iter().flatten().filter(|map| map.offset == 0).filter_map(move |map| {
             let MMapPath::Path(name) = map.pathname else { return None };
             is_wanted(&name).then_some(())?;
+            let mapped = format!("/proc/{}/map_files/{:x}-{:x}", process.pid, map.address.0, map.address.1);
             let path = match process.exe().is_ok_and(|program| program == name) {
                 true => format!("/proc/{}/exe", process.pid),
+                false if std::fs::metadata(&mapped).is_ok() => mapped,
                 false => format!("/proc/{}/root{}", process.pid, name.display()),
             };
             std::fs::metadata(&path).ok().filter(|file| file.is_file() && file.size() > 0)?;
