@@ -101,13 +101,13 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 114 | A request is sure without its unread call | said | [Marks are tied to inputs](matcher-ties.md#unread-calls). `a_method_that_is_never_idle_and_makes_unreadable_calls_is_not_sure`, `requests_are_sure_without_their_unread_calls_for_three_seconds_at_most`. Those seconds have a twin in an exporter |
+| 114 | A request is sure without its unread call | right where [TLS is read](inside-tls.md); else said | [Marks are tied to inputs](matcher-ties.md#unread-calls). `a_method_that_is_never_idle_and_makes_unreadable_calls_is_not_sure`, `requests_are_sure_without_their_unread_calls_for_three_seconds_at_most`. Those seconds have a twin in an exporter |
 | 115 | Whole traces are unsure beside unread calls | right | `a_method_that_is_asked_for_beside_one_with_unreadable_calls_stays_sure`, `a_method_that_seldom_makes_an_unread_call_is_sure_where_it_made_none` |
 | 121 | A failed handshake gives no span | right | The client has a failed call with its reason. `a_failed_handshake_is_a_failed_call_with_its_reason` |
-| 122 | Errors in TLS keep the all-clear | said | Calls that an unread service leaves out withhold the all-clear. `hidden_errors_of_a_usual_size_get_no_all_clear`, `a_rare_routes_errors_behind_tls_get_no_all_clear`. An error with the usual size, time and calls is a limit |
-| 123 | A change of size passes for failure | said | Sizes alone withhold the all-clear and accuse nobody. `a_new_field_behind_tls_accuses_nobody` |
-| 131 | False spans on old TLS connections; guessed owners | limit; right with probes, said without | Even overlaps have a twin with the same records: [unread-traffic.md](unread-traffic.md). Owners: `refused_attempts_go_to_their_own_copy`, `a_refused_call_is_in_its_trace_or_missed_openly` |
-| 132 | Tickets and certificates are misread | limit | Each has a twin with the same records: [unread-traffic.md](unread-traffic.md) |
+| 122 | Errors in TLS keep the all-clear | right where [TLS is read](inside-tls.md); else said | Calls that an unread service leaves out withhold the all-clear. `hidden_errors_of_a_usual_size_get_no_all_clear`, `a_rare_routes_errors_behind_tls_get_no_all_clear`. An error with the usual size, time and calls is a limit |
+| 123 | A change of size passes for failure | right where [TLS is read](inside-tls.md); else said | Sizes alone withhold the all-clear and accuse nobody. `a_new_field_behind_tls_accuses_nobody` |
+| 131 | False spans on old TLS connections; guessed owners | right where [TLS is read](inside-tls.md), else limit; right with probes, said without | `reading_begins_between_calls_and_gives_none_twice`, and the old connections of `.ci/checks/tls`. Unread, even overlaps have a twin with the same records: [unread-traffic.md](unread-traffic.md). Owners: `refused_attempts_go_to_their_own_copy`, `a_refused_call_is_in_its_trace_or_missed_openly` |
+| 132 | Tickets and certificates are misread | right where [TLS is read](inside-tls.md); else limit | `tickets_are_no_response`. Unread, each has a twin with the same records: [unread-traffic.md](unread-traffic.md) |
 | 138 | Goodbyes are misread | right; says so | `a_databases_last_word_is_no_call_if_the_close_is_slow`. A connection's first request of two bytes leaves a mark, and later ones are calls: `requests_of_two_bytes_are_calls_once_one_has_proved_to_be_no_goodbye` |
 | N13 | An unanswered message starts the next call | right | `mysqls_close_of_a_statement_starts_no_call_inside_tls`, `any_other_message_that_gets_no_answer_is_learned_from_its_first_time` |
 | N14 | A heartbeat passes for a slow query | right | MongoDB is read. `mongodbs_heartbeat_is_no_call_and_a_tailing_cursor_waits` |

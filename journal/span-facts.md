@@ -30,7 +30,7 @@ A form has a bit for every number that it carries, known to the reader or not. T
 A span with no facts keeps the bytes that `f070e7d` wrote. In a segment the facts follow each trace's tree, and their dictionary follows the part's, where that release's reader does not look.
 A batch with sections has version 3, which agents send only to a cluster at level 3.
 
-An observed parent is stored as the distance back from the span's own id, which is short where ids count up. It and the join key only serve to build the tree, so segments leave them out.
+An observed parent is stored as the distance back from the span's own id, which is short where ids count up. It only serves to build the tree, so segments leave it out. A join key for TLS [proved needless](inside-tls.md).
 
 ## Why 48 bits for an id
 

@@ -38,7 +38,7 @@ off after the server's flight has nearly always refused the certificate. A serve
 
 ## Two truths with the same evidence
 
-These are limits. The first four end where the plain text can be read.
+These are limits. The first four end where [the plain text is read](inside-tls.md).
 
 | Entry | One truth | The other |
 | --- | --- | --- |

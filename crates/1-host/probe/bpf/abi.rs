@@ -137,10 +137,10 @@ pub struct Layout {
 pub mod hook {
     pub const READ: u64 = 0;
     pub const WRITE: u64 = 1;
-    /// With one of those: the number of bytes is left at the fourth argument.
-    pub const COUNTED: u64 = 2;
-    pub const HANDSHAKE: u64 = 4;
-    pub const OUTPUT: u64 = 5;
+    /// With one of those: the number of bytes is left at the fourth argument, or at the fifth.
+    pub const COUNTED: [u64; 2] = [8, 16];
+    pub const HANDSHAKE: u64 = 2;
+    pub const OUTPUT: u64 = 4;
     pub const ENCRYPT: u64 = 0;
     pub const DECRYPT: u64 = 1;
     pub const DECRYPTED: u64 = 2;

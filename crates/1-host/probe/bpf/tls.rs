@@ -152,13 +152,20 @@ pub unsafe fn see_write(task: Task, sock: u64, write: &Event) -> Option<()> {
 }
 
 #[inline(always)]
-unsafe fn enter(task: Task, registers: Context, has_count: bool) -> Option<Pending> {
+unsafe fn enter(task: Task, registers: Context, place: u64) -> Option<Pending> {
     layout_of(task)?;
+    let [fourth, fifth] = [registers.register(ARGUMENTS[3]), registers.register(ARGUMENTS[4])];
     let call = Pending {
         connection: registers.register(ARGUMENTS[0]),
         buffer: registers.register(ARGUMENTS[1]),
         capacity: u64::from(registers.register::<u64>(ARGUMENTS[2]) as u32),
-        count: if has_count { registers.register(ARGUMENTS[3]) } else { 0 },
+        count: if place & hook::COUNTED[0] != 0 {
+            fourth
+        } else if place & hook::COUNTED[1] != 0 {
+            fifth
+        } else {
+            0
+        },
     };
     match TLS_CALLS.get(thread()) {
         Some(pending) => *pending = call,
@@ -198,7 +205,7 @@ program! {
             hook::OUTPUT => sample_output(registers),
             hook::HANDSHAKE => Some(TLS_CALLS.insert(handshake(), Pending::on(registers.register(ARGUMENTS[0])))),
             place => {
-                let call = enter(task, registers, place & hook::COUNTED != 0)?;
+                let call = enter(task, registers, place)?;
                 (place & hook::WRITE != 0 && call.capacity as i32 > 0).then_some(())?;
                 report_offer(task, socket_of(call.connection)?, call.buffer, call.capacity as u32).map(drop)
             }

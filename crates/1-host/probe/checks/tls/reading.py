@@ -61,6 +61,15 @@ REDIS_LINE = (f"SET {SECRET} {SECRET * 2000}\nINCR {SECRET}\nECHO done", [("SET"
 REDIS = Script("ECHO done", "ECHO done", [REDIS_LINE] * 3)
 
 
+def framed(lines: str) -> str:
+    """As Redis's clients send them, but for the last line feed."""
+    commands = [line.split() for line in lines.splitlines()]
+    return "".join(f"*{len(it)}\r\n" + "".join(f"${len(word)}\r\n{word}\r\n" for word in it) for it in commands)[:-1]
+
+
+RAW_REDIS = Script(framed(REDIS.opening), framed(REDIS.warm_up), [(framed(REDIS_LINE[0]), REDIS_LINE[1])] * 3)
+
+
 @dataclass
 class Case:
     server: str
@@ -89,12 +98,16 @@ CASES = {
     "psql": Case("postgres", ["psql", "--no-psqlrc", "postgres://shop@server/postgres?sslmode=require"], POSTGRES),
     "mariadb": Case("mariadb", ["mariadb", "--no-defaults", "--ssl", "-hserver", "-uroot", "-Nnf", "test"], MARIADB),
     "redis-cli": Case("redis", ["stdbuf", "-oL", "redis-cli", "--tls", "--insecure", "-h", "server"], REDIS),
-    "boringssl": Case("redis", ["bssl-tool", "s_client", "-connect", "server:6379"], REDIS),
+    "boringssl": Case("redis", ["bssl-tool", "s_client", "-connect", "server:6379"], RAW_REDIS),
 }
 RELAYS = {"go": "goroutine", "node": "last_read", "threads": "thread", "tasks": "context"}
 # More than the events of so many fill the probes' ring.
 RING_REQUESTS = 20_000
 SIDES = ["client", "server"]
+
+
+def connection(span: Span) -> frozenset[str]:
+    return frozenset([span["local"], span["peer"]])
 
 
 def is_read(case: str, side: str) -> bool:
@@ -141,10 +154,8 @@ class Run:
     def warm_up(self) -> bool:
         self.ask_all({name: case.script.warm_up for name, case in CASES.items()})
         spans = self.spans()
-        named = {
-            (it["kind"], it["local" if it["kind"] == "client" else "peer"]) for it in spans if not it.get("opaque")
-        }
-        ends = {(span["service"], span["local"]) for span in spans if span["service"] in CASES}
+        named = {(span["kind"], connection(span)) for span in spans if not span.get("opaque")}
+        ends = {(span["service"], connection(span)) for span in spans if span["service"] in CASES}
         read = {(name, kind) for name, end in ends for kind in SIDES if (kind, end) in named}
         unread = [(name, kind) for name in CASES for kind in SIDES if (name, kind) not in read and is_read(name, kind)]
         (self.folder / "unread.log").write_text(str(unread))
@@ -170,10 +181,9 @@ class Run:
 
     def calls(self, name: str, spans: list[Span], since_ns: int, until_ns: int) -> list[list[Span]]:
         """A client's spans, and its server's."""
-        ends = {span["local"] for span in spans if span["service"] == name}
-        sides = [("client", "local"), ("server", "peer")]
+        ends = {connection(span) for span in spans if span["service"] == name}
         timely = [span for span in spans if since_ns <= span["start_ns"] < until_ns]
-        return [[span for span in timely if span["kind"] == kind and span[end] in ends] for kind, end in sides]
+        return [[span for span in timely if span["kind"] == kind and connection(span) in ends] for kind in SIDES]
 
     def traces(self) -> list[list[Span]]:
         def is_settled() -> bool:

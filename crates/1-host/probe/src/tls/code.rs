@@ -4,6 +4,9 @@
 
 use crate::runtimes::image::{Elf, bytes_at};
 
+/// A function that only passes its work on has done so by then.
+const WRAPPER_BYTES_MAX: usize = 64;
+
 /// Which registers a uprobe reads, so that nothing may have changed them by its place.
 #[derive(Clone, Copy)]
 pub(crate) enum Needs {
@@ -30,10 +33,21 @@ pub(super) fn calls(elf: &Elf, entry: u64, bytes: u64) -> Vec<Call> {
     of_target::calls(&code[..code.len().min(bytes as usize)], entry)
 }
 
+/// The function to which this one passes its three arguments, with the address of a local as the fourth (0) or fifth (1).
+pub(super) fn wrapped(elf: &Elf, entry: u64) -> Option<(u64, usize)> {
+    of_target::wrapped(bytes_at(elf, entry)?.get(..WRAPPER_BYTES_MAX)?, entry)
+}
+
+/// Whether the first thing that this function calls is that one, at once or after a jump.
+pub(super) fn leads_to(elf: &Elf, entry: u64, target: u64) -> bool {
+    let next = |entry| of_target::onward(bytes_at(elf, entry)?.get(..WRAPPER_BYTES_MAX)?, entry);
+    std::iter::successors(next(entry), |entry| next(*entry)).take(2).any(|entry| entry == target)
+}
+
 #[cfg(target_arch = "x86_64")]
 mod of_target {
     use iced_x86::Register::*;
-    use iced_x86::{Code, Decoder, FlowControl, Instruction, InstructionInfoFactory, OpAccess};
+    use iced_x86::{Code, Decoder, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, Register};
 
     use super::{Call, Needs};
 
@@ -45,8 +59,8 @@ mod of_target {
 
     pub fn cheap_place(code: &[u8], address: u64, needs: Needs) -> Option<u64> {
         let kept: &[_] = match needs {
-            Needs::Arguments => &[RDI, RSI, RDX, RCX],
-            Needs::Entry => &[RDI, RSI, RDX, RCX, RSP],
+            Needs::Arguments => &[RSI, RDX],
+            Needs::Entry => &[RDI, RSI, RDX, RCX, R8, RSP],
             Needs::GoResults => &[RAX, RBX, RDI],
         };
         let mut effects = InstructionInfoFactory::new();
@@ -55,11 +69,7 @@ mod of_target {
             if is_branch || instruction.is_call_near() || instruction.code() == Code::Push_r64 {
                 return Some(instruction.ip());
             }
-            let mut used = effects.info(&instruction).used_registers().iter();
-            let is_read = |access| matches!(access, OpAccess::Read | OpAccess::CondRead);
-            if instruction.flow_control() != FlowControl::Next
-                || used.any(|used| kept.contains(&used.register().full_register()) && !is_read(used.access()))
-            {
+            if instruction.flow_control() != FlowControl::Next || changes(&mut effects, &instruction, kept) {
                 break;
             }
         }
@@ -71,9 +81,53 @@ mod of_target {
         calls.map(|call| Call { site: call.ip(), next: call.next_ip(), target: call.near_branch_target() }).collect()
     }
 
+    pub fn onward(code: &[u8], entry: u64) -> Option<u64> {
+        let mut instructions = decode(code, entry).take_while(|it| it.flow_control() != FlowControl::Return);
+        instructions.find(|it| it.is_call_near() || it.is_jmp_short_or_near()).map(|it| it.near_branch_target())
+    }
+
+    pub fn wrapped(code: &[u8], entry: u64) -> Option<(u64, usize)> {
+        let (mut effects, mut local) = (InstructionInfoFactory::new(), Option::None);
+        for instruction in decode(code, entry) {
+            let (to, from) = (instruction.op0_register(), [instruction.op1_register(), instruction.memory_base()]);
+            let index = [RCX, R8].iter().position(|register| *register == to);
+            match (instruction.flow_control(), instruction.mnemonic()) {
+                _ if instruction.is_call_near() => return Some((instruction.near_branch_target(), local?)),
+                (FlowControl::ConditionalBranch, _) => {}
+                (_, Mnemonic::Mov) if index.is_some() && from[0] == RSP => local = index,
+                (_, Mnemonic::Lea) if index.is_some() && matches!(from[1], RSP | RBP) => local = index,
+                (_, Mnemonic::Movsxd | Mnemonic::Mov) if to.full_register() == RDX && from[0] == EDX => {}
+                (FlowControl::Next, _) if !changes(&mut effects, &instruction, &[RDI, RSI, RDX]) => {}
+                _ => break,
+            }
+        }
+        Option::None
+    }
+
+    fn changes(effects: &mut InstructionInfoFactory, instruction: &Instruction, registers: &[Register]) -> bool {
+        let is_read = |access| matches!(access, OpAccess::Read | OpAccess::CondRead);
+        let mut used = effects.info(instruction).used_registers().iter();
+        used.any(|used| registers.contains(&used.register().full_register()) && !is_read(used.access()))
+    }
+
     #[cfg(test)]
     mod tests {
         use super::*;
+
+        #[test]
+        fn a_wrapper_says_which_argument_takes_the_count() {
+            // test edx, edx; js; then these; movsxd rdx, edx; call
+            let with = |middle: &[u8]| {
+                let code = [&[0x85, 0xd2, 0x78, 0x2f], middle, &[0x48, 0x63, 0xd2, 0xe8, 0, 1, 0, 0]].concat();
+                wrapped(&code, 0).map(|(target, count)| (target - code.len() as u64, count))
+            };
+            // mov rcx, rsp
+            assert_eq!(with(&[0x48, 0x89, 0xe1]), Some((256, 0)));
+            // xor ecx, ecx; mov r8, rsp
+            assert_eq!(with(&[0x31, 0xc9, 0x49, 0x89, 0xe0]), Some((256, 1)));
+            // mov rcx, rsp; xor esi, esi
+            assert_eq!([with(&[0x48, 0x89, 0xe1, 0x31, 0xf6]), with(&[])], [Option::None; 2]);
+        }
 
         #[test]
         fn a_place_is_cheap_and_comes_before_its_registers_change() {
@@ -106,6 +160,15 @@ mod of_target {
 
     pub fn cheap_place(_code: &[u8], address: u64, _needs: Needs) -> Option<u64> {
         Some(address)
+    }
+
+    /// Here no entry is costlier than another.
+    pub fn wrapped(_code: &[u8], _entry: u64) -> Option<(u64, usize)> {
+        None
+    }
+
+    pub fn onward(_code: &[u8], _entry: u64) -> Option<u64> {
+        None
     }
 
     /// `bl`, whose low 26 bits count instructions.

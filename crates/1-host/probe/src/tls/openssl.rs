@@ -7,15 +7,13 @@ use procfs::KernelVersion;
 use procfs::process::Process;
 
 use super::TlsPlan;
-use super::code::{Needs, calls, cheap_place};
+use super::code::{Needs, cheap_place, leads_to, wrapped};
 use crate::Error;
 use crate::abi::{TlsLayout, hook};
 use crate::runtimes::image::{Elf, Image, file_offset};
 
 const TRANSFERS: [(u64, [&str; 2]); 2] =
     [(hook::READ, ["SSL_read", "SSL_read_ex"]), (hook::WRITE, ["SSL_write", "SSL_write_ex"])];
-/// A function that only passes its work on has done so by then.
-const WRAPPER_BYTES_MAX: u64 = 64;
 const LIBRARY_NAMES: [&str; 4] = ["libssl", "libcrypto", "libnode", "libboringssl"];
 
 pub(super) fn inspect(process: &Process) -> Option<Result<TlsPlan, Error>> {
@@ -38,7 +36,7 @@ pub(super) fn inspect(process: &Process) -> Option<Result<TlsPlan, Error>> {
             uprobes.extend(programs.iter().map(|program| (*program, image.path.clone(), offset, hook)));
         }
     }
-    let has = |wanted| uprobes.iter().any(|(.., hook)| *hook & !hook::COUNTED == wanted);
+    let has = |wanted| uprobes.iter().any(|(.., hook)| *hook % hook::COUNTED[0] == wanted);
     [hook::READ, hook::WRITE, hook::OUTPUT].into_iter().all(has).then_some(())?;
     if is_killed_by_return_probes(process) {
         return Some(Err(Error::Lacks("Linux 6.14 or later for a process under seccomp")));
@@ -68,23 +66,15 @@ fn sites(elf: &Elf, find: &dyn Fn(&str) -> Option<u64>) -> Vec<(u64, u64)> {
     let mut entries = vec![(hook::HANDSHAKE, find("SSL_do_handshake")), (hook::OUTPUT, find("BIO_write"))];
     for (hook, forms) in TRANSFERS {
         let [plain, extended] = forms.map(find);
-        match shared_body(elf, [plain, extended]) {
-            Some(body) => entries.push((hook | hook::COUNTED, Some(body))),
-            None => entries.extend([(hook, plain), (hook | hook::COUNTED, extended)]),
-        }
+        // Both forms mostly wrap one function that has no symbol, and are themselves costly to probe.
+        let body = plain.and_then(|plain| wrapped(elf, plain));
+        entries.push(body.map_or((hook, plain), |(body, count)| (hook | hook::COUNTED[count], Some(body))));
+        let is_covered = |entry: &u64| body.is_some_and(|(body, _)| leads_to(elf, *entry, body));
+        entries.push((hook | hook::COUNTED[0], extended.filter(|entry| !is_covered(entry))));
     }
     let site = |(hook, entry): (u64, Option<u64>)| {
         let needs = if hook == hook::OUTPUT { Needs::Arguments } else { Needs::Entry };
         Some((hook, cheap_place(elf, entry?, needs).or(entry)?))
     };
     entries.into_iter().filter_map(site).collect()
-}
-
-/// Both forms may be wrappers that are costly to probe, of one function that has no symbol. The `_ex` form then calls that
-/// at once, with its own arguments.
-fn shared_body(elf: &Elf, [plain, extended]: [Option<u64>; 2]) -> Option<u64> {
-    let first_call = |entry| calls(elf, entry, WRAPPER_BYTES_MAX).into_iter().next();
-    let (call, other) = (first_call(extended?)?, first_call(plain?)?);
-    let is_at_once = cheap_place(elf, extended?, Needs::Arguments) == Some(call.site);
-    (is_at_once && call.target == other.target).then_some(call.target)
 }

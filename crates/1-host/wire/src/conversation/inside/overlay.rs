@@ -16,8 +16,8 @@ const BLOCK_OVERHEADS_BYTES: std::ops::RangeInclusive<u32> = 21..=84;
 /// No library cuts a write into smaller records (RFC 6066, 4).
 const FRAGMENT_BYTES_MIN: u32 = 512;
 const WAITING_BYTES_MAX: usize = 2 << 20;
-/// Stands for a hole of unknown size.
-const HOLE_BYTES_MAX: u32 = 1 << 30;
+/// A longer hole is a count that the probe has begun anew.
+const HOLE_BYTES_MAX: u32 = 1 << 24;
 
 /// Plain text with its place on the wire.
 pub(super) struct Placed<'a> {
@@ -210,7 +210,7 @@ impl Overlay {
         *used = used.wrapping_add(len);
         let excused = std::mem::take(&mut self.excused_bytes);
         if missing != 0 && missing != excused {
-            let missing = if excused == 0 { missing.min(HOLE_BYTES_MAX) } else { HOLE_BYTES_MAX };
+            let missing = missing.saturating_sub(excused).clamp(1, HOLE_BYTES_MAX);
             let chunk = Chunk { missing, seq: at.seq.wrapping_sub(missing), ..at };
             deliver(Placed { chunk, record, is_first: false, is_exact: false });
         }

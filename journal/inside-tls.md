@@ -1,0 +1,63 @@
+# Reading inside TLS
+
+## The problem
+
+A call in TLS had times and sizes, but no name and no outcome, and HTTP/2 in TLS gave only marks. A study had shown that uprobes can copy the plain text.
+It left open how that text meets the packets. It also found that the two ends seldom agree on a sequence number, for 148 to 459 of 2,000 HTTP/2 calls,
+so it proposed a join key, and the span got a field for one.
+
+## One reading, laid over the records
+
+| Option | Verdict |
+| --- | --- |
+| Read the plain text as a connection of its own, with a join key | An unread end cannot make that key, which needs a request's ordinal. Spans would have the process's times, and a frozen server none. The packets' own spans must be suppressed |
+| Read both, and let a named call cancel its opaque twin | The guesses about tickets and turns stay in force, and a pipeline makes opaque calls that have no twin |
+| Take the keys, and decrypt | Cheapest for the service, but it never reads an old connection, and puts keys in the agent |
+| **Find each piece of plain text's record, and give it to the parser in that record's place** | Chosen |
+
+Only the last was built. A byte's number is its record's plus its offset in that. Both ends get the same, as does an unread end for a request's first byte.
+So **the join key was needless, and is deleted.** The study's numbers had differed because it asked the socket, and a library reads ahead.
+Observed parents needed one field, the end of the response's record. One probed end names both spans of a host.
+
+A record is found by its size and by where the socket stood. The parser gets all bytes in order whether or not that works, so a mistake costs a join and never a name.
+Each read forgets the records that were whole at the read before. Without that, equal requests could stay one record off for ever.
+
+A server that is slow to read gets a span named `TLS` after 250 ms, whose id the named call inherits. Waiting for the text would have hidden a frozen server.
+
+## Whose socket
+
+| Option | Verdict |
+| --- | --- |
+| The socket that the thread writes next, as in the study | uvloop writes at the end of its round |
+| The socket that the thread read last | httpx decrypts in a later task, and with equal messages no size tells them apart |
+| Offsets into OpenSSL's structures | They differ by version, and a memory BIO has no socket |
+| **The socket that sends the bytes which the object gave to `BIO_write`** | Chosen. Exact, for one more uprobe on each write. An old connection's first call stays unnamed |
+
+The first two were ruled out on paper. Go's `tls.Conn` leads to its descriptor.
+
+## What went wrong
+
+- **Removing uprobes.** As perf events, Node's eleven took 3.2 s to remove on a loaded machine, one by one. A host with hundreds of PostgreSQL processes would have taken minutes to stop its agent.
+  With one program for all entries and one for all returns, each on a multi-link, it took 0.39 s, and processes go side by side.
+- **The place of a uprobe.** The first rule for finding the function behind `SSL_write` fitted OpenSSL 3.0. In Node 24's library that function has a fifth argument, so the uprobe fell back to an
+  instruction that is single-stepped, and a request cost 22 µs more. The wrapper is now decoded.
+- **64 KiB of a write** was too little. Node writes a whole response at once, and with any byte missing HTTP/2 loses its table of headers: 22 of 24 later 503s had no status. It is now 1 MiB.
+- **A response of which only the size was known** left HTTP/1 one answer behind for good. The seeded test of losses found it. It held for Unix sockets too, so the fix is in the framer.
+- **A flag for "this hole has been told"** hid a second hole. It is now a count of bytes.
+
+## Guesses
+
+None could be deleted. Capture files, hosts without uprobes and Java still need every one. On a connection that is read, none is in force after its first request.
+
+## Not solved
+
+- **rustls.** Its symbols are `PlaintextSink::write` and `take_received_plaintext`, or each provider's `encrypt` and `decrypt`. All take structures whose layout is the compiler's, and only one compiler was at hand.
+  It has no `BIO_write`, so the sample of its output would have to come from `encrypt`'s result.
+- **Stripped BoringSSL,** as in `grpcio`. Its functions could be found by the file names and line numbers that they pass to the error queue.
+- **HTTP/2 with one end unread** has one span. The unread end would have to take spans from its peer.
+- **Old HTTP/2 connections** lack their table of headers, as they do in the clear. A gRPC call that succeeds there has no outcome.
+- **A login** is one call where it is read, and one for each turn where it is not, so its later turns join nothing.
+- **A server of TLS 1.3 that refuses its client's certificate** after a read client has sent its request gives that named call, failed as `closed`, and no `handshake`.
+- **A library that is loaded after a process was probed** is not read, though the status says that the process is.
+- **`reqpath score`** calls a span that has taken the other end's name altered.
+- Arm64, kernels before 6.10 and the kernel's own TLS are untested.
