@@ -77,11 +77,11 @@ def main() -> None:
     # An exit code of 1 is that of a run that could not be staged.
     if options.stage:
         sys.exit(10 + stage(options))
-    from rig.faults import FAULTS
+    from rig.faults import FAULTS, FURTHER_FAULTS
     from rig.stack import ANONYMOUS, BROKERS
 
     known = {"calls": ["calls"], "messages": list(BROKERS), "faults": list(FAULTS), "install": []}[options.board]
-    if unknown := set(options.names) - {*known, *(ANONYMOUS if options.board == "messages" else [])}:
+    if unknown := set(options.names) - {*known, *(ANONYMOUS if options.board == "messages" else FURTHER_FAULTS)}:
         sys.exit(f"{', '.join(unknown)} is none of {', '.join(known)}")
 
     def grade(name: str) -> str:

@@ -72,6 +72,15 @@ FAULTS = {
     "kafka-freezes": Fault(lambda stack: freeze(stack, "kafka"), "kafka"),
     "healthy": Fault(lambda _: None, ""),
 }
+# Only the mailer updates orders, and it then manages half of its messages.
+SLOW_UPDATES = """
+CREATE FUNCTION pause() RETURNS trigger AS 'BEGIN PERFORM pg_sleep(0.25); RETURN NULL; END' LANGUAGE plpgsql;
+CREATE TRIGGER pause AFTER UPDATE ON orders EXECUTE FUNCTION pause();
+"""
+# These are staged only by name.
+FURTHER_FAULTS = {
+    "consumer-falls-behind": Fault(lambda stack: psql(stack.hosts["postgres"], "--command", SLOW_UPDATES), "postgres"),
+}
 
 
 def judge(fault: Fault, overview: Overview) -> str:

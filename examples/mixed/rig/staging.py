@@ -13,7 +13,7 @@ from harness.records import read_lines
 from harness.sandbox import Process, run, wait_for
 
 from . import leaks, trees
-from .faults import FAULTS, judge
+from .faults import FAULTS, FURTHER_FAULTS, judge
 from .stack import ANONYMOUS, BROKERS, HOSTS, UNWATCHED, Stack
 
 CLUSTER = "http://127.0.0.1:7700"
@@ -134,12 +134,13 @@ def stage_fault(program: Path, folder: Path, options: list[str], seed: int, seco
     staging.stack.start_users("shop", REQUESTS_PER_SECOND, seed)
     time.sleep(2 * seconds + 10 - time.time() % 10)
     onset_ns = time.time_ns()
-    FAULTS[name].strike(staging.stack)
+    fault = (FAULTS | FURTHER_FAULTS)[name]
+    fault.strike(staging.stack)
     time.sleep(max(0, onset_ns / 1e9 + seconds + 5 - time.time()))
     overview = verdict.ask(CLUSTER, since=onset_ns, until=onset_ns + int(seconds * 1e9))
     (folder / "overview.json").write_text(json.dumps(overview))
     run(program, "export", "--from", CLUSTER, "--out", folder / "traces.jsonl")
-    finding, grade = overview["finding"], judge(FAULTS[name], overview)
+    finding, grade = overview["finding"], judge(fault, overview)
     accused, place = (finding.get("place") or {}).get("service") or "", finding.get("confined_to") or ""
     print(f"{name:22} {grade + ('' if finding.get('sure', True) else '?'):7} {accused} {finding['headline']} {place}")
     return grade
