@@ -45,7 +45,9 @@ test("within a minute the demo's first page names the service that the incident 
   await page.locator('a[href^="#/trace/"]').first().click();
   await see(page, "under the send of its message");
   assert.match(await selectedCall(page), /^mailer process receipts queued \d/);
-  assert.match(await page.getByRole("treeitem").first().innerText(), /gateway POST \/checkout/);
+  // Only the rows in sight are drawn, and the root of a long trace is not among them.
+  await page.getByRole("tree").press("Home");
+  assert.match(await selectedCall(page), /^gateway POST \/checkout/);
 
   await page.getByRole("link", { name: "Health" }).click();
   await see(page, "3 of 3");
