@@ -43,5 +43,5 @@ The first three rows were guesses from totals, and all wrong. One line a second 
 linking, trailed, and was benched as a slow node, since its peers' processors were idle. Its last checkpoint was 22 s old, as checkpoints are in the lowest class, and two survivors linked all that again
 on the same links. Deliveries stayed far under the second that counted as congestion, so nobody was pushed back.
 
-A delivery's time alone cannot tell a queue from a distance, which is why waiting had been taken out of "busy". Its excess over the link's quickest delivery can. Pushing back whenever links are filling gave
+A delivery's time alone cannot tell a queue from a distance, which is why waiting had been taken out of "busy". Its excess over two of the link's quickest deliveries can; with one, waiting for the call before would count on a long link. Pushing back whenever links are filling gave
 5,729 with no slices, but shipping a backlog fills them too, and the present would wait for the horizon.

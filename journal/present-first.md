@@ -55,4 +55,27 @@ Three real nodes on seven shared cores, with a load of 50 to 100 from other work
 The agents shipped their 18 million spans in 9 s, and the backlog was linked in 170 s. Every sampled request from 2 s after the return was in time, but for one of 965.
 
 The three nodes held 885 MiB after a minute of steady load, and at most 1,551 in the drain, which looks like 1.75 times. But it rose with the spans stored and not with the backlog: 1,209 while the agents
-shipped, and the most when all was over. The caches of segments fill as traces are stored, so the fair control is a steady run that has stored as many. That one held 1,257 MiB within 5 minutes, which makes the drain 1.23 times.
+shipped, and the most when all was over. The caches of segments fill as traces are stored, so the fair control is a steady run that has stored as many. That one held 1,257 MiB within 5 minutes and 1,371 within 25, which makes the drain 1.13 to 1.23 times.
+
+## An overload of real nodes
+
+Three nodes were held to a share of a core each, by stopping them for moments as a CPU quota does. It was an optimised build with debug assertions, on a machine with a load of 60 to 105. One run each.
+
+| Offered, in spans a second | Share of a core | Sealed, of what was offered | In time |
+| --- | --- | --- | --- |
+| 62,000, which takes 0.42 cores a node unhindered | 0.21 | 72 to 133% in each 10 s, by lower effort alone | 89% or more in each 10 s, by samples |
+| 129,000 | 0.21 | 17, 13 and 2% in the first three periods of 12 s | Not measured: `status` then stopped answering within 4 s |
+| The same, with an express lane that waits for its slowest host's matcher | 0.21 | 27% in the first 19 s | The same |
+
+**So the aim of a third in time at twice the capacity is missed here,** and useful work falls as the overload lasts. In the second run, storing and consensus took 44% of a node's time, linking 18%, and the threads
+that assemble, check and encode 34%. About two fifths of that last part went to judging again, every quarter or half second, the spans whose other sides wait in a backlog. Stops of up to 0.4 s also make each level of a tree
+cost that long, which a slow processor would not.
+
+The lane that waits stopped linking 2 s past the last queued host once it held a second or two of traffic. The runs cannot tell it from the plain one, so it was dropped.
+
+## Not solved
+
+- The overload above. The next steps are to let a span that waits for a backlog sleep until that backlog's front passes it, and to measure on nodes with whole cores of their own.
+- A catch-up still holds about three times the usual spans. That is a small part of a node's memory at 12,200 spans a second, and was not measured at a higher rate.
+- The present waits for a backlog's transfer. At 2 million spans a second, that keeps requests in time from 3 s after a cut only up to about 25 million spans.
+- Segments are not listed in manifests, and progress goes to every seat by cohort.

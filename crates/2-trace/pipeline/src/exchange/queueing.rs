@@ -23,7 +23,8 @@ impl Queueing {
     pub fn note(&mut self, took: Duration, now: Instant) -> bool {
         let quickest = self.quickest.map_or(took, |(quickest, at)| took.min(quickest + (now - at).mul_f64(FORGETTING)));
         self.quickest = Some((quickest, now));
-        self.mean = self.mean.mul_f64(1.0 - GAIN) + (took - quickest).mul_f64(GAIN);
+        // On any link a message may first wait for the call before its own.
+        self.mean = self.mean.mul_f64(1.0 - GAIN) + took.saturating_sub(2 * quickest).mul_f64(GAIN);
         self.mean > QUEUEING_MAX
     }
 }
@@ -42,9 +43,7 @@ mod tests {
             };
             (0..count).map(note).fold(false, |_, last| last)
         };
-        assert_eq!(
-            [deliver(50, 80), deliver(10, 200), deliver(20, 80), deliver(600, 200)],
-            [false, true, false, false]
-        );
+        let rounds = [(50, 80), (50, 155), (10, 300), (20, 80), (600, 300)];
+        assert_eq!(rounds.map(|(count, took_ms)| deliver(count, took_ms)), [false, false, true, false, false]);
     }
 }
