@@ -33,8 +33,10 @@ use swaps::{Reaction, crossings_of, find_crossings, odds_of_swap};
 const BELIEF_MIN: f32 = 0.02;
 /// In requests: a method, and a process, gets no surer with more.
 const EXPERIENCE_MAX: (f32, f32) = (1000.0, 5000.0);
-/// The least risk that a request lacks a call, for each unit of doubt in the links of its method.
-const LACKING_PER_DOUBT: f32 = 0.5;
+/// The least risk that a request lacks a call, for each unit of doubt in the links of its method, and of its own shortfall.
+/// Most wrong links are trades, of which both requests know.
+const LACKING_PER_DOUBT: f32 = 0.25;
+const LACKING_PER_SHORTFALL: f32 = 0.5;
 
 /// What a request's paths say for one call. Sums are weighted by belief.
 #[derive(Clone, Copy, Default)]
@@ -115,7 +117,7 @@ impl Belief {
             let confidence = self.rate(request, (of_process, signs, whole), stake, &trades, window);
             // Calls that were lost while a request of its method had the process to itself were such requests' own.
             let confidence = confidence.min((-mean(self.rater.history.method(method).own_leftovers)).exp());
-            let confidence = confidence.min(1.0 - LACKING_PER_DOUBT * shortfall);
+            let confidence = confidence.min(1.0 - LACKING_PER_SHORTFALL * shortfall);
             let limited = Stake::of_whole(self.health.expected_accuracy()).limit(confidence);
             window.release(request, if self.rater.is_unheard { confidence } else { limited });
         }
