@@ -41,8 +41,9 @@ spec:
                 - DAC_READ_SEARCH
                 - BPF
                 - PERFMON
-                # For the uprobes that follow Go and asyncio, at a few microseconds a request. It is close to full root.
-                # Delete this line to withhold it; those programs are then linked from timing.
+                # For the uprobes that read inside TLS and follow Go and asyncio, at some microseconds a request. It is
+                # close to full root, and TLS's plain text then passes through the agent's memory.
+                # Delete this line to withhold it; TLS then stays opaque, and those programs are then linked from timing.
                 - SYS_ADMIN
           resources:
             requests: { cpu: 100m, memory: 128Mi }

@@ -16,6 +16,23 @@ The overview could name a culprit, but only to someone who was looking. A page m
 | Exactly once | Record after sending, and give a key | Recording first loses the notice if the leader dies between the two. Alertmanager takes a repeat as one anyway |
 | Slow traces | Thinning spares the rows that an incident's bounds select | A flag at sealing: the first seconds are sealed before the incident is known |
 
+## Results
+
+The example shop with real servers and live agents without probes, seed 5, one run each, in a build without LTO at a load average of 50 to 86 on 32 cores. Times are from the onset to the declaration; a notice follows within 250 ms.
+
+| Run | Declared after | Culprit |
+| --- | --- | --- |
+| `redis-killed` | 4.0 s | Right |
+| `bank-errors` | 5.3 s | Right |
+| `pricing-killed` | 5.7 s | Right |
+| `slow-database`, `catalog-errors` | 7.0 s | Right |
+| `pricing-hung` | 7.3 s | Right |
+| The six `healthy` runs, 70 s each | Never | |
+
+All six incidents made requests fail. One that only slows them takes 22 s longer by design, and was not timed. Seven healthy minutes say little about false pages in a week.
+
+On `production` at 10,000 spans a second, the threads that judge and count took 6.1 s of the nodes' 97 s of CPU in 80 s. It has not been measured at the peak.
+
 ## What went wrong
 
 - On the first run in Kubernetes, a healthy cluster got an incident within 30 s: "kube-apiserver is why 48 calls did not succeed". No user's request had failed. The quick way now needs one that has. Why those calls counted as failed was not found, and later runs did not show it.

@@ -202,7 +202,7 @@ def main() -> None:
     release_badly()
     eventually("the bad release is named", lambda: check_incident(reader))
     if "--upgrade" in sys.argv:
-        helm("upgrade", "image=lab.test/reqpath:2", "agents.enabled=true", "finishUpgrade=true")
+        helm("upgrade", "image=lab.test/reqpath:2", "finishUpgrade=true")
         assert secret("authority") == authority
     stop.set()
     visitor.join()

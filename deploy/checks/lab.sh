@@ -31,7 +31,7 @@ outside() {
   setpriv --reuid $ROOT_UID --regid $ROOT_UID --clear-groups --pdeathsig KILL unshare --user sh -c \
     'read -r _ <mapped; exec unshare -nmuipf --mount-proc --kill-child bash lab.sh --inside "$@"' sh "${@:2}" &
   lab=$!
-  trap 'kill -KILL $lab 2>/dev/null; for _ in {1..50}; do find "$group" -depth -type d -exec rmdir {} + 2>/dev/null && break; sleep 0.2; done' EXIT
+  trap 'kill -KILL $lab 2>/dev/null || true; for _ in {1..50}; do find "$group" -depth -type d -exec rmdir {} + 2>/dev/null && break; sleep 0.2; done' EXIT
   exec 3>mapped
   for map in uid_map gid_map; do echo "0 $ROOT_UID 65536" >/proc/$lab/$map; done
   echo >&3
@@ -78,7 +78,7 @@ start_control_plane() {
     kubectl config use-context lab
   } >/dev/null
   until kubectl get --raw /readyz >/dev/null 2>&1; do
-    ps -p "${started[-2]}" >/dev/null && ps -p "${started[-1]}" >/dev/null && ((SECONDS < 120)) || { tail ./*.log && exit 1; }
+    [[ -e /proc/${started[-2]} && -e /proc/${started[-1]} && $SECONDS -lt 120 ]] || { tail ./*.log && exit 1; }
     sleep 0.3
   done
   start kube-controller-manager --kubeconfig kubeconfig --leader-elect=false \

@@ -118,6 +118,19 @@ def check_notices() -> None:
     assert alert["generatorURL"].startswith("https://traces.example.com/#/?since="), alert
 
 
+def check_slow_traces() -> None:
+    """Those of the incident stay when the rest expire, and the counters do not fall."""
+    search = f"{NODES[0]}/api/v1/traces?failed=false&entry_service=gateway&limit=2000"
+    (incident,) = get(f"{NODES[0]}/api/v1/incidents")["incidents"]
+    slowest = get(f"{search}&since={incident['since_ms']}&until={incident['until_ms']}&order=slowest")["traces"]
+    ask("cluster", "retention", "--all=1s", "--accept-data-loss")
+    eventually("usual traces expire", lambda: not get(f"{search}&since={incident['until_ms'] + 1}")["traces"])
+    eventually("and most of the incident's", lambda: len(get(search)["traces"]) < len(slowest) / 2)
+    kept = {trace["trace_id"] for trace in get(search)["traces"]}
+    assert kept >= {trace["trace_id"] for trace in slowest[:10]}, kept
+    check_counts()
+
+
 def main(stack: ExitStack) -> None:
     workload = ["sim", "shop", "--seed=3", "--seconds=80", f"--incident={ONSET_S}..35", "--prompt-agents", "--out=."]
     subprocess.run([REQPATH, *workload], check=True)
@@ -141,6 +154,7 @@ def main(stack: ExitStack) -> None:
     assert replay.wait() == 0
     check_notices()
     check_metrics()
+    check_slow_traces()
 
 
 if __name__ == "__main__":

@@ -8,7 +8,7 @@ T = TypeVar("T")
 BEGAN = time.monotonic()
 
 
-def eventually(what: str, attempt: Callable[[], T | None], seconds: float = 150) -> T:
+def eventually(what: str, attempt: Callable[[], T | None], seconds: float = 120) -> T:
     """Gives the first answer that is true, and says when it came."""
     deadline = time.monotonic() + seconds
     while True:

@@ -43,7 +43,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let seen =
             Period { since_ms: incident.since_ms, until_ms: incident.until_ms.unwrap_or(wall_ns() / MILLISECOND_NS) };
         let example = incident.example.map_or("-".into(), |id| id.to_string());
-        page.row([period(seen), state(incident), incident.headline.clone(), example]);
+        let confined_to =
+            String::from_iter(incident.confined_to.iter().map(|(key, value)| format!(" [{key}={value}]")));
+        page.row([period(seen), state(incident), incident.headline.clone() + &confined_to, example]);
     }
     page.line(match answer.receivers.is_empty() {
         true => "Notices go nowhere; see `reqpath cluster notify --help`.".into(),

@@ -44,8 +44,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     });
     page.note_coverage(&service.coverage);
     let all = ServiceRows { rows: Vec::from_iter(service.requests), left_out: 0 };
-    let tables =
-        [("ALL REQUESTS", all), ("ROUTE", service.routes), ("CALLER", service.callers), ("CALL", service.calls)];
+    let tables = [
+        ("ALL REQUESTS", all),
+        ("ROUTE", service.routes),
+        ("VERSION", service.versions),
+        ("INSTANCE", service.instances),
+        ("CALLER", service.callers),
+        ("CALL", service.calls),
+    ];
     for (title, ServiceRows { rows, left_out }) in tables.into_iter().filter(|(_, table)| !table.rows.is_empty()) {
         page.line("");
         page.row([title, "RATE", "FAILED", "MEDIAN", "99TH"]);

@@ -43,7 +43,7 @@ pub(super) struct Vigil {
 }
 
 pub(super) enum Turn {
-    /// A hedged charge has become sure.
+    /// A hedged charge has become sure, or has been narrowed to some of the culprit's instances.
     Confirmed(Charge),
     Ended(Ending),
 }
@@ -100,11 +100,12 @@ impl Vigil {
             return is_over.then_some(Turn::Ended(Ending { until_ms: self.seen_ms, is_all_clear: look.is_all_clear }));
         };
         self.seen_ms = now_ms;
+        let is_narrowed = declared.confined_to.is_empty() && !charge.confined_to.is_empty();
         match rival_ms {
             Some(ms) if ms > REACHES_MS[0] + GRAIN_MS => {
                 Some(Turn::Ended(Ending { until_ms: now_ms - ms, is_all_clear: false }))
             }
-            None if charge.is_sure && !declared.is_sure => Some(Turn::Confirmed(charge)),
+            None if charge.is_sure && (!declared.is_sure || is_narrowed) => Some(Turn::Confirmed(charge)),
             _ => None,
         }
     }

@@ -56,7 +56,7 @@ fn charge(Overview { finding, .. }: Overview) -> Option<Charge> {
         is_failing: finding.mood == Mood::Failing,
         is_sure: finding.sure,
         detail: finding.detail,
-        confined_to: Default::default(),
+        confined_to: finding.confined_to.unwrap_or_default(),
         example: finding.example,
     })
 }

@@ -6,14 +6,16 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::State;
 use reqpath_blame::{Directory, Party};
-use reqpath_records::{Kind, MILLISECOND_NS, Name, TraceId};
+use reqpath_records::{Kind, MILLISECOND_NS, Member, Name, TraceId};
 use reqpath_store::figures::Site;
-use reqpath_store::{Filter, OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX, RollupQuery, Spread};
+use reqpath_store::{
+    About, Filter, Load, OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX, Requests, Rollup, RollupQuery, Spread,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::Coverage;
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
+use super::{Coverage, Release};
 use crate::problem::{Answer, Path, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
@@ -47,6 +49,10 @@ pub struct ServicePage {
     /// The service reported no request of its own, so `requests` and `routes` are as its callers saw them.
     pub by_callers: bool,
     pub routes: ServiceRows,
+    /// By the label `version`, and by instance and host.
+    pub versions: ServiceRows,
+    pub instances: ServiceRows,
+    pub releases: Vec<Release>,
     /// These three are as the caller saw them.
     pub callers: ServiceRows,
     pub callees: ServiceRows,
@@ -92,19 +98,38 @@ type Names = (String, Option<String>);
 /// How long the period and each of its steps were watched, in seconds.
 struct Lengths(f64, Vec<f64>);
 
+/// Over the period, and in each step.
+type Loads = (Load, Vec<Load>);
+
 impl Lengths {
-    fn row(&self, (name, detail): Names, steps: &[Spread]) -> ServiceRow {
-        let traffic = Traffic::of(Spread::sum(steps).load(), self.0);
-        let steps = steps.iter().zip(&self.1).map(|(step, &seconds)| Traffic::of(step.load(), seconds)).collect();
-        ServiceRow { name, detail, traffic, steps }
+    fn row(&self, (name, detail): Names, (all, steps): Loads) -> ServiceRow {
+        let steps = steps.into_iter().zip(&self.1).map(|(step, &seconds)| Traffic::of(step, seconds)).collect();
+        ServiceRow { name, detail, traffic: Traffic::of(all, self.0), steps }
     }
 
-    fn rows(&self, all: BTreeMap<Names, Vec<Spread>>) -> ServiceRows {
-        let mut rows = Vec::from_iter(all.into_iter().map(|(names, steps)| self.row(names, &steps)));
+    fn rows(&self, all: BTreeMap<Names, Loads>) -> ServiceRows {
+        let mut rows = Vec::from_iter(all.into_iter().map(|(names, loads)| self.row(names, loads)));
         rows.sort_by_key(|row| Reverse((row.traffic.failed, row.traffic.calls)));
         let left_out = rows.drain(ROWS_MAX.min(rows.len())..).len();
         ServiceRows { rows, left_out }
     }
+}
+
+fn by_site(rollup: &Rollup, key: impl Fn(&Site) -> Option<Names>) -> BTreeMap<Names, Loads> {
+    let loads = |steps: Vec<Spread>| (Spread::sum(&steps).load(), steps.iter().map(Spread::load).collect());
+    rollup.spreads.by(key).into_iter().map(|(names, steps)| (names, loads(steps))).collect()
+}
+
+fn by_member(rollup: &Rollup, key: impl Fn(Member) -> Option<Names>) -> BTreeMap<Names, Loads> {
+    let mut sums = BTreeMap::<_, (Requests, Vec<Requests>)>::new();
+    for (names, cell) in rollup.members.iter().filter_map(|cell| Some((key(cell.member)?, cell))) {
+        let (all, steps) = sums.entry(names).or_default();
+        steps.resize_with(rollup.steps.len(), Requests::default);
+        *all += &cell.requests;
+        steps[cell.step] += &cell.requests;
+    }
+    let loads = |(all, steps): (Requests, Vec<Requests>)| (all.load(), steps.iter().map(Requests::load).collect());
+    sums.into_iter().map(|(names, sums)| (names, loads(sums))).collect()
 }
 
 /// One service's routes, statements, instances, versions, callers and callees, over time
@@ -123,9 +148,15 @@ pub(super) async fn service(
     let step_ms = (period.length_ms() - 1) / ROLLUP_OPERATION_STEPS_MAX as i64 + 1;
     let query = RollupQuery { step_ns: step_ms.saturating_mul(MILLISECOND_NS), ..whole(period, true) };
     let unread = Unread::default();
-    let (rollup, statements) =
-        tokio::join!(sources.traces.rollup(&query), statements(&sources, &name, period, &unread));
-    let (rollup, mut directory) = (rollup?.noting(&unread), Directory::default());
+    let members =
+        RollupQuery { about: About::Members, service: Some(name.clone()), operations: false, ..query.clone() };
+    let (rollup, members, releases, statements) = tokio::join!(
+        sources.traces.rollup(&query),
+        sources.traces.rollup(&members),
+        sources.releases(Some(&name), period, &unread),
+        statements(&sources, &name, period, &unread)
+    );
+    let (rollup, members, mut directory) = (rollup?.noting(&unread), members?.noting(&unread), Directory::default());
     directory.learn(&rollup.sheet);
 
     let at_ns = |step: usize| rollup.from_ns.saturating_add(rollup.step_ns.saturating_mul(step as i64));
@@ -138,12 +169,12 @@ pub(super) async fn service(
     let parties = [name.parse().ok().map(Party::Address), Name::existing(&name).map(Party::Service)];
     let is_own = |site: &Site, kind| site.kind == kind && site.service.as_str() == name;
     let is_inbound = |site: &Site| site.kind == Kind::Client && parties.contains(&Some(directory.party(site)));
-    let by = |key: &dyn Fn(&Site) -> Option<Names>| rollup.spreads.by(key);
+    let by = |key: &dyn Fn(&Site) -> Option<Names>| by_site(&rollup, key);
     let by_callers = !rollup.services.iter().any(|served| served.service.as_str() == name);
     let is_request = |site: &Site| if by_callers { is_inbound(site) } else { is_own(site, Kind::Server) };
     let callee = |site: &Site| is_own(site, Kind::Client).then(|| directory.party(site).to_string());
     let requests = by(&|site| is_request(site).then(|| (name.clone(), None))).pop_first();
-    let requests = requests.map(|(names, steps)| lengths.row(names, &steps));
+    let requests = requests.map(|(names, loads)| lengths.row(names, loads));
     let mut coverage = pulse.coverage(asked, Some(&rollup), &unread);
     coverage.partial_because.extend(sources.removals(pulse.now_ns).of_rollups(asked));
     Ok(Json(ServicePage {
@@ -152,6 +183,11 @@ pub(super) async fn service(
         by_callers: by_callers && requests.is_some(),
         requests,
         routes: lengths.rows(by(&|site| is_request(site).then(|| (site.method.to_string(), None)))),
+        versions: lengths.rows(by_member(&members, |member| Some((member.label("version")?.into(), None)))),
+        instances: lengths.rows(by_member(&members, |Member { instance, .. }| {
+            Some((instance.name().to_string(), Some(instance.host().to_string())))
+        })),
+        releases: releases?,
         callers: lengths.rows(by(&|site| is_inbound(site).then(|| (site.service.to_string(), None)))),
         callees: lengths.rows(by(&|site| Some((callee(site)?, None)))),
         calls: lengths.rows(by(&|site| Some((callee(site)?, Some(site.method.to_string()))))),

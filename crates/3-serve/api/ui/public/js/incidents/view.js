@@ -29,7 +29,11 @@ export async function incidentsView() {
       {
         title: "Culprit",
         sortBy: ({ service }) => service,
-        cell: (it) => h("a", { href: linkTo("service", { service: it.service, ...during(it) }) }, it.service),
+        cell: (it) =>
+          line(
+            h("a", { href: linkTo("service", { service: it.service, ...during(it) }) }, it.service),
+            Object.entries(it.confined_to ?? {}).map((pair) => chip("warn", pair.join(" "))),
+          ),
       },
       { title: "Verdict", cell: ({ headline, detail }) => h("span", { title: `${headline}. ${detail}` }, headline) },
       { title: "Traces", cell: traces },

@@ -16,7 +16,7 @@ import { failedShare, failureTone, TRAFFIC_COLUMNS } from "../widgets/traffic.js
 /** @typedef {import("../address.js").Parameters} Parameters */
 /**
  * @typedef {object} Section
- * @property {"routes" | "callers" | "callees" | "calls"} key
+ * @property {"routes" | "versions" | "instances" | "callers" | "callees" | "calls"} key
  * @property {string} title
  * @property {string | null} hint
  * @property {(row: Row, service: string) => Parameters} traces
@@ -26,6 +26,18 @@ import { failedShare, failureTone, TRAFFIC_COLUMNS } from "../widgets/traffic.js
 /** @type {Section[]} */
 const SECTIONS = [
   { key: "routes", title: "Routes", hint: null, traces: ({ name }, service) => ({ service, method: name }) },
+  {
+    key: "versions",
+    title: "Versions",
+    hint: null,
+    traces: ({ name }, service) => ({ service, label: `version=${name}` }),
+  },
+  {
+    key: "instances",
+    title: "Instances",
+    hint: "with their hosts",
+    traces: ({ name, detail }, service) => ({ service, instance: name, label: `host=${detail}` }),
+  },
   {
     key: "calls",
     title: "Calls that it makes",
@@ -93,7 +105,7 @@ async function allServices(since, until) {
     sortBy: (/** @type {{ name: string }} */ row) => row.name,
     cell: (/** @type {{ name: string }} */ row) => h("a", { href: linkWith({ service: row.name }) }, row.name),
   };
-  const hint = `those where failures began first; ${period(map.period)}`;
+  const hint = `those where most failures began, then the busiest; ${period(map.period)}`;
   const list = card(counted(rows.length, "service"), hint, table("Each service", rows, [name, ...TRAFFIC_COLUMNS], 25));
   return [coverageNotice(map.coverage), list];
 }
@@ -115,7 +127,7 @@ function figures(row) {
 
 /** @param {Row} row @param {ServicePage} page */
 function charts({ steps }, page) {
-  const frame = { period: page.period, baseline: null, settledUntilMs: page.settled_until_ms };
+  const frame = { period: page.period, baseline: null, settledUntilMs: page.settled_until_ms, releases: page.releases };
   const failed = steps.map((traffic) => traffic.per_second * failedShare({ traffic }));
   const others = steps.map(({ per_second }, step) => per_second - failed[step]);
   const requests = [
