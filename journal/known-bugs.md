@@ -78,7 +78,7 @@ or **limit**, where two truths leave the same evidence.
 | 117 | An overloaded pool loses links | right | [A waiter was forgotten at each pause](matcher-ties.md#the-pool). `an_overloaded_pool_keeps_nine_links_in_ten_through_long_pauses` |
 | 118 | Loops on one connection, and polling | right with probes; partly from timing | `requests_that_poll_for_a_minute_keep_their_calls`, `overlapping_requests_that_poll_keep_their_calls`. **Open** from timing: the flow takes over late, and two loops get 77% against a bound of 92% |
 | N7 | Lone calls of a cold process are sure | said | They say `parent_not_found`. `no_call_of_a_short_capture_of_a_saturated_process_passes_for_background_work` |
-| N8 | Traces are rated too high | open | The shop's recording is within 5 points with evidence and 7 from timing, but was in the fit. A new, starved one is 22 and 13 off |
+| N8 | Traces are rated too high | open | A new recording with Express short of CPU is within 4.6 points with evidence and 3.5 from timing, and was not in the fit. A far more starved one was 22 and 13 off, and was not kept; nothing was aimed at it |
 | N33 | Requests adopt a queue's jobs | right | `the_jobs_that_requests_put_in_a_queue_are_not_their_late_calls` |
 
 ## Packets in place of sockets

@@ -96,8 +96,26 @@ steps, so the signal may be there and only be hard to find.
 
 The flow does not match it. The search does, and `production` would be better off without it, but a hurried fleet like `marrowgate` would cost nearly twice as much to link. Deleting it would save 3,600 lines.
 
+## Where that leaves the aims
+
+`reconstruct --live` on seed 902, which was not tuned on, and on one new recording of the shop. No live cluster was run on this build.
+
+| | must | measured |
+| --- | --- | --- |
+| `production`'s storm with evidence; its worst busy instance | 95%; 90% | 95.7%; **88.6%**, and 90.3% on seed 2 |
+| the same with probes | 97.5%; 90% | 98.9%; 99.4% |
+| from timing | 86% | 86.9% |
+| Express in the shop's kept recording, from timing | 80% | 80.3%; 71% in the new one |
+| a fan-out to 50; a loop of 12; a loop of 40 at 100 | 90% | 93.3%; 97.5%; 94.1% |
+| traces' calibration error | 10 | at most 9.0 on these |
+| lines of `link` | 15,000 | **about 28,000** |
+
+The doubts for lost calls made `marrowgate`'s traces 5.4 points too modest, over the check's limit of 5. Each request had also been charged half the doubt in its method's links; at a quarter it is 4.6.
+
 ## Not solved
 
+- The busy instance behind a full pool gets 86% from the search alone and 67% from the flow, so its miss is not the contest's.
+- Traces of a far more starved Express were not measured again, and the ratings were not fitted again.
 - `link` did not shrink, and late calls are still assigned after the engines, not within them.
 - The flow follows no pool. With probes, a full `pg` pool leaves the waiting calls unobserved, and a saturated Node gets 74%. The unanswered inputs and those calls are in the same order, so a queue should link them.
 - The contest is slow in a quiet process, and a challenger that starts badly rests for minutes.
