@@ -43,6 +43,8 @@ The first two were ruled out on paper. Go's `tls.Conn` leads to its descriptor.
   instruction that is single-stepped, and a request cost 22 µs more. The wrapper is now decoded.
 - **64 KiB of a write** was too little. Node writes a whole response at once, and with any byte missing HTTP/2 loses its table of headers: 22 of 24 later 503s had no status. It is now 1 MiB.
 - **A response of which only the size was known** left HTTP/1 one answer behind for good. The seeded test of losses found it. It held for Unix sockets too, so the fix is in the framer.
+- **Lost packets whose plain text had come.** Those writes were laid over later records of the same size, for good, and calls got each other's outcomes. The socket's place bounds a write only from below.
+  The live check showed it, in its second run. Such text now counts as missed too.
 - **A flag for "this hole has been told"** hid a second hole. It is now a count of bytes.
 
 ## Guesses

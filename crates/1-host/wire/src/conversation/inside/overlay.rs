@@ -145,6 +145,13 @@ impl Overlay {
             while self.records.log.pop_front_if(|record| !is_before(floor, record.end())).is_some() {}
         }
         let taken = self.records.log.partition_point(|record| !is_before(text.socket_seq, record.end()));
+        let log = &self.records.log;
+        let latest =
+            log.partition_point(|record| is_before(record.seq, text.socket_seq)).checked_sub(1).map(|at| &log[at]);
+        if let Some(&lost) = latest.filter(|record| record.is_lost) {
+            self.pass_over(text, text.len, lost, deliver);
+            return true;
+        }
         let goes_on = self.next == text.offset && (self.has_begun() || self.records.has_seen_handshake);
         let mut is_exact = goes_on && text.len <= self.current_room() && (has_gone_on.is_none() || taken == 0);
         if !is_exact {
@@ -171,12 +178,22 @@ impl Overlay {
     fn place_write(&mut self, text: &Plaintext, deliver: &mut dyn FnMut(Placed)) -> bool {
         while self.done < text.len {
             let rest = text.len - self.done;
-            // A write that had blocked was repeated with more.
-            if self.done == 0 && self.current_room() > *BLOCK_OVERHEADS_BYTES.end() && self.next == text.offset {
-                self.deliver(text, rest.min(self.current_room()), true, deliver);
+            // A write that had blocked was repeated with more, or a packet that could not be cut holds several.
+            if let Some((current, _)) = self.current.filter(|(it, _)| is_before(text.socket_seq, it.end()))
+                && !current.is_lost
+                && self.done == 0
+                && self.current_room() > *BLOCK_OVERHEADS_BYTES.end()
+                && self.next == text.offset
+            {
+                self.deliver(text, rest.min(self.current_room()), current.is_framed, deliver);
                 continue;
             }
             let Some(&record) = self.records.log.front() else { return false };
+            // Those that follow would else be laid over later records, for good.
+            if record.is_lost && is_before(text.socket_seq, record.end()) {
+                self.pass_over(text, rest, record, deliver);
+                continue;
+            }
             let (room, is_last) = (self.room(&record), holds(&record, rest));
             let is_part = self.done > 0 || !record.is_framed || (FRAGMENT_BYTES_MIN..rest).contains(&room);
             let is_of_next = |next: &Plaintext| !is_before(record.seq, next.socket_seq) && holds(&record, next.len);
@@ -193,11 +210,17 @@ impl Overlay {
                 if is_last && self.done == 0 {
                     self.learn_overhead(&record, rest);
                 }
-                (self.current, self.is_current_spent) = (Some((record, 0)), is_last || !record.is_framed);
+                (self.current, self.is_current_spent) = (Some((record, 0)), is_last);
                 self.deliver(text, if is_last { rest } else { rest.min(room) }, record.is_framed, deliver);
             }
         }
         true
+    }
+
+    /// Bytes whose packets were missed have no time and no number, so they count as missed too.
+    fn pass_over(&mut self, text: &Plaintext, len: u32, lost: Record, deliver: &mut dyn FnMut(Placed)) {
+        (self.current, self.is_current_spent) = (Some((lost, 0)), true);
+        self.deliver(&Plaintext { bytes: Box::default(), ..*text }, len, false, deliver);
     }
 
     /// The next so many bytes, as the next of the current record.

@@ -15,6 +15,8 @@ pub(super) struct Record {
     /// Without its header.
     pub body_bytes: u32,
     pub is_framed: bool,
+    /// It stands for any number of records, in packets that the capture missed.
+    pub is_lost: bool,
     /// Of its first packet, and of its last.
     pub times_ns: [i64; 2],
     pub ack: u32,
@@ -56,6 +58,7 @@ impl Records {
             seq: end.wrapping_sub(left),
             body_bytes: left,
             is_framed: false,
+            is_lost: false,
             times_ns: [chunk.time_ns; 2],
             ack: chunk.ack,
             crossed: chunk.crossed,
@@ -89,7 +92,7 @@ impl Records {
         if !self.is_in_step {
             self.header.clear();
             self.passing = None;
-            self.log.push_back(begin(left));
+            self.log.push_back(Record { is_lost: !chunk.seen, ..begin(left) });
         }
     }
 }

@@ -228,6 +228,29 @@ fn lost_plain_text_gives_no_false_span() {
 }
 
 #[test]
+fn plain_text_whose_packets_were_lost_is_laid_over_no_later_record() {
+    for reader in [CLIENT, SERVER] {
+        let mut line = Line::new(reader);
+        let (first, lost) = (line.call(ORDERS, OK), line.seqs);
+        for (from, bytes) in [(CLIENT, ORDERS), (SERVER, OK)].repeat(5) {
+            let wire_bytes = bytes.len() as u32 + 22;
+            let [before, after] = if from == reader { [0, wire_bytes] } else { [wire_bytes, 0] };
+            line.seqs[from as usize] = line.seqs[from as usize].wrapping_add(before);
+            line.show(from, bytes, true);
+            line.seqs[from as usize] = line.seqs[from as usize].wrapping_add(after);
+        }
+        for from in [SERVER, CLIENT] {
+            let (seq, end) = (lost[from as usize], line.seqs[from as usize]);
+            let hole = Chunk { missing: end.wrapping_sub(seq), seq, time_ns: line.now_ns, ..Chunk::default() };
+            line.conversation.feed(from, &hole, &mut line.findings);
+        }
+        let seqs = [first, line.call(PRICES, BROKEN), line.call(ORDERS, OK)];
+        line.findings.finished.retain(|call| call.exchange != Exchange::Unread);
+        assert_eq!((line.finished(), line.seqs()), (vec![GOT_ORDERS, NO_PRICES, GOT_ORDERS], seqs.to_vec()));
+    }
+}
+
+#[test]
 fn plain_text_that_fits_no_record_gives_no_panic_and_bounded_memory() {
     for seed in 0..300 {
         let (mut random, mut line) = (StdRng::seed_from_u64(seed), Line::new([CLIENT, SERVER][seed as usize % 2]));
