@@ -29,7 +29,7 @@ The example shop with real servers and live agents without probes, seed 5, one r
 | `pricing-hung` | 7.3 s | Right |
 | The six `healthy` runs, 70 s each | Never | |
 
-All six incidents made requests fail. One that only slows them takes 22 s longer by design, and was not timed. Seven healthy minutes say little about false pages in a week.
+All six incidents made requests fail. One that only slows them takes 22 s longer by design, and was not timed exactly: on `production`, a slowdown of 20 s gave no incident, and a longer one had been declared when we looked after 42 s. Seven healthy minutes say little about false pages in a week.
 
 On `production` at 10,000 spans a second, the threads that judge and count took 6.1 s of the nodes' 97 s of CPU in 80 s. It has not been measured at the peak.
 
