@@ -52,7 +52,8 @@ impl Related {
         let mut scope = Scope { unread: unread.clone(), ..Scope::default() };
         let inquest = Inquest::hold(sources, &mut scope, period, stored, pulse).await?;
         let rollup = scope.rollup(sources, whole(period, true)).await?;
-        if filter.service.is_some() {
+        // A call to the service shows none of its labels.
+        if filter.service.is_some() && filter.labels.is_empty() {
             let calls = rollup.sheet.sites.iter().map(|&(site, _)| site);
             let unjoined = calls.filter(|it| it.kind == Kind::Client && !matches!(it.beyond, Beyond::Service(_)));
             related.calls = unjoined

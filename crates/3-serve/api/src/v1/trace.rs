@@ -15,10 +15,11 @@ use super::inquest::{Inquest, Scope};
 use super::messages::{self, Deliveries};
 use super::tree::CulpritView;
 use super::{Place, TraceView, wording};
-use crate::Period;
 use crate::problem::{Answer, Nothing, Path, Problem, Query};
 use crate::reads::{Reads, Unread};
 use crate::sources::{Shared, Sources};
+use crate::text::duration;
+use crate::{Period, wall_ns};
 
 /// Limits on what is shown around a trace. The trace itself is never cut.
 const LINKED_TRACES_MAX: usize = 200;
@@ -27,8 +28,17 @@ const LINKED_AT_ONCE: usize = 16;
 
 impl Sources {
     pub(crate) async fn trace(&self, id: TraceId) -> Result<Trace, Problem> {
-        let missing =
-            || Problem::not_found(format!("no trace {id} is stored: it may have expired, or be from another cluster"));
+        let missing = || {
+            let now_ns = wall_ns();
+            let why = match self.removals(now_ns).all_kept_since_ns().filter(|&kept_ns| id.assembled_ns() < kept_ns) {
+                Some(kept_ns) => format!(
+                    "it has expired, as all traces are kept only for the last {}",
+                    duration((now_ns - kept_ns).max(0))
+                ),
+                None => "none of its time has expired, so it was never seen here".into(),
+            };
+            Problem::not_found(format!("no trace {id} is stored: {why}"))
+        };
         self.traces.trace(id).await?.ok_or_else(missing)
     }
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { arrive, open, see } from "./support/browser.js";
+import { alter, arrive, open, see } from "./support/browser.js";
 import { viewSimulated } from "./support/reqpath.js";
 
 const server = await viewSimulated("shop", "--bad-release", "--seconds", "90", "--incident", "62..90");
@@ -48,6 +48,17 @@ test("the overview names the bad release, marks it, and leads to what it changed
   await page.getByRole("table", { name: "Labels" }).getByText("version=2.0.0").waitFor();
   await calls.getByRole("link", { name: "ledger POST /entries" }).click();
   await arrive(page, /#\/trace\//);
+});
+
+test("a large tree opens with the calls that differ, under their callers", async (t) => {
+  /** @param {any} answer */
+  const pad = (answer) => answer.calls.push(...Array(30).fill({ ...answer.calls[1], differs: [] }));
+  const page = await open(t, `${server.url}/#/compare?by=release`, { prepare: (page) => alter(page, "compare", pad) });
+  const calls = page.getByRole("table", { name: "Calls" });
+  await calls.getByText("POST /orders").waitFor();
+  assert.equal(await calls.getByText("auth").count(), 0);
+  await page.getByRole("button", { name: /that do not differ/ }).click();
+  assert.ok((await calls.getByText("auth", { exact: true }).count()) > 30);
 });
 
 test("labels group a service's requests, and narrow the search, the overview and the map", async (t) => {

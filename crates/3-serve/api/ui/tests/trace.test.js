@@ -175,7 +175,7 @@ test("captured text stays text in every view", async (t) => {
 
 test("a wrong or unknown id says so", async (t) => {
   await see(await open(t, `${server.url}/#/trace/nonsense`), "is not an id of 32 hex digits");
-  await see(await open(t, `${server.url}/#/trace/${"f".repeat(32)}`), "it may have expired");
+  await see(await open(t, `${server.url}/#/trace/${"f".repeat(32)}`), "never seen here");
 });
 
 test("the time that a timed-out service spent waiting is its callee's", async (t) => {

@@ -73,6 +73,7 @@ fn read_commits(path: &Path, spans: usize) -> Result<BTreeMap<(i64, usize, u16),
         let mut trace = Trace::try_from(line).map_err(|cause| files::FileError::new(path, Some(number), cause))?;
         let (root, assembled_ns) = (trace.root().span, trace.id.assembled_ns());
         trace.id = TraceId::new(assembled_ns, (root.seq as usize % NODES) as u16, root.id);
+        trace.spans.iter_mut().for_each(|placed| placed.span.facts = placed.span.facts.stored());
         round_spans += trace.spans.len();
         round.push(trace);
         if round_spans >= spans * NODES || lines.peek().is_none() {

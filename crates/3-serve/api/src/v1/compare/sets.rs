@@ -184,10 +184,18 @@ pub(super) async fn draw(
             (filter.entry_service, filter.entry_method) =
                 (Some(entry.service.to_string()), Some(entry.method.to_string()));
         }
-        let requests = durations_ns.len();
-        let slow = ((requests as f64 * SLOW_SHARE) as usize).max(SLOW_MIN.min(requests / 4)).max(1);
-        let bound_ns =
-            if seeks_bound { durations_ns.get(requests.wrapping_sub(slow)).copied() } else { with_duration_ns_min };
+        let mut bound_ns = with_duration_ns_min;
+        if seeks_bound {
+            // Among many entries each has too few in the survey to show its tail.
+            let is_enough = durations_ns.len() as f64 * SLOW_SHARE >= SLOW_MIN as f64 || survey.of <= SURVEYED as u64;
+            bound_ns = match is_enough {
+                true => slow_from_ns(durations_ns),
+                false => {
+                    let own = sources.traces.draw(&wanted[0].filter, SURVEYED).await?.noting(unread);
+                    rank_entries(&own.traces, true).first().and_then(|(.., durations_ns)| slow_from_ns(durations_ns))
+                }
+            };
+        }
         if let (Some(bound_ns), [slow, usual]) = (bound_ns, &mut wanted) {
             (slow.name, slow.filter.duration_ns_min) = (format!("{} or slower", duration(bound_ns)), Some(bound_ns));
             usual.filter.duration_ns_max = Some(bound_ns - 1);
@@ -206,6 +214,11 @@ pub(super) async fn draw(
         release,
         drawn: tokio::try_join!(subject, baseline)?.into(),
     })
+}
+
+fn slow_from_ns(sorted_ns: &[i64]) -> Option<i64> {
+    let slow = ((sorted_ns.len() as f64 * SLOW_SHARE) as usize).max(SLOW_MIN.min(sorted_ns.len() / 4)).max(1);
+    sorted_ns.get(sorted_ns.len().checked_sub(slow)?).copied()
 }
 
 /// Each with its weight and its sorted durations. Requests come before background work.

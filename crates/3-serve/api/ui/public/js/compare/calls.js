@@ -8,6 +8,8 @@ import { table } from "../widgets/table.js";
 
 /** @typedef {import("schema").ComparedCall} Call */
 
+/** A larger tree opens with only the calls that differ, and their callers. */
+const WHOLE_CALLS_MAX = 25;
 const INDENT_PX = 14;
 const INDENTS_MAX = 16;
 
@@ -30,7 +32,29 @@ function pair(title, difference, show, help) {
 }
 
 /** @param {Call[]} calls */
-export function callsTable(calls) {
+export function callTree(calls) {
+  let callerDepth = -1;
+  const telling = calls
+    .toReversed()
+    .filter(({ depth, differs }) => {
+      const isKept = differs.length > 0 || depth === callerDepth;
+      if (isKept) callerDepth = depth - 1;
+      return isKept;
+    })
+    .reverse();
+  if (calls.length <= WHOLE_CALLS_MAX || [0, calls.length].includes(telling.length)) return callsTable(calls);
+  const showAll = () => frame.replaceChildren(callsTable(calls));
+  const more = h(
+    "button",
+    { class: "more", onclick: showAll },
+    `Show the ${calls.length - telling.length} that do not differ`,
+  );
+  const frame = h("div", {}, callsTable(telling), more);
+  return frame;
+}
+
+/** @param {Call[]} calls */
+function callsTable(calls) {
   const largestNs = Math.max(1, ...calls.map((call) => Math.abs(addedNs(call))));
   /** @param {Call} call */
   function added(call) {

@@ -19,7 +19,7 @@ import {
 import { filterForm, labelField, listOf, operationFields, serviceField, textField } from "../widgets/fields.js";
 import { releaseText } from "../widgets/releases.js";
 import { table } from "../widgets/table.js";
-import { callsTable } from "./calls.js";
+import { callTree } from "./calls.js";
 
 /** @typedef {import("schema").Compared} Compared */
 /** @typedef {import("../address.js").Address["query"]} Query */
@@ -100,7 +100,7 @@ function resultCards(compared) {
     card(
       "Where they differ",
       ["bold figures differ by more than chance; grey ones are the second set's", left],
-      callsTable(calls),
+      callTree(calls),
     ),
   ];
 }

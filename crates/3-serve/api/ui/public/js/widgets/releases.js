@@ -25,11 +25,14 @@ export const releaseText = ({ service, version, at_ms }) => `${service} ${versio
 export function releaseMarks(period, releases) {
   const shown = releases.filter(({ at_ms }) => period.since_ms <= at_ms && at_ms < period.until_ms);
   let namedAt = -1;
-  return shown.map((release) => {
+  return shown.map((release, index) => {
     const at = shareOfPeriod(period, release.at_ms);
-    const hasRoom = at - namedAt >= NAME_SHARE;
-    if (hasRoom) namedAt = at;
-    const name = h("span", { class: at > 1 - NAME_SHARE && "leftward" }, `${release.service} ${release.version}`);
-    return h("div", { class: "release", style: { left: percentOf(at) } }, hasRoom && name);
+    const mark = h("div", { class: "release", style: { left: percentOf(at) } });
+    if (at - namedAt < NAME_SHARE) return mark;
+    namedAt = at;
+    const near = shown.slice(index).filter(({ at_ms }) => shareOfPeriod(period, at_ms) - at < NAME_SHARE).length;
+    const name = near > 1 ? `${near} releases` : `${release.service} ${release.version}`;
+    mark.append(h("span", { class: at > 1 - NAME_SHARE && "leftward" }, name));
+    return mark;
   });
 }
