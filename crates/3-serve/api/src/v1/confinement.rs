@@ -26,6 +26,8 @@ const EVIDENCE_MIN: f64 = 25.0;
 /// The others may be hit this much as hard, and hold this share of all that is more than usual.
 const OTHERS_RISE_MAX: f64 = 0.15;
 const OTHERS_SHARE_MAX: f64 = 0.25;
+/// Of the best split's evidence. One slow request as the old version stops must not turn a release into a bad host.
+const AS_GOOD_SHARE: f64 = 0.85;
 /// Where several labels pick the same instances, these say most.
 const NARROW_KEYS: [&str; 3] = [Labels::VERSION, Labels::HOST, Labels::POD];
 
@@ -36,7 +38,7 @@ struct Measure {
     usual_share: f64,
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default)]
 struct Hits {
     bad: f64,
     all: f64,
@@ -126,7 +128,8 @@ impl Measure {
             })
         };
         let best = groups.values().filter_map(split).max_by(|a, b| a.evidence.total_cmp(&b.evidence))?;
-        let labels = groups.into_iter().filter(|(_, hits)| *hits == best.inside).map(|(label, _)| label).collect();
+        let is_as_good = |hits: &Hits| split(hits).is_some_and(|it| it.evidence >= AS_GOOD_SHARE * best.evidence);
+        let labels = groups.iter().filter(|(_, hits)| is_as_good(hits)).map(|(&label, _)| label).collect();
         Some(Split { labels, ..best })
     }
 }

@@ -38,7 +38,7 @@ pub struct GroupsQuery {
     pub service: Option<String>,
     /// Only instances with this label. Repeat it for more
     #[arg(long, value_name = "KEY=VALUE")]
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[param(value_type = Option<Vec<String>>)]
     pub label: Vec<Label>,
     /// The period's start: `15m` (ago), RFC 3339, or Unix time. Five minutes before its end unless given

@@ -52,7 +52,7 @@ pub struct OverviewQuery {
     pub entry_method: Option<String>,
     /// Only requests that pass through an instance with this label, such as `namespace=prod`. Repeat it for more
     #[arg(long, value_name = "KEY=VALUE")]
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[param(value_type = Option<Vec<String>>)]
     pub label: Vec<Label>,
 }

@@ -28,7 +28,7 @@ pub struct Selection {
     pub id: Option<String>,
     /// Passes through an instance with this label, such as `version=2`, in `service` if that is given. Repeat it for more
     #[arg(long, value_name = "KEY=VALUE")]
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[param(value_type = Option<Vec<String>>)]
     pub label: Vec<Label>,
     /// Passes through this service

@@ -76,7 +76,7 @@ pub struct CompareQuery {
     pub service: Option<String>,
     /// Only requests that pass through an instance with this label. Repeat it for more
     #[arg(long, value_name = "KEY=VALUE")]
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[param(value_type = Option<Vec<String>>)]
     pub label: Vec<Label>,
 }
