@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::io::Read;
 
 use crate::cursor::Cursor;
-use crate::parser::Step;
+use crate::parser::{Head, Step};
 use crate::values::Scanner;
 
 /// A batch's offset and length, its leader's epoch, its format, a checksum and its attributes.
@@ -12,6 +12,8 @@ pub(super) const START_BYTES: u64 = 23;
 const HEADER_BYTES: u64 = 61;
 /// A larger batch is bulk data, which no request waits for record by record. It counts as one message.
 const RECORDS_MAX: u64 = 500;
+/// So does one that shows fewer bytes for each record, since a bare count must not cost memory.
+const RECORD_BYTES_MIN: u64 = 4;
 const UNPACKED_BYTES_MAX: usize = 1 << 20;
 const UNPACKED_FACTOR_MAX: usize = 256;
 const LINGER_US_MAX: i32 = 2_000_000;
@@ -48,8 +50,8 @@ pub(super) struct Record<'a> {
 
 impl Batch {
     /// `room` is what remains of its partition's records.
-    pub fn read(bytes: &[u8], room: u64) -> Result<Batch, Step> {
-        let mut cursor = Cursor::new(bytes);
+    pub fn read(head: &Head, room: u64) -> Result<Batch, Step> {
+        let mut cursor = Cursor::new(head.bytes);
         let (offset, length) = (cursor.number(8)?, 12 + cursor.number(4)?);
         let (format, attributes) = (cursor.take(9)?[4], cursor.number(2)?);
         let mut batch =
@@ -59,7 +61,8 @@ impl Batch {
                 (cursor.number(4)?, cursor.number(8)?, cursor.take(22)?, cursor.number(4)?);
             batch.stamp = stamp;
             (batch.is_control, batch.compression) = (attributes & CONTROL != 0, Some(attributes & COMPRESSION));
-            if records <= RECORDS_MAX.min(length) {
+            let least = RECORD_BYTES_MIN * records;
+            if records <= RECORDS_MAX && head.wait_for(least.min(length))?.len() as u64 >= least {
                 (batch.messages, batch.is_dense) = (records, last_delta + 1 == records);
             }
         }

@@ -191,7 +191,7 @@ impl Walk {
         if self.record_bytes < records::START_BYTES {
             return Ok(self.record_bytes);
         }
-        let batch = Batch::read(head.bytes, self.record_bytes)?;
+        let batch = Batch::read(head, self.record_bytes)?;
         if batch.length > self.record_bytes || batch.is_control {
             return Ok(batch.length.min(self.record_bytes));
         }
