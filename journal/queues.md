@@ -23,6 +23,18 @@ The options that were dropped were weighed on paper, except where a figure is gi
 | Like bodies | Paired in turn for each consumer. AMQP's ids are part of the key | The nearest send before, which is wrong for all of a backlog |
 | A Redis key as a topic | Dictionary words only | As for topics, whose first part may be any word. A key can be a user's name as a whole |
 
+## What each step gained
+
+| On the mixed stack | Calls in their tree | Under a useful name | Messages |
+| --- | --- | --- | --- |
+| Before | 63.8% | 52.4% | 0 of 344 |
+| Keys followed, and consumers' calls placed | 70.9% | 59.6% | 117 of 468 |
+| Kafka's key without its topic | 100% | 88.3% | 424 of 424 |
+| Reading inside TLS | 100% | 100% | 432 of 432 |
+
+The stack and the code have one author, and its handlers pass ids on. Where a Kafka record holds none, its timestamp places 43% at 1,000 a second, since several requests share each millisecond.
+That case was not measured without timestamps, or at a lower rate. Nor was anything without probes.
+
 ## What went wrong
 
 - **A key with the topic in it found nothing.** The first live run followed RabbitMQ, and none of 117 Kafka messages. The consumer fetched by topic id, and had asked for the name before its agent started;
@@ -30,9 +42,12 @@ The options that were dropped were weighed on paper, except where a figure is gi
 - **A span that ended with its last call's last packet lost a fifth of its calls.** Probes date a call by its write and its read, which lie outside the packets' times.
 - **Polls passed for late calls of the message before them,** or for calls whose parent was lost. They keep exact step with the work.
 - **Messages that waited for a stuck handler ended behind the watermark,** once enough had timed out to change the consumer's habit. A test that checks the watermark at every cut found it.
+- **A batch's header could claim 500 records and hold none,** at 150 KB of spans. The fuzzer found it at once. After the fix 1.1 million inputs found nothing.
 
 ## Not solved
 
+- The twelve faults have each been right once, on two builds, and never all in one run. Several groups, redelivery and like bodies are tested on made-up traces only.
+- Kafka's `acks=0` is not followed, though a key of the batch's timestamp and the record's content could serve there.
 - A handler that pauses for over 250 ms between calls, with no acknowledgement to come, is cut there. Longer would hold the host's watermark. A span that may be extended after it is reported would mend it.
 - A broker that confirms nothing has no span on an old connection, so the map calls it a peer with no agent. Its agent could declare what listens where.
 - Roll-ups hold no time in the queue, since no one trace has both ends. A growing wait is inferred from counts and from the `process` span's length.
