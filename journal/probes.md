@@ -99,7 +99,15 @@ Nine relays, on frameworks that no rule had met, each run once and saturated, be
 | Django on waitress | 99.96%, but 32% observed; 59% in a later run | Each of 512 threads had to show by itself that it is handed its requests. Now the last that answered speaks for new ones |
 | Koa with undici | 1% | See [Node's queues](#nodes-queues) |
 
-So two of nine needed a change, and the next unseen library may too.
+So two of nine needed a change, and the next unseen library may too. Then all ran through a cluster, at both loads and on both versions: 31 of 34 runs had over 99%.
+Two misses were Django's. The third was Koa at 87%: failures from before the uprobes were in place had left two routes deep in debt, which is now forgiven. Each was run again, once or twice, and had 99.98% or more.
+
+## Worse runs
+
+- Go once got 75% through a cluster, with no wrong link, while eight other agents were being started and killed. My guess is that its uprobes came after the warm-up, which now waits for the rule. They have since moved to multi-links.
+- Go's pools once got 97.3% though every call was observed rightly, before the matcher stopped counting a guessed read time against a rule.
+- The bugs' three scripts for a NodePort, an ingress and a Unix hop were run with and without probes. In one round, at a load average of 220, three of six failed with about a third of the calls or more absent, and two could not judge. I did not find out whether the cluster was only behind. The other rounds passed.
+- The shop's "timing alone" kept the observed parents, and so showed 99.9% for a starved Express. It is 12.6%.
 
 ## What no observer can tell
 
@@ -113,5 +121,6 @@ So two of nine needed a change, and the next unseen library may too.
 - **A plain queue in Node,** as in `pg` and undici's `Pool`, and **a call between two awaited timers.** Only the chains that begin at a request or end in a response are observed.
 - **Java's pools, its `HttpClient` and Netty.** Work moves through queues in compiled code, where no uprobe can go, and objects move. A busy thread is not woken, so futexes show only the idle case.
 - **Tokio** when stripped, with HTTP/2, or with a channel that many requests share.
+- **The cost to a service** has not been measured on a quiet machine or in a release build. On a loaded one nginx paid 11 µs a request, against an aim of 5. Each system call of a watched task passes two hooks, and outside the first pid namespace each of those makes a second look-up.
 - **grpcio's own threads** write some of an asyncio client's calls.
 - **Without probes,** a call whose owner was not found is taken for a Unix hop's only on a quiet host. The calls behind such a hop still count as requests of their own.

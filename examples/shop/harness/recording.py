@@ -13,7 +13,7 @@ from .records import read_lines, write_lines
 from .sandbox import Process, run
 
 SUMMARY, SPANS, TRUTH = "run.json", "spans.jsonl.gz", "truth.jsonl.gz"
-EVIDENCE = ("shares", "thread", "end_thread")
+EVIDENCE = ("shares", "thread", "end_thread", "observed", "observed_by", "start_lag_us", "end_lag_us")
 
 
 @dataclass

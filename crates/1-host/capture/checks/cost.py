@@ -57,10 +57,10 @@ def flood(client: Host) -> int:
 
 def measure(watched: Host, load: Callable[[], int], port: int, spans_each: int = 1) -> str:
     agent = watched.start_agent(REQPATH, "--to", f"127.0.0.1:{port}")
-    began = time.monotonic()
+    began, at_start = time.monotonic(), cpu_seconds(agent)
     requests = load()
     rate = requests / (time.monotonic() - began)
-    seconds = cpu_seconds(agent)
+    seconds = cpu_seconds(agent) - at_start
     peak_mib = peak_memory_mib(agent)
     totals = agent.stop().splitlines()[-1]
     cost = f"{1e6 * seconds / requests / spans_each:.1f} µs a span, {peak_mib} MiB"
