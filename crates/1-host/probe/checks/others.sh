@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The probes on further frameworks, each through a live cluster, and on the cases that no rule follows in full.
-# Run it from the repository's root. It needs what `.ci/checks/probes` needs, and takes about 10 minutes on 6 cores.
+# Run it from the repository's root. It needs what `all.sh` needs, and takes about 10 minutes on 6 cores.
 source .ci/support.sh
 checks=crates/1-host/probe/checks
 # shellcheck source=crates/1-host/probe/checks/install.sh
@@ -24,6 +24,7 @@ once "$others" install_others
 jars=(/usr/share/java/{jetty9-{server,util,http,io},servlet-api,httpclient,httpcore,commons-{logging,codec}}.jar)
 jars+=(/usr/share/java/netty-{buffer,codec,codec-http,common,handler,resolver,transport}.jar)
 CLASSPATH=$others:$(IFS=: && echo "${jars[*]}")
+# shellcheck disable=SC2031
 export CLASSPATH GO111MODULE=off GOPATH=/usr/share/gocode CGO_ENABLED=0
 javac -d "$others" "$services/others/Others.java"
 go build -o "$others/relay-old" -ldflags '-s -w' "$services/others/relay.go"
