@@ -389,8 +389,11 @@ impl<'a> LoneSpan<'a> {
         let was_unknown = Some(ended_ns.saturating_add(MARGIN_NS)) < contact_ns;
         // Its sector may have moved, or it may have been linked again after it had met that side.
         let [view_ns, _] = fleet.view_began_ns();
+        // A long request that comes late was never announced, so its other sides were given up soon after they began.
+        let is_late = self.fragment_end_ns.saturating_add(2 * WAIT_NS) < fleet.horizon_ns;
+        let given_up_ns = self.period_ns().0.min(self.fragment_end_ns).saturating_add(WAIT_NS);
         deadline_ns < view_ns
-            || self.fragment_end_ns.saturating_add(WAIT_NS) < fleet.horizon_ns.saturating_sub(GAP_KEPT_NS)
+            || is_late && given_up_ns < fleet.horizon_ns.saturating_sub(GAP_KEPT_NS)
             || was_unknown && (ended_ns < view_ns || deadline_ns < fleet.horizon_ns)
     }
 

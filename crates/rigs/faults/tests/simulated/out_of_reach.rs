@@ -80,3 +80,9 @@ fn the_status_answers_within_its_routes_limit_while_blobs_are_out_of_reach() {
     }
     assert!(unaccounted > 0, "no host's books ever waited for a blob");
 }
+
+/// A request of 23 s comes just after its call, which gave up at its start, has been forgotten.
+#[test]
+fn a_long_request_that_was_out_of_reach_does_not_deny_its_call() {
+    pause_half_for(150 * SECOND, 89);
+}
