@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The probes on further frameworks, each through a live cluster, and on the cases that no rule follows in full.
-# Run it from the repository's root. It needs what `all.sh` needs, and takes about 10 minutes on 6 cores.
+# Run it from the repository's root. It needs what `.ci/checks/probes` needs, and takes about 10 minutes on 6 cores.
 source .ci/support.sh
 checks=crates/1-host/probe/checks
 # shellcheck source=crates/1-host/probe/checks/install.sh

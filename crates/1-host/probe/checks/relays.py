@@ -1,6 +1,6 @@
 """Real runtimes that relay requests, each on a host of its own between its users and its callees.
 
-`all.sh` installs them, and names their folder in `RELAYS`.
+`.ci/checks/probes` installs them, and names their folder in `RELAYS`.
 """
 
 import os

@@ -82,6 +82,8 @@ class Stack:
         routes = f"""location / {{ return 200 {SECRET}; }} location /broken {{ return 503; }}
             location /export {{ root {self.folder}; }} location /upload {{ proxy_pass https://127.0.0.1:{PORTS["nginx-gcm"]}/stock; }}"""
         keys = f"ssl_certificate {self.certificate}; ssl_certificate_key {self.key}; keepalive_timeout 600;"
+        # The folder for bodies is shared with every other nginx of the machine.
+        keys += "client_body_buffer_size 1m;"
         servers = [f"server {{ listen {PORTS[name]} ssl http2; {it} {routes} }}" for name, it in NGINX_CIPHERS.items()]
         return start_nginx(self.server, PORTS["nginx"], keys + " ".join(servers))
 
