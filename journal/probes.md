@@ -122,7 +122,7 @@ Two misses were Django's. The third was Koa at 87%: failures from before the upr
 - **Java's pools, its `HttpClient` and Netty.** Work moves through queues in compiled code, where no uprobe can go, and objects move. A busy thread is not woken, so futexes show only the idle case.
 - **Tokio** when stripped, with HTTP/2, or with a channel that many requests share.
 - **The cost to a service** has not been measured on a quiet machine or in a release build. On a loaded one nginx paid 11 µs a request, against an aim of 5. Each system call of a watched task passes two hooks, and outside the first pid namespace each of those makes a second look-up.
-- **`all.sh` is not among CI's checks,** only in `.ci/full`. It passed twice running. In the third run no request failed, but only 8 of 100 agents had placed their uprobes on FastAPI within the second that they lived, and it asks for 25. The others had 94 to 96. The load average was 130; the cause is not known. Agents that wait for their uprobes before they are killed would make it stricter, and free of the machine's speed.
+- **The check's kills depend on speed.** `.ci/checks/probes` passed twice running. In the third run no request failed, but only 8 of 100 agents had placed their uprobes on FastAPI within the second that they lived, and it asks for 25. The others had 94 to 96. The load average was 130; the cause is not known. Agents that wait for their uprobes before they are killed would make it stricter, and free of the machine's speed.
 - **`others.sh`** has not been run as a whole. Its cases were run one by one, those that no rule follows mostly with the slow callee only.
 - **grpcio's own threads** write some of an asyncio client's calls.
 - **Without probes,** a call whose owner was not found is taken for a Unix hop's only on a quiet host. The calls behind such a hop still count as requests of their own.
