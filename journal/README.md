@@ -101,6 +101,8 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Compaction](compaction.md)
 - [A default budget that does not fall](default-budget.md)
 - [Export: pages with a cursor, pulled by the client](export.md)
+- [Finding a request by an id, with no time given](finding-by-id.md)
+- [Labels, releases, and comparing two sets of requests](labels-and-comparing.md)
 - [Six hours and 14 days in the catalog](long-retention.md)
 - [Retention as a setting of the cluster](retention-setting.md)
 - [Roll-ups for the first view](rollups.md)
