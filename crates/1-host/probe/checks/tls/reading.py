@@ -259,6 +259,8 @@ def parents_are_observed(done: Run, relay: str) -> str:
 def a_frozen_server_shows_its_request_once(done: Run) -> None:
     since_ns, pid = time.time_ns(), done.servers["threads"].child.pid
     os.kill(pid, signal.SIGSTOP)
+    # Its other threads run on until one has taken the signal.
+    wait_for("the server to stop", lambda: "(stopped)" in Path(f"/proc/{pid}/status").read_text())
     done.clients["go-python"].ask("/broken")
     done.settle()
     os.kill(pid, signal.SIGCONT)
