@@ -47,6 +47,11 @@ The first two were ruled out on paper. Go's `tls.Conn` leads to its descriptor.
   The live check showed it, in its second run. Such text now counts as missed too.
 - **A flag for "this hole has been told"** hid a second hole. It is now a count of bytes.
 
+## Cost
+
+Reading added 17 µs to nginx's request and 4 µs to Go's, by medians on a loaded machine whose runs differed by more than that. Node 24 had 22 µs added, from 44 (38 to 46) to 66 (63 to 77),
+with one uprobe single-stepped. It has not been measured since that was mended.
+
 ## Guesses
 
 None could be deleted. Capture files, hosts without uprobes and Java still need every one. On a connection that is read, none is in force after its first request.
@@ -62,4 +67,6 @@ None could be deleted. Capture files, hosts without uprobes and Java still need 
 - **A server of TLS 1.3 that refuses its client's certificate** after a read client has sent its request gives that named call, failed as `closed`, and no `handshake`.
 - **A library that is loaded after a process was probed** is not read, though the status says that the process is.
 - **`reqpath score`** calls a span that has taken the other end's name altered.
+- **asyncio's observed parents** were wrong for 0 to 5 of 600 calls in most runs of the check, and for 24 in one. The check allows 30. In one such burst, calls on uvloop all named one earlier call. Whether TLS causes that is not known.
+- **The mixed stack's share of named calls** has not been taken with TLS read.
 - Arm64, kernels before 6.10 and the kernel's own TLS are untested.
