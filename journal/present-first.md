@@ -48,6 +48,8 @@ Real nodes, in an optimised build without LTO, on a 32-core virtual machine whos
 | A narrow link: scrapes with a lag over 10 s | 124 of 124 | 0 of 25 |
 | A slow node across zones: late traces | 1.3 to 26% | 3.1% once waiting no longer counted as busy, as it was set aside seven times. None once it was judged in 2.25 s instead of 4, and barred for 30 s instead of 2 |
 
+Near `a98c25e1`, with a load of 130 to 160, the scripts for a slow node across zones (0.4, 0 and 0.6% late), a stalled connection and a narrow link passed three runs each. The cut of 240 s passed its one finished run.
+
 ## A cut of 25 minutes
 
 Three real nodes on seven shared cores, with a load of 50 to 100 from other work, took 12,200 spans a second from 48 hosts. One run.
@@ -78,4 +80,5 @@ The lane that waits stopped linking 2 s past the last queued host once it held a
 - The overload above. The next steps are to let a span that waits for a backlog sleep until that backlog's front passes it, and to measure on nodes with whole cores of their own.
 - A catch-up still holds about three times the usual spans. That is a small part of a node's memory at 12,200 spans a second, and was not measured at a higher rate.
 - The present waits for a backlog's transfer. At 2 million spans a second, that keeps requests in time from 3 s after a cut only up to about 25 million spans.
+- Not measured: an overload of five minutes and its verdict, whole requests that are marked on the worst day, overviews of long periods, and each node's work from 6 to 100 nodes on this design.
 - Segments are not listed in manifests, and progress goes to every seat by cohort.

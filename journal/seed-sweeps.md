@@ -37,6 +37,9 @@ The aim was 5,000 on one version of the code, with no failure. The last sweep ha
 
 Until `f070e7d`, seeds that struck nodes printed untrue reasons, and did not fail by them. 620,023 and 3,300,169 were such. About 2% of the runs on `94fd5bf` printed one. [The commonest causes](bugs/untrue-reasons-after-node-faults.md) are mended.
 
+Seeds from 20,000,000 draw stalls, slow nodes across zones, overloads and backlogs. 89 from 20,000,016 and 111 from 20,000,200 passed, on two commits shortly before `be43ecbf`, and none failed.
+That is far from 5,000: the machine was shared.
+
 With half of six nodes paused for 150 s, seed 89 denied a stored call. A request of 23 s came two minutes behind the horizon. Whether its call might be forgotten went by the request's end,
 but the call had given up at its start. It now goes by the start, for fragments that come late. `a_long_request_that_was_out_of_reach_does_not_deny_its_call` is that seed, and not a scene of its own.
 
