@@ -115,7 +115,7 @@ class Comparison:
     def redis(self, statistics: str) -> str:
         counts = Counter[str]()
         for name, calls in re.findall(r"cmdstat_(\w+).*?:calls=(\d+)", statistics):
-            counts[name.upper()] += int(calls)
+            counts["send" if name in ("lpush", "rpush") else name.upper()] += int(calls)
         expect(self.verbs(traffic.REDIS), counts, "commands")
         errors = sum(map(int, re.findall(r"errorstat_\w+:count=(\d+)", statistics)))
         expect(sum(span["error"] for span in self.at(traffic.REDIS)), errors, "errors")
@@ -143,7 +143,8 @@ def main() -> None:
     traffic.start_servers(host)
     links = {"ethernet": ("-i", "lo"), "cooked": ("-i", "any", "-y", "LINUX_SLL"), "cooked2": ("-i", "any")}
     recorders = [host.start_tcpdump(folder / f"{name}.pcap", "--nano", *options) for name, options in links.items()]
-    agent = host.start_agent(REQPATH, "--out", folder / "live.jsonl")
+    # It must agree with the recordings, which hold no plain text.
+    agent = host.start_agent(REQPATH, "--no-tls-probes", "--out", folder / "live.jsonl")
     traffic.talk(host)
     # tcpdump leaves out what came in its last second.
     time.sleep(2)
