@@ -135,6 +135,14 @@ class Comparison:
         )
         expect(theirs - ours, ours - theirs, "calls that the other lacks")
 
+    def live(self, spans: list[Span]) -> None:
+        """Only a live agent tells redis-benchmark from the servers at its address, and so knows it for a consumer."""
+        self.same_calls([span for span in spans if span.get("exchange") != "process"])
+        pops = [span for span in self.at(traffic.REDIS) if span["method"] in ("LPOP", "RPOP")]
+        elements = sum(span["resp_bytes"] > len("$-1\r\n") for span in pops)
+        messages = Counter((span["service"], span["method"]) for span in spans if span.get("exchange") == "process")
+        expect(dict(messages), {("redis-benchmark", "process {id}"): elements}, "messages")
+
 
 def main() -> None:
     sandbox.enter()
@@ -165,7 +173,7 @@ def main() -> None:
         "MySQL": ours.mysql,
         "Redis": lambda: ours.redis(statistics),
         "TLS": lambda: ours.tls(log),
-        "live capture": lambda: ours.same_calls(live),
+        "live capture": lambda: ours.live(live),
         "Linux cooked v1": lambda: ours.same_calls(spans_of(folder / "cooked.pcap")),
         "Linux cooked v2": lambda: ours.same_calls(spans_of(folder / "cooked2.pcap")),
         "pcapng": lambda: ours.same_calls(spans_of(folder / "wireshark.pcapng")),
