@@ -62,7 +62,8 @@ On `sim marrowgate --seed 71 --seconds 1.5 --labels --probes`: 4.6M spans, three
 A small commit of a large fleet pays most, since it names nearly as many instances, once in the dictionary and once in their roll-ups. The simulator passes no id on to calls, so that case was not measured.
 
 With 27,000 segments listed, an id that was never seen took 226 reads of 0.6 MB in all, and a known one 381 reads. That store holds each trace 30 times. A run's locator took 3 MB there.
-No time was taken. `measure_peak` reads its own thread's CPU time, and the routes now run on other threads, so it printed 0.2 ms.
+`measure_peak` reads its own thread's CPU time, and the routes now run on other threads, so it printed 0.2 ms. The times here are the whole process's, from `/proc`, and so only means.
+Of 200 each, a known id took 100 ms and an unknown one 8 ms, or 110 and 27 ms with nothing in memory. Six hours have 24 times the runs, so about 200 ms for the locators, shared by all nodes. The locators were in the page cache.
 
 ## Not solved
 

@@ -55,7 +55,8 @@ A call that timed out has no callee in its trace, and would have been another no
 
 ## Measured
 
-Bytes are in [finding by id](finding-by-id.md#measured). The demo's bad release was named 28 and 34 s after its start, in two runs on a loaded machine.
+Bytes are in [finding by id](finding-by-id.md#measured). Over 15 minutes of the peak, in CPU time of all nodes together, a comparison took 1.0 s, or up to 1.4 s with nothing in memory. The fleet by zone took 1.7 s, or 3.5 s, and its releases 0.13 s.
+The demo's bad release was named 28 and 34 s after its start, in two runs on a loaded machine.
 On real gunicorn copies, a host that lost packets was named rightly. A bad release there was first put on its host: one slow request of the old version, as it stopped, made the host the better split.
 Labels within 85% of the best evidence now count as equal. That case was not run again.
 
