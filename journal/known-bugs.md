@@ -71,7 +71,7 @@ or **limit**, where two truths leave the same evidence.
 | 108 | Late calls pass for background work | right; limit | `late_calls_are_linked_after_the_first_few`, and with probes from the first. Without them the first few, and those of steady periodic requests, [have twins](matcher-ties.md#two-truths-with-the-same-evidence). The reach is 32 s and 64 responses |
 | 109 | A right event loop is flagged | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 110 | The flag misses bad seconds | right; limit | `bursts_of_requests_with_parallel_calls_are_flagged`, `not_even_the_first_long_requests_are_sure_without_their_calls`. A flag that never errs is ruled out by 109's two truths. **Open** for a long request that is mostly open |
-| 111 | Requests adopt background calls | right with probes; said; limit | `observed::background_calls_to_a_callee_of_the_requests_are_left_alone`. From timing `background_calls_to_a_callee_of_waiting_requests_are_mostly_left_alone_and_seldom_sure`. A process that only waits and is never idle [has a twin](matcher-ties.md#two-truths-with-the-same-evidence) |
+| 111 | Requests adopt background calls | right with probes; partly open from timing | `observed::background_calls_to_a_callee_of_the_requests_are_left_alone`. From timing `background_calls_to_a_callee_of_waiting_requests_are_mostly_left_alone_and_seldom_sure` holds 75%. **Open:** 95% are to be left alone, `known_issue_background_calls_to_a_callee_of_the_requests_are_left_alone`. A process that only waits and is never idle [has a twin](matcher-ties.md#two-truths-with-the-same-evidence) |
 | 112 | A job that waits for a lock is adopted | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 113 | Rare late calls are not linked | right | [Ties](matcher-ties.md). `rare_late_calls_are_linked_beside_a_job_that_calls_far_more_often` |
 | 116 | Timers pass for late calls | right; limit | `a_ping_after_idle_seconds_costs_requests_no_confidence`. For the first few pings, and a flush, [two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |

@@ -56,6 +56,12 @@ fn late_calls_are_linked_after_the_first_few() {
     }
 }
 
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_the_first_requests_that_lack_a_late_call_are_not_sure() {
+    assert_at_least(with_constant_lag(0.3, 60.0, 10.0).link().percent_exact_if_sure_from(0.0), 90.0);
+}
+
 /// A request a second, which awaits a call of about this length.
 fn with_periodic_late_calls(store_ms: f64, lag_ms: Range<f64>) -> Process {
     let mut process = Process::new(1);
