@@ -43,6 +43,11 @@ That is far from 5,000: the machine was shared.
 With half of six nodes paused for 150 s, seed 89 denied a stored call. A request of 23 s came two minutes behind the horizon. Whether its call might be forgotten went by the request's end,
 but the call had given up at its start. It now goes by the start, for fragments that come late. `a_long_request_that_was_out_of_reach_does_not_deny_its_call` is that seed, and not a scene of its own.
 
+Seed 10,300,089 failed again on `fd38051`, by the judge's premise. A host made its first contact 1.5 s after the backup, so no restored disk knew of it, but the judge still did.
+Until its next contact, its requests through a NAT were complete without their callers, as they are before any first contact. The judge of completeness now forgets such a host at a restore,
+if the backed-up catalog lacks it too. An independent review (by a model) asked for that second condition, and that no other judge be touched. Holding proven connections after every change of view
+was not tried: it would delay users' traces, and an agent can stay away longer.
+
 ## The nine
 
 A seed replays only on its own code, so they were traced on `f070e7d` and `e7ad635`, with the agents' restarts and the marked traces printed. The first guesses went by the faults that

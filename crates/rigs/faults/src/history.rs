@@ -1,6 +1,6 @@
 //! All that clients sent to a cluster and got back, timed by the checker's own clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -66,6 +66,8 @@ pub(crate) struct Agent {
     pub uncountable: u64,
     /// When a node first answered it.
     pub contact_ns: Option<i64>,
+    /// The same, unless a restore has since left no disk that knows of it. Then it is the first answer after that.
+    pub known_ns: Option<i64>,
     /// The watermarks and spans' ends that were read from a clock that had been set, each with by how much.
     set_clock_ns: FxHashMap<i64, i64>,
 }
@@ -113,6 +115,7 @@ impl History {
             captured: 0,
             uncountable: 0,
             contact_ns: None,
+            known_ns: None,
             set_clock_ns: FxHashMap::default(),
         };
         let agents = mesh.hosts().map(|host| (host.name, agent(host))).collect();
@@ -162,6 +165,13 @@ impl History {
         let (unseen, forgotten) = record.traces.drain().partition(|(_, seen)| seen.first_ns < kept_until_ns);
         record.accepted_loss = Some(AcceptedLoss { unseen, written_off, forgotten });
         (record.trace_ids, record.exports, record.lookups, record.searches, record.statuses) = Default::default();
+    }
+
+    /// Every disk goes back to a backup of this time, whose catalog has these hosts.
+    pub fn forget_hosts_after(&self, taken_ns: i64, kept: &BTreeSet<Name>) {
+        for (_, agent) in self.record().agents.iter_mut().filter(|(host, _)| !kept.contains(host)) {
+            agent.known_ns.take_if(|known_ns| *known_ns > taken_ns);
+        }
     }
 
     /// A transport that records every shipment and acknowledgement that passes through it.
@@ -284,6 +294,7 @@ impl<T: Transport> Transport for Witness<T> {
         let ack = self.transport.send(url, shipment).await?;
         let (now_ns, mut record) = (self.history.now_ns(), self.history.record());
         record.agent(shipment.host).contact_ns.get_or_insert(now_ns);
+        record.agent(shipment.host).known_ns.get_or_insert(now_ns);
         for batch in shipment.batches.iter().filter(|batch| batch.number < ack.next_number) {
             record.batches.entry(key(batch)).and_modify(|sent| _ = sent.acknowledged_ns.get_or_insert(now_ns));
         }

@@ -12,8 +12,7 @@ use crate::history::Record;
 pub(super) fn check(record: &Record, breaches: &mut Breaches) {
     let (traces, stored) = (|| record.seen().map(|seen| &seen.trace), traces_by_span(record));
     // Nobody can know of an agent before its first word.
-    let is_known =
-        |host: Name, at: &Span| record.agents[&host].contact_ns.is_some_and(|ns| ns < record.true_end_ns(at));
+    let is_known = |host: Name, at: &Span| record.agents[&host].known_ns.is_some_and(|ns| ns < record.true_end_ns(at));
 
     for truth in &record.truth {
         let span_of = |id| truth.spans.iter().map(|it| &it.record.span).find(|span| span.id == id);

@@ -11,8 +11,8 @@ use rand::{SeedableRng, rngs::SmallRng};
 use reqpath_node::operator::{Order, obey};
 use reqpath_platform::Disk;
 use reqpath_platform::simulation::DiskImage;
-use reqpath_records::SECOND_NS;
 use reqpath_records::status::NodeState;
+use reqpath_records::{Name, SECOND_NS};
 use reqpath_store::Segment;
 use tokio::time::sleep;
 
@@ -33,6 +33,9 @@ struct Backup<'a> {
     is_of_all_nodes: bool,
     /// It has every trace that was shown before this.
     whole_until_ns: i64,
+    /// It has nothing of what happened after this, and these hosts were in some node's catalog by then.
+    taken_ns: i64,
+    hosts: BTreeSet<Name>,
 }
 
 fn blobs_on(servers: &[&Server]) -> BTreeSet<String> {
@@ -96,6 +99,7 @@ impl Rig {
             server.host.disk.restore(DiskImage::default());
         }
         sleep(SECOND).await;
+        self.history.forget_hosts_after(backup.taken_ns, &backup.hosts);
         for (server, image) in backup.disks {
             others.retain(|other| !std::ptr::eq(*other, server));
             server.host.disk.restore(image);
@@ -176,11 +180,15 @@ impl Rig {
         if nodes <= 3 && self.world.dice.chance(0.7) {
             servers.truncate(1);
         }
+        let (taken_ns, mut hosts) = (self.history.now_ns(), BTreeSet::new());
+        for catalog in self.cluster.in_service().iter().filter_map(|server| server.catalog()) {
+            catalog.read(|state| hosts.extend(state.hosts.iter().map(|(name, _)| name)));
+        }
         servers.iter().for_each(|server| server.kill());
         let disks = Vec::from_iter(servers.iter().map(|&server| (server, server.host.disk.image())));
         sleep(SECOND).await;
         self.start_all(&servers).await?;
-        Ok(Backup { is_of_all_nodes: disks.len() == nodes, disks, whole_until_ns })
+        Ok(Backup { is_of_all_nodes: disks.len() == nodes, disks, whole_until_ns, taken_ns, hosts })
     }
 
     /// Until a status shows every node at work and no blob short of copies. Returns when that was asked for.
