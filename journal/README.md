@@ -147,6 +147,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Killing a process inside a simulation](simulated-processes.md)
 - [The tests of losses and false completeness, run on `5aeb9ab`](tests-on-the-release.md)
 - [Closing the holes in the checks](strict-checks.md)
+- [Running CI side by side](quick-ci.md)
 
 ## Speed
 

@@ -76,5 +76,7 @@ The script allows 100 ms from each start. These are the spans beyond that, in si
 | New | raised | 0, 0, 0, 0, 0, 4 |
 | New | usual | 0, 0, 0, 24, 270, 532 |
 
+With probes, six at a time on ten cores at a load of 35 to 50, all of 12 runs passed.
+
 What is left is the start of a process and the kernel's setting up of the ring, which took 28 ms in one trace. A plain socket could bridge the second, but the kernel switches
 its timestamps on only some time later, so that was not built.

@@ -29,7 +29,7 @@ or **limit**, where two truths leave the same evidence.
 | 95 | A prompt agent is called silent | right | The status: `a_repeat_after_a_lost_checkpoint_…`. The reasons had [two other causes](seed-sweeps.md#the-nine) |
 | 104 | A late agent shows as prompt | right | `a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come`, and every batch now has an anchor |
 | 105 | A new host's first spans are misdated | right | `one_answer_dates_what_every_run_of_its_boot_has_cut` |
-| N34 | Kills of an agent leave spans uncounted | open | The ring opens first. On a starved machine 4 of 12 runs still fail, against 6 of 6; it needs a quiet one. [Figures](agent-runs.md#kills-n34) |
+| N34 | Kills of an agent leave spans uncounted | right | The ring opens first. The script passed 12 of 12 runs, six at a time on ten cores. On a starved machine 4 of 12 failed, against 6 of 6. [Figures](agent-runs.md#kills-n34) |
 
 ## Completeness
 

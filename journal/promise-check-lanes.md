@@ -15,8 +15,10 @@ Three of the four wrong answers came with the redesigns, and the seeded simulati
 | One host is retired. Another ships a backlog of 150 s at 16 Mbit/s | For 4 s, overviews with 600 of 10,600 requests were calm and whole: 15 of 280 | Any agent's lag could explain the backlog, also a stopped one's, which grows for ever | Mended |
 | An agent returns from a cut of 20 s | 830 traces said `out_of_reach`, with every node sound. `f070e7d`: none | Any stored batch that was not yet linked counted as the cluster's fault | A batch that came after its time is its agent's. The judges never asked whether `out_of_reach` was true |
 | An agent is paused for 8 s, and declares lost packets | 42 of 63 calls without a request passed for background work. `f070e7d`: none | Only a restart had an aftermath. Declared coverage had rightly stopped calling this a pause | Every loss has one |
-| An agent restarts on a busy machine | 16 requests of its first 0.2 s were complete at 0.999 without their calls, in 3 of 6 runs. Without probes: none | See [probes](probes.md) | |
+| An agent restarts on a busy machine | 16 requests of its first 0.2 s were complete at 0.999 without their calls, in 3 of 6 runs. Without probes: none | In the flow engine | Mended, with a unit test. The script was not run again |
 | All agents are cut off while long requests are open | Those traces were parted, and marked. `f070e7d` does the same | The guarantee overstated | It says so |
+
+None of the four scripts was run again after its fix. Each fix has a test of the project's own.
 
 ## Leads that were not followed
 

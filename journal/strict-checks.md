@@ -35,3 +35,18 @@ leaves little room: a trace that wrongly vanished must fit those bounds while on
 
 `no_agent_is_blamed_for_blobs_that_stay_out_of_reach` pauses three of six nodes and needs some blob to have all its copies there. Seed 84 stopped doing that when batches grew by their labels:
 no trace was even late. Seeds 85 to 91 all did, and 89 had one untrue reason. The test now judges each seed from 84 in full until one is held up, and also forbids `agent_late`.
+The test of a write-off after a forced removal had the same weakness, and the same cure.
+
+## What a second reader rejected
+
+A model that wrote none of them read nine changes to tests and judges, and accepted four as they were.
+
+| Change | Objection | Outcome |
+| --- | --- | --- |
+| The judge forgets a host that a backup never knew | It also excused an untrue status, and a host that was on disk but not yet answered | Narrowed as asked |
+| A lost checkpoint's expected failure at 60 s became a passing test at 11 minutes | The old test was not wrong | Both are kept |
+| An expected failure on background calls gave way to a test with a lower floor | The limit that was cited does not cover its input | Restored |
+| Agents wait for their uprobes before they are killed | That alone would satisfy the guard | Dropped |
+| The shop's check | A status was lost | Mended |
+
+It noted that half of the simulated restarts of agents are now reboots, so seeds that once failed may no longer stage their faults. Nobody checked that.
