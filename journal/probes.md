@@ -86,7 +86,8 @@ The thread-local id of the running task would have spared the first, but its off
 
 A `ThreadPoolExecutor` passes its items through `SimpleQueue`, which is in C, and Python never moves an object. So a uprobe on `put` and a return probe on `get` follow each item:
 Flask with fan-outs went from 1% to 100%. They are placed only once a thread has called that neither reads nor answers requests. The first try got 32%. I suspected the return probes, but gunicorn's workers
-call `epoll_wait` on a new connection, and I had taken any such thread for a loop.
+call `epoll_wait` on a new connection, and I had taken any such thread for a loop. Asking such a thread for a proof
+then hid a second fault, because the check mixed its shapes: a server with nothing but fan-outs could never earn one, and got 0 to 13%. Fan-outs now have a run of their own.
 
 ## Services that were written after the rules
 
@@ -124,5 +125,6 @@ Two misses were Django's. The third was Koa at 87%: failures from before the upr
 - **The cost to a service** has not been measured on a quiet machine or in a release build. On a loaded one nginx paid 11 µs a request, against an aim of 5. Each system call of a watched task passes two hooks, and outside the first pid namespace each of those makes a second look-up.
 - **The check's kills depend on speed.** `.ci/checks/probes` passed twice running. In the third run no request failed, but only 8 of 100 agents had placed their uprobes on FastAPI within the second that they lived, and it asks for 25. The others had 94 to 96. The load average was 130; the cause is not known. Agents that wait for their uprobes before they are killed would make it stricter, and free of the machine's speed.
 - **`others.sh`** has not been run as a whole. Its cases were run one by one, those that no rule follows mostly with the slow callee only.
+- **A pool's thread that is idle when the probes come** misses its next item, since it is already inside `get`. That took a mixed run of 4 s to 98.6%. The run of fan-outs alone uses every thread in its warm-up.
 - **grpcio's own threads** write some of an asyncio client's calls.
 - **Without probes,** a call whose owner was not found is taken for a Unix hop's only on a quiet host. The calls behind such a hop still count as requests of their own.

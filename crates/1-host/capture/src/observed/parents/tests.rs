@@ -249,6 +249,15 @@ fn a_connections_task_writes_for_the_task_that_woke_it_though_another_made_it() 
 }
 
 #[test]
+fn a_pool_is_followed_though_the_servers_threads_poll_and_make_no_call_themselves() {
+    let links = Story::of(Runtime::Unknown).repeat(1, |story, a, _| {
+        story.round().thread(2).read(a).spawn(a).thread(3).now.round = 0;
+        story.write(a + 1).thread(2).task(0).round().write(a);
+    });
+    assert_eq!(links, [[11, 10]]);
+}
+
+#[test]
 fn a_pools_thread_calls_for_the_thread_that_queued_its_item() {
     let links = Story::of(Runtime::Unknown).repeat(1, |story, a, b| {
         story.thread(1).task(0).read(a).spawn(a).thread(2).task(0).read(b).spawn(b);

@@ -1,7 +1,7 @@
 //! A thread that serves one request at a time calls for the one that it has read, or else for the next that it answers.
 //! One of a pool calls for the thread that queued its item.
 
-use reqpath_probe::{Action, Event};
+use reqpath_probe::{Action, Event, Runtime};
 use reqpath_records::Rule;
 
 use super::ledger::{Ledger, Work};
@@ -53,7 +53,9 @@ impl Follow for Threads {
         let thread = self.threads.get_or_insert_with(event.thread, first);
         let of_item = self.items.get(event.task).copied().filter(|work| event.round == 0 && ledger.is_open(work));
         if event.action == Action::Spawn {
-            let own = thread.work_at(event).filter(|_| event.round == 0 || ledger.proof.is_earned());
+            // A server whose calls are all made by a pool has nothing else to prove the rule by.
+            let is_loop = event.round > 0 && event.runtime == Runtime::Python;
+            let own = thread.work_at(event).filter(|_| !is_loop || ledger.proof.is_earned());
             match own.or(self.items.get(event.parent).copied()) {
                 Some(work) => self.items.insert(event.task, work),
                 None => _ = self.items.remove(event.task),
