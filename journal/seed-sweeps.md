@@ -63,3 +63,10 @@ each seed had drawn, and most were wrong: only one of five lay at a restart, and
 | 10,400,372 | An override on a lossy network took a running node for dead | `a_running_node_that_an_override_takes_for_dead_joins_again_by_itself` |
 
 The seeds stay as plain tests. `coverage.rs` in the fault tests aims the same faults at every host in turn, so that no change of scheduling moves them out of reach.
+
+## A slice that closed too soon
+
+`backlogs_that_are_shipped_at_unequal_speeds_leave_traces_whole` once had 117 of 4,525 traces in pieces, for seed 74. The last agent was catching up at six times real time, a shipment each second. The slice
+closed when it was 9.7 s behind, since only 10 s counts as behind. The main lane then had the present, where a trace that can still be in time keeps its deadline of 7.2 s, and gave that agent up 0.15 s before
+its next shipment. A slice now stays open for up to 4 s while an awaited agent is 6.5 to 12 s behind, and that seed has no pieces. The first form asked only the main lane, and seed 73 with the same outage
+still had pieces: that agent had just shipped into the slice, so the main lane saw it as queued. `a_slice_lingers_briefly_for_an_agent_that_is_about_to_be_in_time` holds the rule.

@@ -3,9 +3,11 @@
 //! With time to spare, one slice stays open until the main lane reaches it. In an overload each slice falls behind too,
 //! and gives way to a new one. So the first part of every ten seconds is whole and in time, and the rest is deferred.
 
+use std::ops::Range;
+
 use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS};
 
-use crate::{Slice, SliceOrder, State};
+use crate::{Backlog, Cause, Slice, SliceOrder, State};
 
 /// Requests that straddle the start of a slice wait for the backlog, so a few hosts' trouble must not open one.
 const BEHIND_ONE_IN: u32 = 5;
@@ -13,6 +15,10 @@ const BEHIND_ONE_IN: u32 = 5;
 const OPEN_AFTER_NS: i64 = 1500 * MILLISECOND_NS;
 /// Long enough for every seat to have pulsed twice.
 const CLOSE_AFTER_NS: i64 = 600 * MILLISECOND_NS;
+/// An agent that is this far behind misses the deadlines of traces that can still be in time, so the main lane would part
+/// them as soon as it had them. If that agent is catching up, a slice stays open for up to this long for it to pass.
+const NEARLY_BACK_NS: Range<i64> = 6500 * MILLISECOND_NS..FINAL_WITHIN_NS + 2 * SECOND_NS;
+const LINGER_NS: i64 = 4 * SECOND_NS;
 /// A new lane begins with a backlog of its own.
 const SETTLE_NS: i64 = 5 * SECOND_NS;
 /// When a slice closes, the present waits for the main lane to pass through it. A longer one is shortened first.
@@ -50,6 +56,7 @@ impl Slices {
             }
             Some(_) if is_main_behind || lasted_ns < CLOSE_AFTER_NS => None,
             Some(slice) if now.time_ns - slice.from_ns > CLOSED_SLICE_NS_MAX => open(OVERLAP_NS),
+            Some(slice) if lasted_ns < LINGER_NS && is_an_agent_nearly_back(state, slice) => None,
             Some(_) => Some(SliceOrder::Close),
         }
     }
@@ -58,4 +65,12 @@ impl Slices {
 pub(super) fn is_behind(state: &State, slice: Option<Slice>) -> bool {
     let (behind, active) = state.pacings(slice).fold((0, 0), |sums, (_, it)| (sums.0 + it.behind, sums.1 + it.active));
     behind > 0 && behind * BEHIND_ONE_IN >= active
+}
+
+/// Once an agent has shipped into the slice, only the express lane sees how far.
+fn is_an_agent_nearly_back(state: &State, slice: Slice) -> bool {
+    let is_catching_up = |it: &&Backlog| it.is_awaited && matches!(it.cause, Cause::Agent | Cause::Lateness);
+    let within = state.backlogs(Some(slice)).filter(|it| it.front_ns > slice.from_ns);
+    let mut agents = state.backlogs(None).chain(within).filter(is_catching_up);
+    agents.any(|it| NEARLY_BACK_NS.contains(&state.now.time_ns.saturating_sub(it.front_ns)))
 }

@@ -6,6 +6,7 @@ mod hosts;
 mod releases;
 mod rig;
 mod settings;
+mod slices;
 mod spools;
 mod views;
 mod write_off;

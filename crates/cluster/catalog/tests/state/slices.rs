@@ -1,0 +1,25 @@
+use reqpath_catalog::{Backlog, Cause, Command, LEVEL, SettingsCommand};
+use reqpath_records::SECOND_NS;
+
+use crate::rig::Rig;
+
+/// How many whole seconds a slice lasts once the main lane has caught up, but for one agent that stays this far behind.
+fn lingers_s(behind_s: i64, is_awaited: bool) -> usize {
+    let mut rig = Rig::with_nodes(1);
+    rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
+    let mut is_open_after = |milliseconds, behind| {
+        rig.run(milliseconds, &[1], |pulse| {
+            let (front_ns, Some(standing)) = (pulse.applied_ns - behind_s * SECOND_NS, &mut pulse.work) else { return };
+            (standing.main.active, standing.main.behind) = (10, behind);
+            standing.main.backlogs = vec![Backlog { cause: Cause::Agent, is_awaited, front_ns, hosts: vec![1] }];
+        });
+        rig.state.slice().is_some()
+    };
+    assert!(is_open_after(2000, 10));
+    (0..10).take_while(|_| is_open_after(1000, 0)).count()
+}
+
+#[test]
+fn a_slice_lingers_briefly_for_an_agent_that_is_about_to_be_in_time() {
+    assert_eq!([lingers_s(9, true), lingers_s(9, false), lingers_s(5, true), lingers_s(60, true)], [4, 0, 0, 0]);
+}
