@@ -48,6 +48,10 @@ Until its next contact, its requests through a NAT were complete without their c
 if the backed-up catalog lacks it too. An independent review (by a model) asked for that second condition, and that no other judge be touched. Holding proven connections after every change of view
 was not tried: it would delay users' traces, and an agent can stay away longer.
 
+Seed 157 took a host with an agent for unmonitored. That agent was away for 26 s, and came back during a slice. The express lane's linker began with its first new batch, so the pause was told to nobody
+until the main lane came to it. Meanwhile the host seemed to vouch for that time, and its callees took its requests for forwarded ones. The emptied disk had no part in it. The lane's book is now told where such a host left off:
+`an_express_linker_tells_of_the_pause_of_an_agent_that_returns_within_its_slice`. By reading, a host's batches that are announced before a new linker's first step still lack the pause before them, in either lane. No seed has shown that.
+
 ## The nine
 
 A seed replays only on its own code, so they were traced on `f070e7d` and `e7ad635`, with the agents' restarts and the marked traces printed. The first guesses went by the faults that

@@ -14,7 +14,7 @@ use reqpath_records::{SECOND_NS, Seat, Span, Trace, View};
 use tokio::task::JoinSet;
 
 use crate::assemble_stage::Input;
-use crate::books::{Book, Books, Loading, Stored};
+use crate::books::{BATCH_GAP_NS_MAX, Book, Books, Loading, Stored};
 use crate::lane::Lane;
 use crate::linking::{LOOKAHEAD_NS, Marks};
 use crate::receipt::SealedOrdinals;
@@ -73,24 +73,28 @@ impl Express {
 }
 
 impl Book {
-    fn for_express(&self) -> Book {
+    pub(crate) fn for_express(&self) -> Book {
         let mut book = Book::default();
         (book.sealed, book.models) = (self.sealed.clone(), self.models.clone());
         book
     }
 
-    fn borrow(&mut self, main: &mut Book, from_ns: i64, horizon_ns: i64) {
+    pub(crate) fn borrow(&mut self, main: &mut Book, from_ns: i64, horizon_ns: i64) {
         (self.heard, self.shipped_through_ns) = (main.heard, main.shipped_through_ns.max(from_ns));
         self.unexplained_ns = main.unexplained_ns;
         self.linked.clear();
         // Once it has a batch it has all that follow, whatever their clocks say.
-        let from_ns = if self.watermark_ns == 0 { from_ns } else { i64::MIN };
+        let (usual_ns, from_ns) = (from_ns + BATCH_GAP_NS_MAX, if self.watermark_ns == 0 { from_ns } else { i64::MIN });
         let is_new = |batch: &&Stored| !batch.marks.is_copied && batch.cut_ns >= from_ns;
         let (linked, all) = (main.linked.len(), main.linked.len() + main.unlinked.len());
         for index in all - main.linked.iter().chain(&main.unlinked).rev().take_while(is_new).count()..all {
             let is_taken = index < linked || main.has_taken(index - linked);
             let batch = if index < linked { &mut main.linked[index] } else { &mut main.unlinked[index - linked] };
             (batch.marks.is_copied, batch.marks.is_foreign) = (true, !is_taken);
+            if self.watermark_ns == 0 && batch.cut_ns > usual_ns {
+                // Its agent was away as the slice began, which shows only against where it left off.
+                self.former_clocks = main.former_clocks.clone();
+            }
             let marks = Marks { is_foreign: is_taken, ..Marks::default() };
             self.unlinked.push_back(Stored { marks, due_ns: batch.cut_ns.max(horizon_ns), ..batch.clone() });
             self.watermark_ns = batch.cut_ns;

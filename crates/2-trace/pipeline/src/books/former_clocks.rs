@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Stored;
 
 /// Between the watermarks of a running agent's batches.
-const BATCH_GAP_NS_MAX: i64 = SECOND_NS;
+pub(crate) const BATCH_GAP_NS_MAX: i64 = SECOND_NS;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]

@@ -24,7 +24,7 @@ use rustc_hash::FxHashMap;
 use self::book::Entered;
 pub(crate) use self::book::{Book, Loan, Stored};
 use self::doubt::Doubt;
-pub(crate) use self::former_clocks::Dated;
+pub(crate) use self::former_clocks::{BATCH_GAP_NS_MAX, Dated};
 pub(crate) use self::load::{load, load_accounts, resumes};
 pub(crate) use self::read::{Read, read_packs, read_receipts};
 pub(crate) use self::recount::sealed_ids;

@@ -1,4 +1,4 @@
-use reqpath_records::{Announced, Batch, BatchEnd, Fragment, Kind, Seats, Span};
+use reqpath_records::{Announced, Batch, BatchEnd, ClockAnchor, Coverage, Fragment, Kind, Seats, Span, Uncovered};
 
 use super::job::Output;
 use super::tests::{at, call, grant, link, with_backlog};
@@ -103,6 +103,23 @@ fn a_next_owner_takes_short_steps_and_gives_no_call_to_a_request_that_is_sealed_
     assert_eq!(book.finish(done, at(NOW_NS)).0.unwrap().unfinished, []);
     assert_eq!(link(&mut book, &batches[..1], |_| unreachable!()).unfinished, []);
     assert_ne!(link(&mut with_backlog(), &batches[..1], |_| unreachable!()).unfinished, []);
+}
+
+#[test]
+fn an_express_linker_tells_of_the_pause_of_an_agent_that_returns_within_its_slice() {
+    let (anchor, stored) = (Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 }), with_backlog().unlinked);
+    let run = |began_ns: i64| {
+        let coverage = Some(Coverage { began_ns, from_ns: began_ns, ..Coverage::default() });
+        [Batch { anchor, coverage, ..Batch::empty("host".into(), began_ns + SECOND_NS) }]
+    };
+    let mut main = Book::default();
+    main.unlinked.push_back(stored[0].clone());
+    link(&mut main, &run(99 * SECOND_NS), |_| unreachable!());
+    main.unlinked.push_back(stored[30].clone());
+    let mut express = main.for_express();
+    express.borrow(&mut main, 120 * SECOND_NS, 0);
+    let uncovered = link(&mut express, &run(129 * SECOND_NS), |_| unreachable!()).progress.uncovered;
+    assert_eq!(uncovered, [Uncovered { anchor, ..Uncovered::declared(100 * SECOND_NS, 129 * SECOND_NS).as_pause() }]);
 }
 
 #[test]
