@@ -45,3 +45,23 @@ on the same links. Deliveries stayed far under the second that counted as conges
 
 A delivery's time alone cannot tell a queue from a distance, which is why waiting had been taken out of "busy". Its excess over two of the link's quickest deliveries can; with one, waiting for the call before would count on a long link. Pushing back whenever links are filling gave
 5,729 with no slices, but shipping a backlog fills them too, and the present would wait for the horizon.
+
+## Sound nodes were still benched
+
+Other changes then shifted the seed, and both bursts had a period of 2,800 spans a second, this time in the drain. Rows are the worst 10 s on full processors, for seeds 1, 2 and 3.
+
+| Change | Worst 10 s |
+| --- | --- |
+| None | 1,765, 1,901, 934 |
+| The main lane never gives way | 1,437, 1,989, 3,034 |
+| A late credit of 4 s | 4,464, 1,613, 934 |
+| Hosts keep within 4 s of each other; within 6 s | 3,519, 3,537, 1,798; 2,506, 2,066, 1,925 |
+| Nobody is ever benched | 6,330, 5,076, 3,112 |
+| Also within 4 s, and no announcements in the express lane | 6,523, 5,754, 5,212 |
+| Only a node that is slow, and alone in that, is benched. **Taken** | 7,916 for seed 1, 2,488 for 3, and 5,440 or more for 4, 5 and 8 |
+
+Every run of the first row had five seats in its log. On full processors a node was benched before the burst began: two nodes stalled together for 2 s, with idle linkers, probably in a merge. On full links it happened in a
+lull of the drain. Each return after 30 s moved groups, and each move ended a slice. Now a node stays if another trails as far, or if any of the others had full links
+or a backlog in the last 10 s. The last row also spared a node that did as much for each core as the others. That decided no case in 16 runs, and was dropped.
+
+Not solved: seed 3 still dips, and seed 1 on full links has 3,564 during the burst itself. The sixth row is the next thing to try; it was left because it changes every catch-up. Two nodes that are equally slow are both kept.

@@ -6,7 +6,8 @@ use reqpath_blobs::BUCKET;
 use reqpath_platform::NodeId;
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
-use crate::{Bar, Standing, State};
+use crate::roster::Seated;
+use crate::{Bar, Pacing, Standing, State};
 
 /// How long complaints must last, so that both ends of each broken path have been heard.
 const COMPLAINTS_SETTLE_NS: i64 = 600 * MILLISECOND_NS;
@@ -25,6 +26,8 @@ const TRAILING_ON_PROBATION_NS_MAX: i64 = SECOND_NS / 2;
 const SETTLING_IN_NS: i64 = 6 * SECOND_NS;
 /// How busy the others may be once they have shared out its work.
 const BUSY_PERCENT_MAX: usize = 75;
+/// Links and queues empty for moments in any drain, so the others must have had room for this long.
+const ROOM_FOR_NS: i64 = 10 * SECOND_NS;
 const BAR_NS_MIN: i64 = 2 * SECOND_NS;
 /// A node cannot show that it is fast again except by working, and each try that fails delays all traces.
 const SLOW_BAR_NS_MIN: i64 = 30 * SECOND_NS;
@@ -36,6 +39,8 @@ pub(super) struct Health {
     /// The view, and when it was first seen.
     view: Option<(u64, i64)>,
     trailing: Option<Trailing>,
+    /// When each worker's links were last full, or many of its hosts behind.
+    pressed_ns: BTreeMap<NodeId, i64>,
 }
 
 /// The worker that the others wait for, since when, and how far it had linked then.
@@ -70,15 +75,23 @@ impl Health {
         let mut linked = Vec::from_iter(seated.clone().map(|it| (reached_ns(&it.standing), it.worker.node)));
         linked.sort_unstable();
         let (&(least_ns, slowest), &(median_ns, _)) = linked.first().zip(linked.get(linked.len() / 2))?;
+        let is_pressed = |it: &Standing| it.takes_until_ns.is_some() || it.is_filling || are_many_behind(&it.main);
+        let pressed = seated.clone().filter(|it| is_pressed(&it.standing));
+        self.pressed_ns.extend(pressed.map(|it| (it.worker.node, now.uptime_ns)));
+        self.pressed_ns.retain(|_, at_ns| now.uptime_ns - *at_ns < ROOM_FOR_NS);
         let mut others = seated.filter(|seated| seated.worker.node != slowest);
-        let has_room = |it: &Standing| {
-            usize::from(it.busy_percent) * linked.len() <= BUSY_PERCENT_MAX * (linked.len() - 1)
-                && it.takes_until_ns.is_none()
-                && !it.is_filling
+        let has_room = |it: &Seated| {
+            usize::from(it.standing.busy_percent) * linked.len() <= BUSY_PERCENT_MAX * (linked.len() - 1)
+                && !self.pressed_ns.contains_key(&it.worker.node)
         };
-        let others_cope = now.time_ns.saturating_sub(median_ns) < MEDIAN_BEHIND_NS_MAX
-            && others.all(|seated| has_room(&seated.standing));
-        if linked.len() < 3 || median_ns.saturating_sub(least_ns) < TRAILING_NS || !others_cope {
+        let others_cope = now.time_ns.saturating_sub(median_ns) < MEDIAN_BEHIND_NS_MAX && others.all(has_room);
+        // Two that stop at about the same time were most likely given the same large job.
+        let has_company = |&(reached_ns, _): &(i64, NodeId)| reached_ns.saturating_sub(least_ns) < TRAILING_NS / 2;
+        if linked.len() < 3
+            || median_ns.saturating_sub(least_ns) < TRAILING_NS
+            || has_company(&linked[1])
+            || !others_cope
+        {
             self.trailing = None;
             return None;
         }
@@ -93,6 +106,10 @@ impl Health {
         self.trailing = Some(if judged { fresh } else { trailing });
         Some(slowest).filter(|_| judged && least_ns.saturating_sub(trailing.linked_ns) < waited_ns)
     }
+}
+
+fn are_many_behind(pacing: &Pacing) -> bool {
+    2 * pacing.behind > pacing.active
 }
 
 /// It loses its seat in any case. The bar keeps one that comes and goes from getting another at its next pulse.

@@ -129,6 +129,23 @@ fn a_trailing_node_is_benched_only_if_it_is_not_catching_up_and_the_others_have_
 }
 
 #[test]
+fn a_trailing_node_stays_if_it_has_company_or_the_others_were_lately_pressed() {
+    let workers_after = |trailing: &[u64], filling_until_s: i64| {
+        let mut rig = Rig::with_nodes(5);
+        let began_ns = rig.at.time_ns;
+        rig.run(9000, &[1, 2, 3, 4, 5], |pulse| {
+            let (passed_ns, Some(standing)) = (pulse.applied_ns - began_ns, &mut pulse.work) else { return };
+            standing.is_filling = passed_ns < filling_until_s * SECOND_NS;
+            if trailing.contains(&pulse.node.0) {
+                standing.linked_ns = began_ns + passed_ns / 2;
+            }
+        });
+        rig.workers().len()
+    };
+    assert_eq!([workers_after(&[2], 0), workers_after(&[2, 3], 0), workers_after(&[2], 2)], [4, 5, 5]);
+}
+
+#[test]
 fn on_filling_links_nobody_is_benched_and_one_seat_holds_back_all_agents() {
     for (filling, workers, held_back) in [(&[2][..], 2, 1), (&[1, 2][..], 3, 3)] {
         let mut rig = Rig::with_nodes(3);
