@@ -74,3 +74,8 @@ The seeds stay as plain tests. `coverage.rs` in the fault tests aims the same fa
 closed when it was 9.7 s behind, since only 10 s counts as behind. The main lane then had the present, where a trace that can still be in time keeps its deadline of 7.2 s, and gave that agent up 0.15 s before
 its next shipment. A slice now stays open for up to 4 s while an awaited agent is 6.5 to 12 s behind, and that seed has no pieces. The first form asked only the main lane, and seed 73 with the same outage
 still had pieces: that agent had just shipped into the slice, so the main lane saw it as queued. `a_slice_lingers_briefly_for_an_agent_that_is_about_to_be_in_time` holds the rule.
+
+## A true reason that the judge rejects
+
+On a branch with one more field in each pulse, seed 1,000,054 failed because a reason blamed a prompt agent. That agent had been down for 118 ms during the very call, and had declared it.
+`was_prompt` sees only gaps of over one and a half batches, and should count any restart. It is not changed yet, so the seed can fail again when timing shifts.
