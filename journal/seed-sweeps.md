@@ -79,3 +79,9 @@ still had pieces: that agent had just shipped into the slice, so the main lane s
 
 On a branch with one more field in each pulse, seed 1,000,054 failed because a reason blamed a prompt agent. That agent had been down for 118 ms during the very call, and had declared it.
 `was_prompt` sees only gaps of over one and a half batches, and should count any restart. It is not changed yet, so the seed can fail again when timing shifts.
+
+## Spans that were called sealed too soon
+
+The burst on full links once denied two stored calls. The express lane told the main one of an incomplete trace's spans as it assembled that trace. Its commits were queued, the slice ended, and the trace was
+fenced off. When the main lane linked those spans again, the first side of a call met its partner's stale record and was `sealed_apart`, and the second met nobody. They are now told after the commit.
+Only that run showed it, and it has no scene of its own.

@@ -13,7 +13,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::exchange::Mail;
-use crate::express::{defer_unfinished, loose_ends};
+use crate::express::defer_unfinished;
 use crate::lane::Lane;
 use crate::linking::REACH_NS;
 use crate::receipt::{Receipt, SealedOrdinals, read_section};
@@ -178,10 +178,6 @@ impl Stage {
         context.resent_letters.fetch_add(step.resent, Relaxed);
         if lane.slice.is_some() {
             self.defer(&defer_unfinished(&mut step.sealed, &mut step.origins))?;
-            let sealed_calls = Vec::from_iter(step.sealed.iter().flat_map(loose_ends));
-            if let Some(main) = context.main_lane().filter(|_| !sealed_calls.is_empty()) {
-                main.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
-            }
         }
         let slowest_ns = lane.assembled.lock().slowest_ns.max(slowest_ns);
         lane.sealing.push(step.sealed, step.origins, slowest_ns);

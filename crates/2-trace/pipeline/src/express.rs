@@ -10,9 +10,10 @@ use anyhow::Result;
 use futures::FutureExt;
 use reqpath_assemble::{Assembler, Origin};
 use reqpath_catalog::{Moment, Slice, Worker};
-use reqpath_records::{SECOND_NS, Seat, Span, Trace, View};
+use reqpath_records::{SECOND_NS, Seat, Trace, View};
 use tokio::task::JoinSet;
 
+use crate::Context;
 use crate::assemble_stage::Input;
 use crate::books::{BATCH_GAP_NS_MAX, Book, Books, Loading, Stored};
 use crate::lane::Lane;
@@ -115,9 +116,14 @@ pub(crate) fn defer_unfinished(traces: &mut Vec<Trace>, origins: &mut Vec<Origin
     traces.extract_if(.., |_| of_traces.next() == Some(&false)).collect()
 }
 
-/// The spans whose other sides may yet come to the main lane, which must not take these for lost.
-pub(crate) fn loose_ends(trace: &Trace) -> impl Iterator<Item = Span> {
-    trace.spans.iter().take_while(|_| !trace.is_complete()).map(|placed| placed.span)
+/// Tells the main lane of the spans whose other sides may yet come to it, which it must not take for lost. The traces must
+/// be committed: it links again those that a slice's end fences off, and would take each side's partner for sealed.
+pub(crate) fn tell_loose_ends(context: &Context, traces: &[Trace]) {
+    let incomplete = traces.iter().filter(|trace| !trace.is_complete());
+    let sealed_calls = Vec::from_iter(incomplete.flat_map(|trace| &trace.spans).map(|placed| placed.span));
+    if let Some(main) = context.main_lane().filter(|_| !sealed_calls.is_empty()) {
+        main.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
+    }
 }
 
 /// A failure at a host that has fallen silent is most likely the incident itself, so it does not wait for that host.

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::lot_size::{LOT_SPANS_MAX, LotSize};
 use crate::assemble_stage::Input;
+use crate::express::tell_loose_ends;
 use crate::lane::Lane;
 use crate::receipt::Receipt;
 use crate::stay::Stay;
@@ -249,6 +250,9 @@ async fn commit(lane: &Lane, mut encoded: EncodedLot, number: u64) -> Result<boo
             None => {
                 tracing::trace!(spans, took = ?began.elapsed(), "sealed");
                 context.pulse_now.notify_one();
+                if lane.slice.is_some() {
+                    tell_loose_ends(context, &encoded.lot.traces);
+                }
                 // Freeing the traces takes milliseconds.
                 context.platform.machine.spawn_compute(Box::new(move || drop(encoded)));
                 return Ok(true);
