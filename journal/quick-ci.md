@@ -2,7 +2,7 @@
 
 ## The problem
 
-`.ci/run` took 35 to 47 minutes on 32 cores, one step after another, and most steps wait on real time with a core or two. The aim is 15 minutes, and 5 for the tests once built. **Both are missed.**
+`.ci/run` took 35 to 47 minutes on 32 cores, one step after another, and most steps wait on real time with a core or two. The aim is 15 minutes, and 5 for the tests once built. **The first is missed, and the second just met.**
 
 ## What was done
 
@@ -27,6 +27,8 @@ On `410bf271`, with other work on the machine, and with dependencies and the pre
 | Probes, mixed stack, Kubernetes | 87 s | |
 
 That is 24 minutes. All steps together took 17,800 CPU seconds, which is 9.3 minutes of 32 cores.
+
+On `5ac06a1e`, with the machine nearly to itself, the tests took 297 s on 22 cores, and all that follows the builds took 14 minutes, with most tools installed afresh. With the builds from nothing that is about 22.
 
 ## What went wrong
 
