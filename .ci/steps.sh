@@ -15,6 +15,7 @@ run_step() {
     printf '\n== %s\n' "$*"
     cat "$log"
     echo "== $verdict in $((SECONDS - began)) s, with $(<"$log.cpu"), at $SECONDS s: $*" | tee -a "$scratch/verdicts"
+    [[ $verdict == passed ]] || { printf '\n== the end of %s\n' "$*" && tail -n 40 "$log"; } >>"$scratch/failures"
   } 9>"$scratch/output.lock"
 }
 
@@ -46,8 +47,11 @@ was_started() {
   [[ $started == *" $1 "* ]]
 }
 
-# Waits for every step, and ends the run if any has failed.
+# Waits for every step, and ends the run if any has failed. The reasons come last, where a shortened log keeps them.
 finish() {
   wait
-  if grep '^== FAILED' "$scratch/verdicts"; then exit 1; fi
+  [[ -e $scratch/failures ]] || return 0
+  cat "$scratch/failures"
+  grep '^== FAILED' "$scratch/verdicts"
+  exit 1
 }
