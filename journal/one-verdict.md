@@ -53,6 +53,10 @@ So on faults of the shop's kind the gain is small. It is in the listed bugs, and
 - **Naming nobody against a short history** gave the all-clear to a real slowdown in a file's first minute. A slowdown that is felt now always withholds it, whether or not anyone stands out.
 - **Background work by method** took an agent's restart for work that had stopped. It now goes by whole edges.
 - **One pause is many lumps,** since all its requests are slow together. A lone step must therefore move its typical span as well.
+- **The newest step may be a sliver.** "Its calls have stopped" was judged on the last hot step alone. In `errors-behind-http2` a fifth of requests still reach payments, so a step of half a second often had none,
+  and payments had "stopped serving": 3 of 52 live runs, and two of those began in the same second. Judging the recordings again showed nothing, even at 800 moments, since a past period is read in whole steps.
+  Cutting the *traces* off 0.3 to 4 s into a step showed it in 51 of 224 cuts. Taking as many last steps as make a sample, with a margin for chance, left 3. A callee is now also gone only if its caller's requests go on.
+  A verdict that depends on the clock's phase passes most runs, so cut recordings that way after any change of blame.
 
 ## Tests whose expectations changed
 

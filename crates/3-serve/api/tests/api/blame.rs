@@ -167,6 +167,19 @@ async fn a_gateway_error_points_at_the_one_callee_that_is_no_longer_called() {
     assert_eq!(verdict(scene).await, "cart gone?");
 }
 
+/// Only the requests that do not fail get as far as the cart, and by chance the newest seconds have none of those.
+#[tokio::test]
+async fn a_callee_that_few_requests_reach_is_not_gone_after_a_short_lull() {
+    for (onset, lull) in [(9_600, 10), (9_600, 25), (9_800, 10), (9_800, 25)] {
+        let traces = play(880..1000, |tick| {
+            let fails = tick >= onset && (tick % 5 != 0 || tick >= 9_900);
+            let request = web([database(1)].into_iter().chain((!fails).then(|| cart(5))));
+            (tick < 9_900 + lull).then(|| request.status(if fails { 502 } else { 200 }))
+        });
+        assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), "web errors?", "{onset}, {lull}");
+    }
+}
+
 #[tokio::test]
 async fn a_queue_is_blamed_on_what_it_waits_for() {
     let queued = |query_ms| {

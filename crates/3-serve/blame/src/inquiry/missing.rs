@@ -83,7 +83,7 @@ impl<'a> Inquiry<'a> {
 
     /// A breaker that has opened: the last calls failed, or those that are still tried fail or take far longer.
     fn tripped(&self, edge: &'a Edge, series: &Series, load: &[f64]) -> Option<Lead<'a>> {
-        let left = series.per(|it| it.spans, load).change(self.by_the_end().contrast).factor();
+        let left = self.by_the_end(series.per(|it| it.spans, load)).factor();
         let failed = series.troubles(&FAILED).rise(self.contrast);
         let failed_share = if failed.gain() > 0.0 { failed.now.rate() } else { 0.0 };
         let is_telling = |lead: &Lead| {
@@ -104,7 +104,7 @@ impl<'a> Inquiry<'a> {
     /// A callee whose name no longer resolves refuses nothing. But its health checks or its other callers stop too, or the
     /// caller says that an upstream failed it, while all its other calls go on.
     fn vanished(&self, accused: &Culprit, edge: &'a Edge) -> Option<Lead<'a>> {
-        if !self.has_stopped(edge) {
+        if !self.has_stopped(edge) || !self.has_ceased(&edge.flow, &self.load_of(edge.caller)) {
             return None;
         }
         let probes = |flow: &Flow| {
@@ -119,12 +119,14 @@ impl<'a> Inquiry<'a> {
             .then(|| Lead { is_ambiguous: !is_confirmed, ..Lead::new(edge, Fault::Gone) })
     }
 
-    /// Whether, by the last hot step, the edge has no more calls and its callee no more requests from anyone.
+    /// Whether, by the end, the edge has no more calls and its callee no more requests from anyone.
     pub(super) fn has_stopped(&self, edge: &Edge) -> bool {
-        let is_silent = |track: &Track| {
-            let pace = self.by_the_end().pace(track);
-            pace.now.amount <= TENTH * pace.expected()
-        };
+        let is_silent = |track: &Track| self.has_ceased(track, &self.evidence.timeline.seconds);
         is_silent(&edge.flow) && self.evidence.served_by(edge.callee).is_none_or(|flow| is_silent(flow))
+    }
+
+    fn has_ceased(&self, track: &Track, exposure: &[f64]) -> bool {
+        let pace = self.by_the_end(track.per(|it| it.spans, exposure));
+        pace.now.amount + HINT * pace.now.amount.sqrt() <= TENTH * pace.expected()
     }
 }

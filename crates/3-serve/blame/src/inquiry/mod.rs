@@ -10,7 +10,7 @@ mod waiting;
 
 use reqpath_records::{Name, SECOND_NS, Trouble};
 
-use crate::change::{Change, Contrast, largest};
+use crate::change::{Change, Contrast, Measure, largest};
 use crate::evidence::Edge;
 use crate::flow::{Delay, FAILED, Flow, Track, UNANSWERED};
 use crate::purpose::{is_connect, is_handshake, is_web};
@@ -141,8 +141,12 @@ impl<'a> Inquiry<'a> {
         Inquiry { contrast: self.contrast.since_onset(), ..*self }
     }
 
-    fn by_the_end(&self) -> Self {
-        Inquiry { contrast: Contrast { hot: self.contrast.hot.last().into_iter().collect(), ..self.contrast }, ..*self }
+    /// The change in the last hot steps. The newest may be a sliver, so there are enough for a sample, or else the later half.
+    fn by_the_end(&self, measure: Measure) -> Change {
+        let (hot, whole) = (self.contrast.hot, measure.change(self.contrast));
+        let since = |step| measure.change(Contrast { hot: hot - hot.before(step), ..self.contrast });
+        let suffices = |end: &Change| end.expected() >= PLENTY.min(HALF * whole.expected());
+        hot.iter().rev().map(since).find(suffices).unwrap_or(whole)
     }
 
     /// The spans with these troubles beyond their usual share. With no baseline, it is enough that most have them.
