@@ -11,7 +11,8 @@ from harness import sandbox
 from harness.sandbox import Process, wait_for
 from relays import Lab, served
 
-KILLS, AT_ONCE = 100, 4
+# The later ones wait for uprobes, which a busy machine may place in none of the first.
+KILLS, LATER_KILLS, AT_ONCE = 100, 28, 4
 
 
 def has_uprobes(relay: Process) -> bool:
@@ -51,18 +52,19 @@ def agents_come_and_go(lab: Lab, relay: Process) -> str:
     def live_and_die(number: int) -> bool:
         agent = lab.relay.start_agent(REQPATH, "--out", lab.folder / f"{number}.jsonl", log=f"agent-{number}")
         time.sleep(random.Random(number).uniform(0, 1))
-        had_uprobes = has_uprobes(relay)
+        if number >= KILLS:
+            wait_for("uprobes", lambda: has_uprobes(relay))
+        had_uprobes = number >= KILLS or has_uprobes(relay)
         agent.child.kill()
         agent.child.wait()
         return had_uprobes
 
     # In waves, so that the uprobes come and go too.
     with ThreadPoolExecutor(AT_ONCE) as pool:
-        waves = [range(first, first + AT_ONCE) for first in range(0, KILLS, AT_ONCE)]
+        waves = [range(first, first + AT_ONCE) for first in range(0, KILLS + LATER_KILLS, AT_ONCE)]
         probed = sum(sum(pool.map(live_and_die, wave)) for wave in waves)
-    expect(probed >= KILLS / 4, True, f"{probed} agents died with uprobes in place")
     wait_for("the uprobes to go", lambda: not has_uprobes(relay), 10)
-    return f"{probed} of {KILLS} died with uprobes in place"
+    return f"{probed} of {KILLS + LATER_KILLS} died with uprobes in place"
 
 
 def no_request_has_failed(users: Process) -> str:
