@@ -28,6 +28,9 @@ enum Answers {
 struct Task {
     maker: Option<Rc<Task>>,
     depth: u8,
+    /// It is older than the probes, and has not itself read or answered. It may be a listener whose other connections
+    /// have yet to answer, so it is no branch's top.
+    is_unknown: Cell<bool>,
     /// Counting those of its descendants.
     answers: Cell<Answers>,
     /// Of the whole branch, if this is its top.
@@ -40,7 +43,8 @@ impl Task {
     }
 
     fn branch(&self) -> Option<&Task> {
-        self.lineage().take_while(|task| task.answers.get() != Answers::Several).last()
+        let known = self.lineage().take_while(|task| std::ptr::eq(*task, self) || !task.is_unknown.get());
+        known.take_while(|task| task.answers.get() != Answers::Several).last()
     }
 }
 
@@ -49,12 +53,14 @@ pub(super) struct Ancestry(Recent<u64, Rc<Task>, KEPT>);
 
 impl Ancestry {
     fn task(&mut self, id: u64) -> Option<&Rc<Task>> {
-        (id != 0).then(|| &*self.0.get_or_insert_with(id, Rc::default))
+        let old = || Rc::new(Task { is_unknown: true.into(), ..Task::default() });
+        (id != 0).then(|| &*self.0.get_or_insert_with(id, old))
     }
 
     /// For a read or a write of a client's connection.
     fn branch_of(&mut self, event: &Event) -> Option<&Task> {
         let (task, own) = (self.task(event.task)?, Answers::Socket(event.socket));
+        task.is_unknown.set(false);
         for task in task.lineage() {
             task.answers.update(|answers| if [Answers::None, own].contains(&answers) { own } else { Answers::Several });
         }

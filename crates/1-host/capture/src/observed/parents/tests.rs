@@ -231,6 +231,21 @@ fn one_that_its_connections_task_makes_later_is_claimed_by_the_response() {
 }
 
 #[test]
+fn new_connections_of_a_listener_that_is_older_than_the_probes_are_kept_apart() {
+    let mut story = Story::of(Runtime::Python);
+    story.repeat(20, |story, a, b| {
+        story.round().task(0).read(a).read(b).round().task(a).spawn(a + 1).write(a + 1).write(a);
+        story.task(b).spawn(b + 1).write(b + 1).write(b);
+    });
+    let links = story.repeat(1, |story, a, b| {
+        story.round().task(7).spawn(a).task(7).spawn(b).round().task(0).read(a).read(b);
+        story.round().task(a).spawn(a + 1).write(a + 1).task(b).spawn(b + 1).write(b + 1);
+        story.round().write(b).task(a + 1).write(a);
+    });
+    assert_eq!(links, [[10, 11], [20, 21]]);
+}
+
+#[test]
 fn a_connections_task_writes_for_the_task_that_woke_it_though_another_made_it() {
     let links = Story::of(Runtime::Tokio).repeat(1, |story, a, b| {
         let wake = |story: &mut Story, waker, task| {
