@@ -31,6 +31,11 @@ pub enum Action {
     Encrypt,
     /// The same, from one record that ends at `ack` or earlier. `parent` is 1 if they are known to be its last.
     Decrypt,
+    /// Like `Encrypt`, for a part of one record that the cipher `task` seals. `parent` is 1 for its last part. With no
+    /// socket yet, `seq` counts that cipher's bytes.
+    Seal,
+    /// The socket sends what `task` has sealed from `parent` on, at `ack`. That cipher's first byte is at `seq`.
+    Tie,
 }
 
 /// Whose tasks an event names.
@@ -144,6 +149,8 @@ pub mod hook {
     pub const ENCRYPT: u64 = 0;
     pub const DECRYPT: u64 = 1;
     pub const DECRYPTED: u64 = 2;
+    /// With `ENCRYPT` or `DECRYPT`.
+    pub const TLS_13: u64 = 8;
 }
 
 /// Of a process whose TLS is read. It is all zero but for Go.

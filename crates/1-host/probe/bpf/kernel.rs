@@ -82,7 +82,7 @@ pub const RING: u32 = 27;
 #[repr(C)]
 pub struct Map<Key, Value>([u32; 7], PhantomData<fn(Key, Value)>);
 
-impl<Key, Value> Map<Key, Value> {
+impl<Key: Copy, Value> Map<Key, Value> {
     pub const fn new(kind: u32, entries: u32) -> Self {
         Map([kind, size_of::<Key>() as u32, size_of::<Value>() as u32, entries, 0, 0, 0], PhantomData)
     }
@@ -106,6 +106,9 @@ impl<Key, Value> Map<Key, Value> {
     #[inline(always)]
     pub unsafe fn get_or_insert(&self, key: Key, value: Value) -> Option<&'static mut Value> {
         const IF_ABSENT: u64 = 1;
+        if let Some(known) = self.get(key) {
+            return Some(known);
+        }
         map_update_elem(self.address(), &raw const key as u64, &raw const value as u64, IF_ABSENT);
         self.get(key)
     }

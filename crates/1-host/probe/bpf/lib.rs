@@ -13,6 +13,7 @@ mod machine;
 mod node;
 mod payload;
 mod python;
+mod rustls;
 mod sockets;
 mod tcp;
 mod tls;

@@ -4,7 +4,7 @@ use crate::abi::Field::*;
 use crate::abi::{Action, Event};
 use crate::kernel::{ktime_get_boot_ns, offset, read};
 use crate::machine::*;
-use crate::watch::{Task, emit};
+use crate::watch::{Read, Task, emit};
 use crate::{dns, node, payload, program, tcp, tls, unix};
 
 /// `MSG_OOB`, `MSG_PEEK` and `MSG_ERRQUEUE` take nothing from the stream.
@@ -81,6 +81,9 @@ program! {
         describe(task, sock, Action::Read, len as u32, event)?;
         if len == 0 {
             event.action = event.is_hidden.then_some(Action::End)?;
+        } else if !event.is_unix {
+            let buffer = task.registers().register(CALL_ARGUMENTS[1]);
+            task.known_thread()?.last_read = Read { sock, buffer, len: event.len, socket: event.socket };
         }
         emit(event)
     }

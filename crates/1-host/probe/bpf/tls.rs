@@ -8,29 +8,32 @@ use crate::abi::{Action, Event, TlsLayout, hook};
 use crate::kernel::{Context, get_attach_cookie, get_current_pid_tgid, read, read_user};
 use crate::machine::{ARGUMENTS, CALL_ARGUMENTS, GO_ARGUMENTS, GOROUTINE, RESULT};
 use crate::watch::{COPIED_BYTES_MAX, Task, emit_copy};
-use crate::{go, machine, map, payload, program, sockets, tcp};
+use crate::{go, machine, map, payload, program, rustls, sockets, tcp};
 
 const HANDSHAKE: u8 = 22;
-const APPLICATION_DATA: u8 = 23;
+pub const APPLICATION_DATA: u8 = 23;
+pub const HEADER_BYTES: u64 = 5;
 /// Of one write. HTTP/2 loses its table of headers with any byte that is missing, and Node writes a whole response at once.
 const PARTS_MAX: u32 = 16;
-/// A record's header and enough of its body, after TLS 1.2's counter, to tell it from all others.
-type Sample = [u8; 24];
+/// Enough of a record's body, after TLS 1.2's counter, to tell it from all others.
+type Sample = [u64; 2];
+/// From the record's start.
+const SAMPLE_OFFSET: u64 = 8;
 
 /// A call that has yet to return.
 #[derive(Clone, Copy)]
 #[repr(C)]
-struct Pending {
-    connection: u64,
-    buffer: u64,
-    capacity: u64,
+pub struct Pending {
+    pub connection: u64,
+    pub buffer: u64,
+    pub capacity: u64,
     /// Where it leaves the number of bytes, unless it returns that.
-    count: u64,
+    pub count: u64,
 }
 
 impl Pending {
     #[inline(always)]
-    fn on(connection: u64) -> Self {
+    pub fn on(connection: u64) -> Self {
         Pending { connection, buffer: 0, capacity: 0, count: 0 }
     }
 }
@@ -50,7 +53,7 @@ map!(
 );
 // These are by process, and then by thread or goroutine, by sample, and by the library's object.
 map!(TLS_CALLS: LRU_HASH<[u64; 2], Pending>, 16_384);
-map!(TLS_SAMPLES: LRU_HASH<(u64, Sample), u64>, 8192);
+map!(TLS_SAMPLES: LRU_HASH<(u64, Sample), [u64; 2]>, 8192);
 map!(TLS_SOCKETS: LRU_HASH<[u64; 2], [u64; 2]>, 32_768);
 map!(
     /// By the socket's inode.
@@ -58,12 +61,12 @@ map!(
 );
 
 #[inline(always)]
-unsafe fn layout_of(task: Task) -> Option<&'static mut TlsLayout> {
+pub unsafe fn layout_of(task: Task) -> Option<&'static mut TlsLayout> {
     TLS_PROCESSES.get(task.thread()?.pid)
 }
 
 #[inline(always)]
-unsafe fn process() -> u64 {
+pub unsafe fn process() -> u64 {
     get_current_pid_tgid() >> 32
 }
 
@@ -86,18 +89,49 @@ unsafe fn connection_in(call: [u64; 2]) -> u64 {
 
 /// Nothing holds the `struct sock`, but another at its address has another inode.
 #[inline(always)]
-unsafe fn socket_of(connection: u64) -> Option<u64> {
+pub unsafe fn socket_of(connection: u64) -> Option<u64> {
     let [sock, inode] = *TLS_SOCKETS.get([process(), connection])?;
     (u64::from(sockets::inode(sock)?) == inode).then_some(sock)
 }
 
 #[inline(always)]
 unsafe fn stream_of(sock: u64) -> Option<&'static mut Stream> {
-    let inode = sockets::inode(sock)?;
-    match TLS_STREAMS.get(inode) {
-        None => TLS_STREAMS.get_or_insert(inode, Stream { read: 0, written: 0, reported: 0 }),
-        stream => stream,
-    }
+    TLS_STREAMS.get_or_insert(sockets::inode(sock)?, Stream { read: 0, written: 0, reported: 0 })
+}
+
+/// Gives the number of the first of them.
+#[inline(always)]
+pub unsafe fn count_written(sock: u64, len: u32) -> Option<u32> {
+    let stream = stream_of(sock)?;
+    let first = stream.written;
+    accept(stream, len);
+    Some(first)
+}
+
+#[inline(always)]
+pub unsafe fn tie(connection: u64, sock: u64, inode: u32) {
+    TLS_SOCKETS.insert([process(), connection], [sock, inode.into()]);
+}
+
+/// Has the connection tied to the socket that sends this record. `start` is for [`rustls::report_tie`].
+#[inline(always)]
+pub unsafe fn sample(record: u64, connection: u64, start: u64) {
+    TLS_SAMPLES.insert((process(), read_user(record + SAMPLE_OFFSET)), [connection, start]);
+}
+
+#[inline(always)]
+pub unsafe fn begin_call(call: Pending) -> Option<&'static mut Pending> {
+    let pending = TLS_CALLS.get_or_insert(thread(), call)?;
+    *pending = call;
+    Some(pending)
+}
+
+#[inline(always)]
+pub unsafe fn end_call() -> Option<Pending> {
+    let pending = TLS_CALLS.get(thread())?;
+    let call = *pending;
+    pending.connection = 0;
+    (call.connection != 0).then_some(call)
 }
 
 #[inline(always)]
@@ -128,7 +162,7 @@ fn accept(stream: &mut Stream, len: u32) {
 }
 
 #[inline(always)]
-unsafe fn report_read(task: Task, sock: u64, buffer: u64, len: u32, ends_record: bool) -> Option<()> {
+pub unsafe fn report_read(task: Task, sock: u64, buffer: u64, len: u32, ends_record: bool) -> Option<()> {
     let (stream, event) = (stream_of(sock)?, &mut Event::default());
     task.begin(event, Action::Decrypt)?;
     (event.socket, event.ack, event.parent) = (sockets::inode(sock)?, read(sock, ReadSeq), ends_record.into());
@@ -141,14 +175,16 @@ unsafe fn report_read(task: Task, sock: u64, buffer: u64, len: u32, ends_record:
 pub unsafe fn see_write(task: Task, sock: u64, write: &Event) -> Option<()> {
     TLS_PROCESSES.get(write.pid).filter(|layout| layout.go_halves[0] == 0 && !write.is_unix)?;
     let source = task.registers().register(CALL_ARGUMENTS[1]);
-    let first = match task.system_call() {
+    let first: u64 = match task.system_call() {
         machine::WRITE | machine::SENDTO => source,
         machine::WRITEV => read_user(source),
         machine::SENDMSG => read_user(read_user(source + payload::MESSAGE_VECTOR)),
         _ => return None,
     };
-    let connection = core::mem::take(TLS_SAMPLES.get((process(), read_user(first)))?);
-    (connection != 0).then(|| TLS_SOCKETS.insert([process(), connection], [sock, write.socket.into()]))
+    let [connection, start] = core::mem::take(TLS_SAMPLES.get((process(), read_user(first + SAMPLE_OFFSET)))?);
+    (connection != 0).then_some(())?;
+    tie(connection, sock, write.socket);
+    rustls::report_tie(connection, start, sock, write)
 }
 
 #[inline(always)]
@@ -167,19 +203,14 @@ unsafe fn enter(task: Task, registers: Context, place: u64) -> Option<Pending> {
             0
         },
     };
-    match TLS_CALLS.get(thread()) {
-        Some(pending) => *pending = call,
-        None => TLS_CALLS.insert(thread(), call),
-    }
+    begin_call(call)?;
     Some(call)
 }
 
 /// The call that returns, its socket, and how many bytes it has moved.
 #[inline(always)]
 unsafe fn leave(registers: Context) -> Option<(Pending, u64, u32)> {
-    let pending = TLS_CALLS.get(thread())?;
-    let (call, result) = (*pending, registers.register::<u64>(RESULT) as i32);
-    pending.connection = 0;
+    let (call, result) = (end_call()?, registers.register::<u64>(RESULT) as i32);
     (result > 0).then_some(())?;
     let len = if call.count == 0 { result as u32 } else { read_user(call.count) };
     (len > 0).then_some((call, socket_of(call.connection)?, len))
@@ -192,10 +223,9 @@ unsafe fn sample_output(registers: Context) -> Option<()> {
         0 => connection_in(handshake()),
         connection => connection,
     };
-    (connection != 0 && registers.register::<u64>(ARGUMENTS[2]) as i32 >= size_of::<Sample>() as i32).then_some(())?;
-    let sample: Sample = read_user(registers.register(ARGUMENTS[1]));
-    (sample[0] == HANDSHAKE || socket_of(connection).is_none())
-        .then(|| TLS_SAMPLES.insert((process(), sample), connection))
+    let (record, len): (u64, u64) = (registers.register(ARGUMENTS[1]), registers.register(ARGUMENTS[2]));
+    (connection != 0 && len as i32 >= SAMPLE_OFFSET as i32 + size_of::<Sample>() as i32).then_some(())?;
+    (read_user::<u8>(record) == HANDSHAKE || socket_of(connection).is_none()).then(|| sample(record, connection, 0))
 }
 
 program! {

@@ -31,8 +31,18 @@ const PID_LEVELS_MAX: u64 = 8;
 /// The agent polls, so that no service pays for waking it.
 const NO_WAKE_UP: u64 = 1;
 
+/// A read of a TCP socket.
+#[repr(C)]
+pub struct Read {
+    pub sock: u64,
+    pub buffer: u64,
+    pub len: u32,
+    pub socket: u32,
+}
+
 #[repr(C)]
 pub struct Thread {
+    pub last_read: Read,
     /// The socket that it is connecting, while that has no port yet, and since when.
     pub dialling: u64,
     pub dialled_ns: i64,

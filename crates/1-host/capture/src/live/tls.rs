@@ -22,8 +22,8 @@ const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 /// At a hit the kernel goes through all processes that are probed at that place, such as each of PostgreSQL's.
 const PROCESSES_MAX: usize = 256;
 
-/// A process's library, or why it is not read. `None` once it has gone.
-type News = (u32, Option<Result<&'static str, String>>);
+/// A process's libraries, or why it is not read. `None` once it has gone.
+type News = (u32, Option<Result<String, String>>);
 
 pub(super) struct TlsReading {
     /// Unless reading is turned off.
@@ -92,7 +92,7 @@ fn serve(orders: &Receiver<u32>, news: &Sender<News>, probes: &Mutex<Probes>) {
         match orders.recv_timeout(REVIEW_PERIOD) {
             Ok(pid) => {
                 let image = processes::image(pid as i32);
-                let read = |plan: TlsPlan| Ok((plan.library, probes.lock().read_tls(&plan)?));
+                let read = |plan: TlsPlan| Ok((plan.libraries.clone(), probes.lock().read_tls(&plan)?));
                 let outcome = match known.values().filter(|(_, uprobes): &&(_, Option<_>)| uprobes.is_some()).count() {
                     PROCESSES_MAX.. => Err(format!("is limited to {PROCESSES_MAX} processes")),
                     _ => TlsPlan::of(pid).and_then(read).map_err(|cause| cause.to_string()),
@@ -100,7 +100,10 @@ fn serve(orders: &Receiver<u32>, news: &Sender<News>, probes: &Mutex<Probes>) {
                 if let Some(why) = outcome.as_ref().err().filter(|_| processes::image(pid as i32).is_some()) {
                     tracing::info!("in process {pid}, reading TLS {why}");
                 }
-                drop(news.send((pid, Some(outcome.as_ref().map(|(library, _)| *library).map_err(String::clone)))));
+                drop(news.send((
+                    pid,
+                    Some(outcome.as_ref().map(|(libraries, _)| libraries.clone()).map_err(String::clone)),
+                )));
                 known.insert(pid, (image, outcome.ok()));
             }
             Err(RecvTimeoutError::Timeout) => {}

@@ -47,7 +47,7 @@ pub(crate) struct Observer {
 
 impl Observer {
     pub fn handle(&mut self, event: &Event, payload: &[u8]) {
-        if matches!(event.action, Action::Encrypt | Action::Decrypt) {
+        if matches!(event.action, Action::Encrypt | Action::Decrypt | Action::Seal | Action::Tie) {
             return self.plaintexts.handle(event, payload);
         }
         if event.action == Action::Ask {

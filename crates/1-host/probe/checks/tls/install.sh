@@ -17,4 +17,5 @@ build_peers() (
 peers=$PWD/crates/1-host/probe/checks/tls
 PEERS=$cache/tls-peers-$(cat "$peers"/{install.sh,peer.go,Peer.java} | sha256sum | cut -c -16)
 once "$PEERS" build_peers
+cargo build --quiet --locked --workspace --example rustls_peer
 export PEERS PYTHONPATH=$PYTHONPATH:crates/1-host/probe/checks

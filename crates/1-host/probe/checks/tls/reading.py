@@ -16,7 +16,7 @@ from common import REQPATH, Span, expect, run_all
 from harmless import has_uprobes
 from harness import sandbox
 from harness.sandbox import Process, Word, run, wait_for
-from stack import JAVA, NODE, OLD_NODE, PEERS, PORTS, PYTHON, SECRET, SERVERS, Client, Stack
+from stack import GRPCIO, JAVA, NODE, OLD_NODE, PEERS, PORTS, PYTHON, RUSTLS, SECRET, SERVERS, Client, Stack
 
 Call = tuple[str, int, bool | None]
 
@@ -93,6 +93,10 @@ CASES = {
     "node-go-h2": Case("go-old", [*NODE, "http2"], WEB),
     "go-grpc": Case("grpc", [PEERS / "peer-old", "grpc"], RPC),
     "node-grpc": Case("grpc", [*NODE, "grpc"], RPC),
+    "grpcio-go": Case("grpc", [*GRPCIO, "ask"], RPC),
+    "go-grpcio": Case("grpcio", [PEERS / "peer", "grpc"], RPC),
+    "rustls-rustls": Case("rustls", [RUSTLS, "ask"], WEB),
+    "rustls-nginx": Case("nginx-gcm", [RUSTLS, "ask"], WEB),
     "java-nginx": Case("nginx", [*JAVA, "ask"], WEB),
     "python-java": Case("java", [*PYTHON, "threads"], WEB),
     "psql": Case("postgres", ["psql", "--no-psqlrc", "postgres://shop@server/postgres?sslmode=require"], POSTGRES),
@@ -228,8 +232,8 @@ def an_unread_end_takes_the_others_name(done: Run) -> None:
 def the_status_says_who_is_read() -> None:
     instances = json.loads(run(REQPATH, "status", "--instances", "--json"))
     states = {it["service"]: it["evidence"].get("tls", "") for it in instances}
-    found = [states[name].split(", as")[0] for name in ["node", "go", "boringssl", "java"]]
-    expect(found, ["read, in OpenSSL", "read, in Go", "read, in BoringSSL", "not read"], "states")
+    found = [states[name].split(", as")[0] for name in ["node", "go", "boringssl", "rustls", "java"]]
+    expect(found, ["read, in OpenSSL", "read, in Go", "read, in BoringSSL", "read, in rustls", "not read"], "states")
 
 
 def parents_are_observed(done: Run, relay: str) -> str:

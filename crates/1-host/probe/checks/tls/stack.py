@@ -17,6 +17,8 @@ SECRET = "Zq7xKfW2vRk9TjB4mYp8"
 PYTHON: list[Word] = [sys.executable, HERE / "peer.py"]
 NODE: list[Word] = [RELAYS / "node", HERE / "peer.js"]
 OLD_NODE: list[Word] = ["node", HERE / "peer.js"]
+GRPCIO: list[Word] = [RELAYS / "python/bin/python", HERE / "peer_grpc.py"]
+RUSTLS = Path("target/debug/examples/rustls_peer").resolve()
 JAVA_OPTIONS = "keyStore=server.p12 keyStorePassword=changeit trustStore=server.p12 trustStorePassword=changeit"
 JAVA: list[Word] = [
     "java",
@@ -38,6 +40,8 @@ SERVERS: dict[str, list[Word]] = {
     "threads": [*PYTHON, "serve-threads"],
     "tasks": [*PYTHON, "serve-tasks"],
     "java": [*JAVA, "serve"],
+    "rustls": [RUSTLS, "serve"],
+    "grpcio": [*GRPCIO, "serve"],
 }
 PORTS = {name: 8440 + number for number, name in enumerate([*NGINX_CIPHERS, *SERVERS])}
 PORTS |= {"postgres": 5432, "mariadb": 3306, "redis": 6379}

@@ -6,7 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use memmap2::Mmap;
-use object::{Object, ObjectSegment, ObjectSymbol};
+use object::{Object, ObjectSection, ObjectSegment, ObjectSymbol};
 use procfs::process::{MMapPath, Process};
 
 use crate::loader::Uprobe;
@@ -79,6 +79,12 @@ pub(crate) fn bytes_at<'a>(elf: &Elf<'a>, address: u64) -> Option<&'a [u8]> {
 
 pub(crate) fn word_at(elf: &Elf, address: u64) -> Option<u64> {
     Some(u64::from_le_bytes(*bytes_at(elf, address)?.first_chunk()?))
+}
+
+/// Where this text first stands among the file's constants.
+pub(crate) fn constant(elf: &Elf, text: &str) -> Option<u64> {
+    let constants = elf.section_by_name(".rodata")?;
+    constants.address().checked_add(memchr::memmem::find(constants.data().ok()?, text.as_bytes())? as u64)
 }
 
 /// Every address at which these bytes stand.

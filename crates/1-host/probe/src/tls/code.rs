@@ -2,6 +2,12 @@
 //!
 //! On x86-64 the kernel emulates a push, a branch and a call, and steps through anything else at ten times the cost.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use gimli::{BaseAddresses, CfaRule, EhFrame, EhFrameHdr, LittleEndian, UnwindContext, UnwindSection, X86_64};
+use object::{Object, ObjectSection};
+
 use crate::runtimes::image::{Elf, bytes_at};
 
 /// A function that only passes its work on has done so by then.
@@ -33,6 +39,32 @@ pub(super) fn calls(elf: &Elf, entry: u64, bytes: u64) -> Vec<Call> {
     of_target::calls(&code[..code.len().min(bytes as usize)], entry)
 }
 
+/// From the table for unwinding. Not a part that the compiler has moved away.
+/// A return probe there would overwrite a local variable.
+pub(super) fn function_around(elf: &Elf, address: u64) -> Option<Range<u64>> {
+    let (index, frames) = (elf.section_by_name(".eh_frame_hdr")?, elf.section_by_name(".eh_frame")?);
+    let bases = BaseAddresses::default().set_eh_frame_hdr(index.address()).set_eh_frame(frames.address());
+    let index = EhFrameHdr::new(index.data().ok()?, LittleEndian).parse(&bases, 8).ok()?;
+    let frames = EhFrame::new(frames.data().ok()?, LittleEndian);
+    let frame = index.table()?.fde_for_address(&frames, &bases, address, EhFrame::cie_from_offset).ok()?;
+    let mut context = UnwindContext::new();
+    let first = frame.unwind_info_for_address(&frames, &bases, &mut context, frame.initial_address()).ok()?;
+    let is_entry = *first.cfa() == CfaRule::RegisterAndOffset { register: X86_64::RSP, offset: 8 };
+    is_entry.then(|| frame.initial_address()..frame.end_address())
+}
+
+/// The constants that this code puts where a call has its third argument.
+pub(super) fn third_arguments(elf: &Elf, code: &Range<u64>) -> BTreeSet<u32> {
+    let bytes = bytes_at(elf, code.start).and_then(|bytes| bytes.get(..code.end.wrapping_sub(code.start) as usize));
+    of_target::third_arguments(bytes.unwrap_or_default())
+}
+
+/// The places that seem to put an address where a call has its fourth argument, each with that address.
+pub(super) fn fourth_arguments(elf: &Elf) -> Vec<(u64, u64)> {
+    let Some(text) = elf.section_by_name(".text") else { return Vec::new() };
+    of_target::fourth_arguments(text.data().unwrap_or_default(), text.address())
+}
+
 /// The function to which this one passes its three arguments, with the address of a local as the fourth (0) or fifth (1).
 pub(super) fn wrapped(elf: &Elf, entry: u64) -> Option<(u64, usize)> {
     of_target::wrapped(bytes_at(elf, entry)?.get(..WRAPPER_BYTES_MAX)?, entry)
@@ -49,7 +81,7 @@ mod of_target {
     use iced_x86::Register::*;
     use iced_x86::{Code, Decoder, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, Register};
 
-    use super::{Call, Needs};
+    use super::{BTreeSet, Call, Needs};
 
     const LOOKS_MAX: usize = 32;
 
@@ -79,6 +111,18 @@ mod of_target {
     pub fn calls(code: &[u8], entry: u64) -> Vec<Call> {
         let calls = decode(code, entry).filter(Instruction::is_call_near);
         calls.map(|call| Call { site: call.ip(), next: call.next_ip(), target: call.near_branch_target() }).collect()
+    }
+
+    pub fn third_arguments(code: &[u8]) -> BTreeSet<u32> {
+        let moves = decode(code, 0).filter(|it| it.code() == Code::Mov_r32_imm32 && it.op0_register() == EDX);
+        moves.map(|it| it.immediate32()).collect()
+    }
+
+    pub fn fourth_arguments(code: &[u8], start: u64) -> Vec<(u64, u64)> {
+        // lea rcx, [rip + offset]
+        let sites = memchr::memmem::find_iter(code, &[0x48, 0x8d, 0x0d]);
+        let loads = sites.filter_map(|at| decode(&code[at..], start.wrapping_add(at as u64)).next());
+        loads.map(|load| (load.ip(), load.ip_rel_memory_address())).collect()
     }
 
     pub fn onward(code: &[u8], entry: u64) -> Option<u64> {
@@ -156,7 +200,7 @@ mod of_target {
 
 #[cfg(not(target_arch = "x86_64"))]
 mod of_target {
-    use super::{Call, Needs};
+    use super::{BTreeSet, Call, Needs};
 
     pub fn cheap_place(_code: &[u8], address: u64, _needs: Needs) -> Option<u64> {
         Some(address)
@@ -165,6 +209,14 @@ mod of_target {
     /// Here no entry is costlier than another.
     pub fn wrapped(_code: &[u8], _entry: u64) -> Option<(u64, usize)> {
         None
+    }
+
+    pub fn third_arguments(_code: &[u8]) -> BTreeSet<u32> {
+        BTreeSet::new()
+    }
+
+    pub fn fourth_arguments(_code: &[u8], _start: u64) -> Vec<(u64, u64)> {
+        Vec::new()
     }
 
     pub fn onward(_code: &[u8], _entry: u64) -> Option<u64> {

@@ -35,5 +35,5 @@ fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<TlsPlan> {
         return None;
     };
     let layout = TlsLayout { go_halves: [incoming / scale, outgoing / scale], go_image: bounds(image, elf)? };
-    Some(TlsPlan { library: "Go", pid: process.pid as u32, layout, uprobes: uprobes.collect::<Option<_>>()? })
+    Some(TlsPlan { libraries: "Go".into(), pid: process.pid as u32, layout, uprobes: uprobes.collect::<Option<_>>()? })
 }

@@ -1,56 +1,26 @@
 //! OpenSSL and its forks, by their public functions, in shared libraries or in the program itself.
 
-use std::path::Path;
-
 use object::{Object, ObjectSymbol, SymbolKind};
-use procfs::KernelVersion;
-use procfs::process::Process;
 
-use super::TlsPlan;
 use super::code::{Needs, cheap_place, leads_to, wrapped};
+use super::{Found, boringssl};
 use crate::Error;
-use crate::abi::{TlsLayout, hook};
-use crate::runtimes::image::{Elf, Image, file_offset};
+use crate::abi::hook;
+use crate::runtimes::image::Elf;
 
 const TRANSFERS: [(u64, [&str; 2]); 2] =
     [(hook::READ, ["SSL_read", "SSL_read_ex"]), (hook::WRITE, ["SSL_write", "SSL_write_ex"])];
-const LIBRARY_NAMES: [&str; 4] = ["libssl", "libcrypto", "libnode", "libboringssl"];
 
-pub(super) fn inspect(process: &Process) -> Option<Result<TlsPlan, Error>> {
-    let program = process.exe().ok()?;
-    let is_library = |name: &str| LIBRARY_NAMES.iter().any(|library| name.starts_with(library));
-    let is_wanted =
-        |path: &Path| path == program || path.file_name().and_then(|it| it.to_str()).is_some_and(is_library);
-    let (mut uprobes, mut library) = (Vec::new(), "OpenSSL");
-    // A process may have several copies, as Python has with a driver that brings its own.
-    for image in Image::all(process, is_wanted) {
-        let Some(elf) = image.elf() else { continue };
-        let functions = functions(&elf);
-        let find = |name: &str| functions.iter().find(|(known, _)| *known == name).map(|(_, entry)| *entry);
-        if find("BORINGSSL_self_test").is_some() {
-            library = "BoringSSL";
-        }
-        for (hook, site) in sites(&elf, &find) {
-            let (programs, offset) = (["ssl_entry", "ssl_return"], file_offset(&elf, site)?);
-            let programs = &programs[..if hook == hook::OUTPUT { 1 } else { 2 }];
-            uprobes.extend(programs.iter().map(|program| (*program, image.path.clone(), offset, hook)));
-        }
+pub(super) fn inspect(elf: &Elf) -> Option<Result<Found, Error>> {
+    let is_boring = boringssl::is_in(elf);
+    // Its symbols would not tell that it has come to write by `BIO_write_ex`.
+    let functions = is_boring.then(|| boringssl::functions(elf)).flatten().unwrap_or_else(|| functions(elf));
+    let sites = sites(elf, &|name| functions.iter().find(|(known, _)| *known == name).map(|(_, entry)| *entry));
+    if sites.is_empty() {
+        return is_boring.then_some(Err(Error::Lacks("a known build of BoringSSL")));
     }
-    let has = |wanted| uprobes.iter().any(|(.., hook)| *hook % hook::COUNTED[0] == wanted);
-    [hook::READ, hook::WRITE, hook::OUTPUT].into_iter().all(has).then_some(())?;
-    if is_killed_by_return_probes(process) {
-        return Some(Err(Error::Lacks("Linux 6.14 or later for a process under seccomp")));
-    }
-    Some(Ok(TlsPlan { library, pid: process.pid as u32, layout: TlsLayout::default(), uprobes }))
-}
-
-/// From 6.11 a return probe makes a system call, which seccomp's filters saw until 6.12.14, 6.13.3 and 6.14.
-fn is_killed_by_return_probes(process: &Process) -> bool {
-    let is_filtered = process.status().is_ok_and(|status| status.seccomp.is_some_and(|mode| mode != 0));
-    let is_affected = |KernelVersion { major, minor, patch }| {
-        matches!((major, minor, patch), (6, 11, _) | (6, 12, ..14) | (6, 13, ..3))
-    };
-    cfg!(target_arch = "x86_64") && is_filtered && KernelVersion::current().is_ok_and(is_affected)
+    let library = if is_boring { "BoringSSL" } else { "OpenSSL" };
+    Some(Ok(Found { library, programs: ["ssl_entry", "ssl_return"], sites }))
 }
 
 /// Those of the library that this file defines, with their entries.
@@ -58,7 +28,7 @@ fn functions<'a>(elf: &Elf<'a>) -> Vec<(&'a str, u64)> {
     let symbols = elf.dynamic_symbols().chain(elf.symbols());
     let defined = symbols.filter(|symbol| symbol.is_definition() && symbol.kind() == SymbolKind::Text);
     let named = defined.filter_map(|symbol| Some((symbol.name().ok()?, symbol.address())));
-    named.filter(|(name, _)| ["SSL_", "BIO_", "BORINGSSL_"].iter().any(|prefix| name.starts_with(prefix))).collect()
+    named.filter(|(name, _)| ["SSL_", "BIO_"].iter().any(|prefix| name.starts_with(prefix))).collect()
 }
 
 /// Hooks, and their addresses.
