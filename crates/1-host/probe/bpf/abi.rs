@@ -112,6 +112,24 @@ pub struct Network {
     pub with_unix_sockets: bool,
 }
 
+/// Every system call of the machine looks its namespace up, so the list is an array, which the kernel reads with no
+/// call. A free place has the inode zero.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Bucket {
+    pub inodes: [u32; 8],
+    pub networks: [Network; 8],
+}
+
+impl Bucket {
+    pub const COUNT: u32 = 1 << 12;
+
+    #[inline(always)]
+    pub fn index_of(inode: u32) -> u32 {
+        inode.wrapping_mul(0x9e37_79b9) >> (32 - Bucket::COUNT.ilog2())
+    }
+}
+
 /// Where a process keeps its running task. Zero is nowhere.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]

@@ -74,6 +74,7 @@ pub unsafe fn masked(value: u64, mask: u64) -> u64 {
 }
 
 pub const HASH: u32 = 1;
+pub const ARRAY: u32 = 2;
 pub const PER_CPU_ARRAY: u32 = 6;
 pub const LRU_HASH: u32 = 9;
 pub const RING: u32 = 27;

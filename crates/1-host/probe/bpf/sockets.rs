@@ -56,6 +56,7 @@ program! {
     "tp_btf/sock_send_length" fn sock_send_length(task, context) {
         let (sock, len) = (context.argument(0), context.argument(1) as i32);
         (len > 0).then_some(())?;
+        let task = task.with_thread()?;
         dns::report_query(task, sock);
         let event = &mut Event::default();
         describe(task, sock, Action::Write, len as u32, event)?;
@@ -77,7 +78,7 @@ program! {
     "tp_btf/sock_recv_length" fn sock_recv_length(task, context) {
         let (sock, len) = (context.argument(0), context.argument(1) as i32);
         (len >= 0 && context.argument(2) & BESIDE_STREAM == 0).then_some(())?;
-        let event = &mut Event::default();
+        let (task, event) = (task.with_thread()?, &mut Event::default());
         describe(task, sock, Action::Read, len as u32, event)?;
         if len == 0 {
             event.action = event.is_hidden.then_some(Action::End)?;

@@ -3,14 +3,14 @@
 //! A hook sees the whole machine. A task is watched only if the agent has listed its network namespace, and it has an
 //! id in the agent's pid namespace. The list starts empty.
 
-use core::ptr::read_volatile;
+use core::ptr::{null_mut, read_volatile};
 
 use crate::abi::Field::*;
-use crate::abi::{Action, Event, Layout, Network};
+use crate::abi::{Action, Bucket, Event, Layout, Network};
 use crate::kernel::*;
 use crate::{go, machine, map, node, program, python, tokio};
 
-map!(NETWORKS: HASH<u32, Network>, 4096);
+map!(NETWORKS: ARRAY<u32, Bucket>, Bucket::COUNT);
 map!(LAYOUTS: HASH<u32, Layout>, 4096);
 map!(THREADS: LRU_HASH<[u64; 2], Thread>, 32_768);
 map!(EVENTS: RING<(), ()>, RING_BYTES);
@@ -72,6 +72,8 @@ pub struct Task {
     address: u64,
     network_inode: u32,
     pub network: Network,
+    /// Null until it has been looked up.
+    thread: *mut Thread,
 }
 
 impl Task {
@@ -80,12 +82,18 @@ impl Task {
         let address = get_current_task_btf();
         let namespaces: u64 = load(address, Namespaces);
         if namespaces == 0 {
-            let task = Task { address, network_inode: 0, network: Network::default() };
+            let task = Task { address, network_inode: 0, network: Network::default(), thread: null_mut() };
             return THREADS.get(task.key())?.is_exiting.then_some(task);
         }
         let network_inode = load(load::<u64>(namespaces, Net) + offset(NetCommon), NamespaceInode);
-        let task = Task { address, network_inode, network: *NETWORKS.get(network_inode)? };
+        let task = Task { address, network_inode, network: listed(network_inode)?, thread: null_mut() };
         (read_volatile(&SETTINGS.pid_namespace) == FIRST_PID_NAMESPACE || task.thread().is_some()).then_some(task)
+    }
+
+    /// Spares all later look-ups of its thread.
+    #[inline(always)]
+    pub unsafe fn with_thread(self) -> Option<Task> {
+        Some(Task { thread: self.thread()?, ..self })
     }
 
     /// Ids alone are used again.
@@ -96,7 +104,7 @@ impl Task {
 
     #[inline(always)]
     pub unsafe fn known_thread(self) -> Option<&'static mut Thread> {
-        THREADS.get(self.key())
+        if self.thread.is_null() { THREADS.get(self.key()) } else { self.thread.as_mut() }
     }
 
     #[inline(always)]
@@ -165,6 +173,18 @@ impl Task {
         }
         Some(())
     }
+}
+
+#[inline(always)]
+unsafe fn listed(network_inode: u32) -> Option<Network> {
+    let bucket = NETWORKS.get(Bucket::index_of(network_inode))?;
+    for (inode, network) in bucket.inodes.iter().zip(&bucket.networks) {
+        (*inode != 0).then_some(())?;
+        if *inode == network_inode {
+            return Some(*network);
+        }
+    }
+    None
 }
 
 #[inline(always)]

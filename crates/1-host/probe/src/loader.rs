@@ -1,18 +1,18 @@
 //! Loads the probes, and keeps their lists of what to watch.
 #![allow(unsafe_code)]
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use aya::maps::{HashMap, Map, MapData, PerCpuArray, RingBuf};
+use aya::maps::{Array, HashMap, Map, MapData, PerCpuArray, RingBuf};
 use aya::programs::uprobe::{UProbeAttachPoint, UProbeScope};
 use aya::programs::{Program, UProbe};
 use aya::{Btf, Ebpf, EbpfLoader, Pod};
 
-use crate::abi::{Event, FIELDS, Layout, Network, Settings, TlsLayout};
+use crate::abi::{Bucket, Event, FIELDS, Layout, Network, Settings, TlsLayout};
 use crate::btf::Types;
 use crate::multi::Multi;
 use crate::runtimes::Plan;
@@ -26,7 +26,7 @@ const CAP_BPF: u32 = 39;
 
 // SAFETY: these have no padding, and are only written to the kernel.
 unsafe impl Pod for Settings {}
-unsafe impl Pod for Network {}
+unsafe impl Pod for Bucket {}
 unsafe impl Pod for Layout {}
 unsafe impl Pod for TlsLayout {}
 
@@ -59,8 +59,9 @@ type Links = Vec<Box<dyn Send>>;
 pub struct Probes {
     programs: Ebpf,
     multi: Option<Multi>,
-    networks: HashMap<MapData, u32, Network>,
-    watched: BTreeSet<u32>,
+    networks: Array<MapData, Bucket>,
+    /// Those that are not empty.
+    watched: BTreeMap<u32, Bucket>,
     layouts: HashMap<MapData, u32, Layout>,
     tls_layouts: HashMap<MapData, u32, TlsLayout>,
     uprobes: BTreeMap<u32, Links>,
@@ -99,23 +100,26 @@ impl Probes {
         let (ring, lost) = (take_map(&mut programs, "EVENTS")?, take_map(&mut programs, "LOST")?);
         let newcomers = Newcomers(take_map(&mut programs, "NEWCOMERS")?);
         let (tls_layouts, watched, uprobes) =
-            (take_map(&mut programs, "TLS_PROCESSES")?, BTreeSet::new(), BTreeMap::new());
+            (take_map(&mut programs, "TLS_PROCESSES")?, BTreeMap::new(), BTreeMap::new());
         let probes = Probes { programs, multi, networks, watched, layouts, tls_layouts, uprobes };
         Ok((probes, Events { ring, lost, lost_before: 0 }, newcomers))
     }
 
     /// Watches just these network namespaces, by their inodes.
     pub fn watch(&mut self, networks: &BTreeMap<u32, Network>) -> Result<(), Error> {
-        for gone in self.watched.extract_if(.., |inode| !networks.contains_key(inode)) {
-            self.networks.remove(&gone).map_err(failed)?;
-        }
-        for (inode, network) in networks {
-            if !self.watched.contains(inode) {
-                self.networks.insert(inode, network, 0).map_err(failed)?;
-                self.watched.insert(*inode);
+        let (mut buckets, mut outcome) = (BTreeMap::<u32, Bucket>::new(), Ok(()));
+        for (&inode, &network) in networks {
+            let bucket = buckets.entry(Bucket::index_of(inode)).or_default();
+            match bucket.inodes.iter().position(|taken| *taken == 0) {
+                Some(free) => (bucket.inodes[free], bucket.networks[free]) = (inode, network),
+                None => outcome = Err(Error::Lacks("fewer network namespaces")),
             }
         }
-        Ok(())
+        for index in self.watched.keys().chain(buckets.keys()).filter(|it| self.watched.get(it) != buckets.get(it)) {
+            self.networks.set(*index, buckets.get(index).copied().unwrap_or_default(), 0).map_err(failed)?;
+        }
+        self.watched = buckets;
+        outcome
     }
 
     /// From now on the process's events name its runtime's tasks.
@@ -143,7 +147,8 @@ impl Probes {
             return Err(Error::Lacks("the capability CAP_SYS_ADMIN"));
         }
         let network = std::fs::metadata(format!("/proc/{pid}/ns/net")).map_err(failed)?.ino() as u32;
-        let pid = NonZeroU32::new(pid).filter(|_| self.watched.contains(&network));
+        let bucket = self.watched.get(&Bucket::index_of(network));
+        let pid = NonZeroU32::new(pid).filter(|_| bucket.is_some_and(|it| it.inodes.contains(&network)));
         let pid = pid.ok_or(Error::Lacks("a process that is watched"))?;
         let (mut groups, mut links) = (BTreeMap::<_, Vec<_>>::new(), Links::new());
         for (name, file, offset, cookie) in uprobes {
