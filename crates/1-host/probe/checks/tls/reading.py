@@ -256,7 +256,7 @@ def parents_are_observed(done: Run, relay: str) -> str:
     pairs = [(call, firsts.get(call.get("observed", call["id"]), spans.get(call.get("observed")))) for call in calls]
     gaps = Counter(call["req_bytes"] - parent["req_bytes"] for call, parent in pairs if parent)
     right = max(gaps.values(), default=0)
-    expect((len(calls), right >= 0.9 * len(calls), right >= 0.95 * gaps.total()), (600, True, True), f"{gaps}")
+    expect((len(calls), right >= 0.9 * len(calls), right >= 0.99 * gaps.total()), (600, True, True), f"{gaps}")
     return f"{right} of {len(calls)} right, and {gaps.total() - right} wrong"
 
 

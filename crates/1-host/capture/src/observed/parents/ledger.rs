@@ -56,6 +56,10 @@ impl Ledger {
         self.requests.get(work.first).is_some()
     }
 
+    pub fn read_ns(&self, work: &Work) -> Option<i64> {
+        self.requests.get(work.first).map(|request| request.read_ns)
+    }
+
     pub fn call(&mut self, call: &Message, work: Work) {
         self.requests.get_mut(work.first).into_iter().for_each(|request| request.has_called = true);
         self.link(call, work);

@@ -21,6 +21,11 @@ pub(super) struct Tasks {
     /// By socket and stream, whichever of the two has come first.
     streams: Recent<[u32; 2], Half, LINGERING_KEPT>,
     just_read: Option<JustRead>,
+    /// The loop last went from a request to another read with no task made. Such a server makes its tasks after the
+    /// round's reads, and the first is for whatever it read first.
+    defers: bool,
+    /// The thread and round of the latest read.
+    last_read: [u32; 2],
 }
 
 enum Half {
@@ -30,9 +35,11 @@ enum Half {
 
 /// A request that the loop has read, and has not gone on from. The read itself may run in no task.
 struct JustRead {
-    work: Work,
+    work: Option<Work>,
     thread: u32,
     round: u32,
+    /// The read held its start, and not only more of its body.
+    is_new: bool,
     /// The task that it is parsed in.
     parser: Option<u64>,
 }
@@ -40,7 +47,7 @@ struct JustRead {
 impl Tasks {
     pub fn new(rule: Rule) -> Self {
         let (works, dealt, handed_over, streams) = Default::default();
-        Tasks { rule, works, dealt, handed_over, streams, just_read: None }
+        Tasks { rule, works, dealt, handed_over, streams, just_read: None, defers: false, last_read: [0; 2] }
     }
 
     /// A task may outlive its request, and go on to work for others.
@@ -55,10 +62,13 @@ impl Tasks {
         }
     }
 
-    fn take(&mut self, event: &Event, requests: &[Message]) {
+    fn take(&mut self, event: &Event, requests: &[Message], ledger: &Ledger) {
         let only = requests.first().filter(|_| requests.len() == 1).map(Work::of_request);
         if self.rule == Rule::Context {
-            self.just_read = only.map(|work| JustRead { work, thread: event.thread, round: event.round, parser: None });
+            let work = only.filter(|_| !self.defers || self.last_read != [event.thread, event.round]);
+            let is_new = only.is_some_and(|work| ledger.read_ns(&work) == Some(event.time_ns));
+            self.just_read =
+                only.map(|_| JustRead { work, thread: event.thread, round: event.round, is_new, parser: None });
         } else {
             self.assign(event.task, only);
             match only {
@@ -83,9 +93,9 @@ impl Tasks {
                 && (read.round != event.round || *read.parser.get_or_insert(event.parent) != event.parent)
         };
         self.just_read.take_if(has_gone_on);
-        let read = self.just_read.as_ref().filter(|read| read.thread == event.thread).map(|read| read.work);
-        let work = read.or_else(|| self.dealt.get_mut(event.parent)?.pop_front());
-        let work = work.or_else(|| self.work_of(event.parent, ledger));
+        let read = self.just_read.as_ref().filter(|read| read.thread == event.thread).and_then(|read| read.work);
+        let dealt = self.dealt.get_mut(event.parent).and_then(VecDeque::pop_front);
+        let work = dealt.or_else(|| self.work_of(event.parent, ledger)).or(read);
         self.assign(event.task, work);
     }
 
@@ -117,10 +127,16 @@ impl Follow for Tasks {
         match event.action {
             Action::Spawn => return self.spawn(event, ledger),
             Action::HandOver => return self.hand_over(event, ledger),
-            _ => _ = self.just_read.take_if(|read| read.thread == event.thread),
+            _ => {}
         }
-        if act == Act::TakeRequests {
-            self.take(event, messages);
+        let before = self.just_read.take_if(|read| read.thread == event.thread);
+        if event.action == Action::Read {
+            let before = before.filter(|read| read.is_new && read.round == event.round);
+            self.defers = before.map_or(self.defers, |read| read.parser.is_none());
+            if act == Act::TakeRequests {
+                self.take(event, messages, ledger);
+            }
+            self.last_read = [event.thread, event.round];
         }
         for message in messages.iter().filter(|_| event.action == Action::Write) {
             match (act, self.write(event, message, ledger)) {

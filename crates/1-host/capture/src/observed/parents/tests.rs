@@ -231,6 +231,17 @@ fn one_that_its_connections_task_makes_later_is_claimed_by_the_response() {
 }
 
 #[test]
+fn a_task_that_is_made_after_a_rounds_reads_is_not_for_the_last_of_them() {
+    let mut story = Story::of(Runtime::Python);
+    story.repeat(100, |story, a, _| _ = story.round().task(0).read(a).task(a).spawn(a + 1).write(a + 1).write(a));
+    let links = story.repeat(1, |story, a, b| {
+        story.round().task(0).read(a).read(b).task(a).spawn(a + 1).task(b).spawn(b + 1);
+        story.round().task(a + 1).write(a + 1).task(b + 1).write(b + 1).write(b).task(a + 1).write(a);
+    });
+    assert_eq!(links, [[10, 11], [20, 21]]);
+}
+
+#[test]
 fn new_connections_of_a_listener_that_is_older_than_the_probes_are_kept_apart() {
     let mut story = Story::of(Runtime::Python);
     story.repeat(20, |story, a, b| {
