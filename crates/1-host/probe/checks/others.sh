@@ -29,7 +29,7 @@ export CLASSPATH GO111MODULE=off GOPATH=/usr/share/gocode CGO_ENABLED=0
 javac -d "$others" "$services/others/Others.java"
 go build -o "$others/relay-old" -ldflags '-s -w' "$services/others/relay.go"
 "$cache/conda-go-nocgo=1.26/bin/go" build -o "$others/relay" -ldflags '-s -w' "$services/others/relay.go"
-cargo build --quiet --locked --package reqpath-probe --example tokio_relay
+cargo build --quiet --locked --workspace --example tokio_relay
 cp target/debug/examples/tokio_relay "$others"
 
 for load in paced saturated; do
