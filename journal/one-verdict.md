@@ -57,6 +57,8 @@ So on faults of the shop's kind the gain is small. It is in the listed bugs, and
   and payments had "stopped serving": 3 of 52 live runs, and two of those began in the same second. Judging the recordings again showed nothing, even at 800 moments, since a past period is read in whole steps.
   Cutting the *traces* off 0.3 to 4 s into a step showed it in 51 of 224 cuts. Taking as many last steps as make a sample, with a margin for chance, left 3. A callee is now also gone only if its caller's requests go on.
   A verdict that depends on the clock's phase passes most runs, so cut recordings that way after any change of blame.
+- **A distrusted certificate may leave no alert.** asyncio just closes, so its 140 handshakes had no outcome, and the caller was named with a hedge. One such span proves nothing, since a client may have found another connection.
+  But when they take the place of an edge's calls, they count as failed.
 
 ## Tests whose expectations changed
 

@@ -394,6 +394,19 @@ async fn calls_that_are_missing_lead_to_a_callee_whose_handshakes_fail() {
     assert_eq!(verdict_on(&failed_handshakes()).await, "cart drops?");
 }
 
+/// Python's asyncio and Node.js close with no alert when they distrust a certificate.
+#[tokio::test]
+async fn handshakes_that_are_abandoned_in_place_of_calls_name_the_callee() {
+    let scene = |has_calls: bool| {
+        incident(move |broken, _| {
+            let abandoned = broken.then(|| cart(0).failed_handshake().status(0).without_callee());
+            [web(abandoned.into_iter().chain((has_calls || !broken).then(|| cart(5).hidden(300)))).failing_if(broken)]
+        })
+    };
+    assert_eq!(verdict_on(&scene(false)).await, "cart handshakes");
+    assert_eq!(verdict_on(&scene(true)).await, "web errors?");
+}
+
 /// The callee also refuses a few connections, as it restarts with the bad certificate.
 #[tokio::test]
 async fn a_callers_failed_handshakes_name_the_callee_though_it_has_no_agent() {

@@ -62,12 +62,12 @@ impl<'a> Inquiry<'a> {
         let marks = edge.callee.service().and_then(|service| self.evidence.handshakes.get(&service));
         let handshakes =
             marks.map_or(0.0, |it| Measure::of(it, &self.evidence.timeline.seconds).change(self.contrast).gain());
-        if edge
-            .flow
-            .series
-            .iter()
-            .any(|it| is_handshake(it.method) && self.extra(it, &FAILED) > self.refused_calls(edge))
-        {
+        // Some clients close with no alert. So does one that found another connection, but its calls go on.
+        let have_failed = |series: &Series| {
+            self.extra(series, &FAILED) > self.refused_calls(edge)
+                || self.pace(series).gain() >= SEVERAL.max(MOST * self.pace(&edge.flow).now.amount)
+        };
+        if edge.flow.series.iter().any(|it| is_handshake(it.method) && have_failed(it)) {
             Some(Lead { method: Some("handshake".into()), ..Lead::new(edge, Fault::Handshakes) })
         } else if handshakes >= FEW.max(self.refusals_at(edge))
             && failing.is_none_or(|it| !matches!(it.fault, Fault::Hangs | Fault::Unreachable))
