@@ -119,8 +119,6 @@ Two misses were Django's. The third was Koa at 87%: failures from before the upr
 
 ## Not solved
 
-- **Flask's fan-outs alone.** After six passes, one run had every parent observed rightly and yet 87.95% of links, flagged and with none surely wrong. So the matcher gave up what was observed; why was not traced.
-  The floor of 99% for that run moved from `.ci/checks/probes` to `.ci/full`, and CI holds it only to the bar for thread pools. That is a weaker check, which had no second reader. Move it back with the fix.
 - **A plain queue in Node,** as in `pg` and undici's `Pool`, and **a call between two awaited timers.** Only the chains that begin at a request or end in a response are observed.
 - **Java's pools, its `HttpClient` and Netty.** Work moves through queues in compiled code, where no uprobe can go, and objects move. A busy thread is not woken, so futexes show only the idle case.
 - **Tokio** when stripped, with HTTP/2, or with a channel that many requests share.

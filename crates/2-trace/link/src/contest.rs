@@ -1,16 +1,19 @@
 //! Gives a process to the engine that links it best.
 //!
 //! While the leader is in doubt, the other engine runs beside it now and then, on a copy of its window. It takes the lead if
-//! it is clearly surer of the calls on which the two differ. Only `flow` reads what probes observe, so it leads from the first such span.
+//! it is clearly surer of the calls on which the two differ. Only `flow` reads what probes observe, so such a process
+//! is its alone, unless the `audit` finds the probes wrong.
 
 use std::ops::Range;
 
 use reqpath_records::{Fragment, Kind, Parentless, SECOND_NS, Span, SpanId};
 use rustc_hash::FxHashMap;
 
+use crate::audit::Audit;
 use crate::engine::{Engine, Round};
 use crate::flow::Flow;
 use crate::model::Model;
+use crate::share::Share;
 use crate::tiers::Tiers;
 use crate::window::{Changes, Window};
 use crate::{Matcher, PlanReport};
@@ -27,15 +30,13 @@ const CHALLENGE_NS: i64 = 4 * SECOND_NS;
 const CHALLENGE_CALLS: u64 = 1500;
 /// The search takes longer to find a timer, a queue or a changed plan.
 const SEARCH_CHALLENGE_NS: i64 = 15 * SECOND_NS;
-const AUDIT_NS: i64 = 2 * SECOND_NS;
 const CHALLENGE_NS_MAX: i64 = 120 * SECOND_NS;
 /// The lead changes by this share of the calls, beyond so many standard deviations.
 const MARGIN: f32 = 0.002;
 const DEVIATIONS: f32 = 2.0;
-/// Timing overrules a probe's rule if it is surer than this where the two differ, and that outweighs a head start for each call.
-const OBSERVED_CONFIDENCE: f32 = 0.88;
-const AUDITOR_ACCURACY_MIN: f32 = 0.93;
-const OBSERVED_HEAD_START: f32 = 0.006;
+/// The search is not asked while this share of the recent calls have an observed parent.
+const OBSERVED_SHARE_MIN: f32 = 0.1;
+const OBSERVED_MEMORY_CALLS: f32 = 50.0;
 /// By how much a challenger may expect less than the leader does.
 const SHORTFALL_MAX: f32 = 0.12;
 /// A search in doubt may still be learning a pattern that the flow lacks. So its doubt counts in its favour, up to this.
@@ -58,8 +59,6 @@ struct Score {
     pending: FxHashMap<SpanId, Answer>,
     compared: u64,
     handicap: f32,
-    /// Only the observed calls count.
-    is_audit: bool,
     /// Fading sums: of calls, of the flow's lead in expected right links, and of its square.
     calls: f32,
     lead: f32,
@@ -76,14 +75,7 @@ impl Score {
                 };
                 (self.compared, self.calls) = (self.compared + 1, self.calls + 1.0);
                 let (flow, search) = if are_flows { (answer, other) } else { (other, answer) };
-                let differ = f32::from(flow.0 != search.0);
-                match call.facts.observed {
-                    // A hot key makes the search sure, and says less than a probe does.
-                    Some(_) if call.shares.is_some() && search.0 == call.shares => OBSERVED_HEAD_START,
-                    Some(_) => OBSERVED_HEAD_START + differ * (flow.1.min(OBSERVED_CONFIDENCE) - search.1),
-                    None if self.is_audit => 0.0,
-                    None => differ * (flow.1 - self.handicap - search.1),
-                }
+                f32::from(flow.0 != search.0) * (flow.1 - self.handicap - search.1)
             };
             // A request's links are right or wrong together, so they count as one draw.
             let lead: f32 = match fragment {
@@ -127,7 +119,9 @@ pub struct Contest {
     /// The time after the last challenge, and the most that the leader has expected since.
     rest_ns: Range<i64>,
     best_accuracy: f32,
-    is_observed: bool,
+    /// Of the recent calls: those whose parent was observed.
+    observed: Share,
+    audit: Audit,
 }
 
 impl Contest {
@@ -141,7 +135,8 @@ impl Contest {
             challenges: 0,
             rest_ns: 0..0,
             best_accuracy: 0.0,
-            is_observed: false,
+            observed: Share::default(),
+            audit: Audit::default(),
         }
     }
 
@@ -156,21 +151,9 @@ impl Contest {
         }
     }
 
-    fn observing_flow(&self) -> Option<&Flow> {
-        self.flow.as_deref().filter(|flow| self.flow_leads && flow.is_observed())
-    }
-
-    /// How long a challenger has to get ahead.
-    fn patience_ns(&self) -> i64 {
-        match self.observing_flow() {
-            Some(_) => AUDIT_NS,
-            None if self.flow_leads => SEARCH_CHALLENGE_NS,
-            None => CHALLENGE_NS,
-        }
-    }
-
     fn engine(&mut self, is_flow: bool) -> &mut dyn Engine {
-        if is_flow { &mut **self.flow.get_or_insert_default() } else { &mut self.search }
+        let new = || Box::new(if self.audit.is_overruled() { Flow::blind() } else { Flow::default() });
+        if is_flow { &mut **self.flow.get_or_insert_with(new) } else { &mut self.search }
     }
 
     fn is_challenge_due(&mut self, window: &Window, Round { open, horizon, .. }: Round) -> bool {
@@ -184,9 +167,7 @@ impl Contest {
         };
         let is_resting = self.rest_ns.contains(&horizon.watermark_ns);
         let has_fallen = accuracy < self.best_accuracy - FALL_MIN;
-        let is_in_doubt = self.observing_flow().map_or(is_in_doubt, |flow| flow.needs_audit() && !horizon.is_hurried());
-        let ignores_probes = self.is_observed && !self.flow_leads;
-        !self.is_fixed && (is_in_doubt || ignores_probes) && (!is_resting || has_fallen)
+        !self.is_fixed && is_in_doubt && (!is_resting || has_fallen)
     }
 
     /// Runs both engines. If the lead changes, the old leader's round is taken back. Returns the challenge if it goes on.
@@ -200,12 +181,11 @@ impl Contest {
         self.engine(!flow_led).advance(copy, Round { changes: &changes, ..round });
         self.engine(flow_led).advance(window, round);
         it.score.handicap = HANDICAP_MAX.min(1.0 - self.search.expected_accuracy());
-        it.score.is_audit = self.flow.as_ref().is_some_and(|flow| flow.is_observed());
         it.score.fade();
         it.score.note(&copy.fragments[earlier_fragments..], !flow_led);
         it.score.note(&window.fragments[before.fragments.len()..], flow_led);
         let lead = if flow_led { -it.score.lead } else { it.score.lead } - MARGIN * it.score.calls;
-        if lead > if flow_led && !self.is_observed { 0.0 } else { DEVIATIONS } * it.score.squares.sqrt()
+        if lead > if flow_led { 0.0 } else { DEVIATIONS } * it.score.squares.sqrt()
             && it.score.compared >= CALLS_MIN
             && self.is_challenger_fit()
         {
@@ -218,8 +198,9 @@ impl Contest {
         }
         // A flow that has begun with a wrong plan keeps it, and a new one may do better.
         let is_far_behind = !flow_led && lead < -SHORTFALL_MAX * it.score.calls;
+        let patience_ns = if self.flow_leads { SEARCH_CHALLENGE_NS } else { CHALLENGE_NS };
         let has_had_its_time =
-            (is_far_behind || now_ns >= it.ahead_ns + self.patience_ns()) && it.score.compared >= CHALLENGE_CALLS;
+            (is_far_behind || now_ns >= it.ahead_ns + patience_ns) && it.score.compared >= CHALLENGE_CALLS;
         let is_needless =
             !self.flow_leads && lead < 0.0 && it.score.compared >= CALLS_MIN && self.expected_accuracy() > CONTENT_MIN;
         let is_overdue = !(0..CHALLENGE_NS_MAX).contains(&(now_ns - it.began_ns));
@@ -236,16 +217,11 @@ impl Contest {
         None
     }
 
-    /// One that adopts background work, or guesses at calls that a response will claim, can be ahead and still be worse.
+    /// One that adopts background work can be ahead and still be worse.
     fn is_challenger_fit(&mut self) -> bool {
         let [leader, challenger] =
             [self.flow_leads, !self.flow_leads].map(|is_flow| self.engine(is_flow).expected_accuracy());
-        let least = match self.observing_flow() {
-            Some(_) => AUDITOR_ACCURACY_MIN,
-            None if self.is_observed && self.flow_leads => HURRIED_CONTENT_MIN,
-            None => 0.0,
-        };
-        challenger > least.max(leader - SHORTFALL_MAX)
+        challenger > leader - SHORTFALL_MAX
     }
 
     fn dismiss_challenger(&mut self) {
@@ -256,24 +232,46 @@ impl Contest {
             false => self.flow = None,
         }
     }
+
+    /// Whether the process has observed parents that are believed.
+    fn is_observed(&mut self, round: Round) -> bool {
+        let calls = round.finished.iter().filter(|span| span.kind == Kind::Client);
+        self.observed.fade_down_to(0.0, OBSERVED_MEMORY_CALLS);
+        calls.for_each(|call| self.observed.add(1.0, call.facts.observed.is_some().into()));
+        !self.is_fixed && !self.audit.is_overruled() && self.observed.leaning_on(0.0, 1.0) > OBSERVED_SHARE_MIN
+    }
+
+    fn follow_probes(&mut self, window: &mut Window, round: Round) {
+        if !std::mem::replace(&mut self.flow_leads, true) {
+            self.engine(true).forget_spans();
+            window.change_hands();
+            self.dismiss_challenger();
+        } else if self.challenge.is_some() {
+            self.dismiss_challenger();
+        }
+        self.flow.take_if(|flow| flow.is_blind());
+        let flow = self.flow.get_or_insert_default();
+        if let Some(auditor) = self.audit.advance(round, flow.needs_audit() && !round.horizon.is_hurried()) {
+            *flow = auditor;
+            flow.forget_spans();
+        }
+        flow.advance(window, round);
+    }
 }
 
 impl Engine for Contest {
     fn advance(&mut self, window: &mut Window, round: Round) {
-        if !self.is_fixed && !self.is_observed && round.finished.iter().any(|span| span.facts.observed.is_some()) {
-            self.is_observed = true;
-            if !self.flow_leads {
-                self.flow_leads = true;
-                self.engine(true).forget_spans();
-                window.change_hands();
-            }
-            self.dismiss_challenger();
+        if self.is_observed(round) {
+            return self.follow_probes(window, round);
         }
-        let began_ns = round.horizon.watermark_ns;
+        let (began_ns, earlier_fragments) = (round.horizon.watermark_ns, window.fragments.len());
         let new = || Challenge { began_ns, ahead_ns: began_ns, score: Score::default(), window: None };
         match self.challenge.take().or_else(|| self.is_challenge_due(window, round).then(new)) {
             Some(challenge) => self.challenge = self.compete(challenge, window, round),
             None => self.engine(self.flow_leads).advance(window, round),
+        }
+        if self.audit.is_overruled() {
+            self.audit.judge(&window.fragments[earlier_fragments..]);
         }
     }
 

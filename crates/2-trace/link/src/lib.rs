@@ -18,6 +18,7 @@
 
 mod abandoned;
 mod aftermath;
+mod audit;
 mod belief;
 mod bidding;
 mod blind;

@@ -14,6 +14,7 @@ const UNATTENDED_SHARE_MIN: f32 = 0.02;
 const FEW_UNATTENDED: f32 = 3.0;
 /// A lull or two show only what goes on after the last responses.
 const IDLE_CALLS_MIN: f32 = 20.0;
+const JOBS_MIN: u64 = 3;
 const RARE_SHARE_MAX: f32 = 0.05;
 pub const RARE_INTERVAL_US: f32 = 1e5;
 pub const MEMORY_OUTPUTS: f32 = 10_000.0;
@@ -39,6 +40,8 @@ pub struct Traits {
     /// Of the calls that requests made: those whose request was observed.
     pub observed: Share,
     pub audit: Audit,
+    /// How many of its calls in a row have left as background work.
+    pub jobs: u64,
     /// The commonest states after it, with their counts, commonest first.
     pub states: [(StateId, f32); 4],
     last_ns: i64,
@@ -47,6 +50,10 @@ pub struct Traits {
 }
 
 impl Traits {
+    pub fn is_only_background(&self) -> bool {
+        self.jobs >= JOBS_MIN && self.observed.part == 0.0
+    }
+
     pub fn is_unattended(&self) -> bool {
         self.is_poll || self.unattended.leaning_on(0.0, 1.0) > UNATTENDED_SHARE_MIN
     }

@@ -157,7 +157,7 @@ impl Flow {
             return false;
         }
         let is_background = window.tally.has_turned_over() && self.is_background_work(call);
-        let cause = call.observed.cause.filter(|_| call.clues.request == NONE && audit.is_useful());
+        let cause = call.observed.cause.filter(|_| call.clues.request == NONE);
         let idle_ns = horizon.watermark_ns.saturating_sub(self.graph.gates[call.gate].at_ns);
         let is_unwanted = idle_ns > PATIENCE_NS && !audit.awaits_claims() && self.taker(call).is_none();
         match cause {
@@ -172,6 +172,7 @@ impl Flow {
             None if may_be_wanted && !is_unwanted => return true,
             None if is_background => {
                 window.leave_unlinked(ticket.slot, Parentless::Background);
+                self.model.classes[call.class].jobs += 1;
                 self.graph.nodes[id].is_job = true;
             }
             None => {

@@ -268,6 +268,12 @@ pub struct Graph {
 }
 
 impl Graph {
+    /// An empty one, whose nodes follow these.
+    pub fn successor(&self) -> Self {
+        let first = self.nodes.next_id();
+        Graph { nodes: Ring::from(first), labels: Ring::from(first), stale: Ring::from(first), ..Graph::default() }
+    }
+
     /// The nodes that have been given their edges.
     #[inline]
     pub fn attached(&self) -> Range<NodeId> {

@@ -46,8 +46,12 @@ pub struct Intake {
 }
 
 impl Intake {
+    pub fn without_nodes(self) -> Self {
+        Intake { awaited: Vec::new(), events: VecDeque::new(), last_ns: 0, ..self }
+    }
+
     /// The probes' silence says nothing of such a call. Nor do they see a connection's first exchanges.
-    fn is_unprobed(&self, call: &Span) -> bool {
+    pub fn is_unprobed(&self, call: &Span) -> bool {
         self.knows_writes && call.facts.start_lag_us.is_none() && call.exchange() == Exchange::Call && !call.failed()
     }
 
@@ -182,6 +186,7 @@ impl Flow {
         let id = self.add_node(node);
         self.names.note(span.id, id, None);
         self.observe_call(id, span);
+        self.note_need(id);
         id
     }
 
@@ -205,7 +210,7 @@ impl Flow {
         self.observe_response(request, span);
         // Its end is not the process's doing, and its handler may go on.
         if is_abandoned(span) {
-            return;
+            return self.names.note_ended(span, arrival);
         }
         let (class, ticket) =
             (if span.failed() { FAILED_RESPONSE } else { RESPONSE }, self.graph.requests[request].ticket);

@@ -12,12 +12,14 @@
 //! 4. Requests that are due leave with their calls (`decide`) and their confidences (`rating`). Hindsight teaches the model (`learn`).
 //!
 //! Edges, stances and labels are bounded for each node, so the work for a span does not grow with the number of requests.
+//! A process whose parents are all observed mostly does without the graph (`direct`).
 
 mod attach;
 mod breadth;
 mod bridge;
 mod classes;
 mod decide;
+mod direct;
 mod evidence;
 mod frontier;
 mod gaps;
@@ -65,6 +67,7 @@ const HINDSIGHT_NS_MAX: i64 = 3 * SECOND_NS;
 const YOUNG_NODES: usize = 4000;
 /// Until it is this old, the graph is made afresh now and then, since its edges were weighed by a worse model.
 const YOUNG_NS: i64 = 3 * SECOND_NS;
+const UNAUDITED_ACCURACY_MIN: f32 = 0.97;
 const IDLE_MEMORY_NS: f32 = 10.0 * SECOND_NS as f32;
 
 #[derive(Clone, Default)]
@@ -87,8 +90,15 @@ thread_local! {
 
 #[derive(Default)]
 pub struct Flow {
+    /// It does not read observed parents.
+    is_blind: bool,
     model: Model,
     graph: Graph,
+    /// While it has no graph.
+    spell: Option<direct::Spell>,
+    /// A graph stays until as many new spans have come as it began with.
+    unpaid_spans: usize,
+    round_ns: i64,
     intake: intake::Intake,
     frontier: frontier::Frontier,
     names: names::Names,
@@ -118,20 +128,24 @@ pub struct Flow {
 }
 
 impl Engine for Flow {
-    fn advance(&mut self, window: &mut Window, Round { finished, changes, horizon, .. }: Round) {
+    fn advance(&mut self, window: &mut Window, round @ Round { finished, changes, horizon, .. }: Round) {
         if self.model.plans.is_overgrown() {
-            *self = Flow::default();
+            *self = Flow { is_blind: self.is_blind, ..Flow::default() };
         }
         let now_ns = horizon.watermark_ns - LOOKAHEAD_NS;
-        let elapsed_ns = (now_ns - self.graph.now_ns).clamp(0, SECOND_NS / 2);
+        let elapsed_ns = (now_ns - std::mem::replace(&mut self.round_ns, now_ns)).clamp(0, SECOND_NS / 2);
         self.model.age_ns += if changes.admitted.is_empty() { 0 } else { elapsed_ns };
         self.rater.pass(elapsed_ns as f32, window.open_surplus());
+        if self.link_directly(window, round) {
+            return self.note_bypassed(finished);
+        }
         if (self.model.redone_at_ns..YOUNG_NS).contains(&self.model.age_ns) && !self.is_observed() {
             self.model.redone_at_ns = self.model.age_ns * 7 / 5;
             self.forget_spans();
         }
         let all = (self.graph.now_ns == 0).then(|| Vec::from_iter(window.unreleased()));
         self.whole_from_ns = if all.is_some() { now_ns } else { self.whole_from_ns };
+        self.unpaid_spans = all.as_ref().map_or(self.unpaid_spans, Vec::len).saturating_sub(changes.admitted.len());
         self.take_in(window, all.as_deref().unwrap_or(&changes.admitted), horizon);
         self.note_bypassed(finished);
         self.breadth = Breadth::of(self.intake.events.len(), elapsed_ns, horizon.effort);
@@ -148,15 +162,8 @@ impl Engine for Flow {
     }
 
     fn forget_spans(&mut self) {
-        let Flow { model, rater, coverage, evidence, waits, .. } = std::mem::take(self);
-        *self = Flow {
-            model,
-            rater,
-            coverage,
-            waits: waits.without_nodes(),
-            evidence: evidence.without_nodes(),
-            ..Flow::default()
-        };
+        self.drop_graph();
+        (self.names, self.intake) = Default::default();
     }
 
     fn expected_accuracy(&self) -> f32 {
@@ -169,13 +176,21 @@ impl Engine for Flow {
 }
 
 impl Flow {
+    pub fn blind() -> Self {
+        Flow { is_blind: true, ..Flow::default() }
+    }
+
+    pub fn is_blind(&self) -> bool {
+        self.is_blind
+    }
+
     /// Whether nearly all its requests' calls are.
-    pub fn is_observed(&self) -> bool {
+    fn is_observed(&self) -> bool {
         self.coverage.share() > 0.9
     }
 
     pub fn needs_audit(&self) -> bool {
-        !self.coverage.is_borne_out()
+        !self.coverage.is_borne_out() || self.expected_accuracy() < UNAUDITED_ACCURACY_MIN
     }
 
     fn follow_events(&mut self, until_ns: i64, buffers: &mut Buffers) {
@@ -206,6 +221,26 @@ impl Flow {
                 self.learn(swept - fresh / 3, NEVER_NS);
             }
         }
+    }
+
+    /// The next one starts from the spans in the window. Its nodes are numbered on, so that no name leads to a wrong one.
+    fn drop_graph(&mut self) {
+        let Flow { is_blind, model, graph, round_ns, intake, names, rater, coverage, evidence, waits, .. } =
+            std::mem::take(self);
+        *self = Flow {
+            is_blind,
+            model,
+            graph: graph.successor(),
+            learned: graph.nodes.next_id() - 1,
+            round_ns,
+            intake: intake.without_nodes(),
+            names,
+            rater,
+            coverage,
+            waits: waits.without_nodes(),
+            evidence: evidence.without_nodes(),
+            ..Flow::default()
+        };
     }
 
     fn forget(&mut self) {

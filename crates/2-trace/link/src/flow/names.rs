@@ -1,9 +1,10 @@
 //! Finds the spans that evidence names.
 
-use reqpath_records::SpanId;
+use reqpath_records::{Span, SpanId};
 use rustc_hash::FxHashMap;
 
 use super::graph::NodeId;
+use crate::abandoned::is_abandoned;
 
 /// At least this many spans can be named after they have left the graph.
 const LEFT_MIN: usize = 2048;
@@ -14,6 +15,7 @@ pub struct Named {
     pub node: NodeId,
     /// The span itself if it is a request, or else the request that it was observed to be made for.
     pub request: Option<SpanId>,
+    is_abandoned: bool,
 }
 
 /// The newer generation, and the older.
@@ -22,7 +24,15 @@ pub struct Names([FxHashMap<SpanId, Named>; 2]);
 
 impl Names {
     pub fn note(&mut self, span: SpanId, node: NodeId, request: Option<SpanId>) {
-        self.0[0].insert(span, Named { node, request });
+        self.0[0].insert(span, Named { node, request, is_abandoned: false });
+    }
+
+    pub fn note_ended(&mut self, request: &Span, node: NodeId) {
+        self.0[0].insert(request.id, Named { node, request: Some(request.id), is_abandoned: is_abandoned(request) });
+    }
+
+    pub fn is_abandoned(&self, request: SpanId) -> bool {
+        self.get(request).is_some_and(|named| named.is_abandoned)
     }
 
     pub fn get(&self, span: SpanId) -> Option<Named> {

@@ -5,6 +5,7 @@
 //!
 //! A wrong rule is confidently wrong, and timing may be no better, so the audit uses a hard constraint. A call that was
 //! given to the wrong request often outlives it. So does one that was not awaited, but then nothing reacts to its reply.
+//! This only lowers confidences. A rule is given up when timing has better answers, which the crate's `audit` finds out.
 
 use reqpath_records::{Kind, Rule, Span, SpanId};
 
@@ -17,12 +18,12 @@ use crate::share::Share;
 /// The share of wrong observations that is assumed at first, and how many chances to be caught that counts as.
 const ERROR_PRIOR: (f32, f32) = (0.002, 10.0);
 const ERROR_MIN: f32 = 2e-4;
-/// Under the first share of errors an observation is an anchor. Under the second it is a weight.
-const ANCHOR_ERROR_MAX: f32 = 0.08;
-const USEFUL_ERROR_MAX: f32 = 0.4;
 const MEMORY_REQUESTS: f32 = 100.0;
 const MEMORY_CALLS: f32 = 300.0;
 const WEAKNESS_MAX: f32 = -1.5;
+const TESTED_CALLS_MIN: f32 = 70.0;
+/// A rule that errs takes the rest of a chain with it, so a long request is not much likelier to be wrong than a short one.
+const INDEPENDENT_LINKS_MAX: usize = 8;
 const MEMORY_CLAIMS: f32 = 50.0;
 const ALWAYS_CLAIMED_MIN: f32 = 0.85;
 const CLAIMED_SHARE_MIN: f32 = 0.6;
@@ -57,6 +58,8 @@ impl Observation {
 pub struct Audit {
     /// How many would have outlived a request chosen at random, and how many outlived theirs.
     caught: Share,
+    /// For each call: the chance of the first.
+    exposure: Share,
     /// Of those that outlived theirs: those that were reacted to.
     reacted: Share,
     /// Of those that named no request: those that a response has claimed.
@@ -71,22 +74,23 @@ impl Audit {
         caught.leaning_on(ERROR_PRIOR.0, ERROR_PRIOR.1).clamp(ERROR_MIN, 1.0)
     }
 
+    /// For one that the graph does not see.
+    pub fn note_usual_call(&mut self) {
+        self.caught.add_fading(self.exposure.leaning_on(0.0, 1.0), 0.0, MEMORY_CHANCES);
+    }
+
     pub fn note_unnamed(&mut self, was_claimed: bool) {
         self.claimed.add_fading(1.0, was_claimed.into(), MEMORY_CLAIMS);
     }
 
     /// Whether a call that names no request is kept for the response that will claim it.
     pub fn awaits_claims(&self) -> bool {
-        self.claimed.leaning_on(0.0, 1.0) > CLAIMED_SHARE_MIN && self.error() < ANCHOR_ERROR_MAX
+        self.claimed.leaning_on(0.0, 1.0) > CLAIMED_SHARE_MIN
     }
 
     /// The same, unless timing plainly places the call and claims are sometimes missing.
     pub fn keeps(&self, is_placed: impl FnOnce() -> bool) -> bool {
         self.awaits_claims() && (self.claimed.leaning_on(0.0, 1.0) > ALWAYS_CLAIMED_MIN || !is_placed())
-    }
-
-    pub fn is_useful(&self) -> bool {
-        self.error() < USEFUL_ERROR_MAX
     }
 }
 
@@ -120,8 +124,18 @@ impl Coverage {
         self.weakness.leaning_on(4.0 * WEAKNESS_MAX, 10.0) < WEAKNESS_MAX
     }
 
-    pub fn strays_per_request(&self) -> f32 {
-        self.strays.leaning_on(0.0, 1.0)
+    /// Whether enough chains have been seen to tell that.
+    pub fn is_tested(&self) -> bool {
+        self.weakness.all > TESTED_CALLS_MIN
+    }
+
+    pub fn note_request(&mut self) {
+        self.strays.add_fading(1.0, 0.0, MEMORY_REQUESTS);
+    }
+
+    /// The chance that a request has just its own calls, if all its links were observed and none is rated under `least`.
+    pub fn rate_request(&self, least: f32, links: usize, missed_calls: f32) -> f32 {
+        least.powi(links.min(INDEPENDENT_LINKS_MAX) as i32) * (-missed_calls - self.strays.leaning_on(0.0, 1.0)).exp()
     }
 }
 
@@ -129,7 +143,7 @@ impl Flow {
     /// For a request that leaves with these links.
     pub(super) fn note_coverage(&mut self, request: RequestId, links: &[Link]) {
         if self.coverage.covers(self.graph.nodes[self.graph.requests[request].arrival].at_ns) {
-            self.coverage.strays.add_fading(1.0, 0.0, MEMORY_REQUESTS);
+            self.coverage.note_request();
             links.iter().for_each(|link| self.note_covered_call(link.call, link.belief));
         }
     }
@@ -137,6 +151,7 @@ impl Flow {
     /// For a call that is no background work, with the belief in its link.
     pub(super) fn note_covered_call(&mut self, call: NodeId, belief: f32) {
         let Node { at_ns, class, is_anchor, .. } = self.graph.nodes[call];
+        self.model.classes[class].jobs = 0;
         if self.coverage.covers(at_ns) {
             self.coverage.strays.add(0.0, 1.0 - belief);
             for calls in [&mut self.coverage.calls, &mut self.model.classes[class].observed] {
@@ -146,7 +161,7 @@ impl Flow {
     }
 
     pub(super) fn observe_call(&mut self, id: NodeId, call: &Span) {
-        let Some(other) = call.facts.observed.filter(|&other| other != call.id) else { return };
+        let Some(other) = call.facts.observed.filter(|&other| other != call.id && !self.is_blind) else { return };
         let named = self.names.get(other);
         if let Some(cause) = named.and_then(|named| named.request) {
             return self.give_cause(id, cause);
@@ -161,9 +176,7 @@ impl Flow {
                 for member in [first, id].into_iter().filter(|_| call.facts.observed_by == Some(Rule::Context)) {
                     self.model.classes[nodes[member].class].audit.note_unnamed(true);
                 }
-                if self.model.classes[nodes[id].class].audit.is_useful() {
-                    nodes[id].clues.kin = previous;
-                }
+                nodes[id].clues.kin = previous;
             }
             // This call stands in for the one that was lost, or has left.
             None => self.names.note(other, id, None),
@@ -175,14 +188,15 @@ impl Flow {
         if finished.iter().all(|span| span.kind == Kind::Server) {
             for request in finished {
                 if self.names.get(request.id).is_none() {
-                    self.names.note(request.id, self.graph.nodes.next_id(), Some(request.id));
+                    self.names.note_ended(request, self.graph.nodes.next_id());
                 }
             }
         }
     }
 
     pub(super) fn observe_response(&mut self, request: RequestId, span: &Span) {
-        let named = span.facts.observed.and_then(|call| self.names.get(call)).filter(|named| named.request.is_none());
+        let claimed = span.facts.observed.filter(|_| !self.is_blind);
+        let named = claimed.and_then(|call| self.names.get(call)).filter(|named| named.request.is_none());
         let nodes = &self.graph.nodes;
         let Some(node) = named.map(|named| named.node).filter(|&node| nodes.has(node)) else { return };
         let first = Some(nodes[node].observed.first).filter(|&first| nodes.has(first)).unwrap_or(node);
@@ -206,15 +220,12 @@ impl Flow {
         self.coverage.since_ns = Some(self.coverage.since_ns.map_or(now_ns, |since_ns| since_ns.min(now_ns)));
         (node.observed.cause, node.observed.request) = (Some(cause), request);
         self.names.note(node.ticket.id, id, Some(cause));
-        let (error, is_attached) = (self.model.classes[node.class].audit.error(), graph.labels.has(id));
-        if error < ANCHOR_ERROR_MAX && request != NONE {
+        if request != NONE {
             (node.clues.request, node.clues.doubt, node.is_anchor) = (request, 0.0, true);
-            if is_attached {
+            if graph.labels.has(id) {
                 graph.anchor(id, request);
                 graph.stale[id] = [true; 2];
             }
-        } else if error < USEFUL_ERROR_MAX && !is_attached {
-            (node.clues.request, node.clues.doubt) = (request, error / (self.open_requests.max(1) as f32).sqrt());
         }
     }
 
@@ -222,14 +233,17 @@ impl Flow {
     pub(super) fn audit_input(&mut self, id: NodeId) {
         self.close_audit(false);
         let (graph, node) = (&self.graph, &self.graph.nodes[id]);
-        if node.observed.cause.is_some() {
+        if let Some(cause) = node.observed.cause {
             let responses = graph.clock.responses.wrapping_sub(node.sent.responses) as f32 * node.guess;
-            self.model.classes[node.class].audit.caught.add_fading(responses / (1.0 + responses), 0.0, MEMORY_CHANCES);
+            let (audit, exposure) = (&mut self.model.classes[node.class].audit, responses / (1.0 + responses));
+            audit.caught.add_fading(exposure, 0.0, MEMORY_CHANCES);
+            audit.exposure.add_fading(1.0, exposure, MEMORY_CALLS);
             let has_outlived = graph
                 .requests
                 .get(node.observed.request)
                 .is_none_or(|request| request.is_over && request.end_ns < node.observed.replied_ns);
-            self.suspect = has_outlived.then_some((id, node.class));
+            // The handler of a request that was given up goes on as before.
+            self.suspect = (has_outlived && !self.names.is_abandoned(cause)).then_some((id, node.class));
         }
     }
 

@@ -19,8 +19,6 @@ use crate::rating::{log_count, log_odds_against, log_share};
 const MEMORY_COUNT: f32 = 100.0;
 /// In requests: a method, and a process, gets no surer with more.
 const EXPERIENCE_MAX: (u64, u64) = (1000, 5000);
-/// A rule that errs takes the rest of a chain with it, so a long request is not much likelier to be wrong than a short one.
-const INDEPENDENT_LINKS_MAX: usize = 8;
 const BREAKS_MAX: f32 = 0.2;
 const NEW_METHOD_REQUESTS: u64 = 20;
 
@@ -136,10 +134,8 @@ impl Flow {
         if signs.is_observed {
             let links = Vec::from_iter(calls().map(|call| by_audit(call.class)));
             links.iter().for_each(|&confidence| rater.health.note_link(confidence));
-            let lacking = signs.missed_calls + self.coverage.strays_per_request();
-            let of_links =
-                links.iter().copied().fold(1.0, f32::min).powi(links.len().min(INDEPENDENT_LINKS_MAX) as i32);
-            return Ratings { whole: of_links * (-lacking).exp(), links };
+            let least = links.iter().copied().fold(1.0, f32::min);
+            return Ratings { whole: self.coverage.rate_request(least, links.len(), signs.missed_calls), links };
         }
         let of_process = rater.process_signs().values();
         let of_request = RequestSigns {

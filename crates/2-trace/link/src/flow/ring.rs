@@ -16,7 +16,7 @@ pub struct Ring<T> {
 
 impl<T> Default for Ring<T> {
     fn default() -> Self {
-        Ring { items: Vec::new(), first: 1, end: 1 }
+        Ring::from(1)
     }
 }
 
@@ -48,6 +48,10 @@ impl<T: Copy> Ring<T> {
 }
 
 impl<T> Ring<T> {
+    pub fn from(first: Id) -> Self {
+        Ring { items: Vec::new(), first, end: first }
+    }
+
     #[inline]
     pub fn ids(&self) -> Range<Id> {
         self.first..self.end

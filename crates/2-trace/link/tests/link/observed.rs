@@ -188,3 +188,56 @@ fn any_observations_and_lags_leave_each_span_once_and_inside_its_parent() {
         assert!(fragment.spans().all(|span| head.start_ns <= span.start_ns && span.end_ns <= head.end_ns));
     }
 }
+
+/// The search wins such a process while a rule has lost its credit.
+#[test]
+fn observed_parents_count_at_once_when_they_come_back() {
+    let mut process = Process::new(11);
+    process.serve("GET /page", 300.0, 0.0..14.0, |handler| {
+        for method in ["token", "query", "stock"] {
+            handler.now_ns += ms(50.0);
+            handler.call(method, 60.0);
+        }
+        handler.now_ns += ms(50.0);
+    });
+    process.gap_ms = 30.0;
+    process.serve("GET /page", 300.0, 14.0..18.0, |handler| (0..3).for_each(|_| _ = handler.call("query", 60.0)));
+    let mut process = observed(process, 1.0);
+    let is_missed = |span: &&mut Span| (ms(500.0)..ms(13e3)).contains(&(span.start_ns - EPOCH_NS));
+    process.spans.iter_mut().filter(is_missed).for_each(|span| observe(span, None));
+    assert_at_least(process.link().percent_right_during(13.5..20.0), 100.0);
+}
+
+#[test]
+fn calls_that_the_probes_miss_after_a_long_calm_are_linked_by_timing() {
+    let mut process = Process::new(12);
+    serve_shop(&mut process, 100.0, 0.0..30.0);
+    (0..60).for_each(|tick| process.background("ping", EPOCH_NS + tick * ms(500.0)));
+    let mut process = observed(process, 1.0);
+    let is_missed = |span: &&mut Span| (ms(20e3)..ms(20.3e3)).contains(&(span.start_ns - EPOCH_NS));
+    process.spans.iter_mut().filter(is_missed).for_each(|span| observe(span, None));
+    let outcome = process.link();
+    assert_at_least(outcome.percent_right_during(20.0..20.3), 97.0);
+    outcome.assert_right_and_sure_from(0.0);
+}
+
+#[test]
+fn handlers_that_go_on_after_their_callers_have_left_prove_nothing_against_a_rule() {
+    let (mut process, mut free_ns) = (Process::new(13), [EPOCH_NS; 8]);
+    // Each request queues five calls for a pool of threads, which falls behind.
+    for arrival_ns in (0..800).map(|number| EPOCH_NS + number * ms(5.0)) {
+        let request = process.add(Kind::Server, "GET /page", arrival_ns, arrival_ns);
+        for _ in 0..5 {
+            free_ns.sort_unstable();
+            let start_ns = free_ns[0].max(arrival_ns) + process.about_ns(0.15);
+            free_ns[0] = start_ns + process.about_ns(10.0);
+            process.add_call(request, "item", start_ns, free_ns[0]);
+            process.spans[request].end_ns = process.spans[request].end_ns.max(Some(free_ns[0] + ms(0.3)));
+        }
+        let (span, left_ns) = (&mut process.spans[request], Some(arrival_ns + ms(800.0)));
+        if span.end_ns > left_ns {
+            *span = Span { end_ns: left_ns, status: 0, error: Some(true), ..*span };
+        }
+    }
+    observed(process, 1.0).link().assert_right_and_sure_from(0.0);
+}

@@ -1,0 +1,103 @@
+//! Checks the rule by which probes name parents, against an engine that does not read it.
+//!
+//! Containment cannot catch a rule that names the newest request, since that one mostly outlasts the call. Timing can, where
+//! it is sure. So a blind flow now and then links the same spans, in a window of its own.
+
+use std::ops::Range;
+
+use reqpath_records::{Fragment, SECOND_NS, SpanId};
+use rustc_hash::FxHashSet;
+
+use crate::engine::{Engine, Round};
+use crate::flow::Flow;
+use crate::share::Share;
+use crate::window::{Changes, Window};
+
+/// An audit lasts until it has had both the time and the calls. With fewer calls than the last it gives no verdict.
+const AUDIT_NS: Range<i64> = 2 * SECOND_NS..120 * SECOND_NS;
+const AUDIT_CALLS: u64 = 1500;
+const CALLS_MIN: u64 = 100;
+/// The rest after an audit is this many times as long, and doubles with each a few times.
+const REST_FACTOR: i64 = 8;
+const DOUBLINGS_MAX: u32 = 4;
+const MEMORY_CALLS: f32 = 300.0;
+/// Timing overrules a rule if it expects to miss less than the first share of the calls. It gives way again above the second.
+const DOUBT_MAX: [f32; 2] = [0.07, 0.2];
+/// The same for the share of calls on which it contradicts the rule, beyond those that it expects to miss.
+const CONTRADICTED_MIN: [f32; 2] = [0.05, 0.0];
+
+struct Auditor {
+    flow: Box<Flow>,
+    window: Window,
+    began_ns: i64,
+}
+
+#[derive(Default)]
+pub struct Audit {
+    auditor: Option<Auditor>,
+    audits: u32,
+    rest_ns: Range<i64>,
+    /// The observed calls that timing has decided; those that it expects to have missed; and those that it expects the rule to have.
+    calls: u64,
+    doubt: Share,
+    contradicted: Share,
+    is_overruled: bool,
+}
+
+impl Audit {
+    pub fn is_overruled(&self) -> bool {
+        self.is_overruled
+    }
+
+    /// Call it in each round while the rule is believed. Returns the auditor, if it has overruled that.
+    pub fn advance(&mut self, round: Round, is_needed: bool) -> Option<Box<Flow>> {
+        let now_ns = round.horizon.watermark_ns;
+        if self.auditor.is_none() && is_needed && !self.rest_ns.contains(&now_ns) {
+            let auditor = Auditor { flow: Box::new(Flow::blind()), window: Window::default(), began_ns: now_ns };
+            *self = Audit { auditor: Some(auditor), audits: self.audits, ..Audit::default() };
+        }
+        let (mut it, mut changes) = (self.auditor.take()?, Changes::default());
+        it.window.admit(round.finished, round.open, &mut changes);
+        it.flow.advance(&mut it.window, Round { changes: &changes, ..round });
+        self.judge(&std::mem::take(&mut it.window.fragments));
+        if self.is_overruled {
+            return Some(it.flow);
+        }
+        let lasted_ns = now_ns - it.began_ns;
+        let is_done = lasted_ns >= AUDIT_NS.start && self.calls >= AUDIT_CALLS;
+        if is_done || round.horizon.is_final || !(0..AUDIT_NS.end).contains(&lasted_ns) {
+            let rest_ns = (REST_FACTOR * lasted_ns.clamp(0, AUDIT_NS.end)) << self.audits;
+            (self.rest_ns, self.audits) = (now_ns..now_ns + rest_ns, DOUBLINGS_MAX.min(self.audits + 1));
+        } else {
+            self.auditor = Some(it);
+        }
+        None
+    }
+
+    /// From the output of an engine that did not read the rule.
+    pub fn judge(&mut self, fragments: &[Fragment]) {
+        for fragment in fragments {
+            let Fragment::Request { calls, .. } = fragment else {
+                fragment.head().facts.observed.into_iter().for_each(|_| self.note(0.0, false));
+                continue;
+            };
+            let own = FxHashSet::<SpanId>::from_iter(fragment.spans().map(|span| span.id));
+            for call in calls {
+                let Some(named) = call.span.facts.observed else { continue };
+                // A hot key makes timing sure, and says less than a probe does.
+                let follows_value = call.span.shares.is_some_and(|other| own.contains(&other));
+                self.note(call.inference.confidence, !own.contains(&named) && !follows_value);
+            }
+        }
+        let [doubt, contradicted] = [self.doubt, self.contradicted].map(|share| share.leaning_on(0.0, 1.0));
+        let side = usize::from(self.is_overruled);
+        self.is_overruled =
+            self.calls >= CALLS_MIN && doubt < DOUBT_MAX[side] && contradicted - doubt > CONTRADICTED_MIN[side];
+    }
+
+    fn note(&mut self, confidence: f32, differs: bool) {
+        self.calls += 1;
+        self.doubt.add_fading(1.0, 1.0 - confidence, MEMORY_CALLS);
+        self.contradicted.add_fading(1.0, if differs { confidence } else { 0.0 }, MEMORY_CALLS);
+    }
+}

@@ -1,0 +1,29 @@
+# Observed parents: keeping, auditing and cheaply linking them
+
+## The problem
+
+A saturated Flask whose calls fan out through a thread pool sometimes got 77 to 88% of its links, though every parent was observed rightly. The one log that was kept had
+88% right and 20% sure. Besides, the search's audit cost 300 to 600 µs a span on such processes, and the flow itself 5 to 25.
+
+## Finding it
+
+**No failing recording was kept, and none could be made:** 20 live runs of the old build passed, six of them on a core shared with a busy loop. Stretching recordings
+fourfold in time, to test the guess that long requests are renewed wrongly, changed nothing.
+
+A confidence under 0.9 on an observed link can only come from the audit by containment, which needs calls that outlive their requests. So three recordings were edited:
+requests that were open when the load ended were marked as given up at that moment. The old build then got 59, 61 and 88%. A pool's thread sends another request's call
+right after each reply, which is just what that audit takes for a wrong rule. It then dropped the observations, in favour of timing that got nothing.
+
+There were two ways to give up an observed parent, and both are closed, whatever set the audit off in the live runs.
+
+| before | now |
+| --- | --- |
+| Containment turned an observation into a weight at 8% of errors, and ignored it at 40% | It only lowers the confidence, and skips requests that were given up. The edited recordings get 100% |
+| A search that won a partly observed process kept it through its rest, however much was observed later | The flow leads in any round in which a tenth of the calls are observed |
+
+The second cost two services of `production --probes` half a point, and the whole 0.08.
+
+## The audit
+
+Only timing that is doing well may now overrule a rule. A blind flow does that job in place of the search, at a bounded cost. A test with no model, by how often a response promptly
+follows another request's reply, was dropped on paper: a runtime that reads all its inputs and then answers them fails it with a right rule.
