@@ -68,7 +68,8 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [When to stop waiting](sealing.md)
 - [Requests whose calls were never recorded](unrecorded-calls.md)
 - [Sealing on full links](full-links.md)
-- [A lost checkpoint, and names](lost-checkpoints.md)
+- [A lost checkpoint](lost-checkpoints.md)
+- [Freeing the names of departed pods](freeing-names.md)
 - [Completeness by declared coverage](coverage.md)
 - [Assembly in a large fleet](cohorts.md)
 

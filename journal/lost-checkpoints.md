@@ -1,4 +1,4 @@
-# A lost checkpoint, and names
+# A lost checkpoint
 
 ## The problem
 
@@ -19,5 +19,3 @@ itself held, which are counted. The wait is for a node that an override took for
 ## Not solved
 
 - While a checkpoint's holders are all down and still members, the feed is kept. That takes two failures at once.
-- Interned names are never freed. A `Name` is a `Copy` reference that lasts as long as its process, in every span, so freeing one takes either a count on each copy or a trace of all that hold
-  names. The table is bounded, and at about 200 bytes for a pod it is full after 2 million of them; new names are then refused and counted.

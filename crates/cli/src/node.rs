@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::Context;
 use reqpath_kubernetes::Api;
-use reqpath_node::{Abandoned, Config, Founding};
+use reqpath_node::{Config, Founding, Restart};
 
 use crate::local_cluster::interrupted;
 
@@ -58,8 +58,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if args.for_restore {
         founding.withhold_order(&config);
     }
-    let Abandoned = reqpath_node::serve(config, founding, kubernetes, crate::allocator::tune()).await?;
-    tracing::warn!("an override has left this node out, so it starts again as a new one");
+    match reqpath_node::serve(config, founding, kubernetes, crate::allocator::tune()).await? {
+        Restart::Abandoned => tracing::warn!("an override has left this node out, so it starts again as a new one"),
+        Restart::ToFreeNames => tracing::info!("starting again, to free the names of departed pods"),
+    }
     let restart = program.and_then(|program| Err(Command::new(program).args(std::env::args_os().skip(1)).exec()));
     restart.context("cannot start again")
 }

@@ -24,6 +24,7 @@ use tower::ServiceExt;
 
 use crate::backup::Transfers;
 use crate::kubernetes::keep_naming_addresses;
+use crate::renewal::await_renewal;
 use crate::{Config, Founding, Node, operator};
 
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,8 +35,12 @@ struct Front {
     started: OnceLock<(Node, Router)>,
 }
 
-/// An override took the node for dead. It can join again only as a new process.
-pub struct Abandoned;
+/// Why the node can go on only as a new process.
+pub enum Restart {
+    /// An override took it for dead.
+    Abandoned,
+    ToFreeNames,
+}
 
 /// Returns only with the reason why the node cannot go on.
 /// `on_backlog` is told whenever the cluster begins or ends catching up.
@@ -44,7 +49,7 @@ pub async fn serve(
     founding: Founding,
     kubernetes: Option<Api>,
     on_backlog: impl FnMut(bool),
-) -> Result<Abandoned> {
+) -> Result<Restart> {
     config.origin = config.origin.or(founding.recorded_origin());
     let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
     let keys = config.credentials.as_deref().map(|file| Keys::follow(file, &config.peer_address)).transpose()?;
@@ -66,7 +71,8 @@ pub async fn serve(
         biased;
         never = server.serve(hash_keys.give_to(routes)) => match never {},
         never = follow_backlog(catalog.clone(), on_backlog) => match never {},
-        () = catalog.abandoned() => Ok(Abandoned),
+        () = catalog.abandoned() => Ok(Restart::Abandoned),
+        () = await_renewal(&catalog) => Ok(Restart::ToFreeNames),
         worked = work => worked.map(|never| match never {}),
     }
 }

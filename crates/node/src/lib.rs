@@ -12,8 +12,9 @@ mod kubernetes;
 mod membership;
 mod node;
 pub mod operator;
+mod renewal;
 
 pub use config::Config;
 pub use founding::Founding;
-pub use http::{Abandoned, serve};
+pub use http::{Restart, serve};
 pub use node::Node;

@@ -26,4 +26,8 @@ fn a_host_that_floods_names_is_refused_alone_and_a_stored_batch_never() {
     assert!(Batch::decode(&with_new_method("greedy", 0)).is_ok());
     assert!(Batch::decode(&with_new_method("modest", 0)).is_ok());
     assert!(Batch::decode_stored(&refused).is_ok());
+    let later = with_new_method("greedy", taken + 1);
+    assert_eq!(Batch::decode(&later), Err(DecodeError::NameTableFull));
+    reqpath_records::renew_name_shares();
+    assert!(Batch::decode(&later).is_ok());
 }

@@ -1,4 +1,4 @@
-//! Names are never freed, so input may add only so many to a process, and each host only its share of those.
+//! Names last as long as their process, so input may add only so many, and each host only its share of those.
 //!
 //! A host's share is a fixed part of the room that is left. So a few greedy hosts take little, and however many there
 //! are, they stop before a modest one does.
@@ -20,6 +20,11 @@ static SPENT: LazyLock<Mutex<Spent>> = LazyLock::new(Mutex::default);
 struct Spent {
     bytes: usize,
     by_host: FxHashMap<Name, usize>,
+}
+
+/// Gives each host a new share of the room that is left, so that one whose pods keep changing is never refused for good.
+pub fn renew_name_shares() {
+    SPENT.lock().by_host.clear();
 }
 
 #[derive(Clone, Copy)]

@@ -6,7 +6,7 @@ mod sections;
 mod shipment;
 pub mod wire;
 
-pub use allowance::NAME_TABLE_BYTES_MAX;
+pub use allowance::{NAME_TABLE_BYTES_MAX, renew_name_shares};
 pub use batch::{BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_SPANS_MAX, TIME_NS_MAX};
 pub use sections::{BATCH_LOSSES_MAX, BATCH_PROCESSES_MAX, PROCESS_LABELS_MAX};
 pub use shipment::{REPORT_ITEMS_MAX, SHIPMENT_BATCHES_MAX};
