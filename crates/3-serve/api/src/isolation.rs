@@ -53,7 +53,7 @@ pub(crate) async fn isolate(
     Ok(Response::from_parts(head, room.charge(body)?))
 }
 
-fn fault() -> Problem {
+pub(crate) fn fault() -> Problem {
     let error = "this question met a fault in reqpath, which the node's log describes".into();
     Problem { status: StatusCode::INTERNAL_SERVER_ERROR, error }
 }

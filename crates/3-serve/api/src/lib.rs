@@ -2,6 +2,7 @@
 
 mod assets;
 mod client;
+mod crowd;
 mod hash_keys;
 mod health;
 mod isolation;
@@ -56,6 +57,7 @@ fn routes(sources: Sources) -> Router {
         .merge(metrics::routes())
         .merge(service_metrics::routes())
         .route_layer(axum::middleware::from_fn_with_state(isolation::Room::default(), isolation::isolate))
+        .route_layer(axum::middleware::from_fn_with_state(Arc::<crowd::Crowd>::default(), crowd::share))
         .route_layer(axum::middleware::from_fn_with_state(sources.clone(), metrics::time_request))
         .merge(assets::routes())
         .layer(CompressionLayer::new().quality(CompressionLevel::Fastest))
