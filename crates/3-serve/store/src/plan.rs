@@ -140,7 +140,7 @@ impl Expiry<'_> {
 
 /// Merges neighbours of one level, so that a trace is never rewritten at full load, and a few times at most.
 fn plan_merges(segments: &[Segment], limits: &Limits, is_crowded: bool, jobs: &mut Vec<Job>) {
-    let is_done = |segment: &Segment| (segment.is_large() && !is_crowded) || limits.is_reached(&[*segment], 2);
+    let is_done = |segment: &Segment| (!segment.is_worth_merging() && !is_crowded) || limits.is_reached(&[*segment], 2);
     let level = |segment: &Segment| if is_done(segment) { u8::MAX } else { segment.level };
     let class = |segment: &Segment| (segment.thinned_at.is_some(), level(segment));
     let mut runs = segments.chunk_by(|a, b| class(a) == class(b)).peekable();

@@ -54,7 +54,8 @@ impl Run {
             self.listed = Arc::new(Listed::Plain(self.segments().collect()));
         }
         let Listed::Plain(segments) = Arc::make_mut(&mut self.listed) else { unreachable!("it was just unpacked") };
-        let is_like = |last: &Segment| last.level == segment.level && !last.is_large() && !segment.is_large();
+        let is_like =
+            |last: &Segment| last.level == segment.level && last.is_worth_merging() && segment.is_worth_merging();
         self.may_merge |= segments.last().is_some_and(is_like);
         segments.push(segment);
         (self.segment_count, self.bytes) = (self.segment_count + 1, self.bytes + segment.summary.bytes);

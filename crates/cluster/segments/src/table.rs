@@ -18,6 +18,11 @@ pub const SEGMENT_BYTES: u64 = 64 << 20;
 /// Merging sends every byte to two more nodes, so a segment of this size is left as it is: after no merge, after one,
 /// and after more.
 const LARGE_BYTES: [u64; 3] = [256 << 10, 2 << 20, SEGMENT_BYTES / 2];
+/// A commit of so many spans from a large fleet is mostly dictionary, which merging shares out. Fewer spans make a
+/// large segment only by long names, which it cannot shorten.
+const SPARSE_SPANS: Range<u64> = 2_000..32_000;
+/// The target for the disks.
+const SPAN_BYTES_MAX: u64 = 25;
 /// A running cluster publishes several times a second, and even a change of its leader takes less than this.
 const STEADY_STEP_NS: Range<i64> = 0..3 * SECOND_NS;
 
@@ -54,9 +59,14 @@ pub struct Segment {
 }
 
 impl Segment {
-    /// Whether it is worth leaving alone. Thinned segments are kept too long for that.
+    /// Whether it is large enough to be left alone. Thinned segments are kept too long for that.
     pub fn is_large(&self) -> bool {
         self.thinned_at.is_none() && self.summary.bytes >= LARGE_BYTES[usize::from(self.level).min(2)]
+    }
+
+    pub fn is_worth_merging(&self) -> bool {
+        let SegmentSummary { bytes, spans, .. } = self.summary;
+        !self.is_large() || (self.level == 0 && SPARSE_SPANS.contains(&spans) && bytes > SPAN_BYTES_MAX * spans)
     }
 
     /// The stamp that its traces are still to be given.
