@@ -60,12 +60,31 @@ The demo's bad release was named 28 and 34 s after its start, in two runs on a l
 On real gunicorn copies, a host that lost packets was named rightly. A bad release there was first put on its host: one slow request of the old version, as it stopped, made the host the better split.
 Labels within 85% of the best evidence now count as equal. That case was not run again.
 
+## A request that timed out
+
+Its callee's side is a trace of its own, so the bad version's labels missed just the requests that it harmed most. On the shop the overview counted 46 failures where that version's set held 27.
+
+| Option | Against it |
+| --- | --- |
+| Find the abandoned callees by their labels, and follow `caused_by` up | It serves only a search. An export goes by commits, and the callee's may come minutes after its caller's. Samples and recounts would each need their own join |
+| Match the call's address with an instance's | A guess, and wrong behind a virtual address |
+| The join names the callee, as one of the call's facts | Built first. Every span in the pipeline grew by 8 bytes, and a test rightly failed: assembly must leave a span as it was recorded |
+| **The same, beside the call's place in its trace** | One more kind of letter, and its own lines in trace files and segments |
+
+The join had both sides in hand, and dropped one. The letter has its length, so the previous release skips it.
+A callee has a term of its own in the index, so `service` and `instance` without a label find what they did before.
+
+## Labels that no instance has
+
+Sieves had a key for each label but `host`, and none for a pair. So a host with no trace, or a service with a label that only others have, decoded 27,000 dictionaries.
+Keys for hosts and pairs would have tripled a sieve, and still missed two labels that never meet. The roll-ups' members lack instances that only call.
+A node now keeps one list of the instances that its sieves have met, with their first and last run. Labels become instances by it, whose keys the sieves had anyway, with their marks.
+
 ## Not solved
 
-- A request that timed out on an instance does not pass through its labels, since the callee's side is a trace of its own. On the shop, the bad version's set had 16% failures, and the overview counted 46 where that set held 27.
+- Of a chain of timeouts, only the last caller is found by the slow instance's labels.
+- The UI, OTLP and Parquet do not show a call's `callee`. Blame, the counters and a comparison's tree still infer it.
 - An instance that refuses connections serves nothing, so trouble is never confined to it.
 - Only the culprit's own releases are considered, not a caller's that overloads it.
 - The map is narrowed by labels, but does not group its boxes by them.
-- A search decodes every segment's dictionary if its host has no trace, or its service lacks a label that others have. Sieves know no hosts, and no pairs of a service and a label.
-  On 15 minutes of the peak, 200 searches by service and zone had not ended after three minutes. A cluster would give a partial answer after 4 s. Resolving the labels to instances once, from the roll-ups, would mend it.
 - The estimate of an overview by label, beyond 32 MiB, has no test of its own, and was not timed.

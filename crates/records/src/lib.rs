@@ -2,6 +2,7 @@
 
 mod batch;
 mod breakdown;
+mod callee;
 mod codec;
 mod coverage;
 mod facts;
@@ -30,6 +31,7 @@ mod vocabulary;
 
 pub use batch::{Batch, ClockAnchor};
 pub use breakdown::Breakdown;
+pub use callee::Callee;
 pub use codec::wire;
 pub use codec::{
     BATCH_ADDRESSES_MAX, BATCH_BYTES_MAX, BATCH_LOSSES_MAX, BATCH_PROCESSES_MAX, BATCH_SPANS_MAX, DecodeError,

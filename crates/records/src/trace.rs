@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::text::{Text, parse_hex, serialize_as_text, with_hex};
-use crate::{FINAL_WITHIN_NS, Inference, Instance, MILLISECOND_NS, Name, Span, SpanId};
+use crate::{Callee, FINAL_WITHIN_NS, Inference, Instance, MILLISECOND_NS, Name, Span, SpanId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trace {
@@ -69,6 +69,8 @@ pub struct PlacedSpan {
     pub inference: Option<Inference>,
     /// A call to a peer with no agent.
     pub unobserved_beyond: bool,
+    /// On a call whose other side was seen, but is not in this trace.
+    pub callee: Option<Callee>,
 }
 
 impl PlacedSpan {

@@ -6,8 +6,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Cause, Endpoint, Facts, FirstFailure, Inference, Instance, Kind, Name, PlacedSpan, Reason, RunnerUp, Span, SpanId,
-    Trace, TraceId,
+    Callee, Cause, Endpoint, Facts, FirstFailure, Inference, Instance, Kind, Name, PlacedSpan, Reason, RunnerUp, Span,
+    SpanId, Trace, TraceId,
 };
 
 /// Made with `TraceLine::from(&trace)`, and read back with `Trace::try_from(line)`.
@@ -81,6 +81,8 @@ struct SpanLine {
     error: Option<bool>,
     #[serde(default, skip_serializing_if = "is_default")]
     unobserved_beyond: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    callee: Option<Callee>,
     #[serde(default, skip_serializing_if = "is_default")]
     opaque: bool,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -204,6 +206,7 @@ impl SpanLine {
             status: span.status,
             error: span.error,
             unobserved_beyond: placed.unobserved_beyond,
+            callee: placed.callee,
             opaque: span.opaque,
             req_bytes: span.req_bytes,
             resp_bytes: span.resp_bytes,
@@ -243,6 +246,7 @@ impl SpanLine {
             end_ns: self.end_ns,
             inference: self.confidence.map(|confidence| Inference { confidence, runners_up: self.runners_up }),
             unobserved_beyond: self.unobserved_beyond,
+            callee: self.callee,
         }
     }
 }

@@ -5,7 +5,8 @@ mod repair;
 use reqpath_failure::Sharing;
 use reqpath_records::wire::{Reader, Writer};
 use reqpath_records::{
-    Cause, Fragment, HostProgress, Inference, Kind, Linked, Name, Parentless, REQUEST_NS_MAX, Reason, SECOND_NS,
+    Callee, Cause, Fragment, HostProgress, Inference, Kind, Linked, Name, Parentless, REQUEST_NS_MAX, Reason,
+    SECOND_NS, SpanId,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
@@ -15,7 +16,7 @@ use crate::fleet::Fleet;
 use crate::habits::{Conduct, Habits};
 use crate::hush::Hushes;
 use crate::losses::{Doubt, Losses, unseen_parent};
-use crate::mail::{Beyond, Claim, Delivery, Home, Mail, Root, Spot, Standing, Verdict};
+use crate::mail::{Beyond, CalleeNote, Claim, Delivery, Home, Mail, Root, Spot, Standing, Verdict};
 use crate::parentless::ParentlessCalls;
 use crate::post::Post;
 use crate::reasons::Gap;
@@ -59,6 +60,7 @@ pub(crate) struct Gatherer {
 struct Notes {
     gaps: Vec<Reason>,
     cause: Option<Cause>,
+    callees: Vec<(SpanId, Callee)>,
 }
 
 /// What the link stage already knows of a fragment's place.
@@ -278,9 +280,23 @@ impl Gatherer {
     }
 
     pub fn take_mail(&mut self, mail: &Mail, post: &mut Post) {
+        mail.callees.iter().for_each(|&note| self.take_callee(note, post.place));
         mail.verdicts.iter().for_each(|verdict| self.take_verdict(verdict, post));
         mail.claims.iter().for_each(|&claim| self.take_claim(claim, post));
         mail.deliveries.iter().for_each(|(slot, delivery)| self.take_delivery(*slot, delivery));
+    }
+
+    fn take_callee(&mut self, note: CalleeNote, place: u32) {
+        match note {
+            CalleeNote::ForFragment { serial, call, callee } => {
+                let Some(held) = self.shelf.get(Home { place, serial }) else { return };
+                held.label.marks |= Marks::HAS_NOTES;
+                self.notes.entry(serial).or_default().callees.push((call, callee));
+            }
+            CalleeNote::ForTree { slot, call, callee } => {
+                self.trees.get_mut(slot as usize).into_iter().for_each(|tree| tree.callees.push((call, callee)));
+            }
+        }
     }
 
     fn take_verdict(&mut self, verdict: &Verdict, post: &mut Post) {
@@ -352,11 +368,17 @@ impl Gatherer {
         let (marks, [place, slot], round) = (label.marks, label.root, label.round);
         label.marks |= Marks::SENT;
         let notes = marks.contains(Marks::HAS_NOTES).then(|| self.notes.get(&home.serial).cloned()).flatten();
-        let Notes { gaps, cause } = notes.unwrap_or_default();
+        let Notes { gaps, cause, callees } = notes.unwrap_or_default();
         let root = match marks.contains(Marks::ROOT) {
             true => Root { place: post.place, slot: self.trees.insert(PackedTree::new(home, round, cause)) as u32 },
             false => Root { place, slot },
         };
+        for (call, callee) in callees {
+            match marks.contains(Marks::ROOT) {
+                true => self.trees[root.slot as usize].callees.push((call, callee)),
+                false => post.callee(root.place, CalleeNote::ForTree { slot: root.slot, call, callee }),
+            }
+        }
         for answer in &*answers {
             if let Some(fragment) = answer.callee() {
                 post.claim(Claim { fragment, caller: home, round, root, is_twin: answer.is_twin() });

@@ -4,13 +4,13 @@ mod alarms;
 mod search;
 mod table;
 
-use reqpath_records::{Cause, Kind, Linked, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
+use reqpath_records::{Callee, Cause, Kind, Linked, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
 
 use self::search::{Search, search};
 use self::table::{Slot, Table, Waiting};
 use crate::edge::{Edge, GAP_KEPT_NS, LoneSpan, RECHECK_NS, RECHECK_NS_MAX};
 use crate::fleet::{Fleet, Lessons};
-use crate::mail::{Beyond, SeqHash, Stub, Verdict, seat_at};
+use crate::mail::{Beyond, CalleeNote, SeqHash, Stub, Verdict, seat_at};
 use crate::pairing::{Pair, route_lesson};
 use crate::post::Post;
 use crate::reasons::Gap;
@@ -368,6 +368,9 @@ impl Joining<'_> {
             }
             _ => {
                 let gap = fits.then(|| Gap::SealedApart.into());
+                if !client.answered {
+                    name_callee(client.stub, pair.server, self.post);
+                }
                 for (side, cause) in [(client, None), (server, Some(cause_of(pair.client)))] {
                     if let Some(to) = side.stub.spot.filter(|_| !side.answered) {
                         self.post.verdict(Verdict { to, beyond: Beyond::Nothing, is_twin: false, gap, cause });
@@ -413,6 +416,9 @@ impl Joining<'_> {
         (waiting.answered, waiting.deadline_ns) = (true, self.fleet.horizon_ns.saturating_add(kept_ns));
         waiting.unobserved = beyond == Beyond::Unobserved;
         let (stub, is_alone) = (waiting.stub, waiting.partner.is_none());
+        if let Some(partner) = waiting.partner.filter(|_| stub.span.kind == Kind::Client) {
+            name_callee(&stub, &self.joiner.table[partner].stub.span, self.post);
+        }
         self.send(&stub, beyond, gap, cause);
         if is_alone && self.joiner.table.len() > STUBS_KEPT_MAX {
             self.joiner.table.remove(slot);
@@ -451,6 +457,12 @@ impl Joining<'_> {
 /// What tells a span from the others with its sequence number.
 fn identity(span: &Span) -> impl PartialEq + use<> {
     (span.instance, span.kind, span.start_ns, span.local.port, span.peer.port)
+}
+
+fn name_callee(call: &Stub, request: &Span, post: &mut Post) {
+    let Some(home) = call.spot.map(|spot| spot.home) else { return };
+    let (call, callee) = (call.span.id, Callee::new(request.member()));
+    post.callee(home.place, CalleeNote::ForFragment { serial: home.serial, call, callee });
 }
 
 fn cause_of(call: &Span) -> Cause {

@@ -1,6 +1,7 @@
 //! What shards send to each other.
 
-use reqpath_records::{Cause, Reason, SECTORS, Seat, Span};
+use reqpath_records::{Callee, Cause, Reason, SECTORS, Seat, Span, SpanId};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A seat's letters are sorted into lanes by their sender, who does not know how many shards the recipient has.
@@ -84,6 +85,13 @@ pub(crate) struct Verdict {
     pub cause: Option<Cause>,
 }
 
+/// Names the callee of a call that stays apart from it. It goes ahead of the call's verdict, and then of its delivery.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum CalleeNote {
+    ForFragment { serial: u32, call: SpanId, callee: Callee },
+    ForTree { slot: u32, call: SpanId, callee: Callee },
+}
+
 /// What lies on the other side of a span's call.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Beyond {
@@ -159,6 +167,7 @@ pub(crate) struct Mail<'a> {
     pub stubs: Vec<Stub>,
     /// Those that have had their verdicts. They have no spot.
     pub sealed_calls: Vec<Stub>,
+    pub callees: Vec<CalleeNote>,
     pub verdicts: Vec<Verdict>,
     pub claims: Vec<Claim>,
     /// Each with its root's slot.
@@ -174,6 +183,7 @@ impl Mail<'_> {
     pub fn clear(&mut self) {
         self.stubs.clear();
         self.sealed_calls.clear();
+        self.callees.clear();
         self.verdicts.clear();
         self.claims.clear();
         self.deliveries.clear();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use reqpath_records::wire::Writer;
 use reqpath_records::{Seat, Span, View};
 
-use crate::mail::{Claim, LANES, Root, SeqHash, Spot, Standing, Verdict, seat_at, shard_at};
+use crate::mail::{CalleeNote, Claim, LANES, Root, SeqHash, Spot, Standing, Verdict, seat_at, shard_at};
 use crate::wire::letters::Lane;
 use crate::wire::{Core, Encoder, PieceParts};
 
@@ -109,6 +109,10 @@ impl Post {
     #[inline]
     pub fn verdict(&mut self, verdict: Verdict) {
         self.lane_to(verdict.to.home.place).verdict(&verdict);
+    }
+
+    pub fn callee(&mut self, place: u32, note: CalleeNote) {
+        self.lane_to(place).callee(note);
     }
 
     #[inline]

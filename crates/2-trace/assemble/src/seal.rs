@@ -1,7 +1,8 @@
 //! Lays a gathered tree out as a trace, depth first, with every child inside its parent.
 
 use reqpath_failure::{Awaited, Walker};
-use reqpath_records::{Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, SpanId, Trace, TraceId};
+use reqpath_records::{Callee, Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, SpanId, Trace, TraceId};
+use rustc_hash::FxHashMap;
 
 use crate::fleet::Fleet;
 use crate::mail::Beyond;
@@ -26,8 +27,9 @@ pub(crate) fn seal(
 ) {
     let (spans, open) = (Vec::with_capacity(packed.spans), Vec::with_capacity(DEPTH_TYPICAL));
     let (split_off, reasons, moves) = Default::default();
+    let callees = packed.callees.iter().copied().collect();
     let mut layout =
-        Layout { fleet, tree: packed.open(glossaries, &fleet.clocks), split_off, spans, reasons, moves, open };
+        Layout { fleet, tree: packed.open(glossaries, &fleet.clocks), split_off, spans, reasons, moves, open, callees };
     layout.descend(Beyond::Partner(packed.root), None);
     layout.lay_out();
     sealed.push(layout.finish(packed.cause, tag, walker));
@@ -46,6 +48,7 @@ struct Layout<'a> {
     /// A span is decoded into its place here, and taken out again if it does not fit.
     spans: Vec<PlacedSpan>,
     reasons: Vec<Reason>,
+    callees: FxHashMap<SpanId, Callee>,
     /// For each fragment that had to be moved suspiciously far: its head's index, and how far.
     moves: Vec<(usize, i64)>,
     /// The path from the root, as a stack, since a tree may be deeper than the call stack.
@@ -133,6 +136,7 @@ impl<'a> Layout<'a> {
     #[cold]
     fn split(&mut self, mut rest: Piece<'a>, beyond: Beyond, parent: usize) {
         let (head, cause) = (self.spans.pop().expect("it was just read"), &self.spans[parent].span);
+        self.callees.extend((head.span.kind == Kind::Server).then(|| (cause.id, Callee::new(head.span.member()))));
         rest.gaps.push(Gap::SealedApart.into());
         self.reasons.push(Gap::SealedApart.into());
         self.split_off.push(SplitOff { head, beyond, rest, cause: Cause { span: cause.id, instance: cause.instance } });
@@ -183,6 +187,9 @@ impl<'a> Layout<'a> {
         reasons.sort_unstable();
         reasons.dedup();
         let id = TraceId::new(self.fleet.now_ns, tag, spans[0].span.id);
+        if !self.callees.is_empty() {
+            spans.iter_mut().for_each(|placed| placed.callee = self.callees.get(&placed.span.id).copied());
+        }
         name_unread_ends(&mut spans);
         let mut shared = Vec::new();
         let confidence = Some(take_confidence(&mut spans, &reasons, &mut shared));

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 
 use bytes::Buf;
-use reqpath_records::{Cause, Seats};
+use reqpath_records::{Callee, Cause, Seats, SpanId};
 use rustc_hash::FxHashMap;
 
 use crate::Clocks;
@@ -29,6 +29,8 @@ pub(crate) struct PackedTree {
     /// It keeps its slot while fragments may still be sent to it, and takes none of them.
     pub is_abandoned: bool,
     pub cause: Option<Cause>,
+    /// Of the calls that stay apart from theirs.
+    pub callees: Vec<(SpanId, Callee)>,
     pub spans: usize,
     /// Each after its home and its length. The root's is first, and the rest are in any order.
     pieces: Vec<u8>,
@@ -47,7 +49,16 @@ pub(crate) struct Tree<'a> {
 impl PackedTree {
     pub fn new(root: Home, round: u8, cause: Option<Cause>) -> Self {
         let awaited = root.fingerprint();
-        PackedTree { root, round, is_abandoned: false, cause, spans: 0, pieces: Vec::new(), awaited }
+        PackedTree {
+            root,
+            round,
+            is_abandoned: false,
+            cause,
+            callees: Vec::new(),
+            spans: 0,
+            pieces: Vec::new(),
+            awaited,
+        }
     }
 
     pub fn abandon(&mut self) {

@@ -200,6 +200,10 @@ impl Out {
         if placed.unobserved_beyond {
             self.put(r#","unobserved_beyond":true"#);
         }
+        if let Some(callee) = &placed.callee {
+            self.put(r#","callee":"#);
+            json::append(callee, &mut self.0);
+        }
         if span.opaque {
             self.put(r#","opaque":true"#);
         }

@@ -9,7 +9,7 @@ use super::{
     Core, Glossary, PieceParts, Result, read_beyond, read_change, read_rare, read_serial, skip_unknown, write_beyond,
     write_change, write_rare, write_serial,
 };
-use crate::mail::{Beyond, Claim, Home, LANES, Mail, Root, Spot, Standing, Stub, Verdict};
+use crate::mail::{Beyond, CalleeNote, Claim, Home, LANES, Mail, Root, Spot, Standing, Stub, Verdict};
 use crate::warm::warm_room;
 
 const STUB: u64 = 0;
@@ -19,6 +19,8 @@ const OPEN_STUB: u32 = 0;
 const SEALED_STUB: u32 = 1;
 /// Those facts of the next stub that bear on its join.
 const FACTS: u32 = 2;
+/// With its length. No build knows the number before it, which tests use.
+const CALLEE: u32 = 4;
 const VERDICT: u64 = 2;
 const VERDICT_WITH_NOTES: u64 = 3;
 const CLAIM: u64 = 4;
@@ -109,6 +111,15 @@ impl Lane {
         }
     }
 
+    #[cold]
+    pub fn callee(&mut self, note: CalleeNote) {
+        let mut body = Writer::default();
+        write_rare(&note, &mut body);
+        self.open_letter(OTHER, CALLEE);
+        self.out.number(body.0.len() as u64);
+        self.out.0.append(&mut body.0);
+    }
+
     #[inline]
     pub fn claim(&mut self, Claim { fragment, caller, round, root, is_twin }: Claim) {
         self.open_letter(if is_twin { CLAIM_OF_TWIN } else { CLAIM }, root.slot);
@@ -153,6 +164,10 @@ impl<'a> Parcel<'a> {
             let opening = input.number()?;
             let (kind, field) = (opening & ((1 << KIND_BITS) - 1), (opening >> KIND_BITS) as u32);
             match kind {
+                OTHER if field == CALLEE => {
+                    let length = input.narrow()?;
+                    mail.callees.push(read_rare(&mut Reader(input.take(length)?))?);
+                }
                 OTHER if field > FACTS => skip_unknown(input)?,
                 OTHER if field == FACTS => self.facts = Some(Form::read(input)?.fill(SpanId(0), |_| input.signed())?),
                 OTHER if field == SEALED_STUB => mail.sealed_calls.push(self.read_stub(input, None)?),
@@ -185,7 +200,7 @@ impl<'a> Parcel<'a> {
         let Parcel { latest, facts, from, glossary, .. } = self;
         let (mut span, _) = read_core(input, glossary, None)?;
         if let Some(facts) = facts.take() {
-            span.facts = facts;
+            span.facts = Facts { labels: span.facts.labels, ..facts };
         }
         begin_at(&mut span, read_change(&mut latest.start, input)?.wrapping_mul(START_UNIT_NS));
         if span.kind == Kind::Client {

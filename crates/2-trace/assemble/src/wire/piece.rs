@@ -134,7 +134,7 @@ impl<'a> Piece<'a> {
         (self.spans, self.unread_spans) = (input, self.unread_spans - 1);
         let beyond = if flags & HAS_REQUEST != 0 { Beyond::Nothing } else { read_beyond(&mut self.beyonds)? };
         let (parent, unobserved_beyond) = (parent.map(|parent| parent as u32), beyond == Beyond::Unobserved);
-        trace.push(PlacedSpan { span, parent, start_ns: 0, end_ns: None, inference, unobserved_beyond });
+        trace.push(PlacedSpan { span, parent, start_ns: 0, end_ns: None, inference, unobserved_beyond, callee: None });
         Ok(beyond)
     }
 }

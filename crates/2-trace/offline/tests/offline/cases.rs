@@ -1,6 +1,6 @@
 //! Faults that users of other tracers report.
 
-use reqpath_records::{Endpoint, Kind, MILLISECOND_NS, Record, SECOND_NS, Trace};
+use reqpath_records::{Endpoint, Kind, Labels, MILLISECOND_NS, Record, SECOND_NS, Trace};
 
 use crate::scene::{Outcome, Scene, USER, address, at_ms};
 
@@ -225,6 +225,30 @@ fn a_callee_that_runs_on_after_a_timeout_is_linked_and_delays_nothing() {
     assert_eq!((caller.spans[failure.span as usize].span.id, failure.reason.as_str()), (call.client, "timeout"));
     assert!(caller.is_complete() && caller.id.assembled_ns() - caller.root().last_ns() < 3 * SECOND_NS);
     assert!(callee.is_complete() && callee.caused_by.unwrap().span == call.client);
+}
+
+#[test]
+fn a_call_that_timed_out_names_its_callee_with_its_labels() {
+    let (mut scene, mut given_up) = (Scene::default(), Vec::new());
+    for (turn, from_ms) in (0..16_000).step_by(2000).enumerate() {
+        scene.call(USER, 1, from_ms, from_ms + 1010);
+        // From the root or from below it, to a callee that ends soon or long after.
+        let caller = if turn % 2 == 0 { 1 } else { 3 };
+        if caller == 3 {
+            scene.call(1, 3, from_ms + 1, from_ms + 1008);
+        }
+        let call = scene.call(caller, 2, from_ms + 3, from_ms + if turn % 4 < 2 { 1200 } else { 30_000 });
+        let client = &mut scene.records.iter_mut().find(|it| it.span.id == call.client).unwrap().span;
+        (client.end_ns, client.status, client.error) = (Some(at_ms(from_ms + 1003)), 0, Some(true));
+        given_up.push(call.client);
+    }
+    let labels = Labels::new([("version", "2")]);
+    let served = scene.records.iter_mut().filter(|it| it.span.instance.host().as_str() == "h2");
+    served.for_each(|it| it.span.facts.labels = labels);
+    for placed in scene.reconstruct().traces.iter().flat_map(|trace| &trace.spans) {
+        let named = placed.callee.map(|it| (it.member().instance.host().as_str(), it.member().labels));
+        assert_eq!(named, given_up.contains(&placed.span.id).then_some(("h2", labels)));
+    }
 }
 
 #[test]

@@ -52,7 +52,7 @@ impl Related {
         let mut scope = Scope { unread: unread.clone(), ..Scope::default() };
         let inquest = Inquest::hold(sources, &mut scope, period, stored, pulse).await?;
         let rollup = scope.rollup(sources, whole(period, true)).await?;
-        // A call to the service shows none of its labels.
+        // A call has the labels of the callee that it names, and the search itself finds those.
         if filter.service.is_some() && filter.labels.is_empty() {
             let calls = rollup.sheet.sites.iter().map(|&(site, _)| site);
             let unjoined = calls.filter(|it| it.kind == Kind::Client && !matches!(it.beyond, Beyond::Service(_)));
@@ -107,7 +107,7 @@ impl Related {
             self.failures.contains(&(site, reason))
                 || is_named(&filter.failure_service, &filter.failure_method, (site.service, site.method))
         };
-        sites.iter().any(is_passed)
+        (!filter.labels.is_empty() || sites.iter().any(is_passed))
             && trace.first_failure.is_none_or(|it| is_behind(sites[it.span as usize], it.reason))
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reqpath_api::HashKeys;
-use reqpath_records::{HashKey, Instance, Labels, MILLISECOND_NS, SECOND_NS, Trace};
+use reqpath_records::{Callee, HashKey, Instance, Labels, MILLISECOND_NS, SECOND_NS, Trace};
 use reqpath_store::MemoryTraces;
 use serde_json::{Value, json};
 
@@ -109,6 +109,47 @@ async fn labels_narrow_every_view_and_group_requests() {
     assert_eq!(json!(rows), json!([[["2", "a"], 1, 100, 98], [["1", "a"], 4, 700, 0], [["1", "b"], 2, 400, 0]]));
     assert_eq!(answer["keys"][0], json!({"key": "host", "values": ["h0", "h1", "h2"], "values_left_out": 0}));
     assert_eq!(ask(&traces, "labels?by=zone&since=300s&until=90s").await["groups"][0]["traffic"]["calls"], 2100);
+}
+
+#[tokio::test]
+async fn a_request_that_timed_out_is_found_by_the_labels_of_its_callee() {
+    let mut traces = fleet(canary, failing(|instance| instance == 1));
+    for trace in traces.iter_mut().filter(|trace| trace.first_failure.is_some()) {
+        trace.spans[1].callee = trace.spans.pop().map(|request| Callee::new(request.span.member()));
+        trace.first_failure.as_mut().unwrap().span = 1;
+    }
+    let server = serve(&traces, Cluster::default()).await;
+    let get = async |route: &str| server.json(&format!("/api/v1/{route}"), 200).await;
+    for (query, count) in [
+        ("label=version=2", 98),
+        ("label=host=h0&label=pod=cart-1&service=cart&method=GET%20/a", 98),
+        ("label=version=2&service=cart&method=GET%20/", 0),
+        ("label=version=2&service=web", 0),
+        ("label=version=1", 0),
+    ] {
+        let found = get(&format!("traces?failed=true&{query}")).await;
+        let lines = server.get(&format!("/api/v1/export?failed=true&{query}")).await.text().await.unwrap();
+        let named = lines.matches(r#""callee":{"host":"h0","service":"cart","instance":"cart-1","labels":{"#).count();
+        assert_eq!([found["traces"].as_array().unwrap().len(), named], [count; 2], "{query}");
+    }
+    assert_eq!(get("overview?label=version=2&since=100s").await["totals"]["requests"]["failed"], 98);
+    assert!(get("compare?by=label&with=version=2&service=cart").await["subject"]["failed_share"].as_f64() > Some(0.95));
+    assert_eq!(get("compare?by=failed").await["markers"][0]["labels"], json!({"version": "2"}));
+}
+
+#[tokio::test]
+async fn one_slow_request_of_the_old_version_does_not_put_a_bad_release_on_its_pod() {
+    // The pod is then a slightly better split than the version. If the old version is slow for long, a far better one.
+    type Case = (fn(i64, i64) -> &'static str, Value);
+    let cases: [Case; _] = [
+        (|instance, second| if instance == 1 && second > RELEASE_S { "2" } else { "1" }, json!({"version": "2"})),
+        (|instance, second| if instance == 1 && second > RELEASE_S + 9 { "2" } else { "1" }, json!({"pod": "cart-1"})),
+    ];
+    for (version, confined_to) in cases {
+        let traces = fleet(version, |instance, second, usual| slow(|it| it == 1)(instance, second + 1, usual));
+        let finding = &ask(&traces, "overview?since=60s").await["finding"];
+        assert_eq!(finding["confined_to"], confined_to, "{finding}");
+    }
 }
 
 #[tokio::test]

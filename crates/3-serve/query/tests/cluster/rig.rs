@@ -171,7 +171,7 @@ fn one_call(random: u64, assembler: u16, now_ns: i64) -> Trace {
             shares: None,
             facts: Facts { message_key: Some(Fingerprint::of(random)), ..Facts::default() },
         };
-        PlacedSpan { span, parent, start_ns, end_ns, inference: None, unobserved_beyond: false }
+        PlacedSpan { span, parent, start_ns, end_ns, inference: None, unobserved_beyond: false, callee: None }
     };
     Trace {
         id: TraceId::new(now_ns, assembler, SpanId(random)),

@@ -72,6 +72,9 @@ impl Draft {
             postings.add_summary(&row.summary, number);
             trace.caused_by.into_iter().for_each(|cause| postings.add(Term::cause(cause.span), number));
             keys_of(trace).for_each(|key| self.keys.add(prefix_of(key), number));
+            for callee in trace.spans.iter().filter_map(|placed| placed.callee) {
+                postings.add(Term::new(Field::Callee, callee.member().instance.name().stable_hash()), number);
+            }
         }
         let mut add = |term, rows: &[u32]| postings.add_all(term, rows.iter().map(|row| first_row + row));
         for (service, rows) in &part.services {

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use reqpath_records::SpanId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Corrupt;
 use super::bits::{BitReader, BitWriter};
@@ -39,8 +39,8 @@ pub(crate) enum Field {
     Duration,
     Cause,
     Client,
-    /// In no index, only in sieves.
-    Label,
+    /// The instance that a call names as its callee.
+    Callee,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,8 +76,9 @@ impl Term {
         Self::new(Field::Client, HASH_MAX)
     }
 
-    pub fn label(key: &str, value: &str) -> Self {
-        Self::new(Field::Label, xxh3_64_with_seed(value.as_bytes(), hash_text(key)))
+    /// A trace that passes through the instance of this name has one of them.
+    pub fn through(instance: &str) -> [Self; 2] {
+        [Field::Instance, Field::Callee].map(|field| Self::new(field, hash_text(instance)))
     }
 
     /// Eight terms to each doubling, in order.

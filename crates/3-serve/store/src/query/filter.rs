@@ -1,10 +1,14 @@
 //! A filter as conditions on the index and a check of each row.
 
-use reqpath_records::{Labels, Name, Trace};
+use reqpath_records::{Name, PlacedSpan, Trace};
 
 use crate::format::index::{Field, Term, Terms, hash_text};
 use crate::format::keys::keys_of;
 use crate::{Bounds, Filter, TraceSummary};
+
+fn is(wanted: &Option<String>, name: Name) -> bool {
+    wanted.as_ref().is_none_or(|wanted| wanted == name.as_str())
+}
 
 impl Filter {
     pub(crate) fn start_ns(&self) -> Bounds {
@@ -20,7 +24,9 @@ impl Filter {
     pub(super) fn conditions(&self, hides_lateness: bool) -> Vec<Vec<Terms>> {
         let named = |field, text: &Option<String>| text.as_ref().map(|text| Term::new(field, hash_text(text)).alone());
         let flag = |field, wanted: Option<bool>| wanted.map(|wanted| Term::new(field, wanted.into()).alone());
-        let operation = match (&self.service, self.method.as_deref().map(hash_text)) {
+        // With labels, the instances that have them stand for the service, which then need have no span.
+        let service = self.service.clone().filter(|_| self.labels.is_empty());
+        let operation = match (&service, self.method.as_deref().map(hash_text)) {
             (Some(service), Some(method)) => Some(Term::qualified(Field::Method, method, hash_text(service)).alone()),
             (None, Some(method)) => Some(Term::however_qualified(Field::Method, method)),
             (service, None) => named(Field::Service, service),
@@ -40,34 +46,27 @@ impl Filter {
         client.into_iter().chain(conditions.into_iter().flatten().map(|terms| vec![terms])).collect()
     }
 
-    /// For sieves alone. They know no hosts, which would double their size.
-    pub(super) fn label_conditions(&self) -> impl Iterator<Item = Vec<Terms>> {
-        self.labels.iter().filter(|(key, _)| key != Labels::HOST).map(|(key, value)| {
-            let instance = (key == Labels::POD).then(|| Term::new(Field::Instance, hash_text(value)));
-            instance.into_iter().chain([Term::label(key, value)]).map(Term::alone).collect()
-        })
-    }
-
     /// Whether the index only narrows it, so that a trace must also pass [`admits_spans`](Self::admits_spans).
     pub(super) fn needs_spans(&self) -> bool {
         !self.keys.is_empty() || !self.labels.is_empty()
     }
 
     pub(super) fn admits_spans(&self, trace: &Trace) -> bool {
-        let in_service = |service: Name| self.service.as_ref().is_none_or(|wanted| wanted == service.as_str());
-        let mut members = trace.spans.iter().map(|placed| placed.span.member());
+        let members = |placed: &PlacedSpan| {
+            let members = placed.members().take(if self.labels.is_empty() { 1 } else { usize::MAX });
+            members.filter(|member| is(&self.service, member.instance.service()))
+        };
+        let mut spans = trace.spans.iter();
         (self.keys.is_empty() || keys_of(trace).any(|key| self.keys.contains(&key)))
-            && members.any(|member| in_service(member.instance.service()) && member.has_all(&self.labels))
+            && spans.clone().flat_map(members).any(|member| member.has_all(&self.labels))
+            && spans.any(|placed| is(&self.method, placed.span.method) && members(placed).next().is_some())
     }
 
     /// For a trace that no index has passed.
     pub fn holds(&self, trace: &Trace) -> bool {
-        let is = |wanted: &Option<String>, name: Name| wanted.as_ref().is_none_or(|wanted| wanted == name.as_str());
-        let mut spans = trace.spans.iter().map(|placed| &placed.span);
         self.admits(&TraceSummary::of(trace))
             && self.admits_spans(trace)
-            && spans.clone().any(|span| is(&self.service, span.instance.service()) && is(&self.method, span.method))
-            && spans.any(|span| is(&self.instance, span.instance.name()))
+            && trace.spans.iter().any(|placed| is(&self.instance, placed.span.instance.name()))
     }
 
     /// Checks all but what only spans can tell.

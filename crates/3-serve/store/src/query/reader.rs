@@ -15,7 +15,7 @@ use super::sieve::Sieves;
 use crate::format::body::Dictionary;
 use crate::format::draft::sorted;
 use crate::format::head::{Extent, Head, Part, slice};
-use crate::format::index::{Field, Term, Terms, for_each_list, hash_text};
+use crate::format::index::{Term, Terms, for_each_list};
 use crate::format::keys;
 use crate::format::rows::{ROWS_PER_PAGE, Row, Selection, Sort, decode_rows};
 use crate::format::{Corrupt, read_page};
@@ -236,9 +236,11 @@ impl OpenSegment<'_> {
         if has_any(&rows.0) && !filter.labels.is_empty() {
             let mut terms = Vec::new();
             for part in &self.head.parts {
-                let dictionary = self.dictionary(part).await?;
-                let names = dictionary.instances_with(&filter.labels, filter.service.as_deref())?;
-                terms.extend(names.into_iter().map(|name| Term::new(Field::Instance, hash_text(name))));
+                self.dictionary(part).await?.for_each_member(|member| {
+                    if member.meets(filter) {
+                        terms.extend(Term::through(&member.name));
+                    }
+                })?;
             }
             rows.keep(&self.matching(&[sorted(terms).into_iter().map(Term::alone).collect()]).await?.0);
         }

@@ -3,19 +3,28 @@
 //! Fifteen minutes of the peak are 13,000 segments, and a rare condition is met in few of them. A sieve lists a
 //! segment's terms, each with what the traces that have it amount to: whether any failed, whether any is incomplete,
 //! and how long the slowest took. It lives only in memory, and never rules out a segment that holds a match.
+//!
+//! Labels are no terms. All sieves share one list of the instances that they have met, by which labels become those.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::ops::RangeInclusive;
 
 use reqpath_blobs::BlobId;
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use super::reader::{OpenSegment, ReadError, Reader};
-use crate::format::body::Dictionary;
+use crate::format::body::{Dictionary, StoredMember};
+use crate::format::draft::sorted;
 use crate::format::index::{Field, Term, Terms, for_each_list};
 use crate::format::rows::{Row, Selection};
 use crate::{Filter, Segment, TraceSummary};
 
 /// Set in the keys of terms that few traces share, which would not add up across segments.
 const FLEETING: u32 = 1 << 31;
+/// With its text, roughly.
+const MEMBER_BYTES: usize = 300;
 
 /// The greatest duration, in 256 steps to a doubling, above two flags.
 #[derive(Clone, Copy, Default)]
@@ -50,18 +59,18 @@ fn key_of(term: Term) -> Option<u32> {
 }
 
 /// What a segment must have: these marks, under one key of each list.
-pub(super) struct Probe {
+pub(super) struct Probe<'a> {
     conditions: Vec<Vec<u32>>,
     marks: Marks,
+    filter: &'a Filter,
 }
 
-impl Probe {
-    pub fn new(conditions: &[Vec<Terms>], filter: &Filter) -> Self {
+impl<'a> Probe<'a> {
+    pub fn new(conditions: &[Vec<Terms>], filter: &'a Filter) -> Self {
         // A range of methods begins with its unqualified term, which has a key of its own.
         let keys = |ranges: &Vec<Terms>| ranges.iter().map(|terms| key_of(*terms.start())).collect();
         let marks = Marks::new(filter.duration_ns_min, filter.failed == Some(true), filter.complete == Some(false));
-        let labels = Vec::from_iter(filter.label_conditions());
-        Probe { conditions: conditions.iter().chain(&labels).filter_map(keys).collect(), marks }
+        Probe { conditions: conditions.iter().filter_map(keys).collect(), marks, filter }
     }
 }
 
@@ -101,11 +110,6 @@ impl Sieve {
             })?;
         }
         let all = rows.into_iter().fold(Marks::default(), Marks::union);
-        for part in &open.head.parts {
-            let dictionary = Dictionary::decode(&open.read(&part.dictionary).await?)?;
-            let keys = dictionary.labels().filter_map(|(key, value)| key_of(Term::label(key, value)));
-            entries.extend(keys.map(|key| (key, all)));
-        }
         Ok(Sieve::new(entries, all, false))
     }
 
@@ -123,6 +127,17 @@ impl Sieve {
         self.all.reach(probe.marks) && probe.conditions.iter().all(|keys| keys.iter().any(has))
     }
 
+    /// The keys are sorted, and may be thousands.
+    fn has_any(&self, keys: &[u32], marks: Marks) -> bool {
+        let mut at = 0;
+        keys.iter().any(|&key| {
+            let rest = &self.keys[at..];
+            let reach = (0..).map(|power| 1 << power).find(|&reach| rest.get(reach).is_none_or(|&it| it >= key));
+            at += rest[..rest.len().min(reach.unwrap_or(usize::MAX))].partition_point(|&it| it < key);
+            self.keys.get(at) == Some(&key) && self.marks[at].reach(marks)
+        })
+    }
+
     fn bytes(&self) -> usize {
         size_of_val(&*self.keys) + size_of_val(&*self.marks)
     }
@@ -138,15 +153,24 @@ pub(super) struct Sieves {
     /// Each with the sorted blobs that it stands for.
     folded: BTreeMap<u64, (Vec<BlobId>, Sieve)>,
     folded_bytes: usize,
+    /// By their hashes, each with the first and the last run that has it.
+    members: FxHashMap<u64, (StoredMember<'static>, RangeInclusive<u64>)>,
 }
 
 impl Sieves {
     pub fn new(bytes_max: usize) -> Self {
-        Sieves { bytes_max, fine: BTreeMap::new(), fine_bytes: 0, folded: BTreeMap::new(), folded_bytes: 0 }
+        Sieves {
+            bytes_max,
+            fine: BTreeMap::new(),
+            fine_bytes: 0,
+            folded: BTreeMap::new(),
+            folded_bytes: 0,
+            members: FxHashMap::default(),
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        self.fine_bytes + self.folded_bytes
+        self.fine_bytes + self.folded_bytes + self.members.len() * MEMBER_BYTES
     }
 
     fn get(&self, segment: &Segment) -> Option<&Sieve> {
@@ -154,7 +178,18 @@ impl Sieves {
         self.fine.get(&segment.run()).and_then(|run| run.get(&segment.blob)).or_else(|| Some(&folded()?.1))
     }
 
+    fn meet(&mut self, member: StoredMember, run: u64) {
+        let entry = self.members.entry(Xxh3DefaultBuilder.hash_one(&member));
+        let (_, runs) = entry.or_insert_with(|| (member.into_owned(), run..=run));
+        *runs = run.min(*runs.start())..=run.max(*runs.end());
+    }
+
     fn add(&mut self, segment: &Segment, sieve: Sieve) {
+        if !self.fine.contains_key(&segment.run()) {
+            let oldest =
+                self.folded.keys().take(1).chain(self.fine.keys().take(1)).fold(segment.run(), |a, &b| a.min(b));
+            self.members.retain(|_, (_, runs)| *runs.end() >= oldest);
+        }
         self.fine_bytes += sieve.bytes();
         let replaced = self.fine.entry(segment.run()).or_default().insert(segment.blob, sieve);
         self.fine_bytes -= replaced.map_or(0, |sieve| sieve.bytes());
@@ -175,7 +210,7 @@ impl Sieves {
         let (earlier_blobs, earlier) = self.folded.remove(&run).unzip();
         let folded = Sieve::folded(sieves.values().chain(&earlier));
         self.folded_bytes = self.folded_bytes + folded.bytes() - earlier.map_or(0, |sieve| sieve.bytes());
-        let blobs = crate::format::draft::sorted(earlier_blobs.into_iter().flatten().chain(sieves.into_keys()));
+        let blobs = sorted(earlier_blobs.into_iter().flatten().chain(sieves.into_keys()));
         self.folded.insert(run, (blobs, folded));
     }
 
@@ -193,14 +228,30 @@ impl Reader {
     }
 
     pub async fn make_sieve(&self, segment: &Segment) -> Result<(), ReadError> {
-        let sieve = Sieve::of(&self.open(segment).await?).await?;
-        self.sieves.lock().add(segment, sieve);
+        let (open, mut dictionaries) = (self.open(segment).await?, Vec::new());
+        for part in &open.head.parts {
+            dictionaries.push(Dictionary::decode(&open.read(&part.dictionary).await?)?);
+        }
+        let sieve = Sieve::of(&open).await?;
+        let mut sieves = self.sieves.lock();
+        dictionaries.iter().try_for_each(|it| it.for_each_member(|member| sieves.meet(member, segment.run())))?;
+        sieves.add(segment, sieve);
         Ok(())
     }
 
     /// Those of the segments that no sieve rules out.
     pub(super) fn sift(&self, segments: &[Segment], probe: &Probe) -> Vec<Segment> {
-        let sieves = self.sieves.lock();
-        segments.iter().filter(|segment| sieves.get(segment).is_none_or(|sieve| sieve.passes(probe))).copied().collect()
+        let (sieves, has_labels, mut passed) = (self.sieves.lock(), !probe.filter.labels.is_empty(), Vec::new());
+        let members = sieves.members.values().take_while(|_| has_labels).filter(|it| it.0.meets(probe.filter));
+        let keys = sorted(members.flat_map(|(member, runs)| {
+            Term::through(&member.name).into_iter().filter_map(|term| Some((key_of(term)?, *runs.start(), *runs.end())))
+        }));
+        for run in segments.chunk_by(|segment, next| segment.run() == next.run()) {
+            let keys = keys.iter().filter(|(_, first, last)| (first..=last).contains(&&run[0].run()));
+            let keys = Vec::from_iter(keys.map(|&(key, ..)| key));
+            let passes = |sieve: &Sieve| sieve.passes(probe) && (!has_labels || sieve.has_any(&keys, probe.marks));
+            passed.extend(run.iter().filter(|segment| sieves.get(segment).is_none_or(passes)));
+        }
+        passed
     }
 }

@@ -224,11 +224,12 @@ impl Task {
 
     /// Leaves out the segments that this reader knows to hold nothing for it.
     pub fn sift(&self, reader: &Reader, segments: &[Segment]) -> Vec<Segment> {
+        let everything = Filter::default();
         let probe = match &self.0 {
             Work::Search { filter, .. } | Work::Export { filter, .. } | Work::Sample { filter, .. } => {
                 Probe::new(&filter.conditions(false), filter)
             }
-            Work::Effects { spans, .. } => Probe::new(&[causes(spans)], &Filter::default()),
+            Work::Effects { spans, .. } => Probe::new(&[causes(spans)], &everything),
             _ => return segments.to_vec(),
         };
         reader.sift(segments, &probe)

@@ -4,6 +4,7 @@ mod counting;
 mod fixtures;
 mod format;
 mod keys;
+mod labels;
 mod queries;
 mod retention;
 mod rollups;

@@ -48,7 +48,15 @@ impl Traffic {
             shares: None,
             facts: Default::default(),
         };
-        PlacedSpan { span, parent: None, start_ns, end_ns: Some(end_ns), inference: None, unobserved_beyond: false }
+        PlacedSpan {
+            span,
+            parent: None,
+            start_ns,
+            end_ns: Some(end_ns),
+            inference: None,
+            unobserved_beyond: false,
+            callee: None,
+        }
     }
 
     pub fn of_spans(spans: Vec<PlacedSpan>, assembled_ns: i64) -> Trace {

@@ -38,7 +38,15 @@ pub fn right_traces(truth: &TrueTrace) -> Vec<Trace> {
         }
         let inference = (span.kind == Kind::Client).then(|| Inference { confidence: 1.0, runners_up: [].into() });
         let (parent, start_ns, end_ns) = (holder.map(|(_, place, _)| place), span.start_ns, span.end_ns);
-        trace.spans.push(PlacedSpan { span, parent, start_ns, end_ns, inference, unobserved_beyond: false });
+        trace.spans.push(PlacedSpan {
+            span,
+            parent,
+            start_ns,
+            end_ns,
+            inference,
+            unobserved_beyond: false,
+            callee: None,
+        });
     }
     traces
 }

@@ -28,7 +28,7 @@ pub(super) fn find(sets: [&[Trace]; 2]) -> Vec<Marker> {
     // Under no label stand all that reach the service.
     let mut counts = FxHashMap::<(Name, Option<Label>), [u32; 2]>::default();
     for (set, trace) in (0..2).flat_map(|set| sets[set].iter().map(move |trace| (set, trace))) {
-        let members = FxHashSet::from_iter(trace.spans.iter().map(|placed| placed.span.member()));
+        let members = FxHashSet::from_iter(trace.spans.iter().flat_map(|placed| placed.members()));
         let labels = members.into_iter().flat_map(|member| {
             member.labels().map(Some).chain([None]).map(move |label| (member.instance.service(), label))
         });

@@ -1,8 +1,7 @@
 use std::sync::OnceLock;
 
 use reqpath_records::{
-    Cause, Endpoint, Facts, FirstFailure, Inference, Instance, Labels, PlacedSpan, RunnerUp, Span, SpanId, Trace,
-    TraceId,
+    Cause, Endpoint, Facts, FirstFailure, Inference, Instance, PlacedSpan, RunnerUp, Span, SpanId, Trace, TraceId,
 };
 
 use super::facts::FactsDictionary;
@@ -25,33 +24,6 @@ impl Dictionary {
         let instance =
             Instance::new(self.hosts.get(number)?, self.services.get(service)?, self.instance_names.get(number)?);
         Ok(*known.get_or_init(|| instance))
-    }
-
-    /// The names of the instances that have all of these labels, in this service if one is given.
-    pub fn instances_with(&self, labels: &[(String, String)], service: Option<&str>) -> Result<Vec<&str>, Corrupt> {
-        let mut names = Vec::new();
-        for (number, instances) in (0..).zip(&self.instances_by_service) {
-            if service.is_some() && service != Some(self.services.text(number)?) {
-                continue;
-            }
-            for &instance in instances {
-                let (host, name) = (self.hosts.text(instance)?, self.instance_names.text(instance)?);
-                let texts = || self.facts.iter().flat_map(|facts| facts.labels.texts_of(instance));
-                let has = |(key, value): &(String, String)| match key.as_str() {
-                    Labels::HOST => host == value,
-                    _ => texts().flat_map(Labels::stored_pairs).any(|(stored_key, stored)| {
-                        stored_key == key && value == if stored.is_empty() { name } else { stored }
-                    }),
-                };
-                names.extend(labels.iter().all(has).then_some(name));
-            }
-        }
-        Ok(names)
-    }
-
-    /// With repeats. A pod that is named as its instance has no value.
-    pub fn labels(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.facts.iter().flat_map(|facts| facts.labels.pairs())
     }
 
     /// The trace as it was given to the encoder, without its stamp.
@@ -137,7 +109,15 @@ impl Decoder<'_> {
         let span = self.span(&frame, parent.map(|parent| parent.at as usize))?;
         let inference = shape.has(flag::INFERRED).then(|| self.inference(&frame));
         let (parent, unobserved_beyond) = (parent.map(|parent| parent.at), shape.has(flag::UNOBSERVED_BEYOND));
-        self.spans.push(PlacedSpan { span, parent, start_ns, end_ns: None, inference, unobserved_beyond });
+        self.spans.push(PlacedSpan {
+            span,
+            parent,
+            start_ns,
+            end_ns: None,
+            inference,
+            unobserved_beyond,
+            callee: None,
+        });
         self.numbers.push((shape.operation, instance));
         Ok((frame, children))
     }

@@ -28,7 +28,10 @@ pub(crate) struct EncodedPart {
 pub(crate) fn encode_part(traces: &[&Trace], mut visit: impl FnMut(usize)) -> EncodedPart {
     let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
     let mut encoder = Encoder { packer: Packer::with_capacity(spans * VALUES_PER_SPAN), ..Encoder::default() };
-    let has_facts = traces.iter().flat_map(|trace| &trace.spans).any(|placed| !placed.span.facts.is_empty());
+    let has_facts = traces
+        .iter()
+        .flat_map(|trace| &trace.spans)
+        .any(|placed| !placed.span.facts.is_empty() || placed.callee.is_some());
     encoder.facts = has_facts.then(FactsEncoder::default);
     let likeness = |(at, trace): (usize, &&Trace)| {
         (trace.root().span.method.stable_hash(), trace.root().span.instance.stable_hash(), at)
@@ -192,7 +195,7 @@ impl Encoder {
         let frame = Frame::new(at, shape, instance, placed.start_ns, shift_ns);
         self.endpoints(span, &frame);
         self.numbers(span, &frame);
-        self.facts.iter_mut().for_each(|facts| facts.span(span, shape.operation, instance));
+        self.facts.iter_mut().for_each(|facts| facts.span(placed, shape.operation, instance));
         placed.inference.iter().for_each(|inference| self.inference(inference, &frame));
         frame
     }

@@ -2,7 +2,7 @@
 //! knows nothing of them does not look.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{Facts, Form, Name, PlacedSpan, Span};
+use reqpath_records::{Callee, Facts, Form, Name, PlacedSpan, Span};
 use serde::{Deserialize, Serialize};
 
 use super::labels::{LabelsDictionary, LabelsEncoder};
@@ -30,6 +30,8 @@ struct Page {
     codes: Codes,
     contexts: Vec<Context>,
     forms: Vec<u8>,
+    /// One for each form, so that the spans with none pay nothing.
+    callees: Vec<Option<Callee>>,
     forms_by_operation: Vec<Vec<u32>>,
     labels: LabelsDictionary,
 }
@@ -38,7 +40,7 @@ struct Page {
 pub(super) struct FactsEncoder {
     packer: Packer,
     contexts: Numbering<Context>,
-    forms: Numbering<Form>,
+    forms: Numbering<(Form, Option<Callee>)>,
     forms_by_operation: Menus<u32>,
     labels: LabelsEncoder,
     /// Of this trace.
@@ -52,10 +54,10 @@ pub(super) struct EncodedFacts {
 }
 
 impl FactsEncoder {
-    pub fn span(&mut self, span: &Span, operation: u32, instance: u32) {
+    pub fn span(&mut self, PlacedSpan { span, callee, .. }: &PlacedSpan, operation: u32, instance: u32) {
         let (form, numbers) = Form::split(&Span { facts: Facts { labels: None, ..span.facts.stored() }, ..*span });
         let mut put = |field, value: i64| self.packer.put(self.contexts.number((operation, field)), value);
-        put(Field::Form, self.forms_by_operation.place(operation, self.forms.number(form)).into());
+        put(Field::Form, self.forms_by_operation.place(operation, self.forms.number((form, *callee))).into());
         put(Field::Labels, self.labels.place(instance, span.facts.labels).into());
         for (tag, value) in numbers {
             if Form::is_hash(tag) {
@@ -77,11 +79,13 @@ impl FactsEncoder {
 
     pub fn finish(self, instance_names: impl Iterator<Item = Name>) -> EncodedFacts {
         let (packed, mut forms) = (self.packer.finish(), Writer::default());
-        forms.list(&self.forms.list, Form::write);
+        let (list, callees): (Vec<_>, _) = self.forms.list.into_iter().unzip();
+        forms.list(&list, Form::write);
         let page = Page {
             codes: packed.codes,
             contexts: self.contexts.list,
             forms: forms.0,
+            callees,
             forms_by_operation: self.forms_by_operation.lists,
             labels: self.labels.finish(instance_names),
         };
@@ -100,28 +104,37 @@ pub(super) struct FactsDictionary {
     /// Each context's field and number.
     contexts_by_operation: Vec<Vec<(Field, u32)>>,
     forms: Vec<Form>,
+    pub callees: Vec<Option<Callee>>,
     forms_by_operation: Vec<Vec<u32>>,
     pub labels: LabelsDictionary,
 }
 
 impl FactsDictionary {
     pub fn decode(page: &[u8]) -> Result<Self, Corrupt> {
-        let (Page { codes, contexts, forms, forms_by_operation, labels }, _) = read_page(page)?;
+        let (Page { codes, contexts, forms, callees, forms_by_operation, labels }, _) = read_page(page)?;
         let forms = Reader(&forms).list(usize::MAX, "forms", Form::read).map_err(Corrupt::new)?;
         let mut contexts_by_operation = vec![Vec::new(); forms_by_operation.len()];
         for (number, (operation, field)) in (0..).zip(contexts) {
             contexts_by_operation.get_mut(operation as usize).ok_or(Corrupt::BAD_REFERENCE)?.push((field, number));
         }
-        Ok(FactsDictionary { codes, contexts_by_operation, forms, forms_by_operation, labels: labels.opened()? })
+        Ok(FactsDictionary {
+            codes,
+            contexts_by_operation,
+            forms,
+            callees,
+            forms_by_operation,
+            labels: labels.opened()?,
+        })
     }
 
     /// The spans are depth first, and `numbers` has each one's operation and instance.
     pub fn fill(&self, spans: &mut [PlacedSpan], numbers: &[(u32, u32)], bytes: &[u8]) -> Result<(), Corrupt> {
         let (mut values, mut hashes) = (self.codes.unpack(bytes), Vec::new());
-        for (PlacedSpan { span, .. }, &(operation, instance)) in spans.iter_mut().zip(numbers) {
+        for (PlacedSpan { span, callee, .. }, &(operation, instance)) in spans.iter_mut().zip(numbers) {
             let contexts = menu(&self.contexts_by_operation, operation);
             let context = |field| contexts.iter().find(|it| it.0 == field).map(|it| it.1).ok_or(Corrupt::BAD_REFERENCE);
             let form = *values.pick(context(Field::Form)?, menu(&self.forms_by_operation, operation))?;
+            *callee = *self.callees.get(form as usize).ok_or(Corrupt::BAD_REFERENCE)?;
             let form = self.forms.get(form as usize).ok_or(Corrupt::BAD_REFERENCE)?;
             let labels = *values.pick(context(Field::Labels)?, self.labels.sets(instance, span.instance.name()))?;
             let number = |tag| match context(Field::Recall(tag as u8)).map(|recall| values.get(recall) as usize) {

@@ -55,8 +55,4 @@ impl LabelsDictionary {
     pub fn texts_of(&self, instance: u32) -> impl Iterator<Item = &str> {
         menu(&self.texts_by_instance, instance).iter().map(|&text| self.texts[text as usize].as_str())
     }
-
-    pub fn pairs(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.texts.iter().flat_map(|text| Labels::stored_pairs(text))
-    }
 }

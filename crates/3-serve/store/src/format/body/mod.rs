@@ -8,6 +8,7 @@ mod decode;
 mod encode;
 mod facts;
 mod labels;
+mod members;
 mod occurrences;
 
 use std::sync::OnceLock;
@@ -19,6 +20,7 @@ use super::names::Names;
 use super::packing::Codes;
 
 pub(crate) use encode::{EncodedPart, encode_part};
+pub(crate) use members::StoredMember;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Dictionary {
