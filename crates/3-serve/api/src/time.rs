@@ -144,6 +144,21 @@ impl Period {
         (both.length_ms() > 0).then_some(both)
     }
 
+    /// A longer one's steps are laid on round times, where roll-ups of hours and days are quick.
+    pub(crate) fn is_long(self) -> bool {
+        self.length_ms() > 3_600_000
+    }
+
+    /// The length of about so many steps, and the period from where the first begins.
+    pub(crate) fn in_steps(self, steps: i64) -> (Period, i64) {
+        let step_ns = (self.length_ms() / steps + 1).saturating_mul(MILLISECOND_NS);
+        if !self.is_long() {
+            return (self, step_ns);
+        }
+        let grain_ns = reqpath_store::round_grain_ns(step_ns);
+        (Period { since_ms: self.widened(grain_ns).since_ms, ..self }, ((step_ns - 1) / grain_ns + 1) * grain_ns)
+    }
+
     /// Out to the next multiples of the grain.
     pub(crate) fn widened(self, grain_ns: i64) -> Period {
         let grain_ms = grain_ns / MILLISECOND_NS;

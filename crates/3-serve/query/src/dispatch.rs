@@ -12,7 +12,8 @@ use reqpath_platform::hedge::Hedge;
 use reqpath_platform::{Class, NetError, NodeId, Service, tagged};
 use reqpath_records::Fingerprint;
 use reqpath_store::{
-    Backend, Effort, Located, Outcome, QueryError, RunStamp, Segment, SegmentTable, Task, digest_number,
+    Backend, BlockStamp, Effort, Located, Outcome, QueryError, RunStamp, Segment, SegmentTable, Summed, Task,
+    digest_number,
 };
 use tokio::time::{sleep, timeout};
 
@@ -58,6 +59,10 @@ impl Backend for Cluster {
         self.0.locate(keys, runs).await
     }
 
+    async fn sum_blocks(&self, task: &Task, blocks: &[BlockStamp]) -> Summed {
+        self.0.sum_blocks(task, blocks).await
+    }
+
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
         let outcome = self.share_out(task, &segments, Vec::new()).await;
         self.0.count("query_segments_unread", outcome.segments_unread() as u64);
@@ -66,6 +71,17 @@ impl Backend for Cluster {
 }
 
 impl Node {
+    pub(crate) async fn falls_silent(&self, peer: &Peer) {
+        let ping = || vec![tagged::encode(&Request::Ping).into()];
+        loop {
+            sleep(PING_PAUSE).await;
+            let network = &self.platform.network;
+            if network.call_as(Class::Control, &peer.address, Service::Query, ping(), PING_LIMIT).await.is_err() {
+                return;
+            }
+        }
+    }
+
     /// Always the same node for a segment, whose cache and sieve then serve all. A writer has a copy unless it lost it.
     pub(crate) fn reader_of(&self, segment: &Segment, peers: &[Peer]) -> Option<usize> {
         let writer = peers.binary_search_by_key(&segment.blob.writer, |peer| peer.id).ok();
@@ -155,21 +171,10 @@ impl Cluster {
             tokio::select! {
                 biased;
                 answer = hedge.next_success() => break answer,
-                () = self.falls_silent(peer) => hedge.lose_patience(),
+                () = node.falls_silent(peer) => hedge.lose_patience(),
             }
         };
         answer.map(|(_, outcome)| outcome).map_err(|mut failures| failures.remove(0).1.to_string())
-    }
-
-    async fn falls_silent(&self, peer: &Peer) {
-        let ping = || vec![tagged::encode(&Request::Ping).into()];
-        loop {
-            sleep(PING_PAUSE).await;
-            let network = &self.0.platform.network;
-            if network.call_as(Class::Control, &peer.address, Service::Query, ping(), PING_LIMIT).await.is_err() {
-                return;
-            }
-        }
     }
 
     /// Replaced segments stay readable for a few seconds, so the peer is told of them in full.

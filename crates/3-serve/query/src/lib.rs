@@ -1,5 +1,6 @@
 //! Stored traces on a running cluster: any node answers any query, and all nodes share compaction and retention.
 
+mod blocks;
 mod budget;
 mod dispatch;
 mod listing;
@@ -17,7 +18,7 @@ use reqpath_blobs::{Blobs, Peer, Registry};
 use reqpath_catalog::Catalog;
 use reqpath_platform::hedge::Budget;
 use reqpath_platform::{Platform, Service, owned};
-use reqpath_store::{Engine, Reader};
+use reqpath_store::{BlockStamp, Engine, Reader};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
@@ -40,6 +41,7 @@ pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut Joi
         scan_budget: Budget::default(),
         // A counter that appears only with its first event hides that event from `increase`.
         counters: Mutex::new(["digests_failed", "digests_restored"].map(|name| (name, 0)).into()),
+        lacking_blocks: Mutex::default(),
         cluster_id: catalog.cluster_id(),
         platform,
         blobs,
@@ -50,6 +52,7 @@ pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut Joi
     tasks.spawn_on(owned(warm::run(node.clone())), &node.runtime());
     let (runtime, traces) = (node.runtime(), Arc::new(Engine::over(Cluster(node))));
     tasks.spawn_on(owned(warm::follow_names(traces.clone())), &runtime);
+    tasks.spawn_on(owned(blocks::keep_digests(traces.clone())), &runtime);
     traces
 }
 
@@ -64,6 +67,8 @@ struct Node {
     sum_slots: Semaphore,
     look_up_budget: Budget,
     scan_budget: Budget,
+    /// By number, those that it was asked for in vain. Their files may be damaged.
+    lacking_blocks: Mutex<BTreeMap<u64, BlockStamp>>,
     counters: Mutex<BTreeMap<&'static str, u64>>,
 }
 

@@ -11,7 +11,7 @@ use reqpath_records::Fingerprint;
 use reqpath_store::{Located, RunStamp};
 
 use crate::Node;
-use crate::warm::digester_of;
+use crate::warm::keeper_of;
 use crate::worker::Request;
 
 const READS_AT_ONCE: usize = 16;
@@ -29,8 +29,7 @@ impl Node {
         for asks_deputy in [false, true] {
             let mut shares = BTreeMap::<usize, Vec<usize>>::new();
             for (at, run) in runs.iter().enumerate().filter(|(at, _)| located[*at].is_none()) {
-                let digester = digester_of(run.number, &peers, None);
-                let keeper = if asks_deputy { digester_of(run.number, &peers, digester) } else { digester };
+                let keeper = keeper_of(run.number, &peers, asks_deputy);
                 keeper.into_iter().for_each(|place| shares.entry(place).or_default().push(at));
             }
             let mut asked = Vec::new();

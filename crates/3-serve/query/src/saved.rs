@@ -8,8 +8,9 @@ use reqpath_store::Run;
 
 pub(crate) const DIGESTS: Folder = Folder("digests");
 pub(crate) const LOCATORS: Folder = Folder("locators");
+pub(crate) const BLOCKS: Folder = Folder("blocks");
 
-/// It has a file for each run.
+/// It has a file for each run, or for each block.
 #[derive(Clone, Copy)]
 pub(crate) struct Folder(&'static str);
 
@@ -42,7 +43,10 @@ impl Saved {
 
     /// The runs are newest first.
     pub async fn keep_only(&mut self, disk: &dyn Disk, runs: &[Run]) {
-        let is_listed = |number: u64| runs.binary_search_by(|run| number.cmp(&run.number)).is_ok();
+        self.retain(disk, |number| runs.binary_search_by(|run| number.cmp(&run.number)).is_ok()).await;
+    }
+
+    pub async fn retain(&mut self, disk: &dyn Disk, is_listed: impl Fn(u64) -> bool + Copy) {
         let unwanted = self.0.iter().filter(|name| !u64::from_str_radix(name, 16).is_ok_and(is_listed));
         for name in Vec::from_iter(unwanted.cloned()) {
             if disk.remove(&format!("{}/{name}", self.1.0)).await.is_ok() {

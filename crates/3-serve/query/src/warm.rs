@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reqpath_blobs::{Peer, Registry};
-use reqpath_platform::{Class, Service, tagged};
+use reqpath_platform::{Class, NodeId, Service, tagged};
 use reqpath_records::SECOND_NS;
 use reqpath_store::{Run, Traces, Warmed};
 use tokio::task::yield_now;
@@ -33,6 +33,15 @@ const OLDER_DIGESTS_PER_TURN: usize = 1;
 pub(crate) fn digester_of(number: u64, peers: &[Peer], passed_over: Option<usize>) -> Option<usize> {
     let able = (0..peers.len()).filter(|&place| peers[place].up && Some(place) != passed_over);
     able.max_by_key(|&place| xxh3_64_with_seed(&number.to_le_bytes(), peers[place].id.0))
+}
+
+pub(crate) fn keeper_of(number: u64, peers: &[Peer], is_deputy: bool) -> Option<usize> {
+    let digester = digester_of(number, peers, None);
+    if is_deputy { digester_of(number, peers, digester) } else { digester }
+}
+
+pub(crate) fn is_keeper(node: NodeId, number: u64, peers: &[Peer]) -> bool {
+    [false, true].into_iter().filter_map(|it| keeper_of(number, peers, it)).any(|place| peers[place].id == node)
 }
 
 /// The runs that need no more work, unless they change.
@@ -126,8 +135,7 @@ impl Warmer {
     }
 
     fn is_kept_here(&self, run: &Run) -> bool {
-        let digester = digester_of(run.number, &self.peers, None);
-        self.is_mine(digester) || self.is_mine(digester_of(run.number, &self.peers, digester))
+        is_keeper(self.node.catalog.id(), run.number, &self.peers)
     }
 
     /// The digester and its deputy each make their own, which takes a fiftieth of the run's bytes.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use reqpath_blobs::{BlobId, Blobs, Registry};
 use reqpath_platform::{Disk, Handler, owned, reading_threads, tagged};
 use reqpath_records::Fingerprint;
-use reqpath_store::{Effort, Outcome, RunStamp, Segment, Source, Task};
+use reqpath_store::{BlockStamp, Effort, Outcome, RunStamp, Segment, Source, Task};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinSet;
@@ -17,14 +17,14 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::Node;
 use crate::listing::{Listing, OUTDATED};
-use crate::saved::{DIGESTS, LOCATORS};
+use crate::saved::{BLOCKS, DIGESTS, LOCATORS};
 
 /// Segments that are still unread after this long are reported so.
 pub(crate) const TASK_LIMIT: Duration = Duration::from_secs(4);
 /// A task's segments are dealt out to lanes that run at once.
 const LANES_MAX: usize = 4;
 const LANE_SEGMENTS_MIN: usize = 8;
-const FAILED: &str = "the query met a fault in reqpath, which a node's log describes";
+pub(crate) const FAILED: &str = "the query met a fault in reqpath, which a node's log describes";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -37,6 +37,8 @@ pub(crate) enum Request {
     Digests(u64),
     /// Answered with a `Located` for each run.
     Locate(Vec<Fingerprint>, Vec<RunStamp>),
+    /// Answered with a `Summed`.
+    SumBlocks(Box<Task>, Vec<BlockStamp>),
 }
 
 pub(crate) struct Server(pub Weak<Node>);
@@ -52,6 +54,11 @@ impl Handler for Server {
             }
             Request::Locate(keys, runs) => {
                 let answer = async move { Ok(tagged::encode_compressed(&node.locate_here(&keys, &runs).await).into()) };
+                answering.spawn_on(owned(answer), &runtime)
+            }
+            Request::SumBlocks(task, blocks) => {
+                let answer =
+                    async move { Ok(tagged::encode_compressed(&node.sum_blocks_here(task, blocks).await?).into()) };
                 answering.spawn_on(owned(answer), &runtime)
             }
             Request::Ping => return Ok(Bytes::new()),
@@ -81,6 +88,10 @@ impl Source for BlobSource {
 
     async fn read_locator(&self, run: u64, range: Range<u64>) -> Option<Bytes> {
         self.1.read_range(&LOCATORS.path(run), range).await.ok()
+    }
+
+    async fn read_block_digest(&self, block: u64, range: Range<u64>) -> Option<Bytes> {
+        self.1.read_range(&BLOCKS.path(block), range).await.ok()
     }
 }
 

@@ -10,6 +10,7 @@ mod merge;
 mod pieces;
 mod plan;
 mod query;
+mod repeat;
 mod rollup;
 mod scan;
 #[cfg(test)]
@@ -24,8 +25,10 @@ pub use merge::{Merger, outlasts};
 pub use pieces::Pieces;
 pub use plan::{Action, Job, Limits, plan};
 pub use query::{
-    Backend, Effort, Engine, Located, Outcome, ReadError, Reader, RunStamp, Source, Task, Warmed, digest_number,
+    Backend, BlockStamp, Effort, Engine, Located, Outcome, ReadError, Reader, RunStamp, Source, Summed, Task, Warmed,
+    digest_number, round_grain_ns, settled_blocks,
 };
+pub use repeat::Pattern;
 pub use reqpath_segments::{
     Bounds, Coverage, Cut, Effects, EncodedSegment, ExportCursor, RetentionClock, Run, Segment, SegmentCommand,
     SegmentSummary, SegmentTable, SegmentTotals, SlowTraces,

@@ -92,6 +92,14 @@ impl Run {
         (0..self.segment_count).map(|place| self.segment(place))
     }
 
+    /// How many commits its segments hold.
+    pub fn commits(&self) -> u64 {
+        // A full run has a segment at each number, so only its last can hold more than one.
+        let single = if u64::from(self.segment_count) == RUN_SEQUENCES { self.segment_count - 1 } else { 0 };
+        let rest = (single..self.segment_count).map(|place| self.segment(place));
+        rest.fold(single.into(), |commits, segment| commits + segment.last_sequence + 1 - segment.first_sequence)
+    }
+
     /// How many of its segments begin before this number.
     fn place_of(&self, sequence: u64) -> u32 {
         // No two begin at one number, which in a run that was never merged leaves no choice.

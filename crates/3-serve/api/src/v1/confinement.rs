@@ -170,7 +170,7 @@ impl Finding {
             return Ok(());
         };
         let period = Period { since_ms: (first.since_ms - EARLIER_MS).max(0), until_ms: last.until_ms };
-        let step_ns = (period.length_ms() / STEPS + 1).saturating_mul(MILLISECOND_NS);
+        let (period, step_ns) = period.in_steps(STEPS);
         let query =
             RollupQuery { about: About::Members, service: Some(service.to_string()), step_ns, ..whole(period, false) };
         let (rollup, releases) = tokio::try_join!(

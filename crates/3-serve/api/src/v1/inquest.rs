@@ -3,7 +3,7 @@
 use futures::future::{OptionFuture, try_join_all};
 use reqpath_blame::{Case, Evidence, Steps, Timeline};
 use reqpath_records::{MILLISECOND_NS, Name};
-use reqpath_store::{OPERATION_GRAIN_NS, Rollup, RollupQuery};
+use reqpath_store::{OPERATION_GRAIN_NS, Rollup, RollupQuery, round_grain_ns};
 
 use super::tally::whole;
 use crate::Period;
@@ -70,6 +70,11 @@ fn queries(period: Period, usual_until_ms: Option<i64>, stored: Period) -> (Vec<
         (EARLIER_LENGTHS * period.length_ms()).max(EARLIER_MS_MIN).min(usual_until_ms - stored.since_ms).max(0);
     let step_ms = ((period.length_ms() + earlier_ms - 1) / (STEPS_MAX * GRAIN_MS) + 1) * GRAIN_MS;
     let mut since_ms = (usual_until_ms - (earlier_ms + step_ms - 1) / step_ms * step_ms).max(0);
+    let judged = Period { since_ms: period.since_ms - earlier_ms, ..period };
+    let grain_ns = round_grain_ns(step_ms.saturating_mul(MILLISECOND_NS));
+    if judged.is_long() && earlier_ms > 0 {
+        since_ms = Period { since_ms: usual_until_ms - earlier_ms, ..period }.widened(grain_ns).since_ms.max(0);
+    }
     let distant = DISTANCES_MS.into_iter().map(|distance_ms| (since_ms - distance_ms).max(stored.since_ms));
     let mut distant: Vec<_> = distant.filter(|&from_ms| from_ms < since_ms).collect();
     distant.dedup();
@@ -78,6 +83,13 @@ fn queries(period: Period, usual_until_ms: Option<i64>, stored: Period) -> (Vec<
     let mut queries: Vec<_> =
         distant.map(|sample| RollupQuery { step_ns: 2 * OPERATION_GRAIN_NS, ..whole(sample, true) }).collect();
     let samples = queries.len();
+    if judged.is_long() {
+        let usual = (earlier_ms > 0).then_some(Period { since_ms, until_ms: usual_until_ms });
+        queries.extend(
+            usual.into_iter().chain([period]).flat_map(|it| round_steps(it, step_ms, grain_ns / MILLISECOND_NS)),
+        );
+        return (queries, samples);
+    }
     // A whole last step would reach into what came after a past period, so that one is read by itself.
     let rest_ms = if period.until_ms < stored.until_ms { period.length_ms() % step_ms } else { 0 };
     let until_ms = period.until_ms - rest_ms;
@@ -89,6 +101,20 @@ fn queries(period: Period, usual_until_ms: Option<i64>, stored: Period) -> (Vec<
     queries.push(RollupQuery { step_ns, ..whole(Period { since_ms, until_ms }, true) });
     queries.extend((rest_ms > 0).then(|| whole(Period { since_ms: until_ms, ..period }, true)));
     (queries, samples)
+}
+
+/// The first and the last step take up the odd ends, and are from a half to one and a half times as long as the others.
+fn round_steps(period: Period, step_ms_min: i64, grain_ms: i64) -> Vec<RollupQuery> {
+    let step_ms = ((step_ms_min - 1) / grain_ms + 1) * grain_ms;
+    let step_ns = step_ms.saturating_mul(MILLISECOND_NS);
+    let since_ms = (period.since_ms + step_ms + grain_ms / 2) / grain_ms * grain_ms;
+    let until_ms = since_ms + (period.until_ms - step_ms / 2 - since_ms).div_euclid(step_ms) * step_ms;
+    if until_ms < since_ms {
+        return vec![whole(period, true)];
+    }
+    let between = (since_ms < until_ms).then(|| RollupQuery { step_ns, ..whole(Period { since_ms, until_ms }, true) });
+    let [first, last] = [Period { until_ms: since_ms, ..period }, Period { since_ms: until_ms, ..period }];
+    [whole(first, true)].into_iter().chain(between).chain([whole(last, true)]).collect()
 }
 
 fn steps_of(rollup: &Rollup) -> impl Iterator<Item = Period> {
@@ -163,5 +189,27 @@ impl Inquest {
 
     pub fn each_of(&self, steps: Steps) -> impl DoubleEndedIterator<Item = Period> {
         steps.iter().map(|step| self.steps[step])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_steps_of_a_long_period_cover_it_exactly_and_are_round_but_for_its_ends() {
+        let stored = Period { since_ms: 1_799_150_000_000, until_ms: 1_799_150_000_000 + 15 * 86_400_000 };
+        for length_ms in (121..120_000).step_by(97).map(|grains| grains * GRAIN_MS) {
+            let period = Period { since_ms: stored.until_ms - 70_000 - length_ms, until_ms: stored.until_ms - 70_000 };
+            let (queries, samples) = queries(period, None, stored);
+            assert!(queries.is_sorted_by(|one, next| one.until_ns <= next.from_ns));
+            assert!(queries[samples..].is_sorted_by(|one, next| one.until_ns == next.from_ns));
+            let edges_ns = Vec::from_iter(queries[samples..].iter().flat_map(|it| {
+                (it.from_ns..it.until_ns).step_by(if it.step_ns == 0 { usize::MAX } else { it.step_ns as usize })
+            }));
+            assert!(edges_ns.contains(&period.since_ns()) && queries.last().unwrap().until_ns == period.until_ns());
+            assert!(edges_ns.iter().all(|&it| it == period.since_ns() || it % (60_000 * MILLISECOND_NS) == 0));
+            assert!((11..=27).contains(&edges_ns.len()), "{length_ms}: {}", edges_ns.len());
+        }
     }
 }

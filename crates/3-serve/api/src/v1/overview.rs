@@ -121,6 +121,7 @@ pub(crate) async fn overview_of(
     let baseline_period = stored.and_then(|stored| baseline_of(period, usual_until_ms, stored));
     let charted =
         Period { since_ms: baseline_period.filter(|_| usual_until_ms.is_none()).unwrap_or(period).since_ms, ..period };
+    let (charted, step_ns) = charted.in_steps(CHART_STEPS_MAX);
     let OverviewQuery { entry_service, entry_method, .. } = query.clone();
     let mut scope =
         Scope { entry_service, entry_method, labels: Label::pairs(&query.label), usual_until_ms, ..Scope::default() };
@@ -134,8 +135,7 @@ pub(crate) async fn overview_of(
     let (now, before, chart) = tokio::try_join!(
         tally(period),
         async { OptionFuture::from(baseline_period.map(&tally)).await.transpose() },
-        scope
-            .rollup(sources, RollupQuery { step_ns: step_ns(charted), without_entries: true, ..whole(charted, false) }),
+        scope.rollup(sources, RollupQuery { step_ns, without_entries: true, ..whole(charted, false) }),
     )?;
     let before = before.filter(|before| before.requests.steps[0].requests.count > 0);
     let case = inquest.case();
@@ -227,10 +227,6 @@ fn within(period: Period) -> Filter {
 
 fn cut<T>(list: &mut Vec<T>, length_max: usize) -> usize {
     list.drain(length_max.min(list.len())..).len()
-}
-
-fn step_ns(charted: Period) -> i64 {
-    (charted.length_ms() / CHART_STEPS_MAX + 1).saturating_mul(MILLISECOND_NS)
 }
 
 fn baseline_of(period: Period, usual_until_ms: Option<i64>, stored: Period) -> Option<Period> {

@@ -75,8 +75,7 @@ impl Sources {
         unread: &Unread,
     ) -> Result<Vec<Release>, Problem> {
         let versions = async |period: Period| {
-            let (service, step_ns) =
-                (service.map(String::from), (period.length_ms() / STEPS + 1).saturating_mul(MILLISECOND_NS));
+            let (service, (period, step_ns)) = (service.map(String::from), period.in_steps(STEPS));
             let query = RollupQuery { about: About::Versions, service, step_ns, ..whole(period, false) };
             Ok::<_, Problem>(self.traces.rollup(&query).await?.noting(unread))
         };

@@ -145,8 +145,12 @@ pub(super) async fn service(
     let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
     let watched = stored.map(|stored| pulse.observed(stored));
     let period = watched.and_then(|watched| watched.overlap(asked)).unwrap_or(asked).widened(OPERATION_GRAIN_NS);
-    let step_ms = (period.length_ms() - 1) / ROLLUP_OPERATION_STEPS_MAX as i64 + 1;
-    let query = RollupQuery { step_ns: step_ms.saturating_mul(MILLISECOND_NS), ..whole(period, true) };
+    let steps = ROLLUP_OPERATION_STEPS_MAX as i64;
+    let (period, step_ns) = match period.is_long() {
+        true => period.in_steps(steps - 1),
+        false => (period, ((period.length_ms() - 1) / steps + 1) * MILLISECOND_NS),
+    };
+    let query = RollupQuery { step_ns, ..whole(period, true) };
     let unread = Unread::default();
     let members =
         RollupQuery { about: About::Members, service: Some(name.clone()), operations: false, ..query.clone() };

@@ -1,23 +1,28 @@
-//! Measures the API over fifteen minutes of the peak, on one thread: `measure_peak TRACES FOLDER`.
+//! Times the API over fifteen minutes of the peak or more: `measure_peak TRACES FOLDER STORED [WORD_IN_ROUTE]...`.
 //!
-//! It gives the CPU time that a cluster would share out, the rounds of messages between nodes, and the reads.
+//! Six nodes share this process's cores. There is no network, and the files are mostly in the page cache.
 
+mod nodes;
+mod past;
 mod shelf;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use async_trait::async_trait;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::Request;
-use cpu_time::ThreadTime;
+use cpu_time::ProcessTime;
+use futures::future::try_join_all;
+use nodes::Nodes;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
-use reqpath_records::{Fingerprint, SECOND_NS};
+use reqpath_api::Length;
+use reqpath_records::SECOND_NS;
 use reqpath_store::*;
 use shelf::{SECONDS, START_NS, Shelf};
 use tower::ServiceExt;
@@ -25,88 +30,72 @@ use tower::ServiceExt;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Of six nodes.
-const CACHE_BYTES: usize = 6 * (512 << 20);
 const SAMPLES: usize = 200;
 const REPEATS: usize = 5;
-const SAMPLES_AFTER_START: usize = 3;
-
-struct Local {
-    table: SegmentTable,
-    shelf: Arc<Shelf>,
-    reader: Reader,
-    rounds: AtomicU64,
-}
-
-#[async_trait]
-impl Backend for Local {
-    async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError> {
-        Ok(read(&self.table))
-    }
-
-    async fn locate(&self, keys: &[Fingerprint], runs: &[RunStamp]) -> Vec<Located> {
-        self.rounds.fetch_add(1, Relaxed);
-        futures::future::join_all(runs.iter().map(|&run| self.reader.locate(run, keys))).await
-    }
-
-    async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
-        self.rounds.fetch_add(1, Relaxed);
-        task.run_all(&self.reader, &segments).await
-    }
-}
+/// They ask the same within one second.
+const READERS: u32 = 50;
 
 struct Store {
-    engine: Arc<Engine<Local>>,
+    engine: Arc<Engine<Nodes>>,
     router: Router,
 }
 
 impl Store {
     /// As after a restart of all nodes.
-    fn new(shelf: &Arc<Shelf>) -> Self {
-        let reader = Reader::new(shelf.clone(), CACHE_BYTES);
-        let engine =
-            Arc::new(Engine::over(Local { table: shelf.table(), shelf: shelf.clone(), reader, rounds: 0.into() }));
+    fn new(shelf: &Arc<Shelf>, is_preparing: bool) -> Self {
+        let engine = Arc::new(Engine::over(Nodes::new(shelf, is_preparing)));
         let keys = reqpath_api::HashKeys::new([shelf::hash_key()]);
         Store { router: keys.give_to(reqpath_api::router_without_cluster(engine.clone())), engine }
     }
 
-    /// Does what nodes do in the background.
-    async fn warm(&self) -> Result<()> {
-        let (Local { table, reader, shelf, .. }, began) = (self.engine.backend(), ThreadTime::now());
-        for run in table.runs() {
-            if let Warmed::Made(Some(digests)) = reader.warm(&Vec::from_iter(run.segments().rev())).await? {
-                shelf.digests.lock().insert(run.number, digests.into());
+    /// Nodes do this in the background.
+    async fn make_sieves_and_locators(&self) -> Result<()> {
+        let make = async |engine: Arc<Engine<Nodes>>, run: Run| {
+            let nodes = engine.backend();
+            if let Some(locator) = nodes.reader(run.number).make_locator(&run).await? {
+                std::fs::write(nodes.shelf.path("locator", run.number), locator)?;
             }
-            if let Some(locator) = reader.make_locator(run).await? {
-                std::fs::write(shelf.locator(run.number), locator)?;
+            for segment in Vec::from_iter(run.segments()) {
+                nodes.reader(segment.first_sequence).make_sieve(&segment).await?;
             }
-        }
-        for segment in table.visible() {
-            reader.make_sieve(&segment).await?;
-        }
-        while self.engine.services(i64::MIN, i64::MAX).await?.partial.is_some() {}
-        let cpu_ns = began.elapsed().as_nanos() as u64 / table.totals().spans;
-        println!("in the background: {cpu_ns} ns of CPU a span, {} MB", reader.cached_bytes() >> 20);
-        Ok(())
+            anyhow::Ok(())
+        };
+        let (table, began) = (&self.engine.backend().shelf.table, ProcessTime::now());
+        let runs = table.runs().filter(|run| run.coverage.end_ns.max >= START_NS);
+        let made = try_join_all(runs.map(|run| tokio::spawn(make(self.engine.clone(), run.clone())))).await?;
+        println!("sieves: {} ns of CPU a span", began.elapsed().as_nanos() as u64 / table.totals().spans);
+        made.into_iter().collect()
     }
 
-    /// Prints a row of a table.
-    async fn measure(&self, name: &str, paths: &[String]) -> Result<()> {
-        let Local { shelf, rounds, .. } = self.engine.backend();
-        let take = |count: &AtomicU64| count.swap(0, Relaxed) / paths.len() as u64;
-        let counts = || [rounds, &shelf.reads, &shelf.read_bytes].map(take);
-        counts();
-        let mut times_ms = Vec::new();
+    /// Returns its wall time in milliseconds.
+    async fn ask(&self, path: &str, after: Duration) -> Result<f64> {
+        tokio::time::sleep(after).await;
+        let began = Instant::now();
+        let answer = self.router.clone().oneshot(Request::get(path).body(Body::empty())?).await?;
+        ensure!(answer.status().is_success(), "{path} gave {}", answer.status());
+        let body = to_bytes(answer.into_body(), usize::MAX).await?;
+        let is_short = str::from_utf8(&body)?.contains("out of reach");
+        ensure!(!is_short || path.contains("overview?label"), "{path} was not whole");
+        Ok(began.elapsed().as_secs_f64() * 1e3)
+    }
+
+    /// Prints a row of the table.
+    async fn measure(&self, route: &str, paths: &[String]) -> Result<()> {
+        let shelf = &self.engine.backend().shelf;
+        Store::new(shelf, true).ask(&paths[0], Duration::ZERO).await?;
+        let cold_ms = Store::new(shelf, false).ask(&paths[0], Duration::ZERO).await?;
+        let counts = || [&shelf.reads, &shelf.read_bytes].map(|count| count.swap(0, Relaxed) / paths.len() as u64);
+        let (_, began, mut times_ms) = (counts(), ProcessTime::now(), Vec::new());
         for path in paths {
-            let began = ThreadTime::now();
-            let answer = self.router.clone().oneshot(Request::get(path).body(Body::empty())?).await?;
-            ensure!(answer.status().is_success(), "{path} gave {}", answer.status());
-            to_bytes(answer.into_body(), usize::MAX).await?;
-            times_ms.push(began.elapsed().as_secs_f64() * 1e3);
+            times_ms.push(self.ask(path, Duration::ZERO).await?);
         }
-        let (mean_ms, [rounds, reads, bytes]) = (times_ms.iter().sum::<f64>() / paths.len() as f64, counts());
-        let slowest_ms = times_ms.into_iter().fold(0.0, f64::max);
-        println!("| {name:<40} | {mean_ms:>8.1} | {slowest_ms:>8.1} | {rounds:>3} | {reads:>6} | {:>7} |", bytes >> 10);
+        let (cpu_ms, [reads, bytes]) = (began.elapsed().as_secs_f64() * 1e3 / paths.len() as f64, counts());
+        let readers = (0..READERS).map(|reader| self.ask(&paths[0], Duration::from_secs(1) * reader / READERS));
+        let crowd_ms = try_join_all(readers).await?.into_iter().fold(0.0, f64::max);
+        times_ms.sort_by(f64::total_cmp);
+        let [median_ms, p99_ms] = [50, 99].map(|share| times_ms[times_ms.len() * share / 100]);
+        let times = [median_ms, p99_ms, crowd_ms, cold_ms, cpu_ms].map(|time_ms| format!("{time_ms:>8.1}")).join(" | ");
+        println!("| {route:<52} | {times} | {reads:>6} | {:>7} |", bytes >> 10);
         Ok(())
     }
 
@@ -118,7 +107,7 @@ impl Store {
             let search = Search { filter: Filter { until_ns, ..Filter::default() }, limit: 1, after: None };
             traces.extend(self.engine.search(&search).await?.traces);
         }
-        let operations = self.engine.services(START_NS, START_NS + SECOND_NS).await?.operations;
+        let operations = self.engine.services(START_NS + 60 * SECOND_NS, START_NS + 61 * SECOND_NS).await?.operations;
         let mut vary = |route: &'static str| {
             let mut fill = |trace: &TraceSummary| {
                 let service = operations.choose(random).expect("there are operations").service;
@@ -133,14 +122,14 @@ impl Store {
                     .replace("TIME", &format!("{}ms", random.random_range(500..5000)))
             };
             let is_repeated = !["ID", "SERVICE", "TIME", "VALUE"].iter().any(|word| route.contains(word));
-            let is_repeated = is_repeated || route.contains("compare");
+            let is_repeated = is_repeated || ["compare", "since="].iter().any(|word| route.contains(word));
             (route, traces.iter().take(if is_repeated { REPEATS } else { SAMPLES }).map(&mut fill).collect())
         };
         Ok(ROUTES.map(&mut vary).into())
     }
 }
 
-const ROUTES: [&str; 29] = [
+const ROUTES: [&str; 36] = [
     "/api/v1/traces/ID",
     "/api/v1/traces/ID/tree",
     "/api/traces/ID",
@@ -167,32 +156,36 @@ const ROUTES: [&str; 29] = [
     "/api/v1/overview?since=15m",
     "/api/v1/overview?entry_service=ENTRY",
     "/api/v1/map?since=15m",
+    "/api/v1/overview?since=6h",
+    "/api/v1/map?since=6h",
+    "/api/v1/overview?since=14d",
+    "/api/v1/map?since=14d",
+    "/api/v1/services/SERVICE?since=15m",
+    "/api/v1/services/SERVICE?since=6h",
+    "/api/v1/services/SERVICE?since=14d",
     "/api/dependencies",
     "/api/v1/services",
     "/api/v1/export",
 ];
 
-#[tokio::main(flavor = "current_thread")]
+#[tokio::main]
 async fn main() -> Result<()> {
     let arguments = Vec::from_iter(std::env::args());
-    let [_, traces, folder, only @ ..] = &arguments[..] else {
-        bail!("usage: measure_peak TRACES FOLDER [WORD_IN_ROUTE]...")
+    let [_, traces, folder, stored, only @ ..] = &arguments[..] else {
+        bail!("usage: measure_peak TRACES FOLDER STORED [WORD_IN_ROUTE]..., where STORED is such as 15m or 14d")
     };
-    let shelf = Arc::new(Shelf::open(Path::new(traces), Path::new(folder))?);
-    println!("{:?}", shelf.table().totals());
-    let mut questions = Store::new(&shelf).questions(&mut SmallRng::seed_from_u64(1)).await?;
+    let stored_s = stored.parse::<Length>().map_err(anyhow::Error::msg)?.0 / SECOND_NS;
+    let shelf = Arc::new(Shelf::open(Path::new(traces), Path::new(folder), stored_s.max(SECONDS))?);
+    let store = Store::new(&shelf, false);
+    let mut questions = store.questions(&mut SmallRng::seed_from_u64(1)).await?;
     questions.retain(|(route, _)| only.is_empty() || only.iter().any(|word| route.contains(word)));
-    println!("| route | mean, ms | slowest, ms | rounds | reads | kB read |");
-    let store = Store::new(&shelf);
-    store.warm().await?;
+    if questions.iter().any(|(route, _)| !route.contains("since=")) {
+        store.make_sieves_and_locators().await?;
+    }
+    println!("{} segments. Times are in milliseconds", shelf.table.totals().segments);
+    println!("| route | median | p99 | slowest of {READERS} at once | after a restart | CPU | reads | kB read |");
     for (route, paths) in &questions {
         store.measure(route, paths).await?;
-    }
-    let saved_bytes: usize = shelf.digests.lock().values().map(|digests| digests.len()).sum();
-    println!("after a restart, with {} MB of saved digests:", saved_bytes >> 20);
-    for (route, paths) in &questions {
-        let store = Store::new(&shelf);
-        store.measure(route, &paths[..if paths.len() > REPEATS { SAMPLES_AFTER_START } else { 1 }]).await?;
     }
     Ok(())
 }

@@ -1,6 +1,5 @@
 //! Fifteen minutes of the peak in 1.5 GB: one real commit for each second, which stands for all 30 of that second.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
@@ -11,18 +10,19 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use anyhow::{Context, Result};
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 use reqpath_blobs::BlobId;
 use reqpath_records::{HashKey, SECOND_NS, Trace, TraceId, TraceLine, files};
-use reqpath_store::{EncodedSegment, SegmentSummary, SegmentTable, Source, encode};
+use reqpath_store::{Bounds, EncodedSegment, Segment, SegmentSummary, SegmentTable, Source, encode};
+
+use crate::past::{Past, REPEATED_SECONDS};
 
 pub const SECONDS: i64 = 900;
 pub const START_NS: i64 = 1_799_150_000 * SECOND_NS;
-const COMMITS_PER_SECOND: u32 = 30;
+pub const COMMITS_PER_SECOND: u32 = 30;
 const COMMIT_SPANS: usize = 103_000;
 const SECONDS_AT_ONCE: usize = 16;
 
@@ -32,68 +32,88 @@ pub struct Shelf {
     folder: PathBuf,
     /// Each second's segment, with its place in the file.
     segments: Vec<(u64, SegmentSummary)>,
-    /// By run.
-    pub digests: Mutex<BTreeMap<u64, Bytes>>,
+    pub past: Past,
+    pub table: SegmentTable,
     pub reads: AtomicU64,
     pub read_bytes: AtomicU64,
 }
 
 impl Shelf {
     /// Fills the folder first, if it is not there.
-    pub fn open(traces: &Path, folder: &Path) -> Result<Self> {
+    pub fn open(traces: &Path, folder: &Path, stored_s: i64) -> Result<Self> {
         let (data, list) = (folder.join("segments"), folder.join("summaries"));
+        let folder = folder.join(stored_s.to_string());
+        std::fs::create_dir_all(&folder)?;
         if !list.exists() {
-            std::fs::create_dir_all(folder)?;
             std::fs::write(&list, postcard::to_stdvec(&fill(traces, &data)?)?)?;
         }
-        let segments = postcard::from_bytes(&std::fs::read(list)?)?;
-        Ok(Shelf {
-            file: File::open(data)?,
-            folder: folder.into(),
-            segments,
-            digests: Mutex::default(),
-            reads: 0.into(),
-            read_bytes: 0.into(),
-        })
+        let (segments, file) =
+            (postcard::from_bytes::<Vec<(u64, SegmentSummary)>>(&std::fs::read(list)?)?, File::open(data)?);
+        // Each is listed under many names, so that nothing cached for one serves another.
+        let commit = |number: u32| {
+            let (blob, second) = (BlobId { number, ..BlobId::default() }, number / COMMITS_PER_SECOND);
+            let (summary, sealed_ns) =
+                (segments[second as usize].1, Bounds::at(START_NS + i64::from(second + 2) * SECOND_NS));
+            Segment { blob, summary, first_sequence: 0, last_sequence: 0, sealed_ns, level: 0, thinned_at: None }
+        };
+        let repeated = REPEATED_SECONDS.map(|second| {
+            let (start, summary) = segments[second as usize];
+            Ok((commit(second as u32 * COMMITS_PER_SECOND), read_at(&file, start..start + summary.bytes)?))
+        });
+        let past = Past::new(repeated.collect::<Result<_>>()?)?;
+        let (commits, mut last_sequence) = ((0..SECONDS as u32 * COMMITS_PER_SECOND).map(|it| (commit(it), 1)), 0);
+        let numbered = past.segments(stored_s).into_iter().chain(commits).map(|(segment, commits)| {
+            let first_sequence = last_sequence + 1;
+            last_sequence += u64::from(commits);
+            Segment { first_sequence, last_sequence, ..segment }
+        });
+        let mut table = SegmentTable::of(numbered.collect());
+        table.publish(0, START_NS + (SECONDS + 1) * SECOND_NS);
+        Ok(Shelf { file, folder, segments, past, table, reads: 0.into(), read_bytes: 0.into() })
     }
 
-    pub fn locator(&self, run: u64) -> PathBuf {
-        self.folder.join(format!("locator-{run}"))
+    pub fn path(&self, kind: &str, number: u64) -> PathBuf {
+        self.folder.join(format!("{kind}-{number:x}"))
     }
 
-    /// Each segment is listed under many names, so that nothing cached for one serves another.
-    pub fn table(&self) -> SegmentTable {
-        let mut table = SegmentTable::default();
-        for (second, &(_, summary)) in (0..).zip(&self.segments) {
-            for number in second * COMMITS_PER_SECOND..(second + 1) * COMMITS_PER_SECOND {
-                table.add(BlobId { number, ..BlobId::default() }, summary, 0);
-            }
-            table.publish(0, START_NS + i64::from(second + 2) * SECOND_NS);
-        }
-        table
+    fn read_counted(&self, file: &File, range: Range<u64>) -> Result<Bytes> {
+        self.reads.fetch_add(1, Relaxed);
+        self.read_bytes.fetch_add(range.end - range.start, Relaxed);
+        read_at(file, range)
     }
+
+    fn read_saved(&self, kind: &str, number: u64, range: Range<u64>) -> Option<Bytes> {
+        self.read_counted(&File::open(self.path(kind, number)).ok()?, range).ok()
+    }
+}
+
+fn read_at(file: &File, range: Range<u64>) -> Result<Bytes> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut bytes, range.start)?;
+    Ok(bytes.into())
 }
 
 #[async_trait]
 impl Source for Shelf {
     async fn read(&self, blob: BlobId, range: Range<u64>) -> Result<Bytes, String> {
+        if blob.writer.0 > 0 {
+            self.reads.fetch_add(1, Relaxed);
+            return Ok(self.past.read(blob, range));
+        }
         let (start, _) = self.segments[(blob.number / COMMITS_PER_SECOND) as usize];
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.reads.fetch_add(1, Relaxed);
-        self.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        self.file.read_exact_at(&mut bytes, start + range.start).map_err(|cause| cause.to_string())?;
-        Ok(bytes.into())
+        self.read_counted(&self.file, start + range.start..start + range.end).map_err(|cause| cause.to_string())
     }
 
     async fn read_digests(&self, run: u64) -> Option<Bytes> {
-        self.digests.lock().get(&run).cloned()
+        self.read_saved("digests", run, 0..self.path("digests", run).metadata().ok()?.len())
     }
 
     async fn read_locator(&self, run: u64, range: Range<u64>) -> Option<Bytes> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        self.reads.fetch_add(1, Relaxed);
-        self.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        File::open(self.locator(run)).ok()?.read_exact_at(&mut bytes, range.start).ok().map(|()| bytes.into())
+        self.read_saved("locator", run, range)
+    }
+
+    async fn read_block_digest(&self, block: u64, range: Range<u64>) -> Option<Bytes> {
+        self.read_saved("block", block, range)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Queries, compaction and retention on five simulated nodes.
 
+mod blocks;
 mod budget;
 mod copies;
 mod locators;

@@ -47,7 +47,7 @@ const WARMED: [(Detail, Grain); 10] = [
     (Detail::Versions, Grain::Total),
 ];
 
-type Digest = Vec<(Detail, Bounds, Bytes)>;
+pub(super) type Digest = Vec<(Detail, Bounds, Bytes)>;
 
 /// The runs before the one of this number have had time to get their digests.
 pub(super) fn first_fresh_run(table: &SegmentTable) -> u64 {
@@ -108,7 +108,7 @@ enum Grain {
 impl Grain {
     /// The coarsest that serves.
     fn for_query(window: &Window, run: &[Segment], detail: Detail) -> Self {
-        match (detail, window.is_narrowed(), window.is_one_step(usual_start_ns(run))) {
+        match (detail, window.needs_entries(), window.is_one_step(usual_start_ns(run))) {
             (Detail::Requests, _, true) | (_, false, true) => Grain::Total,
             (Detail::Requests | Detail::Operations, false, false) if window.query.without_entries => Grain::AnyEntry,
             _ => Grain::Whole,
@@ -161,7 +161,7 @@ impl Rollups {
     }
 }
 
-fn add_digest(digest: &Digest, scope: &Scope, cells: &mut Cells) -> Result<(), ReadError> {
+pub(super) fn add_digest(digest: &Digest, scope: &Scope, cells: &mut Cells) -> Result<(), ReadError> {
     let mut pages = digest.iter().filter(|&&(_, start_ns, _)| scope.concerns(start_ns));
     Ok(pages.try_for_each(|(.., page)| cells.add_page(page, scope))?)
 }
@@ -225,7 +225,7 @@ impl Reader {
         postcard::from_bytes(digest).ok()
     }
 
-    fn keep_digest(&self, key: Key, digest: Digest) -> Arc<Digest> {
+    pub(super) fn keep_digest(&self, key: Key, digest: Digest) -> Arc<Digest> {
         let bytes = digest.iter().map(|(.., page)| page.len()).sum();
         self.digests.put(key, digest, bytes)
     }

@@ -1,5 +1,7 @@
 //! The logic of queries, for any [`Backend`]: picks segments, has tasks run on them, and joins the outcomes.
 
+mod block_digest;
+mod blocks;
 mod cache;
 mod committed;
 mod digest;
@@ -24,9 +26,11 @@ use rustc_hash::FxHashMap;
 use crate::format::draft::sorted;
 use crate::rollup::Window;
 use crate::*;
+use blocks::Tree;
 use directory::Directory;
 use task::{ANSWER_SPANS_MAX, EFFECTS_MAX, Work};
 
+pub use blocks::{BlockStamp, Summed, round_grain_ns, settled_blocks};
 pub use digest::{Warmed, digest_number};
 pub use locator::{Located, RunStamp};
 pub use reader::{ReadError, Reader, Source};
@@ -66,6 +70,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Calls [`Reader::locate`] for each run, where its locator is kept.
     async fn locate(&self, _keys: &[Fingerprint], runs: &[RunStamp]) -> Vec<Located> {
         vec![None; runs.len()]
+    }
+
+    /// Calls [`Task::sum_block`] for each block, where its digest is kept.
+    async fn sum_blocks(&self, _task: &Task, _blocks: &[BlockStamp]) -> Summed {
+        Summed::default()
     }
 
     /// Calls [`Task::run`] for each [batch](Task::batches), or notes it as unread. Segments that share an outcome keep their order.
@@ -282,13 +291,14 @@ impl<B: Backend> Traces for Engine<B> {
     async fn rollup(&self, query: &RollupQuery) -> Result<Rollup, QueryError> {
         let window = Window::new(query)?;
         let attempt = || async {
-            let select = |table: &SegmentTable| {
-                (Task(Work::Rollup(window.clone())).select(table), digest::first_fresh_run(table))
-            };
-            let (runs, first_fresh_run) = self.backend.table(select).await?;
+            if !window.is_recounted() {
+                let tree = self.backend.table(|table| Tree::around(table, window.start_ns())).await?;
+                return Ok((self.sum_tree(&tree, &window).await, None));
+            }
+            let runs = self.backend.table(|table| Task(Work::Rollup(window.clone())).select(table)).await?;
             let strides = Strides::new(&runs, &window);
-            let shortfall = strides.shortfall(&runs).filter(|_| window.is_recounted());
-            let task = Task(Work::Rollup(Window { first_fresh_run, strides, ..window.clone() }));
+            let (shortfall, task) =
+                (strides.shortfall(&runs), Task(Work::Rollup(Window { strides, ..window.clone() })));
             Ok((self.run_in_rounds(&task, runs).await, shortfall))
         };
         let (outcome, shortfall) = self.insist(attempt).await?;

@@ -40,6 +40,11 @@ pub trait Source: Send + Sync + 'static {
     async fn read_locator(&self, _run: u64, _range: Range<u64>) -> Option<Bytes> {
         None
     }
+
+    /// A part of what [`Engine::make_block_digest`](super::Engine::make_block_digest) gave for the block of this number.
+    async fn read_block_digest(&self, _block: u64, _range: Range<u64>) -> Option<Bytes> {
+        None
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -159,7 +159,9 @@ impl Task {
         match &self.0 {
             Work::Search { filter, .. } | Work::Export { filter, .. } => filter.suits_previous_release(),
             Work::Keyed(_) | Work::Sample { .. } => false,
-            Work::Rollup(window) => window.query.about == About::Traces && !window.is_recounted(),
+            Work::Rollup(window) => {
+                window.query.about == About::Traces && !window.is_recounted() && window.digested.is_none()
+            }
             Work::LookUp(_) | Work::Effects { .. } | Work::Holder { .. } | Work::Operations(_) => true,
         }
     }

@@ -33,6 +33,10 @@ pub(crate) enum Detail {
     Versions,
 }
 
+impl Detail {
+    pub const ALL: [Detail; 4] = [Detail::Requests, Detail::Operations, Detail::Members, Detail::Versions];
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 struct Group {
     detail: Detail,
@@ -169,7 +173,19 @@ impl Scope<'_> {
 
 impl Cells {
     pub fn merge(&mut self, other: Cells) {
-        if self.groups.is_empty() { *self = other } else { self.add_cells(&other, &Scope::Everything) }
+        for (group, mut more) in other.groups {
+            let facts = self.groups.entry(group).or_default();
+            if facts.len() < more.len() {
+                std::mem::swap(facts, &mut more);
+            }
+            more.iter().for_each(|(&fact, tally)| facts.entry(fact).or_default().merge(tally));
+        }
+    }
+
+    pub fn shifted(&self, by_s: i64) -> Cells {
+        let groups =
+            self.groups.iter().map(|(group, it)| (Group { second: group.second + by_s, ..*group }, it.clone()));
+        Cells { groups: groups.collect(), ..Cells::default() }
     }
 
     /// For cells that were counted from one trace in so many.

@@ -18,6 +18,9 @@ pub(crate) struct Window {
     /// Only if it is [recounted](Self::is_recounted).
     #[serde(default)]
     pub strides: Strides,
+    /// Only while a block's digest is made: the one detail to add up, with its entries kept apart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digested: Option<Detail>,
 }
 
 impl Window {
@@ -47,15 +50,31 @@ impl Window {
             steps: steps as usize,
             first_fresh_run: 0,
             strides: Strides::default(),
+            digested: None,
         })
+    }
+
+    /// Of all time. It has cells, but no answer.
+    pub fn for_digest(detail: Detail, step_ns: i64) -> Self {
+        let query = RollupQuery { until_ns: i64::MAX, step_ns, ..RollupQuery::default() };
+        Window { query, steps: 0, first_fresh_run: 0, strides: Strides::default(), digested: Some(detail) }
+    }
+
+    /// Whether a step begins or ends inside one of the cells that these times have at this grain.
+    pub fn cuts(&self, Bounds { min, max }: Bounds, grain_ns: i64) -> bool {
+        let RollupQuery { from_ns, step_ns, .. } = self.query;
+        let inside = min.saturating_sub(min.rem_euclid(grain_ns))..=max;
+        let mut edges_ns = (0..=self.steps as i64).map(|step| from_ns.saturating_add(step_ns.saturating_mul(step)));
+        edges_ns.any(|edge_ns| inside.contains(&edge_ns) && edge_ns % grain_ns != 0)
     }
 
     pub fn start_ns(&self) -> Bounds {
         Bounds::between(Some(self.query.from_ns), Some(self.query.until_ns))
     }
 
-    pub fn details(&self) -> &'static [Detail] {
+    pub fn details(&self) -> &[Detail] {
         match self.query.about {
+            _ if self.digested.is_some() => self.digested.as_slice(),
             About::Traces if self.query.operations => &[Detail::Requests, Detail::Operations],
             About::Traces => &[Detail::Requests],
             About::Members => &[Detail::Members],
@@ -68,8 +87,8 @@ impl Window {
         self.query.about == About::Traces && !self.query.labels.is_empty()
     }
 
-    pub fn is_narrowed(&self) -> bool {
-        self.query.entry_service.is_some() || self.query.entry_method.is_some()
+    pub fn needs_entries(&self) -> bool {
+        self.digested.is_some() || self.query.entry_service.is_some() || self.query.entry_method.is_some()
     }
 
     pub fn is_one_step(&self, Bounds { min, max }: Bounds) -> bool {
@@ -80,7 +99,7 @@ impl Window {
     pub(super) fn regroup(&self, group: Group) -> Option<Group> {
         (self.start_ns().holds(group.start_ns()) && self.admits(&group)).then(|| Group {
             second: (self.query.from_ns + self.step_of(&group) as i64 * self.query.step_ns) / SECOND_NS,
-            ..group.for_any_entry(!self.query.without_entries)
+            ..if self.digested.is_some() { group } else { group.for_any_entry(!self.query.without_entries) }
         })
     }
 

@@ -1,5 +1,6 @@
 //! Every answer is checked against plain scans of the traces that went in.
 
+mod blocks;
 mod counting;
 mod fixtures;
 mod format;
