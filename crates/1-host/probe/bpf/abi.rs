@@ -206,6 +206,7 @@ fields! {
     FileCount = fdtable.max_fds,
     FileArray = fdtable.fd,
     FileData = file.private_data,
+    FileInode = file.f_inode,
     SocketFile = socket.file,
     SocketSock = socket.sk,
     SocketInode = socket_alloc.vfs_inode,

@@ -2,7 +2,7 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event};
-use crate::kernel::{read, read_user};
+use crate::kernel::{load, read, read_user};
 use crate::machine::{CALL_ARGUMENTS, SENDTO};
 use crate::sockets::inode;
 use crate::watch::{Task, emit};
@@ -14,7 +14,7 @@ const ADDRESS_PORT: u64 = 2;
 
 #[inline(always)]
 pub unsafe fn report_query(task: Task, sock: u64) -> Option<()> {
-    (read::<u16>(sock, Protocol) == IPPROTO_UDP).then_some(())?;
+    (load::<u16>(sock, Protocol) == IPPROTO_UDP).then_some(())?;
     let mut port: u16 = read(sock, PeerPort);
     if port == 0 && task.system_call() == SENDTO {
         port = read_user(task.registers().register::<u64>(CALL_ARGUMENTS[4]) + ADDRESS_PORT);

@@ -31,6 +31,7 @@ helpers! {
     132: ringbuf_submit(data, flags);
     133: ringbuf_discard(data, flags);
     134: ringbuf_query(map, what);
+    137: skc_to_tcp_sock(sock);
     158: get_current_task_btf();
     174: get_attach_cookie(context);
     175: task_pt_regs(task);
@@ -46,6 +47,15 @@ pub unsafe fn offset(field: Field) -> u64 {
 pub unsafe fn load<T>(base: u64, field: Field) -> T {
     read_volatile((base + offset(field)) as *const T)
 }
+
+/// A tracepoint's own argument is typed. A pointer from a map, or from a table of descriptors, is not.
+#[inline(always)]
+pub unsafe fn get<const IS_TYPED: bool, T>(base: u64, field: Field) -> T {
+    if IS_TYPED { load(base, field) } else { read(base, field) }
+}
+
+pub const TYPED: bool = true;
+pub const UNTYPED: bool = false;
 
 /// Zero if the memory cannot be read, like the next two.
 #[inline(always)]

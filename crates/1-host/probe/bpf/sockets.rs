@@ -2,7 +2,7 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event};
-use crate::kernel::{ktime_get_boot_ns, offset, read};
+use crate::kernel::{Context, TYPED, UNTYPED, ktime_get_boot_ns, load, offset, read};
 use crate::machine::*;
 use crate::watch::{Read, Task, emit};
 use crate::{dns, node, payload, program, tcp, tls, unix};
@@ -20,18 +20,28 @@ pub unsafe fn inode(sock: u64) -> Option<u32> {
 }
 
 #[inline(always)]
+pub unsafe fn typed_inode(sock: u64) -> Option<u32> {
+    let mut pointer = sock;
+    for field in [Socket, SocketFile, FileInode] {
+        pointer = load(pointer, field);
+        (pointer != 0).then_some(())?;
+    }
+    Some(load(pointer, InodeNumber))
+}
+
+#[inline(always)]
 pub const fn mapped([a, b, c, d]: [u8; 4]) -> [u8; 16] {
     [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, a, b, c, d]
 }
 
 /// For a write or a read of `len` bytes that has just ended.
 #[inline(always)]
-unsafe fn describe(task: Task, sock: u64, action: Action, len: u32, event: &mut Event) -> Option<()> {
-    let is_tcp = tcp::is_tcp(sock);
+unsafe fn describe<const T: bool>(task: Task, sock: u64, action: Action, len: u32, event: &mut Event) -> Option<()> {
+    let is_tcp = tcp::is_tcp::<T>(sock);
     (is_tcp || unix::is_watched(task, sock)).then_some(())?;
     task.begin(event, action)?;
     event.len = len;
-    if is_tcp { tcp::describe(task, sock, event) } else { unix::describe(sock, event) }
+    if is_tcp { tcp::describe::<T>(task, sock, event) } else { unix::describe(sock, event) }
 }
 
 #[inline(always)]
@@ -48,7 +58,7 @@ unsafe fn subject(task: Task) -> Option<u64> {
 #[inline(always)]
 unsafe fn report(task: Task, sock: u64, action: Action) -> Option<()> {
     let event = &mut Event::default();
-    describe(task, sock, action, 0, event)?;
+    describe::<UNTYPED>(task, sock, action, 0, event)?;
     emit(event)
 }
 
@@ -59,7 +69,7 @@ program! {
         let task = task.with_thread()?;
         dns::report_query(task, sock);
         let event = &mut Event::default();
-        describe(task, sock, Action::Write, len as u32, event)?;
+        describe::<TYPED>(task, sock, Action::Write, len as u32, event)?;
         // Its reader may have acted on it by now.
         let since_ns = core::mem::take(&mut task.known_thread()?.writing_since_ns);
         if since_ns != 0 && is_write(task.system_call()) {
@@ -79,7 +89,7 @@ program! {
         let (sock, len) = (context.argument(0), context.argument(1) as i32);
         (len >= 0 && context.argument(2) & BESIDE_STREAM == 0).then_some(())?;
         let (task, event) = (task.with_thread()?, &mut Event::default());
-        describe(task, sock, Action::Read, len as u32, event)?;
+        describe::<TYPED>(task, sock, Action::Read, len as u32, event)?;
         if len == 0 {
             event.action = event.is_hidden.then_some(Action::End)?;
         } else if !event.is_unix {
@@ -98,14 +108,14 @@ program! {
         (context.argument(1) as u32 == CLOSE).then_some(())?;
         let sock = subject(task)?;
         // Any other TCP socket changes its state.
-        let action = if tcp::is_tcp(sock) { tcp::has_failed_to_connect(sock).then_some(Action::Abandon)? } else { Action::Close };
+        let action = if tcp::is_tcp::<UNTYPED>(sock) { tcp::has_failed_to_connect(sock).then_some(Action::Abandon)? } else { Action::Close };
         report(task, sock, action)
     }
 }
 
 program! {
     "tp_btf/sys_exit" fn sys_exit(task, context) {
-        let call = task.system_call();
+        let call: u32 = Context(context.argument(0)).register(CALL_NUMBER);
         if call == EPOLL_WAIT || call == EPOLL_PWAIT || call == EPOLL_PWAIT2 {
             let thread = task.thread()?;
             (thread.round, thread.task) = (thread.round.wrapping_add(1), 0);
@@ -118,7 +128,7 @@ program! {
             tcp::report_connect(task);
             task.thread()?.is_held_up = false;
             let sock = subject(task)?;
-            (context.argument(1) == 0 && !tcp::is_tcp(sock)).then_some(())?;
+            (context.argument(1) == 0 && !tcp::is_tcp::<UNTYPED>(sock)).then_some(())?;
             report(task, sock, Action::Connect);
         }
         Some(())

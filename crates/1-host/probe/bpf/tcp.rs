@@ -2,9 +2,9 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event};
-use crate::kernel::{ktime_get_boot_ns, read};
+use crate::kernel::{TYPED, UNTYPED, get, ktime_get_boot_ns, load, read, skc_to_tcp_sock};
 use crate::program;
-use crate::sockets::{inode, mapped};
+use crate::sockets::{inode, mapped, typed_inode};
 use crate::watch::{Task, emit};
 
 const AF_INET: u16 = 2;
@@ -18,20 +18,30 @@ const CLOSE_WAIT: u32 = 8;
 const SHUT_BOTH: u8 = 3;
 
 #[inline(always)]
-pub unsafe fn is_tcp(sock: u64) -> bool {
-    read::<u16>(sock, Protocol) == IPPROTO_TCP && read::<u16>(sock, Type) == SOCK_STREAM
+pub unsafe fn is_tcp<const T: bool>(sock: u64) -> bool {
+    get::<T, u16>(sock, Protocol) == IPPROTO_TCP && get::<T, u16>(sock, Type) == SOCK_STREAM
 }
 
 #[inline(always)]
-pub unsafe fn describe(task: Task, sock: u64, event: &mut Event) -> Option<()> {
-    event.socket = inode(sock)?;
-    event.ports = [u16::from_be(read(sock, LocalPort)), u16::from_be(read(sock, PeerPort))];
-    event.addresses = match read(sock, Family) {
-        AF_INET => [mapped(read(sock, LocalV4)), mapped(read(sock, PeerV4))],
-        _ => [read(sock, LocalV6), read(sock, PeerV6)],
-    };
+pub unsafe fn describe<const T: bool>(task: Task, sock: u64, event: &mut Event) -> Option<()> {
+    let tcp = if T { skc_to_tcp_sock(sock) } else { sock };
+    (tcp != 0).then_some(())?;
+    event.socket = if T { typed_inode(sock)? } else { inode(sock)? };
+    event.ports = [u16::from_be(get::<T, _>(tcp, LocalPort)), u16::from_be(get::<T, _>(sock, PeerPort))];
+    if get::<T, u16>(sock, Family) == AF_INET {
+        event.addresses =
+            [mapped(get::<T, u32>(sock, LocalV4).to_ne_bytes()), mapped(get::<T, u32>(sock, PeerV4).to_ne_bytes())];
+    } else {
+        let words = [
+            get::<T, u64>(sock, LocalV6),
+            get::<T, _>(sock + 8, LocalV6),
+            get::<T, _>(sock, PeerV6),
+            get::<T, _>(sock + 8, PeerV6),
+        ];
+        (&raw mut event.addresses).cast::<[u64; 4]>().write(words);
+    }
     event.is_hidden = task.network.hides_loopback && is_on_loopback(event);
-    let (written, taken): (u32, u32) = (read(sock, WriteSeq), read(sock, ReadSeq));
+    let (written, taken) = (get::<T, u32>(tcp, WriteSeq), get::<T, u32>(tcp, ReadSeq));
     (event.seq, event.ack) = if event.action == Action::Read { (taken, written) } else { (written, taken) };
     event.seq = event.seq.wrapping_sub(event.len);
     Some(())
@@ -48,7 +58,8 @@ unsafe fn is_on_loopback(event: &Event) -> bool {
 /// Whether the bytes that were just written wait in this host, behind a dead neighbour or bytes that have timed out.
 #[inline(always)]
 pub unsafe fn is_held_up(task: Task, sock: u64) -> Option<bool> {
-    Some(core::mem::take(&mut task.known_thread()?.is_held_up) || read::<u8>(sock, Repeats) > 0)
+    let tcp = skc_to_tcp_sock(sock);
+    Some(core::mem::take(&mut task.known_thread()?.is_held_up) || (tcp != 0 && load::<u8>(tcp, Repeats) > 0))
 }
 
 /// Whether it has sent a SYN, and the kernel has since ended it with nothing acknowledged.
@@ -70,7 +81,7 @@ pub unsafe fn report_connect(task: Task) -> Option<()> {
     thread.dialling = 0;
     let event = &mut Event::default();
     task.begin(event, Action::Connect)?;
-    describe(task, sock, event)?;
+    describe::<UNTYPED>(task, sock, event)?;
     (event.seq, event.time_ns) = (read(sock, Unacknowledged), thread.dialled_ns);
     emit(event)
 }
@@ -79,7 +90,7 @@ program! {
     /// It also fires in interrupts, under any task, but not for the changes that are used here.
     "tp_btf/inet_sock_set_state" fn inet_sock_set_state(task, context) {
         let (sock, from, to) = (context.argument(0), context.argument(1) as u32, context.argument(2) as u32);
-        is_tcp(sock).then_some(())?;
+        is_tcp::<TYPED>(sock).then_some(())?;
         if to == SYN_SENT {
             let thread = task.thread()?;
             (thread.dialling, thread.dialled_ns) = (sock, ktime_get_boot_ns() as i64);
@@ -92,7 +103,7 @@ program! {
         (matches!(from, ESTABLISHED | SYN_SENT | CLOSE_WAIT) && read::<u8>(sock, Shutdown) == SHUT_BOTH).then_some(())?;
         let event = &mut Event::default();
         task.begin(event, if from == SYN_SENT { Action::Abandon } else { Action::Close })?;
-        describe(task, sock, event)?;
+        describe::<UNTYPED>(task, sock, event)?;
         event.len = event.seq.wrapping_sub(read(sock, Unacknowledged));
         emit(event)
     }

@@ -5,7 +5,7 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event, TlsLayout, hook};
-use crate::kernel::{Context, get_attach_cookie, get_current_pid_tgid, read, read_user};
+use crate::kernel::{Context, UNTYPED, get_attach_cookie, get_current_pid_tgid, read, read_user};
 use crate::machine::{ARGUMENTS, CALL_ARGUMENTS, GO_ARGUMENTS, GOROUTINE, RESULT};
 use crate::watch::{COPIED_BYTES_MAX, Task, emit_copy};
 use crate::{go, machine, map, payload, program, rustls, sockets, tcp};
@@ -263,7 +263,7 @@ program! {
 unsafe fn go_socket(task: Task, half: u64, direction: usize) -> Option<u64> {
     let layout = layout_of(task)?;
     let sock = go::socket(task, layout.go_image, half - layout.go_halves[direction])?;
-    tcp::is_tcp(sock).then_some(sock)
+    tcp::is_tcp::<UNTYPED>(sock).then_some(sock)
 }
 
 program! {
