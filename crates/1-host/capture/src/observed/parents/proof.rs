@@ -59,9 +59,13 @@ impl Proof {
 
     /// For a response's own work, and the work that the rule gave it to.
     pub fn record(&mut self, works: [&Work; 2], has_passed: bool) {
-        self.credit.record(has_passed);
         let [own, given] = works.map(kind_of);
-        for kind in [own].into_iter().chain(Some(given).filter(|given| *given != own)) {
+        // As on Netty, where a reply is now and then read by its request's own loop.
+        let is_chance = has_passed && self.by_kind.get(own).is_some_and(|credit| *credit < Credit(0));
+        if !is_chance {
+            self.credit.record(has_passed);
+        }
+        for kind in [own].into_iter().chain(Some(given).filter(|given| *given != own && !is_chance)) {
             let first = self.first_credit(kind);
             let credit = self.by_kind.get_or_insert_with(kind, || first);
             credit.record(has_passed);

@@ -184,6 +184,17 @@ fn a_rule_that_errs_once_in_ten_is_not_brought_back_by_a_run_of_luck() {
 }
 
 #[test]
+fn loops_that_hand_work_to_each_other_earn_nothing_by_the_few_replies_that_they_keep() {
+    let links = Story::of(Runtime::Unknown).repeat(100, |story, a, _| {
+        for (request, caller) in [(a, 2), (a + 10, 2), (a + 20, 2), (a + 30, 1)] {
+            story.thread(1).round().read(request).thread(caller).round().write(request + 1).round().read(request + 1);
+            story.thread(1).write(request);
+        }
+    });
+    assert!(links.is_empty());
+}
+
+#[test]
 fn a_thread_that_is_handed_requests_calls_for_the_next_that_it_answers() {
     let links = Story::of(Runtime::Unknown).repeat(20, |story, a, b| {
         story.thread(1).read(a).read(b).thread(b as u32).write(b + 1).thread(2).write(a + 1).write(a);
