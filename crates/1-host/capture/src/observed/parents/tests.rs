@@ -171,6 +171,28 @@ fn a_full_pool_ends_the_trust_in_its_connections_before_any_response_could() {
 }
 
 #[test]
+fn a_queue_that_numbers_explain_leaves_its_connections_trusted() {
+    const REPLY: Act = Act::TakeReplies { are_whole: true };
+    let query = |story: &mut Story, id| _ = story.act_together(Action::Write, Act::Call, 7, &[id]);
+    let mut story = Story::of(Runtime::Unknown);
+    story.now.tasks_made = 1;
+    let reused = |story: &mut Story, a, _| {
+        query(story.round().read(a), a + 1);
+        query(story.round().act_together(Action::Read, REPLY, 7, &[a + 1]), a + 2);
+        story.round().act_together(Action::Read, REPLY, 7, &[a + 2]).write(a);
+    };
+    story.repeat(100, reused);
+    let queued = story.repeat(1, |story, a, b| {
+        query(story.round().read(a), a + 1);
+        story.round().read(b).now.tasks_made = 2;
+        story.read(b + 10).read(b + 20);
+        query(story.round().act_together(Action::Read, REPLY, 7, &[a + 1]).task(2), b + 1);
+    });
+    assert_eq!(queued, [[11, 10], [21, 20]]);
+    assert_eq!(story.task(0).repeat(1, reused), [[11, 10], [12, 10]]);
+}
+
+#[test]
 fn a_rule_that_errs_once_in_ten_is_not_brought_back_by_a_run_of_luck() {
     let mut story = Story::of(Runtime::Unknown);
     for _ in 0..10 {

@@ -38,6 +38,10 @@ impl Callbacks {
         }
     }
 
+    pub fn is_at_reply(&self) -> bool {
+        self.inputs.back().is_some_and(|(_, input)| input.call.is_some())
+    }
+
     /// Of a call whose callback is older than the current input, and not that input's own.
     pub fn earlier_cause(&mut self, write: &Event) -> Option<Cause> {
         let (current, input) = self.inputs.back().filter(|_| !self.is_at_request)?;

@@ -15,6 +15,8 @@ struct Server {
     credit: Credit,
     /// Since a call last found a free connection.
     missing_calls: u8,
+    /// Node's numbers tell whose each queued call is, so a queue is no reason for doubt.
+    is_queue_followed: bool,
 }
 
 #[derive(Default)]
@@ -27,7 +29,11 @@ pub(super) struct Handovers {
 
 impl Handovers {
     fn server(&mut self, port: u16) -> &mut Server {
-        self.servers.get_or_insert_with(port, || Server { credit: Credit::TRUST, missing_calls: 0 })
+        self.servers.get_or_insert_with(port, || Server {
+            credit: Credit::TRUST,
+            missing_calls: 0,
+            is_queue_followed: false,
+        })
     }
 
     /// For an output, and the call whose reply seems to have caused it. `None` if that is no hand-over.
@@ -43,12 +49,22 @@ impl Handovers {
         }
     }
 
+    /// For a call that is known to have waited, and the call whose reply the loop was at as it wrote that.
+    pub fn see_queued(&mut self, output: &Output, after: Option<SpanId>) {
+        if self.trust(output, after).is_some() {
+            let server = self.server(output.port);
+            if !std::mem::replace(&mut server.is_queue_followed, true) {
+                server.credit = server.credit.max(Credit::TRUST);
+            }
+        }
+    }
+
     /// For an input that has not caused the call that its like always has.
     pub fn miss(&mut self, call: Name) {
         let Some(&port) = self.ports.get(call) else { return };
         let server = self.server(port);
         server.missing_calls = server.missing_calls.saturating_add(1);
-        if server.missing_calls >= MISSING_CALLS_MAX {
+        if server.missing_calls >= MISSING_CALLS_MAX && !server.is_queue_followed {
             server.credit = server.credit.min(Credit::default());
         }
     }

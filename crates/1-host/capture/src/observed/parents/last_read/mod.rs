@@ -224,7 +224,12 @@ impl Round {
         }
         let Some(batcher) = self.batchers.iter_mut().find(|batcher| batcher.socket == socket) else {
             return match self.callbacks.earlier_cause(event) {
-                Some(cause) => calls.for_each(|call| memory.record(&call, cause.clone(), ledger)),
+                Some(cause) => calls.for_each(|call| {
+                    let after = self.causes.last().and_then(|input| input.call);
+                    let is_anothers = cause.work.is_some() && cause.call != after && self.callbacks.is_at_reply();
+                    memory.handovers.see_queued(&call, after.filter(|_| is_anothers));
+                    memory.record(&call, cause.clone(), ledger);
+                }),
                 None => self.calls.extend(calls),
             };
         };
