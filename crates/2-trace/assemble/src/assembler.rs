@@ -197,6 +197,11 @@ impl Assembler {
         self.fleet.coverage.backlogs = backlogs.into_iter().collect();
     }
 
+    /// While it rests, waiting spans are judged again only as the horizon moves, and not as time passes.
+    pub fn set_resting(&mut self, is_resting: bool) {
+        self.fleet.is_resting = is_resting;
+    }
+
     /// No agent runs at or behind these addresses, so calls to and from them wait for nobody.
     pub fn declare_unmonitored(&mut self, ranges: Vec<IpNet>) {
         self.fleet.unmonitored = ranges;

@@ -38,6 +38,8 @@ pub(crate) struct Fleet {
     disputed_ns: i64,
     /// What alarms ring by. It keeps pace with the faster of the time and the horizon.
     pub alarm_ns: i64,
+    /// See [`Assembler::set_resting`](crate::Assembler::set_resting).
+    pub is_resting: bool,
     /// A span that began earlier may have its other side in another assembler.
     pub judges_from_ns: i64,
     /// Its first step in its present seat.
@@ -87,6 +89,7 @@ impl Fleet {
             was_step_long: false,
             disputed_ns: never,
             alarm_ns: 0,
+            is_resting: false,
             judges_from_ns: never,
             seated_ns: never,
             view: None,
@@ -112,7 +115,8 @@ impl Fleet {
     }
 
     pub fn set_time(&mut self, now_ns: i64, horizon_ns: i64) {
-        let passed_ns = now_ns.saturating_sub(self.now_ns).max(horizon_ns.saturating_sub(self.horizon_ns));
+        let passed_ns = if self.is_resting { 0 } else { now_ns.saturating_sub(self.now_ns) };
+        let passed_ns = passed_ns.max(horizon_ns.saturating_sub(self.horizon_ns));
         // No alarm is set further ahead.
         self.alarm_ns += passed_ns.clamp(0, 2 * WAIT_NS);
         let is_long = self.now_ns > i64::MIN && now_ns.saturating_sub(self.now_ns) > LEAP_NS_MIN;

@@ -27,6 +27,8 @@ use crate::pack::{Last, Pack, Parcel};
 const PACK_INTERVAL_MIN: Duration = Duration::from_millis(80);
 const PACK_INTERVAL_MAX: Duration = Duration::from_millis(200);
 const PACK_INTERVAL_PER_NODE: Duration = Duration::from_millis(8);
+/// Longer than a batch, so that agents also send fewer requests.
+const OVERLOADED_PACK_INTERVAL: Duration = Duration::from_millis(400);
 const PACKS_AT_ONCE: usize = 8;
 const WRITE_LIMIT: Duration = Duration::from_secs(2);
 /// A large blob gets a millisecond more for each of these.
@@ -140,7 +142,10 @@ impl Ingest {
     }
 
     fn pack_interval(&self) -> Duration {
-        let nodes = self.catalog.read(|state| state.roster.nodes().len());
+        let (nodes, is_overloaded) = self.catalog.read(|state| (state.roster.nodes().len(), state.is_overloaded()));
+        if is_overloaded {
+            return OVERLOADED_PACK_INTERVAL;
+        }
         (PACK_INTERVAL_PER_NODE * nodes as u32).clamp(PACK_INTERVAL_MIN, PACK_INTERVAL_MAX)
     }
 

@@ -112,6 +112,13 @@ impl HostLinker {
         Ok(linker)
     }
 
+    /// Like a restored one, but its engines keep all that they have learned and proven.
+    pub fn without_spans(self) -> Self {
+        let HostLinker { options, instances, places, progress, has_had_anchor, .. } = self;
+        let instances = instances.into_iter().map(InstanceLinker::without_spans).collect();
+        HostLinker { instances, places, has_had_anchor, ..Self::new(progress.host, options) }
+    }
+
     /// Says that its first batch follows one with this watermark and anchor, so that a pause between them is told.
     pub fn resume_from(&mut self, watermark_ns: i64, anchor: ClockAnchor) {
         self.left_off = Some(BatchEnd { watermark_ns, anchor: Some(anchor), last: false });

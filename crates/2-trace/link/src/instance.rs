@@ -110,6 +110,12 @@ impl InstanceLinker {
         }
     }
 
+    pub fn without_spans(mut self) -> Self {
+        self.decider.engine_mut().forget_spans();
+        let InstanceLinker { instance, matcher, decider, idle_ns, .. } = self;
+        InstanceLinker { decider, idle_ns, ..Self::new(instance, matcher, Model::default()) }
+    }
+
     /// Takes the service's model if it is much better informed, and no span in custody depends on the present one.
     pub fn consult(&mut self, library: &Library) {
         if let Decider::Contest(contest) = &mut self.decider

@@ -22,6 +22,7 @@ use crate::receipt::{Receipt, SealedOrdinals, read_section};
 /// for each level of its tree, and each costs a call to every peer.
 const STEP_GAP_PER_SEAT: Duration = Duration::from_millis(2);
 const STEP_GAP_MIN: Duration = Duration::from_millis(10);
+const OVERLOADED_STEP_GAP_MIN: Duration = Duration::from_millis(30);
 const STEP_GAP_MAX: Duration = Duration::from_millis(50);
 /// For what changes with no input: hosts' addresses and the time.
 const IDLE_MAX: Duration = Duration::from_millis(200);
@@ -87,7 +88,9 @@ pub(crate) async fn run(lane: Arc<Lane>, mut inputs: mpsc::UnboundedReceiver<Inp
         stage.waiting.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
         let step = stage.take_inputs();
         let has_more = stage.step(step).await?;
-        sleep_until(began + (STEP_GAP_PER_SEAT * stage.seats as u32).clamp(STEP_GAP_MIN, STEP_GAP_MAX)).await;
+        let gap_min =
+            if stage.lane.context.catalog.read(State::is_overloaded) { OVERLOADED_STEP_GAP_MIN } else { STEP_GAP_MIN };
+        sleep_until(began + (STEP_GAP_PER_SEAT * stage.seats as u32).clamp(gap_min, STEP_GAP_MAX)).await;
         if !has_more && stage.waiting.is_empty() {
             tokio::select! {
                 biased;
@@ -154,7 +157,9 @@ impl Stage {
         let (now_ns, horizon_ns) = (context.catalog.now_ns(), self.horizon_ns);
         let backlogs = context.catalog.read(|state| backlogs(state, lane.slice, now_ns));
         let unmonitored = context.catalog.read(|state| state.settings.unmonitored());
+        let gives_way = lane.slice.is_none() && context.catalog.read(State::is_express_short);
         let work = move |assembler: &mut Assembler| {
+            assembler.set_resting(gives_way);
             assembler.declare_unmonitored(unmonitored);
             assembler.note_backlogs(backlogs);
             hosts.into_iter().for_each(|host| assembler.know(host));
@@ -177,7 +182,8 @@ impl Stage {
             .for_each(|(peer, message)| context.exchange.post_letters(lane.channel(), peer, message));
         context.resent_letters.fetch_add(step.resent, Relaxed);
         if lane.slice.is_some() {
-            self.defer(&defer_unfinished(&mut step.sealed, &mut step.origins))?;
+            let deferred = defer_unfinished(&mut step.sealed, &mut step.origins);
+            self.defer(&deferred)?;
         }
         let slowest_ns = lane.assembled.lock().slowest_ns.max(slowest_ns);
         lane.sealing.push(step.sealed, step.origins, slowest_ns);

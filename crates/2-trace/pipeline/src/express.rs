@@ -17,7 +17,7 @@ use crate::Context;
 use crate::assemble_stage::Input;
 use crate::books::{BATCH_GAP_NS_MAX, Book, Books, Loading, Stored};
 use crate::lane::Lane;
-use crate::linking::{LOOKAHEAD_NS, Marks};
+use crate::linking::{LOOKAHEAD_NS, Marks, Spares};
 use crate::receipt::SealedOrdinals;
 
 /// The main lane must find a sealed span's end within its lookahead, or it would take the span for open.
@@ -35,8 +35,20 @@ impl Express {
     /// The main lane's books must have every receipt from before the slice.
     pub fn start(main: &Lane, slice: Slice, assembler: Assembler, view: Arc<View>, peers: Vec<(Seat, Worker)>) -> Self {
         let (place, mut stages) = ((main.context.clone(), main.seat), JoinSet::new());
-        let lane = Lane::start(place, Some(slice), Books::default(), Arc::new(assembler.into()), &mut stages);
+        let mut books = Books::default();
+        books.spares = Some(Spares::default());
+        let lane = Lane::start(place, Some(slice), books, Arc::new(assembler.into()), &mut stages);
         Express { lane, slice, view: Some(Input::View(view, peers)), stages }
+    }
+
+    /// Takes over what the slice before it has learned, before it borrows any batch.
+    pub fn succeed(&self, ended: &Express, main: &Books) {
+        let (ended, mut books) = (ended.lane.books.lock(), self.lane.books.lock());
+        books.spares.clone_from(&ended.spares);
+        for (&host, book) in &main.hosts {
+            books.hosts.entry(host).or_insert(book.for_express()).work =
+                ended.hosts.get(&host).unwrap_or(book).work.successor();
+        }
     }
 
     /// Fails if a stage has.
@@ -76,7 +88,7 @@ impl Express {
 impl Book {
     pub(crate) fn for_express(&self) -> Book {
         let mut book = Book::default();
-        (book.sealed, book.models) = (self.sealed.clone(), self.models.clone());
+        (book.sealed, book.models, book.work) = (self.sealed.clone(), self.models.clone(), self.work.successor());
         book
     }
 

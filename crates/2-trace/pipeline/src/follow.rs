@@ -188,6 +188,7 @@ impl Follower {
         *self.stay.express.lock() = next.as_ref().map(|express| express.lane.clone());
         if let Some(ended) = std::mem::replace(&mut self.express, next) {
             main.context.exchange.close_channel(ended.lane.channel());
+            self.express.iter().for_each(|next| next.succeed(&ended, books));
             ended.give_back(books);
         }
         self.express.iter_mut().for_each(|express| express.borrow(books, reading.now));

@@ -29,7 +29,7 @@ use crate::receipt::Receipt;
 use crate::stay::Stay;
 
 /// Each commit makes a segment, so a shorter wait for a trace means more and smaller files. Every node applies every
-/// commit, so in a large cluster each node makes fewer.
+/// commit, so in a large cluster each node makes fewer, as it does in an overload.
 const SEAL_INTERVAL_MIN: Duration = Duration::from_millis(200);
 const SEAL_INTERVAL_MAX: Duration = Duration::from_millis(600);
 const SEAL_INTERVAL_PER_SEAT: Duration = Duration::from_millis(5);
@@ -152,7 +152,8 @@ pub(crate) async fn run(stay: Arc<Stay>) -> Result<()> {
 }
 
 fn seal_interval(state: &State) -> Duration {
-    (SEAL_INTERVAL_PER_SEAT * state.roster.seated().count() as u32).clamp(SEAL_INTERVAL_MIN, SEAL_INTERVAL_MAX)
+    let least = if state.is_overloaded() { 2 * SEAL_INTERVAL_MIN } else { SEAL_INTERVAL_MIN };
+    (SEAL_INTERVAL_PER_SEAT * state.roster.seated().count() as u32).clamp(least, SEAL_INTERVAL_MAX)
 }
 
 /// For the seats and the clocks as they are now.

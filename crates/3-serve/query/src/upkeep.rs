@@ -20,6 +20,8 @@ const PLAN_PAUSE: Duration = Duration::from_millis(500);
 /// A plan looks at every run of segments, so it serves for many jobs.
 const PLAN_PAUSE_PER_RUN: Duration = Duration::from_micros(200);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// While a slice is open, a merge waits for up to this long, since it takes a linker's thread.
+const DEFERRED_MAX: Duration = Duration::from_secs(120);
 /// While linking is behind, merging rests this many times as long as it works.
 const REST_FACTOR: u32 = 7;
 /// A job that is left undone for this long passes to the next node.
@@ -55,10 +57,12 @@ impl Agenda {
         self.0 = jobs.iter().map(|job| due(job.inputs[0].blob)).collect();
         let mut peers = node.peers_up();
         peers.retain(|peer| !peer.draining);
+        let has_backlog = node.catalog.read(|state| state.slice().is_some());
         let is_own = |job: &Job| {
             let due = self.0[&job.inputs[0].blob];
             let owner = pick(job.inputs[0].first_sequence, (now - due.since).as_secs() / TURN.as_secs(), peers.len());
-            due.retry_at <= now && owner.is_some_and(|owner| peers[owner].id == node.catalog.node_id())
+            let is_deferred = job.action == Action::Merge && has_backlog && now - due.since < DEFERRED_MAX;
+            !is_deferred && due.retry_at <= now && owner.is_some_and(|owner| peers[owner].id == node.catalog.node_id())
         };
         jobs.into_iter().filter(is_own).collect()
     }

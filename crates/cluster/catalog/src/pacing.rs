@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use reqpath_records::{Name, Seat};
+use reqpath_records::{Name, SECOND_NS, Seat};
 use serde::{Deserialize, Serialize};
 
 use crate::State;
+
+/// An express lane whose batches wait this long on some seat needs all the time that there is.
+const EXPRESS_DELAY_NS_MAX: i64 = SECOND_NS;
 
 /// Batches cut from `from_ns` on are linked ahead of the older ones. It lasts for one epoch, so its end fences off its
 /// commits as the loss of a seat does.
@@ -14,6 +17,9 @@ pub struct Slice {
     pub epoch: u64,
     pub from_ns: i64,
     pub opened_ns: i64,
+    /// The slice before it fell behind.
+    #[serde(default)]
+    pub follows_overload: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +27,8 @@ pub enum SliceOrder {
     /// In place of the one that is open, if any is.
     Open {
         from_ns: i64,
+        #[serde(default)]
+        follows_overload: bool,
     },
     Close,
 }
@@ -85,6 +93,17 @@ impl State {
         })
     }
 
+    /// Even the present is well behind, so work that has a cost for each lot is done in larger ones.
+    pub fn is_overloaded(&self) -> bool {
+        self.slice().is_some_and(|slice| slice.follows_overload) && self.is_express_short()
+    }
+
+    /// The main lanes give way meanwhile. One that has not been heard yet is short too, since each begins in the past.
+    pub fn is_express_short(&self) -> bool {
+        let keeping_up = |slice| self.pacings(Some(slice)).filter(|(_, it)| it.delay_ns <= EXPRESS_DELAY_NS_MAX);
+        self.slice().is_some_and(|slice| keeping_up(slice).count() < self.roster.seated().count())
+    }
+
     /// How far the middle one of the fleet's hosts is linked, roughly.
     pub fn median_ns(&self, slice: Option<Slice>) -> Option<i64> {
         let counted = self.pacings(slice).filter(|(_, it)| it.hosts > 0);
@@ -121,8 +140,9 @@ impl State {
         if order.is_some() || is_new_view && self.slice().is_some() {
             self.groups.open_epoch();
         }
-        if let Some(SliceOrder::Open { from_ns }) = order {
-            self.last_slice = Some(Slice { epoch: self.groups.epoch(), from_ns, opened_ns: self.now.time_ns });
+        if let Some(SliceOrder::Open { from_ns, follows_overload }) = order {
+            self.last_slice =
+                Some(Slice { epoch: self.groups.epoch(), from_ns, opened_ns: self.now.time_ns, follows_overload });
         }
     }
 }

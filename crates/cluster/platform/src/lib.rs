@@ -71,6 +71,11 @@ pub trait Machine: Send + Sync + 'static {
     /// How many cores the work may use. A simulation has one, and with one no work may leave the calling thread.
     fn cores(&self) -> usize;
 
+    /// How long the calling thread has computed, which leaves out its waits for a core.
+    fn thread_time(&self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     /// Runs CPU-bound work off the async threads. Inside it, rayon's parallel iterators use the machine's cores.
     fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>);
 

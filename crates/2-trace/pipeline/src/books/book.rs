@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
+use reqpath_assemble::WAIT_NS;
 use reqpath_blobs::BlobId;
 use reqpath_catalog::{Account, Arrival, CLOCK_SLACK_NS, Moment, Taken};
 use reqpath_link::Robbed;
@@ -91,6 +92,9 @@ pub(crate) struct Stored {
     pub due_ns: i64,
     pub cut_ns: i64,
     pub stream: StreamId,
+    /// How long after its watermark it was cut. It only orders the work, so a checkpoint does without it.
+    #[serde(skip)]
+    pub late_ns: i64,
     #[serde(skip)]
     pub marks: Marks,
 }
@@ -98,6 +102,11 @@ pub(crate) struct Stored {
 impl Stored {
     pub fn spans(&self) -> u64 {
         self.ordinals.end - self.ordinals.start
+    }
+
+    /// The cluster time of its watermark, roughly.
+    pub fn reach_ns(&self) -> i64 {
+        self.cut_ns.saturating_sub(self.late_ns)
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -184,6 +193,7 @@ impl Book {
                 due_ns,
                 cut_ns,
                 stream,
+                late_ns: cut_ns.saturating_sub(watermark_ns).clamp(0, WAIT_NS),
                 marks: Marks::default(),
             });
         }

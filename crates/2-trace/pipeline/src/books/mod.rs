@@ -40,6 +40,8 @@ const RECEIPTS_COUNTED: usize = 4096;
 
 #[derive(Default)]
 pub(crate) struct Books {
+    /// Only in an express lane.
+    pub spares: Option<crate::linking::Spares>,
     pub hosts: FxHashMap<Name, Book>,
     pub groups: BTreeMap<Group, Kept>,
     /// The feed has been read up to these. Receipts never run ahead of packs.

@@ -36,6 +36,11 @@ impl Book {
         self.unlinked.front().map_or(self.shipped_through_ns, |batch| batch.cut_ns)
     }
 
+    /// Of its next batch.
+    pub(super) fn came_late(&self) -> bool {
+        self.unlinked.front().is_some_and(|it| it.due_ns.saturating_sub(it.cut_ns) > BACKLOG_NS_MIN)
+    }
+
     fn follow_agent(&mut self, now: Moment, fleet_shipped_ns: i64) {
         let seen @ (uptime_ns, shipped_ns, is_live) =
             (now.read_at.uptime_ns, self.shipped_through_ns, self.is_live(now.read_at));
@@ -55,10 +60,9 @@ impl Book {
     pub(super) fn backlog(&self, now: Moment) -> Option<Backlog> {
         let Patience { debt_ns, gathering, .. } = self.work.patience;
         let front_ns = gathering.map_or(i64::MAX, |(_, front_ns)| front_ns).min(self.position_ns());
-        let came_late = self.unlinked.front().is_some_and(|it| it.due_ns.saturating_sub(it.cut_ns) > BACKLOG_NS_MIN);
         let (cause, is_awaited) = match () {
             () if front_ns > now.read_at.time_ns - BACKLOG_NS_MIN => return None,
-            () if came_late && !self.work.is_stuck(now) => (Cause::Lateness, true),
+            () if self.came_late() && !self.work.is_stuck(now) => (Cause::Lateness, true),
             () if !self.unlinked.is_empty() => (Cause::Cluster, !self.work.is_stuck(now)),
             () if self.account.is_closed() => return None,
             () if self.shipped_through_ns < self.heard.time_ns - BACKLOG_NS_MIN => (Cause::Agent, true),

@@ -9,6 +9,7 @@ use reqpath_records::{FINAL_WITHIN_NS, SECOND_NS};
 use tokio::time::Instant;
 
 use super::work::Moment;
+use crate::books::Stored;
 
 /// How far a host that keeps in step may be ahead of the last.
 pub(super) const WINDOW_NS: i64 = 2 * SECOND_NS;
@@ -53,9 +54,10 @@ impl Grant {
         self.fronts_ns.iter().any(|&front_ns| (0..REACH_NS).contains(&time_ns.saturating_sub(front_ns)))
     }
 
-    pub fn admits(&self, cut_ns: i64) -> bool {
+    pub fn admits(&self, batch @ &Stored { cut_ns, .. }: &Stored) -> bool {
         let is_in_step = || cut_ns - WINDOW_NS < self.now.slowest_ns && !self.has_front_before(cut_ns - WINDOW_NS);
         match cut_ns < self.now.time_ns - FINAL_WITHIN_NS {
+            _ if batch.reach_ns() > self.now.reach_ns_max => false,
             true => self.admits_late && is_in_step(),
             false => !self.is_crowded || is_in_step(),
         }

@@ -15,6 +15,7 @@ use super::SharedLibrary;
 use super::lookahead::Lookahead;
 use super::namesakes::Namesakes;
 use super::pace::Effort;
+use super::spares::Spares;
 use crate::Context;
 use crate::books::{Dated, Stored, sealed_ids};
 use crate::fetch::{Piece, fetch_each};
@@ -39,6 +40,8 @@ pub(super) struct Linker {
     foreign: Option<(u64, i64)>,
     /// Recent calls that left alone since their supposed request vanished. The true one may not have left yet.
     orphans: Vec<Fragment>,
+    /// In an express lane: where its matcher goes when it is dropped, which may be after a job that has outlived the lane.
+    pub spares: Option<(Name, Spares)>,
 }
 
 pub(super) struct Job {
@@ -55,6 +58,8 @@ pub(super) struct Job {
     /// Later ones, for the [`Lookahead`].
     pub ahead: Vec<Stored>,
     pub is_express: bool,
+    /// The start of its slice. A late agent's first batches end before that, and could be in none of its traces.
+    pub from_ns: i64,
     /// As in the last [`Output`].
     pub untold: Arc<Vec<Span>>,
     /// Traces that were committed between these times may hold some of their spans, under other ordinals.
@@ -124,7 +129,13 @@ pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
         let run = |(job, sealed): (Job, anyhow::Result<_>)| {
             let fetched: Vec<_> = fetched.by_ref().take(job.pieces().count()).collect();
             match sealed.and_then(|sealed| Ok((fetched.into_iter().collect::<Result<Vec<_>, _>>()?, sealed))) {
-                Ok((bodies, sealed)) => job.run(bodies.into_iter(), &sealed, &library, &shared.library),
+                Ok((bodies, sealed)) => {
+                    let before = shared.platform.machine.thread_time();
+                    let mut done = job.run(bodies.into_iter(), &sealed, &library, &shared.library);
+                    let computed = shared.platform.machine.thread_time() - before;
+                    done.output.iter_mut().for_each(|it| it.effort.computed = computed.min(it.effort.took));
+                    done
+                }
                 Err(cause) => {
                     tracing::debug!(host = %job.host, "linking waits: {cause:#}");
                     Done { host: job.host, linker: (!job.is_new).then_some(job.linker), output: None }
@@ -150,12 +161,17 @@ impl Linker {
             lookahead: Lookahead::default(),
             foreign: None,
             orphans: Vec::new(),
+            spares: None,
         })
     }
 
-    fn note_foreign(&mut self, stored: &Stored, batch: &Batch) {
+    fn note_foreign(&mut self, stored: &Stored, batch: &mut Batch, from_ns: i64) {
         let (end, until_ns) = self.foreign.get_or_insert((0, batch.watermark_ns.saturating_add(WARM_UP_NS)));
-        if stored.marks.is_foreign {
+        let is_too_early = batch.anchor.is_some() && batch.cluster_watermark_ns() < from_ns;
+        if is_too_early {
+            (batch.spans, batch.open) = Default::default();
+        }
+        if stored.marks.is_foreign || is_too_early {
             (*end, *until_ns) = (stored.ordinals.end, batch.watermark_ns.max(*until_ns));
         }
     }
@@ -172,6 +188,14 @@ impl Linker {
         let is_orphan = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::NotRecorded, .. });
         self.orphans.extend(fragments.iter().filter(is_orphan).cloned());
         self.orphans.retain(|call| call.head().last_ns().abs_diff(progress.watermark_ns) < ORPHANS_KEPT_NS as u64);
+    }
+}
+
+impl Drop for Linker {
+    fn drop(&mut self) {
+        if let Some((host, spares)) = self.spares.take() {
+            spares.put(host, std::mem::replace(&mut self.matcher, HostLinker::new(host, Options::default())));
+        }
     }
 }
 
@@ -197,10 +221,10 @@ impl Job {
         let (mut batches, mut sources) = (Vec::new(), Vec::new());
         for stored in &self.batches {
             match decode(stored, &mut bodies) {
-                Some(batch) => {
+                Some(mut batch) => {
                     output.dated.extend(Dated::of(stored, &batch));
                     if self.is_express {
-                        self.linker.note_foreign(stored, &batch);
+                        self.linker.note_foreign(stored, &mut batch, self.from_ns);
                     }
                     batches.push(batch);
                     sources.push((stored.stream, stored.cut_ns));
@@ -222,7 +246,8 @@ impl Job {
         self.linker.knows_open_spans |= !batches.is_empty();
         self.linker.lacks_anchor = batches.last().map_or(self.linker.lacks_anchor, |batch| batch.anchor.is_none());
         if self.is_new {
-            self.linker.matcher = self.restore();
+            let spare = self.linker.spares.as_ref().and_then(|(host, spares)| spares.take(*host));
+            self.linker.matcher = spare.unwrap_or_else(|| self.restore());
             if let Some((watermark_ns, anchor)) = self.left_off {
                 self.linker.matcher.resume_from(watermark_ns, anchor);
             }

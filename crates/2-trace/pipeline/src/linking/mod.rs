@@ -11,6 +11,7 @@ mod lookahead;
 mod namesakes;
 mod pace;
 mod pin;
+mod spares;
 #[cfg(test)]
 pub(crate) mod tests;
 mod work;
@@ -34,10 +35,11 @@ use self::credit::{Credit, Grant, WINDOW_NS};
 use self::job::{Done, Job};
 pub(crate) use self::lookahead::LOOKAHEAD_NS;
 use self::pace::Hurry;
+pub(crate) use self::spares::Spares;
 pub(crate) use self::work::{Marks, Work};
 use self::work::{Moment, announce_again};
 use crate::assemble_stage::Input;
-use crate::books::{Book, Books};
+use crate::books::{Book, Books, Stored};
 use crate::lane::Lane;
 
 const TURN_INTERVAL_MAX: Duration = Duration::from_millis(50);
@@ -45,8 +47,10 @@ const TURN_INTERVAL_MAX: Duration = Duration::from_millis(50);
 const TASK_SPANS_MIN: u64 = 2_000;
 const TASK_HOSTS_MAX: usize = 64;
 const UNACCEPTED_FRAGMENTS_PER_CORE_MAX: usize = 100_000;
-/// The main lane gives way to an express lane whose batches wait this long.
-const EXPRESS_DELAY_NS_MAX: i64 = SECOND_NS;
+/// A seat whose middle host has waited this long is short of time as a whole.
+const SHORT_DELAY_NS: i64 = 3 * SECOND_NS / 4;
+/// How far a seat's express lane may be ahead of one that is short of time. It is more than a step.
+const EXPRESS_LEAD_NS_MAX: i64 = 3 * SECOND_NS / 2;
 /// Each waiting batch takes room in the books and in every checkpoint. A seat's hosts share this many, and each gets
 /// between about 4 and 40 minutes' worth. The rest waits in the agents' spools.
 const QUEUED_BATCHES: (usize, [usize; 2]) = (400_000, [1_000, 10_000]);
@@ -75,6 +79,8 @@ struct Others {
     fronts_ns: Vec<i64>,
     told: Pacing,
     is_express_short: bool,
+    is_overloaded: bool,
+    reach_ns_max: i64,
 }
 
 impl Others {
@@ -82,13 +88,19 @@ impl Others {
         lane.context.catalog.read(|state| {
             let pacings = state.pacings(lane.slice);
             let own = |slice| state.pacings(slice).find(|&(seat, _)| seat == lane.seat).map(|(_, pacing)| pacing);
-            let express = state.slice().and_then(|slice| own(Some(slice)));
+            let last_ns =
+                pacings.clone().filter(|(_, it)| it.delay_ns > SHORT_DELAY_NS).map(|(_, it)| it.median_ns).min();
             Others {
                 median_ns: state.median_ns(lane.slice),
                 shipped_ns: pacings.clone().filter_map(|(_, pacing)| pacing.shipped_ns).max(),
                 fronts_ns: pacings.filter(|&(seat, _)| seat != lane.seat).flat_map(|(_, it)| fronts_ns(it)).collect(),
                 told: own(lane.slice).cloned().unwrap_or_default(),
-                is_express_short: express.is_some_and(|pacing| pacing.delay_ns > EXPRESS_DELAY_NS_MAX),
+                is_express_short: state.is_express_short(),
+                is_overloaded: state.is_overloaded(),
+                reach_ns_max: lane
+                    .slice
+                    .zip(last_ns)
+                    .map_or(i64::MAX, |(it, ns)| it.opened_ns.max(ns) + EXPRESS_LEAD_NS_MAX),
             }
         })
     }
@@ -131,7 +143,7 @@ pub(crate) async fn run(lane: Arc<Lane>) -> Result<()> {
         let tasks = choose(&lane, books, &mut hurry, &grant, room);
         running.extend(tasks.into_iter().map(|jobs| job::run(&lane.context, jobs)));
         let median_ns = others.median_ns.unwrap_or(if now.is_express { now.slowest_ns } else { now.time_ns });
-        let announcements = choose_announcements(&lane, books, median_ns, now);
+        let announcements = choose_announcements(&lane, books, &pacing, median_ns, now);
         announcing.extend(announcements.into_iter().map(|announcement| announcement.make(&lane.context)));
 
         let limit_ns = horizon::limit_ns(books, others.median_ns, now);
@@ -160,6 +172,8 @@ fn moment(lane: &Lane, others: &Others) -> Moment {
         stuck_after,
         is_express,
         gives_way: others.is_express_short && !is_express,
+        is_overloaded: others.is_overloaded,
+        reach_ns_max: others.reach_ns_max,
     }
 }
 
@@ -196,13 +210,15 @@ fn choose(lane: &Lane, books: &mut Books, hurry: &mut Hurry, grant: &Grant, room
     if room == 0 || is_backed_up || lane.sealing.is_backed_up() {
         return Vec::new();
     }
-    let Books { hosts, leaving, seats, .. } = books;
+    let Books { hosts, leaving, seats, spares, .. } = books;
     let is_leaving = |host| !leaving.is_empty() && leaving.contains(&Group::of(host));
     let due = hosts.iter_mut().filter(|(host, book)| book.is_due(grant, seats, is_leaving(**host)));
     let mut due: Vec<(&Name, &mut Book)> = due.collect();
-    // A host that the horizon has passed holds up only its own traces, so it gets the threads that the others leave.
+    // A host that the horizon has passed through its own fault gets the threads that the others leave.
     due.sort_unstable_by_key(|(host, book)| {
-        (book.position_ns() < now.slowest_ns - WINDOW_NS, book.position_ns(), **host)
+        let (position_ns, next) = (book.position_ns(), book.unlinked.front());
+        let is_at_fault = book.work.pace.is_hot() || book.came_late();
+        (is_at_fault && position_ns < now.slowest_ns - WINDOW_NS, next.map_or(position_ns, Stored::reach_ns), **host)
     });
     let mut waits_ns = Vec::from_iter(due.iter().map(|(_, book)| book.waited_ns()));
     waits_ns.sort_unstable();
@@ -219,13 +235,22 @@ fn choose(lane: &Lane, books: &mut Books, hurry: &mut Hurry, grant: &Grant, room
         }
         let mut job = book.begin(host, grant, seats, is_leaving(host));
         job.effort = job.effort.min(effort_max);
+        job.linker.spares = spares.clone().map(|spares| (host, spares));
+        job.from_ns = lane.slice.map_or(i64::MIN, |slice| slice.from_ns);
         spans += job.spans();
         tasks.last_mut().expect("one was added").push(job);
     }
     tasks
 }
 
-fn choose_announcements(lane: &Lane, books: &mut Books, median_ns: i64, now: Moment) -> Vec<Announcement> {
+/// A seat that is short of time announces only its hot hosts, since the extra work would put it further behind.
+fn choose_announcements(
+    lane: &Lane,
+    books: &mut Books,
+    pacing: &Pacing,
+    median_ns: i64,
+    now: Moment,
+) -> Vec<Announcement> {
     let announced: u64 = books.hosts.values().map(|book| book.work.joined.spans()).sum();
     if announced > SEAT_SPANS_MAX || lane.context.exchange.is_congested() || lane.sealing.is_backed_up() {
         return Vec::new();
@@ -233,7 +258,11 @@ fn choose_announcements(lane: &Lane, books: &mut Books, median_ns: i64, now: Mom
     let Books { hosts, leaving, seats, .. } = books;
     let staying =
         hosts.iter_mut().filter(|(host, book)| !leaving.contains(&Group::of(**host)) && !book.has_lost_lender(seats));
-    staying.filter_map(|(&host, book)| book.announce(host, median_ns, now)).collect()
+    let is_short = now.gives_way || pacing.delay_ns > SHORT_DELAY_NS;
+    staying
+        .filter(|(_, book)| !is_short || book.work.pace.is_hot())
+        .filter_map(|(&host, book)| book.announce(host, median_ns, now))
+        .collect()
 }
 
 fn finish(lane: &Lane, books: &mut Books, done: Done, now: Moment) {

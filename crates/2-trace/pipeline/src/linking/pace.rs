@@ -25,7 +25,7 @@ const BATCH_NS: i64 = 250 * MILLISECOND_NS;
 const MEMORY_NS: f32 = 2e9;
 /// What a span costs the cluster besides its linking.
 const OTHER_COST_NS: f32 = 2_000.0;
-/// A host that needs this much of a thread is behind through no fault of its node.
+/// A host that computes for this much of its traffic's time is behind through no fault of its node.
 const HOT_LOAD_MIN: f32 = 0.6;
 /// Other hosts wait for a thread while a step lasts. One batch is a step, however long it takes.
 const STEP_COST_NS_MAX: f32 = 1e8;
@@ -74,6 +74,8 @@ pub(super) struct Effort {
     covered_ns: i64,
     /// Wall time, so that a core which is shared or slow counts as such.
     pub took: Duration,
+    /// The part of that in which its thread had a core.
+    pub computed: Duration,
 }
 
 impl Effort {
@@ -83,30 +85,33 @@ impl Effort {
         // The batches of a host that has split them cover less than the usual time each.
         let first_ns = moved_ns.checked_div(batches.len() as i64 - 1).map_or(BATCH_NS, |each| each.clamp(1, BATCH_NS));
         let spans = batches.iter().map(|batch| batch.spans.len() + batch.open.len()).sum();
-        Effort { share, spans, covered_ns: moved_ns.max(0).saturating_add(first_ns), took: Duration::ZERO }
+        Effort { share, spans, covered_ns: moved_ns.max(0).saturating_add(first_ns), ..Effort::default() }
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Pace {
     /// The share of its usual work that its last step could do.
     effort: f32,
     /// Sums that fade.
     took_ns: f32,
+    computed_ns: f32,
     spans: f32,
     covered_ns: f32,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Pace { effort: 1.0, took_ns: 0.0, spans: 0.0, covered_ns: 0.0 }
+        Pace { effort: 1.0, took_ns: 0.0, computed_ns: 0.0, spans: 0.0, covered_ns: 0.0 }
     }
 }
 
 impl Pace {
-    pub fn note(&mut self, Effort { share, spans, covered_ns, took }: Effort) {
+    pub fn note(&mut self, Effort { share, spans, covered_ns, took, computed }: Effort) {
         let kept = (-(covered_ns as f32) / MEMORY_NS).exp();
         self.effort = share;
         self.took_ns = self.took_ns * kept + took.as_nanos() as f32;
+        self.computed_ns = self.computed_ns * kept + computed.as_nanos() as f32;
         self.spans = self.spans * kept + spans as f32;
         self.covered_ns = self.covered_ns * kept + covered_ns as f32;
     }
@@ -122,7 +127,7 @@ impl Pace {
     }
 
     pub fn is_hot(&self) -> bool {
-        self.load() > HOT_LOAD_MIN
+        self.computed_ns > HOT_LOAD_MIN * self.covered_ns.max(BATCH_NS as f32)
     }
 
     pub fn spans_per_s(&self) -> f32 {
@@ -158,7 +163,7 @@ mod tests {
         for _ in 0..steps {
             let (share, covered_s) = (pace.effort((backlog_s * 1e9) as i64), backlog_s.min(1.0));
             let took = Duration::from_secs_f32(covered_s * full_load * share);
-            pace.note(Effort { share, spans: 0, covered_ns: (covered_s * 1e9) as i64, took });
+            pace.note(Effort { share, spans: 0, covered_ns: (covered_s * 1e9) as i64, took, computed: took });
             (least, backlog_s) = (least.min(share), (backlog_s - covered_s + took.as_secs_f32()).max(0.5));
         }
         (least, backlog_s)
@@ -186,7 +191,7 @@ mod tests {
                 let covered_ns = ((backlog_ns / BATCH_NS + 1) * BATCH_NS).min(SECOND_NS);
                 let took =
                     Duration::from_nanos(covered_ns as u64).mul_f64(load * f64::from(share) * CORES as f64 / 40.0);
-                pace.note(Effort { share, spans: 0, covered_ns, took });
+                pace.note(Effort { share, spans: 0, covered_ns, took, computed: took });
                 (*linked_ns, *free_ns) = (*linked_ns + covered_ns, now_ns + took.as_nanos() as i64);
                 running.push((*free_ns, took));
                 least = least.min(share);
@@ -224,7 +229,13 @@ mod tests {
         let mut pace = Pace::default();
         let share = pace.effort_max(FIRST_STEP_SPANS_MAX + 1);
         assert!(share < 0.5 && pace.effort_max(FIRST_STEP_SPANS_MAX) == 1.0);
-        pace.note(Effort { share, spans: 0, covered_ns: SECOND_NS, took: Duration::from_secs_f32(0.4 * share) });
+        pace.note(Effort {
+            share,
+            spans: 0,
+            covered_ns: SECOND_NS,
+            took: Duration::from_secs_f32(0.4 * share),
+            ..Effort::default()
+        });
         run(&mut pace, 0.4, 3.0, 5);
         assert_eq!((pace.effort, pace.effort_max(u64::MAX)), (1.0, 1.0));
     }

@@ -64,6 +64,8 @@ pub(super) fn at(time_ns: i64) -> Moment {
         stuck_after: Duration::MAX,
         is_express: false,
         gives_way: false,
+        is_overloaded: false,
+        reach_ns_max: i64::MAX,
     }
 }
 
@@ -150,6 +152,7 @@ pub(super) fn with_backlog() -> Book {
         due_ns: START_NS,
         cut_ns: (100 + second as i64) * SECOND_NS,
         stream: Default::default(),
+        late_ns: 0,
         marks: Default::default(),
     };
     let mut book = Book::default();

@@ -44,8 +44,11 @@ pub(super) struct Moment {
     pub slowest_ns: i64,
     pub stuck_after: Duration,
     pub is_express: bool,
-    /// The seat's express lane is short of time, and this is the main one.
+    /// The express lane is short of time, and this is the main one.
     pub gives_way: bool,
+    pub is_overloaded: bool,
+    /// Later batches wait for the slowest seat, since the slice may end before that gets to them.
+    pub reach_ns_max: i64,
 }
 
 /// What a lane notes on a batch.
@@ -94,6 +97,11 @@ pub(crate) struct Work {
 }
 
 impl Work {
+    /// For the same host in a new lane.
+    pub fn successor(&self) -> Work {
+        Work { pace: self.pace.clone(), ..Work::default() }
+    }
+
     pub(super) fn is_running(&self) -> bool {
         self.running
     }
@@ -121,7 +129,7 @@ impl Work {
     }
 
     fn is_due_to_save(&self, now: Moment) -> bool {
-        self.saved.is_none_or(|saved| now.instant - saved >= SAVE_INTERVAL)
+        !now.is_express && self.saved.is_none_or(|saved| now.instant - saved >= SAVE_INTERVAL)
     }
 }
 
@@ -182,7 +190,7 @@ impl Book {
         if is_leaving {
             return !work.has_stopped();
         }
-        self.next_batch().is_some_and(|batch| grant.admits(batch.cut_ns))
+        self.next_batch().is_some_and(|batch| grant.admits(batch))
             || self.has_gone_silent(now)
             || self.has_lost_lender(seats)
             || work.is_due_to_save(now) && self.old_batches(grant).next().is_some()
@@ -193,9 +201,11 @@ impl Book {
         let (now, is_new) = (grant.now, self.work.linker.is_none());
         let mut linker = self.work.linker.take().unwrap_or_else(|| Linker::new(host, self.spoken_for()));
         let (mut batches, mut spans) = (Vec::<Stored>::new(), 0);
-        for batch in self.own_batches().take_while(|batch| !is_leaving && grant.admits(batch.cut_ns)) {
+        for batch in self.own_batches().take_while(|batch| !is_leaving && grant.admits(batch)) {
             let is_full = batches.first().is_some_and(|first| batch.cut_ns.saturating_sub(first.cut_ns) >= STEP_NS_MAX);
-            if is_full || spans >= STEP_SPANS_MAX || self.work.pace.fills_a_step(spans) {
+            // Long steps cost less, and while all hosts queue it hardly matters who waits for whom.
+            let is_costly = self.work.pace.fills_a_step(spans) && !now.is_overloaded;
+            if is_full || spans >= STEP_SPANS_MAX || is_costly {
                 break;
             }
             spans += batch.spans();
@@ -227,6 +237,7 @@ impl Book {
             is_leaving,
             ahead,
             is_express: now.is_express,
+            from_ns: i64::MIN,
             untold: self.work.joined.untold.clone(),
         };
         self.work.linking = job.batches.len();

@@ -7,10 +7,12 @@ use std::ops::Range;
 
 use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS};
 
-use crate::{Backlog, Cause, Slice, SliceOrder, State};
+use crate::{Backlog, Cause, Pacing, Slice, SliceOrder, State};
 
 /// Requests that straddle the start of a slice wait for the backlog, so a few hosts' trouble must not open one.
 const BEHIND_ONE_IN: u32 = 5;
+/// Fewer on one seat may be behind through their own fault.
+const SWAMPED_HOSTS_MIN: u32 = 5;
 /// A short backlog is gone by then.
 const OPEN_AFTER_NS: i64 = 1500 * MILLISECOND_NS;
 /// Long enough for every seat to have pulsed twice.
@@ -25,6 +27,8 @@ const SETTLE_NS: i64 = 5 * SECOND_NS;
 const CLOSED_SLICE_NS_MAX: i64 = 15 * SECOND_NS;
 /// A slice that takes over from another begins early enough to finish the traces that were under way.
 const OVERLAP_NS: i64 = 8 * SECOND_NS;
+/// In an overload a slice begins this long before it opens, so that its lane has work at once.
+const HEAD_START_NS: i64 = SECOND_NS;
 /// Its edges are linked twice, so however great the overload a slice first gets this far, or lasts that long.
 const WORTHWHILE_NS: (i64, i64) = (5 * SECOND_NS / 2, 30 * SECOND_NS);
 
@@ -43,7 +47,8 @@ impl Slices {
         self.seen.take_if(|seen| (seen.0, seen.1) != (slice, is_main_behind));
         let lasted_ns = now.uptime_ns - self.seen.get_or_insert((slice, is_main_behind, now.uptime_ns)).2;
         self.is_overloaded = slice.map_or(self.is_overloaded, |_| is_behind(state, slice));
-        let open = |back_ns| Some(SliceOrder::Open { from_ns: now.time_ns - back_ns });
+        let follows_overload = self.is_overloaded;
+        let open = |back_ns| Some(SliceOrder::Open { from_ns: now.time_ns - back_ns, follows_overload });
         match slice {
             _ if !state.settings.has_third_level() => None,
             None if was_cut_short => open(if self.is_overloaded { 0 } else { OVERLAP_NS }),
@@ -52,7 +57,8 @@ impl Slices {
             Some(Slice { from_ns, opened_ns, .. }) if self.is_overloaded => {
                 let has_paid = state.median_ns(slice) > Some(from_ns + WORTHWHILE_NS.0)
                     || now.time_ns > opened_ns + WORTHWHILE_NS.1;
-                open(0).filter(|_| has_paid && now.time_ns >= (from_ns + FINAL_WITHIN_NS).max(opened_ns + SETTLE_NS))
+                let ends_ns = (from_ns + FINAL_WITHIN_NS + HEAD_START_NS).max(opened_ns + SETTLE_NS);
+                open(HEAD_START_NS).filter(|_| has_paid && now.time_ns >= ends_ns)
             }
             Some(_) if is_main_behind || lasted_ns < CLOSE_AFTER_NS => None,
             Some(slice) if now.time_ns - slice.from_ns > CLOSED_SLICE_NS_MAX => open(OVERLAP_NS),
@@ -64,7 +70,9 @@ impl Slices {
 
 pub(super) fn is_behind(state: &State, slice: Option<Slice>) -> bool {
     let (behind, active) = state.pacings(slice).fold((0, 0), |sums, (_, it)| (sums.0 + it.behind, sums.1 + it.active));
-    behind > 0 && behind * BEHIND_ONE_IN >= active
+    // Most traces pass through every seat, so one that is behind as a whole holds them all up.
+    let is_swamped = |(_, it): (_, &Pacing)| it.behind >= SWAMPED_HOSTS_MIN && 2 * it.behind > it.active;
+    behind > 0 && behind * BEHIND_ONE_IN >= active || state.pacings(slice).any(is_swamped)
 }
 
 /// Once an agent has shipped into the slice, only the express lane sees how far.

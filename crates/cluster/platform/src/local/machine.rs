@@ -71,6 +71,10 @@ impl Machine for LocalMachine {
         *CORES
     }
 
+    fn thread_time(&self) -> Duration {
+        clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    }
+
     fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>) {
         COMPUTE.spawn_blocking(work);
     }

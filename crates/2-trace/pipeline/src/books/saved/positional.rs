@@ -110,8 +110,8 @@ pub(super) fn decode(part: &[u8]) -> Result<(Ledger, Vec<(Name, Book)>)> {
 fn book_of(counts: Counts, (linked, unlinked, survivors, loans, given_up, _, models): Pending) -> Book {
     let (account, heard, watermark_ns, shipped_through_ns, next_ordinal, sealed, doubt) = counts;
     let stored = |(position, blob, bytes, ordinals, due_ns)| {
-        let (stream, marks) = Default::default();
-        Stored { position, blob, bytes, ordinals, due_ns, cut_ns: due_ns, stream, marks }
+        let (stream, late_ns, marks) = Default::default();
+        Stored { position, blob, bytes, ordinals, due_ns, cut_ns: due_ns, stream, late_ns, marks }
     };
     let unlinked = linked.into_iter().chain(unlinked).map(stored).collect();
     let pending = Book { unlinked, survivors, loans, given_up, models, ..Book::default() };

@@ -1,0 +1,24 @@
+//! The matchers of ended slices, for the slices that follow. One that starts from saved models must choose and prove its
+//! engines again, which costs several times its usual work for longer than a slice lasts in an overload.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use reqpath_link::HostLinker;
+use reqpath_records::Name;
+use rustc_hash::FxHashMap;
+
+/// Clones share them.
+#[derive(Clone, Default)]
+pub(crate) struct Spares(Arc<Mutex<FxHashMap<Name, HostLinker>>>);
+
+impl Spares {
+    pub(super) fn put(&self, host: Name, matcher: HostLinker) {
+        self.0.lock().insert(host, matcher);
+    }
+
+    pub(super) fn take(&self, host: Name) -> Option<HostLinker> {
+        let matcher = self.0.lock().remove(&host);
+        matcher.map(HostLinker::without_spans)
+    }
+}
