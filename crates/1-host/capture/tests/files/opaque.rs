@@ -606,6 +606,25 @@ fn overlapping_calls_on_an_old_tls_connection_give_no_span_until_they_take_turns
     }
 }
 
+/// As Kubernetes' controllers do. Each update would be a request, and the last one would hang until the next event.
+#[test]
+fn a_watch_on_an_old_tls_connection_gives_no_calls() {
+    for (update_bytes, pause_ms) in [(30, 20), (43, 20), (43, 3000), (37, 20)] {
+        let mut recording = Recording::midway();
+        for _ in 0..10 {
+            recording.answer(data(1100)).ask(data(update_bytes)).wait_ms(pause_ms);
+        }
+        assert_multiplexed(recording.wait_ms(30_000));
+    }
+}
+
+#[test]
+fn requests_of_a_window_updates_size_are_calls() {
+    let mut recording = Recording::midway();
+    (0..20).for_each(|_| _ = recording.ask(data(43)).wait_ms(4).answer(data(200)));
+    assert_eq!(recording.read().durations_ms(Kind::Client), [5; 20]);
+}
+
 #[test]
 fn a_request_or_a_response_in_slow_parts_on_an_old_tls_connection_is_one_call() {
     let (mut asking, mut answering) = (Recording::midway(), Recording::midway());

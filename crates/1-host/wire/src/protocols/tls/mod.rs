@@ -47,6 +47,10 @@ const CBC_BLOCK_BYTES: usize = 16;
 const STATEMENT_CLOSE_BYTES: usize = 9;
 /// That only asks for the rest of the request.
 const CONTINUE_BYTES: usize = "HTTP/1.1 100 Continue\r\n\r\n".len();
+/// HTTP/2's update of one window, and of a stream's together with its connection's.
+const WINDOW_UPDATE_BYTES: [usize; 2] = [13, 26];
+/// A request may have that size and follow the late end of a response, but hardly this often.
+const WINDOW_UPDATES_MIN: u8 = 2;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum Phase {
@@ -95,6 +99,9 @@ pub(crate) struct Tls {
     finished_bytes: usize,
     /// The server's passing record, if it is part of a response: its length, and the pause that ends that response.
     passing: Option<(u64, i64)>,
+    /// The latest record was the server's, and answered nothing.
+    was_pushed: bool,
+    window_updates: u8,
     turns: Turns,
     overlap: Overlap,
 }
@@ -241,6 +248,13 @@ impl Tls {
         is_known || is_of_java || is_of_openssl
     }
 
+    /// Whether a record only makes room for more of what the server sends unasked. A client of HTTP/2 that watches, as
+    /// those of Kubernetes do, may send nothing else for hours.
+    fn is_window_update(&mut self, role: Role, body_bytes: usize, calls: &Calls) -> bool {
+        let was_pushed = std::mem::replace(&mut self.was_pushed, role == Role::Server && calls.open.is_empty());
+        role == Role::Client && was_pushed && WINDOW_UPDATE_BYTES.into_iter().any(|bytes| self.hides(body_bytes, bytes))
+    }
+
     /// Whether a record is among calls that overlap.
     fn passes_over(&mut self, role: Role, length: usize, head: &Head, calls: &mut Calls) -> bool {
         self.overlap.begin_record(role, length as u64, head.at.time_ns);
@@ -314,9 +328,15 @@ impl Parser for Tls {
         }
         let is_data = record[0] == APPLICATION_DATA && !is_alert;
         self.is_tls13 |= record[0] == APPLICATION_DATA && is_alert;
-        if self.alpn.http2 == Http2::Certain {
+        let is_of_old_connection = is_data && self.alpn.http2 == Http2::Unseen;
+        let is_window_update = is_of_old_connection && self.is_window_update(role, body_bytes, calls);
+        self.window_updates = self.window_updates.saturating_add(is_window_update.into());
+        if self.alpn.http2 == Http2::Certain || self.window_updates >= WINDOW_UPDATES_MIN {
             self.turns.give_up(calls);
-        } else if self.alpn.http2 == Http2::Unseen && is_data && self.passes_over(role, length, head, calls) {
+        } else if is_window_update {
+            calls.has_unread = true;
+            calls.count_unparsed(length as u64);
+        } else if is_of_old_connection && self.passes_over(role, length, head, calls) {
             self.passing = None;
         } else if role == Role::Server {
             // Nothing follows a goodbye.
