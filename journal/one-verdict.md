@@ -59,6 +59,8 @@ So on faults of the shop's kind the gain is small. It is in the listed bugs, and
   A verdict that depends on the clock's phase passes most runs, so cut recordings that way after any change of blame.
 - **A distrusted certificate may leave no alert.** asyncio just closes, so its 140 handshakes had no outcome, and the caller was named with a hedge. One such span proves nothing, since a client may have found another connection.
   But when they take the place of an edge's calls, they count as failed.
+- **A callee's old slowness explained a new queue.** A database had been 30 times slower for 25 s, harmlessly, when its pool was cut to one. The baseline drops high steps, so the database was named. It now fills no pool if most calm calls were as slow.
+- **A 504 is "given up" at both ends,** so a balancer with a timeout of 15 ms made its caller look impatient, and a slower sibling got the blame. A request that answered by itself was not cut short.
 
 ## Tests whose expectations changed
 

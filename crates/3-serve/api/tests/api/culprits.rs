@@ -114,6 +114,15 @@ async fn a_callee_that_is_cut_short_by_a_lowered_timeout_is_not_named() {
 }
 
 #[tokio::test]
+async fn a_proxy_that_answers_504_early_was_not_cut_short_by_its_caller() {
+    let scene = |broken, tick| {
+        let (usual_ms, is_cut) = (14 + tick % 13, broken && tick % 13 > 8);
+        [web([if is_cut { cart(22).status(504) } else { cart(usual_ms) }]).failing_if(is_cut)]
+    };
+    assert!(verdict(scene).await.starts_with("cart"));
+}
+
+#[tokio::test]
 async fn calls_that_all_end_unanswered_after_their_usual_time_were_not_cut_short() {
     let scene = |cut_ms| {
         move |broken, _| [web([if broken { database(cut_ms).status(0) } else { database(20) }]).failing_if(broken)]
@@ -190,6 +199,30 @@ async fn steady_errors_do_not_hide_a_new_outage() {
         checkout.into_iter().chain([web([cart(5).failing_if(is_lost)]).failing_if(is_lost)])
     });
     assert_eq!(verdict_on(&traces).await, "bank errors");
+}
+
+#[tokio::test]
+async fn unread_calls_that_are_held_accuse_their_callee_only_if_it_used_to_answer_steadily() {
+    for (answered, culprit) in [(0..9700, Some("broker")), (9630..9680, None)] {
+        let poll = || hop("broker", "", 20).hidden(4000).called_by("watcher");
+        let traces =
+            play(880..1000, |tick| answered.contains(&tick).then(poll).into_iter().chain([web([database(1)])]));
+        let (peer, oldest_age_ns) = (address_of("broker").parse().ok(), 30 * SECOND_NS);
+        let stuck =
+            vec![("watcher", Stuck { kind: Kind::Client, method: "TLS".into(), peer, count: 3, oldest_age_ns })];
+        let finding = finding_in(&traces, Cluster { stuck, ..Cluster::default() }).await;
+        assert_eq!(finding.place.as_ref().map(|place| &*place.service), culprit, "{}", finding.headline);
+    }
+}
+
+#[tokio::test]
+async fn a_callee_that_has_long_been_as_slow_does_not_explain_a_new_queue() {
+    let roots = |broken, tick| {
+        let query = database(if tick < 8_900 { 1 } else { 50 });
+        [web([hop("pool", "SELECT", if broken { 400 } else { 1 }).calling([query])])
+            .failing_if(broken && tick % 4 == 0)]
+    };
+    assert_eq!(verdict(roots).await, "pool slow?");
 }
 
 #[tokio::test]

@@ -122,9 +122,15 @@ impl Case<'_> {
         let series = edges.flat_map(|edge| edge.flow.work().map(|it| (edge.caller, it)));
         let (caller, method, contrast) =
             series.clone().find_map(|(caller, it)| Some((caller, it.method, it.lacks_answers(timeline)?)))?;
-        let answers = Track::sum(series.map(|(_, it)| &**it)).per(Figures::well, &timeline.seconds);
-        let has_stopped =
-            answers.change(Contrast { hot: contrast.hot.after(contrast.hot.first()?), ..contrast }).fell(MOST, CLEAR);
+        let track = Track::sum(series.map(|(_, it)| &**it));
+        let (answers, usual) = (track.per(Figures::well, &timeline.seconds), track.over(contrast.calm));
+        // What cannot be read may be polls, which are answered in bursts and held in between.
+        let is_steady = 2 * contrast.calm.filter(|step| answers.at(step).amount > 0.0).len() > contrast.calm.len();
+        let is_read = usual.hidden.iter().sum::<f64>() < HALF * usual.spans;
+        let has_stopped = (is_read || is_steady)
+            && answers
+                .change(Contrast { hot: contrast.hot.after(contrast.hot.first()?), ..contrast })
+                .fell(MOST, CLEAR);
         let lead = Lead {
             method: Some(method),
             ..Lead::new(self.fleet.edge(caller, callee).filter(|_| has_stopped)?, Fault::Hangs)

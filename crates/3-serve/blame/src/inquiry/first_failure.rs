@@ -32,7 +32,9 @@ impl<'a> Inquiry<'a> {
         let (party, fault) = (self.evidence.party(site), fault_of(site, reason));
         let caller = Culprit::new(Party::Service(site.service), Fault::Errors, site.method);
         if site.kind == Kind::Server {
-            return match self.cut_short_by(site) {
+            // A proxy's 504 counts as given up at both its ends, though its caller would have waited.
+            let has_answered = matches!(reason.as_str(), "timeout" | "bad_gateway");
+            return match self.cut_short_by(site).filter(|_| !has_answered) {
                 Some(edge) => self.after_early_timeout(edge, site.method, requests),
                 None => self.after_own_failure(Culprit { fault, ..caller }, site.service, reason, requests),
             };

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::leads::FAILING;
 use super::{Complaint, Inquiry, Lead};
-use crate::change::{Change, largest, quantile};
+use crate::change::{Change, Contrast, largest, quantile};
 use crate::evidence::Edge;
 use crate::purpose::is_connect;
 use crate::scale::*;
@@ -69,7 +69,7 @@ impl<'a> Inquiry<'a> {
         let is_echo = || echo().is_some_and(|others| factor < ECHO_FACTOR_MAX * others);
         let is_queued_for =
             self.could_fill_a_pool(delay.added_ns) && factor >= if share >= TENTH { DOUBLED } else { FAR };
-        if !is_queued_for || share < HALF && is_echo() {
+        if !is_queued_for || self.was_borne(edge) || share < HALF && is_echo() {
             return (share > 0.0).then_some(lead);
         }
         let is_slow_too = |other: &Edge| self.delay(&other.flow).factor() >= DOUBLED.max(factor / FAR);
@@ -80,6 +80,13 @@ impl<'a> Inquiry<'a> {
             is_ambiguous: factor < ECHO_FACTOR_MAX && !is_confirmed(),
             ..lead
         })
+    }
+
+    /// Whether most calls were about as slow while their caller was well. It then needed no queue for them.
+    fn was_borne(&self, edge: &Edge) -> bool {
+        let (time, Contrast { hot, calm }) = (self.calls(edge).durations(), self.contrast);
+        let as_slow = calm.filter(|step| NUDGED * time.at(step).rate() >= time.over(hot).rate());
+        as_slow.has_neighbours() && time.over(as_slow).exposure >= MOST * time.over(calm).exposure
     }
 
     pub(super) fn could_fill_a_pool(&self, busy_ns: f64) -> bool {
