@@ -44,12 +44,19 @@ That case was not measured without timestamps, or at a lower rate. Nor was anyth
 - **Messages that waited for a stuck handler ended behind the watermark,** once enough had timed out to change the consumer's habit. A test that checks the watermark at every cut found it.
 - **A batch's header could claim 500 records and hold none,** at 150 KB of spans. The fuzzer found it at once. After the fix 1.1 million inputs found nothing.
 
+## Three gaps, closed later
+
+| Gap | Chosen | Dropped, on paper |
+| --- | --- | --- |
+| A send with `acks=0` has no offset | The batch's checksum in its place. The consumer cannot know which was used, so it has both keys, unless the producer has an id, which rules `acks=0` out | The checksum or the content for all: a broker that recompresses would lose what works today. A new field: every span would grow, and a message's `ids` were unused |
+| A frozen consumer that acknowledges nothing | One look at its socket's unread bytes at each cut | Its missing calls: a consumer may make none. The window: it shuts only after megabytes |
+| Links in OTLP | The exporter remembers recent keys, and the later end links to the earlier | A look-up in the store for each page: thousands of keys a second, and the send may not be final yet |
+
 ## Not solved
 
 - The twelve faults have each been right once, on two builds, and never all in one run. Several groups, redelivery and like bodies are tested on made-up traces only.
-- Kafka's `acks=0` is not followed, though a key of the batch's timestamp and the record's content could serve there.
 - A handler that pauses for over 250 ms between calls, with no acknowledgement to come, is cut there. Longer would hold the host's watermark. A span that may be extended after it is reported would mend it.
 - A broker that confirms nothing has no span on an old connection, so the map calls it a peer with no agent. Its agent could declare what listens where.
 - Roll-ups hold no time in the queue, since no one trace has both ends. A growing wait is inferred from counts and from the `process` span's length.
 - Apache Kafka and its Java client are untried: neither is packaged for these machines. The broker was librdkafka's. Snappy in Java's framing is written from its format.
-- OTLP and Jaeger get the key as an attribute, and no span link.
+- Jaeger's routes link a message's ends only within one answer of v3, and the OTLP export forgets its keys when it restarts.

@@ -6,7 +6,9 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::text::{Text, parse_hex, serialize_as_text, with_hex};
-use crate::{Callee, FINAL_WITHIN_NS, Inference, Instance, MILLISECOND_NS, Name, Span, SpanId};
+use crate::{
+    Callee, Exchange, FINAL_WITHIN_NS, Fingerprint, Inference, Instance, Kind, MILLISECOND_NS, Name, Span, SpanId,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Trace {
@@ -74,6 +76,15 @@ pub struct PlacedSpan {
 }
 
 impl PlacedSpan {
+    /// What it may share with the other end of its message. A broker's side of a send stands in for a producer that has
+    /// no agent, and a `process` has among its ids any key that only some sends have.
+    pub fn message_keys(&self) -> impl Iterator<Item = Fingerprint> + use<> {
+        let Span { kind, ref facts, .. } = self.span;
+        let others = (facts.exchange == Some(Exchange::Process)).then(|| facts.ids.iter());
+        let own = facts.message_key.filter(|_| kind == Kind::Client || self.parent.is_none());
+        own.into_iter().chain(others.into_iter().flatten())
+    }
+
     #[inline]
     pub fn last_ns(&self) -> i64 {
         self.end_ns.unwrap_or(self.start_ns)

@@ -94,6 +94,11 @@ pub(crate) trait Identity {
         None
     }
 
+    /// What it has received that its process has not read, likewise.
+    fn unread_bytes(&mut self, _pair: Pair) -> Option<u32> {
+        None
+    }
+
     /// For a datagram from the pair's client.
     fn datagram_owners(&mut self, _pair: Pair, _asker: Option<Actor>) -> Owners {
         Owners::default()

@@ -338,6 +338,7 @@ impl<I: Identity> Tracker<I> {
         self.count_losses(now_ns);
         self.annotate(now_ns + FORESIGHT_NS, &mut open);
         let signal_ns = self.observer.as_ref().and_then(Observer::undecided_since_ns);
+        self.consumers.look_at_sockets(|pair| self.identity.unread_bytes(pair));
         let settled_ns = self.follow_consumers(undecided_ns.min(signal_ns.unwrap_or(now_ns)), &mut open);
         let report = self.cutter.cut(now_ns, settled_ns, open);
         if let Some(observer) = &mut self.observer {

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use crate::failure::Failure;
 use crate::grpc::GrpcTransport;
 use crate::http::HttpTransport;
+use crate::links::{Links, Messages};
 use crate::{resource_spans, spans_of};
 
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(30);
@@ -63,6 +64,9 @@ pub struct Collector {
     transport: Transport,
     batch_spans: usize,
     patience: Option<Duration>,
+    messages: Messages,
+    /// Of the traces that are being delivered.
+    links: Links,
 }
 
 impl Collector {
@@ -74,11 +78,18 @@ impl Collector {
             Protocol::Http => HttpTransport::new(url, headers).map(Transport::Http),
             Protocol::Grpc => GrpcTransport::new(&url, headers).map(Transport::Grpc),
         };
-        Ok(Collector { transport: transport.map_err(CollectorError::Unusable)?, batch_spans, patience })
+        Ok(Collector {
+            transport: transport.map_err(CollectorError::Unusable)?,
+            batch_spans,
+            patience,
+            messages: Messages::default(),
+            links: Links::default(),
+        })
     }
 
     /// After an error, some of the spans may have arrived.
-    pub async fn deliver(&self, traces: &[Trace]) -> Result<Delivery, CollectorError> {
+    pub async fn deliver(&mut self, traces: &[Trace]) -> Result<Delivery, CollectorError> {
+        self.links = self.messages.link(traces);
         let spans: Vec<_> = spans_of(traces).collect();
         let batches = stream::iter(spans.chunks(self.batch_spans)).map(|batch| self.deliver_batch(batch));
         let add = async |sum: u64, rejected_spans: u64| Ok(sum + rejected_spans);
@@ -118,7 +129,7 @@ impl Collector {
     }
 
     async fn send(&self, batch: &[(&Trace, usize)]) -> Result<ExportTraceServiceResponse, Failure> {
-        let request = ExportTraceServiceRequest { resource_spans: resource_spans(batch.iter().copied()) };
+        let request = ExportTraceServiceRequest { resource_spans: resource_spans(batch.iter().copied(), &self.links) };
         match &self.transport {
             Transport::Http(transport) => transport.send(request).await,
             Transport::Grpc(transport) => transport.send(request).await,

@@ -11,7 +11,7 @@ use opentelemetry_proto::tonic::trace::v1::{self as otlp, ResourceSpans, ScopeSp
 use reqpath_records::{Facts, Instance, Kind, Member, PlacedSpan, Span, SpanId, Trace};
 use rustc_hash::FxHashMap;
 
-use crate::conventions;
+use crate::{Links, conventions};
 
 const LABEL_ATTRIBUTES: [(&str, &str); 5] = [
     ("host", "host.name"),
@@ -28,10 +28,11 @@ pub fn spans_of(traces: &[Trace]) -> impl Iterator<Item = (&Trace, usize)> {
 }
 
 /// One resource for each instance.
-pub fn resource_spans<'a>(spans: impl IntoIterator<Item = (&'a Trace, usize)>) -> Vec<ResourceSpans> {
+pub fn resource_spans<'a>(spans: impl IntoIterator<Item = (&'a Trace, usize)>, links: &Links) -> Vec<ResourceSpans> {
     let mut by_instance = FxHashMap::<Member, Vec<otlp::Span>>::default();
     for (trace, index) in spans {
-        by_instance.entry(trace.spans[index].span.member()).or_default().push(span(trace, index));
+        let own = &trace.spans[index].span;
+        by_instance.entry(own.member()).or_default().push(otlp::Span { links: links.of(own.id), ..span(trace, index) });
     }
     let scope = InstrumentationScope {
         name: "reqpath".into(),

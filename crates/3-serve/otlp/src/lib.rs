@@ -6,9 +6,11 @@ mod convert;
 mod failure;
 mod grpc;
 mod http;
+mod links;
 
 pub use collector::{Collector, CollectorError, Delivery, Protocol, Settings};
 pub use convert::{
     instance_id, label_of_attribute, resource_attributes, resource_spans, span, span_id, spans_of, texts,
 };
+pub use links::{Links, Messages};
 pub use opentelemetry_proto::tonic as proto;

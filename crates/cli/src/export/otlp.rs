@@ -73,7 +73,7 @@ struct Progress {
 }
 
 pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Result<()> {
-    let collector = Collector::new(Settings {
+    let mut collector = Collector::new(Settings {
         url: options.otlp.expect("the arguments name a file or a collector"),
         protocol: if options.grpc { Protocol::Grpc } else { Protocol::Http },
         headers: parse_headers(&options.otlp_headers.unwrap_or_default())?,
@@ -100,7 +100,7 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
     let (pages, arriving) = mpsc::channel(1);
     let delivering = async {
         tokio::select! {
-            delivered = deliver(&collector, arriving, &mut progress, state, source.follow) => delivered,
+            delivered = deliver(&mut collector, arriving, &mut progress, state, source.follow) => delivered,
             _ = async { (interrupted().await, tokio::time::sleep(GRACE).await) } => Err(anyhow!("interrupted")),
         }
     };
@@ -118,7 +118,7 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
 }
 
 async fn deliver(
-    collector: &Collector,
+    collector: &mut Collector,
     mut pages: mpsc::Receiver<ExportPage>,
     progress: &mut Progress,
     state: Option<&Path>,

@@ -6,6 +6,7 @@
 //! A call that shares a value with a message is that message's. Any other is placed by order: a thread goes on with its
 //! message, or opens the next. Which of the two a method does is learned while there is only one choice.
 
+mod inbox;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +15,8 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use reqpath_records::{Exchange, Instance, Kind, MILLISECOND_NS, Name, Protocol, Rule, SECOND_NS, Span, SpanId};
 
+use self::inbox::Inbox;
+use crate::identity::Pair;
 use crate::recent::Recent;
 
 /// Work that has paused for this long is over. The watermark waits meanwhile, so longer would delay every trace.
@@ -98,6 +101,7 @@ struct Consumer {
     /// When it was last given a message, and when it last began a call.
     active_ns: i64,
     called_ns: i64,
+    inbox: Inbox,
 }
 
 #[derive(Default)]
@@ -134,6 +138,11 @@ fn is_work(span: &Span) -> bool {
 impl Consumers {
     pub fn held(&self) -> usize {
         self.consumers.values().map(|consumer| consumer.messages.len()).sum()
+    }
+
+    /// To be called at each cut, with what finds out how many bytes a client's socket has that it has not read.
+    pub fn look_at_sockets(&mut self, mut unread_bytes: impl FnMut(Pair) -> Option<u32>) {
+        self.consumers.values_mut().for_each(|consumer| consumer.inbox.look(&mut unread_bytes));
     }
 
     /// Takes the messages out of `ended` until their work is over, and lists them in `open` meanwhile. Both hold all
@@ -246,6 +255,7 @@ impl Consumer {
                 continue;
             }
             (*room, self.delivered) = (*room - 1, self.delivered + 1);
+            self.inbox.deliver(span);
             let (ready_ns, guessed) = (span.last_ns(), Vec::new());
             let (sure_ns, last_ns, is_busy, is_named) = (ready_ns, ready_ns, false, false);
             let message =
@@ -352,8 +362,10 @@ impl Consumer {
     fn release(&mut self, now_ns: i64, passed_ns: i64, ended: &mut Vec<Span>, open: &mut Vec<Span>) -> i64 {
         let taken =
             || self.messages.range(..=self.frontier).map(|(_, message)| message).filter(|it| it.begun_ns.is_some());
-        let (is_busy, worked_ns) =
-            (taken().any(|it| it.is_busy), taken().map(|it| it.last_ns).max().unwrap_or(i64::MIN));
+        let (is_busy, worked_ns) = match self.inbox.is_stalled() && now_ns < i64::MAX {
+            true => (true, now_ns),
+            false => (taken().any(|it| it.is_busy), taken().map(|it| it.last_ns).max().unwrap_or(i64::MIN)),
+        };
         let (awaits_names, mut held_ns) = (self.names.cases >= HABIT_CASES && self.names.holds() == Some(true), now_ns);
         self.messages.retain(|&place, message| {
             let is_waiting = message.begun_ns.is_none();

@@ -34,12 +34,18 @@ impl Script {
 
     /// Cuts as a tracker does, and checks that no span with an end comes behind the watermark.
     fn play(&self, until_ms: i64) -> Vec<Span> {
+        self.play_with(until_ms, |_| 0)
+    }
+
+    /// With the unread bytes of the consumer's socket at each time.
+    fn play_with(&self, until_ms: i64, unread_bytes: impl Fn(i64) -> i64) -> Vec<Span> {
         let (mut consumers, mut waiting, mut done, mut watermark_ns) =
             (Consumers::default(), Vec::new(), Vec::new(), 0);
         for now_ns in (250..=until_ms).step_by(250).map(|ms| ms * MS) {
             waiting.extend(self.0.iter().filter(|span| (now_ns - 250 * MS..now_ns).contains(&span.last_ns())));
             let is_open = |span: &&Span| span.start_ns < now_ns && span.last_ns() >= now_ns;
             let mut open = Vec::from_iter(self.0.iter().filter(is_open).map(|span| span.reopened()));
+            consumers.look_at_sockets(|_| Some(unread_bytes(now_ns / MS) as u32));
             let held_ns = consumers.follow(&mut waiting, &mut open, now_ns);
             assert!(waiting.iter().all(|span| span.end_ns.is_none_or(|end_ns| end_ns >= watermark_ns)));
             assert!(held_ns >= now_ns - QUIET_NS);
@@ -83,6 +89,16 @@ fn a_message_that_makes_no_call_takes_none_of_the_next_ones() {
     (5..=6).for_each(|number| script.deliver(number, [600; 2]));
     script.work(600, Some(6));
     assert_eq!(parents(&script.play(2000))[12..], [6; 3]);
+}
+
+#[test]
+fn messages_that_await_nothing_stay_open_while_their_consumer_does_not_read() {
+    let mut script = Script::default();
+    (1..=60).for_each(|number| script.deliver(number, [100 * number as i64; 2]));
+    let at_once = Vec::from_iter((1..=60).map(|number| Some(100 * number)));
+    assert_eq!(ends_ms(&script.play_with(9000, |ms| 1 + ms % 750)), at_once, "it is only busy");
+    let ends_ms = ends_ms(&script.play_with(9000, |ms| if (1000..=8000).contains(&ms) { ms.min(6000) } else { 0 }));
+    assert_eq!((&ends_ms[..10], &ends_ms[20..]), (&at_once[..10], &[Some(8000); 40][..]));
 }
 
 #[test]

@@ -348,6 +348,10 @@ impl Identity for HostOwners {
         self.state.lock().census.idle_look(pair.client)?.queue(pair.client, pair.server)
     }
 
+    fn unread_bytes(&mut self, pair: Pair) -> Option<u32> {
+        self.state.lock().census.idle_look(pair.client)?.unread_bytes(pair.client, pair.server)
+    }
+
     fn datagram_owners(&mut self, pair: Pair, asker: Option<Actor>) -> Owners {
         let State { actors, census, .. } = &mut *self.state.lock();
         let network = census.container(pair.client).map_or(self.network, |container| container.network as u32);

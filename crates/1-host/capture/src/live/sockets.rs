@@ -36,6 +36,7 @@ const ANSWER_REPEATS: usize = HEADER_BYTES + 3;
 const ANSWER_PORTS: usize = HEADER_BYTES + 4;
 const ANSWER_ADDRESSES: usize = HEADER_BYTES + 8;
 const ANSWER_TIMER_MS: usize = HEADER_BYTES + 52;
+const ANSWER_UNREAD: usize = HEADER_BYTES + 56;
 const ANSWER_UNACKNOWLEDGED: usize = HEADER_BYTES + 60;
 const ANSWER_INODE: usize = HEADER_BYTES + 68;
 
@@ -128,6 +129,10 @@ impl Sockets {
             })
         };
         self.ask(local, remote, read)?
+    }
+
+    pub fn unread_bytes(&self, local: Endpoint, remote: Endpoint) -> Option<u32> {
+        self.ask(local, remote, |answer| (answer[ANSWER_STATE] != TCP_LISTEN).then(|| word(answer, ANSWER_UNREAD)))?
     }
 
     /// The connections with these local and remote ports, of which zero fits any. The kernel walks its whole table.

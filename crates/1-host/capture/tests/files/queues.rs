@@ -130,6 +130,29 @@ fn a_kafka_record_has_one_key_where_it_is_sent_and_where_it_is_fetched() {
 }
 
 #[test]
+fn a_kafka_record_that_asks_for_no_answer_has_its_consumers_second_key() {
+    let anonymous = |offset, checksum| {
+        let mut batch = batch(offset);
+        batch[17..21].fill(checksum);
+        batch[43..51].fill(0xff);
+        batch
+    };
+    let mut sent = produce(0);
+    let at = sent.windows(64).position(|bytes| bytes == batch(0)).unwrap();
+    sent.splice(at..at + 64, anonymous(0, 5));
+    let batches = [anonymous(41, 6), anonymous(42, 5), batch(43)].concat();
+    let records = [&[0; 30][..], &[0, 0, 0, 0, 0, 0xc1, 1], &batches, &[0, 0, 0]].concat();
+    let found = played(&[
+        (CLIENT, &sent),
+        (CLIENT, &kafka(&[b"\0\x01\0\x10\0\0\0\x04\0\x03app\0\0\0\x01\xf4"])),
+        (SERVER, &kafka(&[&[0, 0, 0, 4], &[0; 11], &[2], &[7; 16], &[2], &records])),
+    ]);
+    let (key, processed) = (keys(&found, Exchange::Send)[0], found.select(|it| it.exchange() == Exchange::Process));
+    let matches = processed.iter().map(|span| span.facts.ids.iter().next().map(|id| Some(id) == key));
+    assert_eq!(Vec::from_iter(matches), [Some(false), Some(true), None]);
+}
+
+#[test]
 fn a_kafka_response_does_not_pass_for_a_request() {
     let response = kafka(&[b"\0\0\0\x07\0\0\0\x01\0\x04jobs\0\0\0\x01", &[0; 34]]);
     assert_eq!(Recording::midway().answer(response).ask(produce(0)).read().calls(), ["send jobs 0 ok"; 2]);

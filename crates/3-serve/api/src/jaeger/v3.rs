@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use reqpath_otlp::proto::trace::v1::TracesData;
-use reqpath_otlp::{resource_spans, spans_of, texts};
+use reqpath_otlp::{Messages, resource_spans, spans_of, texts};
 use reqpath_records::{Name, Trace};
 use serde_json::{Value, json};
 
@@ -89,7 +89,7 @@ async fn trace(State(sources): Shared, Path(id): Path<String>) -> Answer<Respons
 /// Jaeger UI's schema allows neither an empty parent nor a null status. Captured text cannot match here, since its
 /// quotes are escaped.
 fn otlp(traces: &[Trace]) -> Response {
-    let mut resource_spans = resource_spans(spans_of(traces));
+    let mut resource_spans = resource_spans(spans_of(traces), &Messages::default().link(traces));
     let incomplete = BTreeMap::from_iter(
         traces.iter().filter(|it| !it.is_complete()).map(|it| (it.id.0.to_be_bytes().to_vec(), it)),
     );

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use futures::future::try_join_all;
 use reqpath_blame::topic;
-use reqpath_records::{Exchange, Fingerprint, Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId};
+use reqpath_records::{Exchange, Fingerprint, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId};
 use reqpath_store::{KeyQuery, QueryError};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -31,9 +31,8 @@ pub(super) struct Delivery {
 /// By the id of the `process` span.
 pub(super) type Deliveries = FxHashMap<SpanId, Delivery>;
 
-/// A broker's side of a send stands in for a producer that has no agent.
-fn key_of(placed: &PlacedSpan) -> Option<Fingerprint> {
-    placed.span.facts.message_key.filter(|_| placed.span.kind == Kind::Client || placed.parent.is_none())
+fn keyed(trace: &Trace) -> impl Iterator<Item = (Fingerprint, &PlacedSpan)> {
+    trace.spans.iter().flat_map(|placed| placed.message_keys().map(move |key| (key, placed)))
 }
 
 /// The traces at the other ends of these traces' messages, and whether some may have been left out.
@@ -43,8 +42,8 @@ pub(super) async fn follow(
     deliveries: &mut Deliveries,
     unread: &Unread,
 ) -> Result<(Vec<Trace>, bool), QueryError> {
-    let own = Vec::from_iter(traces.iter().flat_map(|trace| &trace.spans).filter(|placed| key_of(placed).is_some()));
-    let times_ns = BTreeMap::from_iter(own.iter().filter_map(|placed| Some((key_of(placed)?, placed.start_ns))));
+    let own = Vec::from_iter(traces.iter().flat_map(keyed));
+    let times_ns = BTreeMap::from_iter(own.iter().map(|&(key, placed)| (key, placed.start_ns)));
     if times_ns.is_empty() {
         return Ok((Vec::new(), false));
     }
@@ -59,7 +58,7 @@ pub(super) async fn follow(
             [[None, Some(at_ns)], [Some(at_ns), None]].map(|times_ns| ask(vec![key], times_ns))
         });
         let asked = BTreeSet::from_iter(times_ns.keys().take(CROWDED_KEYS_MAX).copied());
-        found.retain(|trace| trace.spans.iter().filter_map(key_of).all(|key| !asked.contains(&key)));
+        found.retain(|trace| keyed(trace).all(|(key, _)| !asked.contains(&key)));
         found.extend(try_join_all(sides).await?.into_iter().flatten());
     }
     let mut found = BTreeMap::from_iter(found.into_iter().map(|trace| (trace.id, trace)));
@@ -68,12 +67,12 @@ pub(super) async fn follow(
     let mut by_key = BTreeMap::<Fingerprint, Vec<&PlacedSpan>>::new();
     let mut holders = FxHashMap::<SpanId, TraceId>::default();
     for trace in traces.iter().chain(found.values()) {
-        for (key, placed) in trace.spans.iter().filter_map(|placed| Some((key_of(placed)?, placed))) {
+        for (key, placed) in keyed(trace) {
             holders.insert(placed.span.id, trace.id);
             times_ns.contains_key(&key).then(|| by_key.entry(key).or_default().push(placed));
         }
     }
-    let own = FxHashSet::from_iter(own.iter().map(|placed| placed.span.id));
+    let own = FxHashSet::from_iter(own.iter().map(|(_, placed)| placed.span.id));
     let mut wanted = Vec::new();
     for (process, delivery) in by_key.into_values().flat_map(pair) {
         // The first pairing stands, so that a tree never has two places for one trace.

@@ -56,6 +56,15 @@ async fn every_group_and_redelivery_is_under_the_send_from_any_of_the_traces() {
 }
 
 #[tokio::test]
+async fn a_send_that_knows_no_offset_is_found_by_its_consumers_second_key() {
+    let mut traces = [producer(1, 0, 9), consumer(2, 6, 7, "mailer")];
+    traces[1].spans[0].span.facts.ids.insert(Fingerprint::of(9));
+    for tree in trees(&traces, 0..2).await {
+        assert_eq!(deliveries(&tree), ["mailer 5"]);
+    }
+}
+
+#[tokio::test]
 async fn a_consumer_whose_clock_is_behind_is_found_and_one_with_no_send_stands_alone() {
     let traces = [producer(1, 100, 7), consumer(2, 70, 7, "mailer"), consumer(3, 0, 9, "mailer")];
     let trees = trees(&traces, 1..3).await;

@@ -19,6 +19,7 @@ const UNPACKED_FACTOR_MAX: usize = 256;
 const LINGER_US_MAX: i32 = 2_000_000;
 const ZSTD_WINDOW_LOG_MAX: u32 = 23;
 
+const NO_PRODUCER: u64 = u64::MAX;
 const COMPRESSION: u64 = 0x07;
 /// The batch marks a transaction's end.
 const CONTROL: u64 = 0x20;
@@ -31,6 +32,8 @@ pub(super) struct Batch {
     pub length: u64,
     /// The timestamp of its first record, as its producer gave it.
     pub stamp: u64,
+    /// Its checksum, if it may have been sent with `acks=0`. A producer that has an id never does that.
+    pub checksum: Option<u64>,
     pub is_control: bool,
     /// How many spans it gives.
     pub messages: u64,
@@ -53,13 +56,21 @@ impl Batch {
     pub fn read(head: &Head, room: u64) -> Result<Batch, Step> {
         let mut cursor = Cursor::new(head.bytes);
         let (offset, length) = (cursor.number(8)?, 12 + cursor.number(4)?);
-        let (format, attributes) = (cursor.take(9)?[4], cursor.number(2)?);
-        let mut batch =
-            Batch { offset, length, stamp: 0, is_control: false, messages: 1, is_dense: true, compression: None };
+        let (format, checksum, attributes) = (cursor.take(5)?[4], cursor.number(4)?, cursor.number(2)?);
+        let mut batch = Batch {
+            offset,
+            length,
+            stamp: 0,
+            checksum: None,
+            is_control: false,
+            messages: 1,
+            is_dense: true,
+            compression: None,
+        };
         if format >= 2 && (HEADER_BYTES..=room).contains(&length) {
-            let (last_delta, stamp, _, records) =
-                (cursor.number(4)?, cursor.number(8)?, cursor.take(22)?, cursor.number(4)?);
-            batch.stamp = stamp;
+            let (last_delta, stamp, _) = (cursor.number(4)?, cursor.number(8)?, cursor.take(8)?);
+            let (producer, _, records) = (cursor.number(8)?, cursor.take(6)?, cursor.number(4)?);
+            (batch.stamp, batch.checksum) = (stamp, (producer == NO_PRODUCER).then_some(checksum));
             (batch.is_control, batch.compression) = (attributes & CONTROL != 0, Some(attributes & COMPRESSION));
             let least = RECORD_BYTES_MIN * records;
             if records <= RECORDS_MAX && head.wait_for(least.min(length))?.len() as u64 >= least {

@@ -137,6 +137,11 @@ impl Walk {
         Fingerprint::of(xxh3_64([stamp, self.partition, offset].map(u64::to_le_bytes).as_flattened()))
     }
 
+    /// A send with `acks=0` never learns its offset. Its consumer cannot know that, and so has both keys.
+    fn unconfirmed_key(&self, batch: &Batch, delta: Option<u64>) -> Option<Fingerprint> {
+        Some(self.message_key(batch.stamp, !(batch.checksum? << 16 ^ delta?)))
+    }
+
     fn send_tag(&self) -> u64 {
         tag(self.request, (self.topic as u32 ^ self.partition as u32) | 1 << 31)
     }
@@ -219,11 +224,14 @@ impl Walk {
                 // A consumer that resumes within a batch is given all of it, and drops what it has had.
                 (Role::Server, _) if offset.is_some_and(|offset| offset < position) => continue,
                 (Role::Server, _) => {
-                    calls.begin_process(&topic, at).message_key = offset.map(|it| self.message_key(batch.stamp, it));
+                    let process = calls.begin_process(&topic, at);
+                    process.message_key = offset.map(|it| self.message_key(batch.stamp, it));
+                    self.unconfirmed_key(&batch, delta).into_iter().for_each(|key| _ = process.ids.insert(key));
                 }
             }
             if let Some(send) = calls.open.back_mut().filter(|_| role == Role::Client) {
                 send.batch_stamp = batch.stamp;
+                send.message_key = if send.for_server { None } else { self.unconfirmed_key(&batch, delta) };
                 send.made_lag_us = record.as_ref().and_then(|record| record.made_lag_us(&batch, send.start_ns));
             }
             calls.add_bytes(Role::Client, batch.length / batch.messages);
