@@ -52,7 +52,7 @@ very batch tells, and a snapshot can be of any age.
 | Count all of it as dropped | Every old copy of a disk would then raise `captured` above what was made |
 | Delete the bound by the largest backlog | It stores all but 60 of up to 6,000 spans in its test, and no fact replaces it |
 | Delete the placing by counts | Needed below level 3. It can go with the next release |
-| A fingerprint of every batch, in blobs beside the checkpoints | Exact, for about 700 kB a day and host. Not built: the books would have to fetch while they read the feed |
+| A fingerprint of every batch, in blobs beside the checkpoints | Exact, for about 700 kB a day and host. The books would have to fetch while they read the feed. [Built later in another way](fingerprints.md) |
 | Look the spans up in the stored traces | Exact within retention, and the only way to catch spans that were in the agent's memory at the snapshot. Not built |
 
 The run's id lets the owner count each spool once, however often its shipments are repeated, and withdraw the doubt when a later batch of it is known.

@@ -24,8 +24,8 @@ or **limit**, where two truths leave the same evidence.
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
 | 81 | A power loss or lost spool is not counted | limit | Counted up to the last sync; later spans leave no evidence, and lie in a gap. [Agents' runs](agent-runs.md) |
-| 82 | A reverted agent loses spans uncounted | said | `they_are_shown_as_unverified_if_the_agent_restarts_before_that_answer`. They are not in `captured`, which stays an expected failure. With a restore too it is a limit |
-| 83 | Stored spans are counted as lost | said | They are still in the sum, as `unverified_repeats` and no longer as missing: `copies_with_lost_answers_…`. An exact count [is possible and not built](agent-runs.md#reverts-and-copies-rows-82-83), and stays an expected failure |
+| 82 | A reverted agent loses spans uncounted | right; limit with a restore | [Fingerprints](fingerprints.md). `they_are_counted_as_captured_if_the_agent_restarts_before_that_answer`, `each_span_of_every_copy_is_stored_once_…`. Where they are missing it is said, as `unverified_repeats` |
+| 83 | Stored spans are counted as lost | right | `no_span_of_a_copy_is_both_stored_and_counted`. Likewise |
 | 95 | A prompt agent is called silent | right | The status: `a_repeat_after_a_lost_checkpoint_…`. The reasons had [two other causes](seed-sweeps.md#the-nine) |
 | 104 | A late agent shows as prompt | right | `a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come`, and every batch now has an anchor |
 | 105 | A new host's first spans are misdated | right | `one_answer_dates_what_every_run_of_its_boot_has_cut` |

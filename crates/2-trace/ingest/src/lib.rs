@@ -4,6 +4,7 @@
 //! A node that is behind or cannot write says so. It never takes a batch and then drops it.
 
 mod pack;
+mod recall;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -13,7 +14,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use reqpath_blobs::{Blobs, NewBlob};
-use reqpath_catalog::{Catalog, Command, ProposeError, Rejection, State};
+use reqpath_catalog::{Catalog, Command, Fingerprints, ProposeError, Rejection, State};
 use reqpath_platform::Platform;
 use reqpath_records::{Ack, Batch, DecodeError, EncodedBatch, Name, Shipment, StreamId};
 use rustc_hash::FxHashMap;
@@ -21,6 +22,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
 use crate::pack::{Last, Pack, Parcel};
+use crate::recall::Recaller;
 
 /// Fewer, larger blobs cost less to sync and to commit; each agent waits half of this on average. Every node
 /// applies every commit, so in a large cluster each node makes fewer.
@@ -62,6 +64,7 @@ pub struct Counters {
 
 struct Waiting {
     shipment: Shipment,
+    recalled: Vec<Fingerprints>,
     answer: oneshot::Sender<Result<u64, IngestError>>,
     room: OwnedSemaphorePermit,
 }
@@ -74,6 +77,7 @@ pub struct Ingest {
     waiting: mpsc::UnboundedSender<Waiting>,
     /// Of the streams that this node has taken from: their last batches here.
     taken: Mutex<FxHashMap<(Name, StreamId), Last>>,
+    recaller: Recaller,
     pub counters: Counters,
 }
 
@@ -82,7 +86,8 @@ impl Ingest {
     pub fn new(platform: Platform, catalog: Catalog, blobs: Blobs) -> (Arc<Self>, impl Future<Output = ()> + Send) {
         let (waiting, queue) = mpsc::unbounded_channel();
         let (room, counters) = (Arc::new(Semaphore::new(WAITING_BYTES_MAX)), Counters::default());
-        let ingest = Arc::new(Ingest { platform, catalog, blobs, room, waiting, taken: Mutex::default(), counters });
+        let (taken, recaller) = (Mutex::default(), Recaller::new());
+        let ingest = Arc::new(Ingest { platform, catalog, blobs, room, waiting, taken, recaller, counters });
         (ingest.clone(), ingest.run(queue))
     }
 
@@ -106,9 +111,11 @@ impl Ingest {
         let newest = shipment.batches.last().cloned();
         let weight = (request.len() + SHIPMENT_OVERHEAD_BYTES) as u32;
         let room = self.room.clone().try_acquire_many_owned(weight).map_err(|_| IngestError::Busy)?;
+        let recalled =
+            self.recaller.recall(&*self.platform.network, &self.catalog, &shipment).await.unwrap_or_default();
         let (answer, answered) = oneshot::channel();
         let stopped = || IngestError::Unavailable("it is stopping".into());
-        self.waiting.send(Waiting { shipment, answer, room }).map_err(|_| stopped())?;
+        self.waiting.send(Waiting { shipment, recalled, answer, room }).map_err(|_| stopped())?;
         let next_number = answered.await.map_err(|_| stopped())??;
         // Before the answer, which would replace what the agent knows of the time.
         newest.into_iter().for_each(|batch| self.learn_time(host, &batch, received));
@@ -151,7 +158,7 @@ impl Ingest {
 
     async fn answer_group(&self, group: Vec<Waiting>) {
         let (shipments, answers): (Vec<_>, Vec<_>) =
-            group.into_iter().map(|waiting| (waiting.shipment, (waiting.answer, waiting.room))).unzip();
+            group.into_iter().map(|it| ((it.shipment, it.recalled), (it.answer, it.room))).unzip();
         let outcome = self.commit(shipments).await.map_err(IngestError::Unavailable);
         for (index, (answer, _room)) in answers.into_iter().enumerate() {
             // An agent that gave up sends the same batches again, and their owner drops them as repeats.
@@ -159,11 +166,13 @@ impl Ingest {
         }
     }
 
-    async fn commit(&self, shipments: Vec<Shipment>) -> Result<Vec<u64>, String> {
+    async fn commit(&self, shipments: Vec<(Shipment, Vec<Fingerprints>)>) -> Result<Vec<u64>, String> {
         let now_ns = self.catalog.now_ns();
         let parcels = self.catalog.read(|state| {
             let taken = self.taken.lock();
-            let parcel = |it: Shipment| Parcel::new(taken.get(&(it.host, it.stream)), it, state, now_ns);
+            let parcel = |(it, recalled): (Shipment, _)| {
+                Parcel::new(taken.get(&(it.host, it.stream)), it, recalled, state, now_ns)
+            };
             shipments.into_iter().map(parcel).collect()
         });
         let mut pack = self.platform.compute(move || Pack::new(parcels, now_ns)).await;

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
-use reqpath_catalog::{Arrival, BatchArrival, HostNews, State, Taken};
+use reqpath_catalog::{Arrival, BatchArrival, Fingerprints, HostNews, State, Taken};
 use reqpath_records::{
     Batch, EncodedBatch, MILLISECOND_NS, Name, SECOND_NS, Seat, ServedByService, Shipment, StreamId,
 };
@@ -17,6 +17,7 @@ const BATCH_NS: i64 = 250 * MILLISECOND_NS;
 
 pub(crate) struct Parcel {
     shipment: Shipment,
+    recalled: Vec<Fingerprints>,
     owner: Seat,
     cut_ns_max: i64,
     /// Every node reads sections, and tagged heads.
@@ -47,7 +48,13 @@ impl Last {
 impl Parcel {
     /// Leaves out the batches that are known to be taken, so that an agent that timed out on a slow write is answered
     /// without another.
-    pub fn new(last: Option<&Last>, mut shipment: Shipment, state: &State, now_ns: i64) -> Self {
+    pub fn new(
+        last: Option<&Last>,
+        mut shipment: Shipment,
+        recalled: Vec<Fingerprints>,
+        state: &State,
+        now_ns: i64,
+    ) -> Self {
         let sent_spans = shipment.batches.iter().map(|batch| u64::from(batch.spans)).sum();
         let next_number = last.map_or(0, |last| last.next_number(&shipment.batches));
         let next_number = shipment.batches.first().map_or(0, |first| first.number).max(next_number);
@@ -65,7 +72,7 @@ impl Parcel {
             false => i64::MAX,
         };
         let is_tagged = state.settings.has_third_level();
-        Parcel { shipment, owner, cut_ns_max, is_tagged, sent_spans, next_number, cuts_ns }
+        Parcel { shipment, recalled, owner, cut_ns_max, is_tagged, sent_spans, next_number, cuts_ns }
     }
 }
 
@@ -156,7 +163,7 @@ impl Pack {
 }
 
 fn arrival(
-    Parcel { shipment, sent_spans, cut_ns_max, is_tagged, .. }: &Parcel,
+    Parcel { shipment, recalled, sent_spans, cut_ns_max, is_tagged, .. }: &Parcel,
     now_ns: i64,
 ) -> (Arrival, Vec<Sighting>) {
     let (mut batches, mut sightings) = (Vec::new(), Vec::new());
@@ -188,7 +195,12 @@ fn arrival(
     let last_before_more = taken.last().filter(|_| *sent_spans < shipment.report.in_flight);
     let backlog_since_ns = left.first().or(last_before_more).map(EncodedBatch::cluster_cut_ns);
     let Shipment { host, stream, ref report, position, .. } = *shipment;
-    (Arrival { host, stream, report: report.clone(), batches, backlog_since_ns, position }, sightings)
+    let left_out = Some(sent_spans - shipment.batches.iter().map(|batch| u64::from(batch.spans)).sum::<u64>());
+    let recalled = is_tagged.then(|| recalled.clone());
+    (
+        Arrival { host, stream, report: report.clone(), batches, backlog_since_ns, position, left_out, recalled },
+        sightings,
+    )
 }
 
 /// A batch is read in full before it is taken, so that no later stage meets one that it cannot read.
@@ -212,7 +224,7 @@ mod tests {
             |number| EncodedBatch { number, spans: 1, cut_ns: number as i64 * 10 + later_ns, ..Default::default() };
         let batches = numbers.map(batch).collect();
         let shipment = Shipment::new("h".into(), StreamId(1), Default::default(), batches);
-        Parcel::new(last, shipment, &State::default(), 0)
+        Parcel::new(last, shipment, Vec::new(), &State::default(), 0)
     }
 
     #[test]

@@ -113,6 +113,7 @@ impl Pipeline {
         });
         context.platform.network.serve(Service::Assemble, context.exchange.clone());
         tasks.spawn(owned(stay::run(context.clone())));
+        tasks.spawn(owned(books::archive::run(context.clone())));
         tasks.spawn_on(owned(pulse::run(context.clone(), address, url)), &urgent);
         tasks.spawn_on(owned(context.catalog.clone().keep_control()), &urgent);
         Pipeline(context)

@@ -1,6 +1,7 @@
 //! One host's account of its spans: what its agent says that it captured, against what the cluster took.
 
 mod branches;
+mod fingerprints;
 mod unverified;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,6 +11,7 @@ use reqpath_records::{AGENT_CRASHED, CaptureGap, Name, SECOND_NS, StreamId, Stre
 use serde::{Deserialize, Serialize};
 
 use self::branches::Branches;
+pub use self::fingerprints::{Fingerprints, Recall};
 use self::unverified::Unverified;
 use crate::command::QuietStream;
 use crate::pack::{BatchArrival, Taken};

@@ -34,7 +34,7 @@ pub use feed::{Feed, FeedEntry, FeedItem};
 pub use groups::{Group, Groups, Holding, Resume, Start};
 pub use handle::{Catalog, ProposeError};
 pub use hosts::{Host, HostNews, Hosts};
-pub use ledger::{Account, StreamMemo, add_intake};
+pub use ledger::{Account, Fingerprints, Recall, StreamMemo, add_intake};
 pub use level::{LEVEL, RaiseError};
 pub use oversight::{Charge, Counted, Ending, Incident, Oversight, OversightCommand, Receiver, Stage};
 pub use pacing::{Backlog, Cause, Pacing, Slice, SliceOrder};

@@ -6,6 +6,8 @@ use reqpath_platform::tagged::{self, Unreadable};
 use reqpath_records::{BatchId, Name, Position, SECOND_NS, ServedByService, StreamId, StreamReport, TIME_NS_MAX};
 use serde::{Deserialize, Serialize};
 
+use crate::Fingerprints;
+
 /// The positional form, which lacks what a shipment's sections said.
 const VERSION: u8 = 1;
 
@@ -25,6 +27,11 @@ pub struct Arrival {
     /// When the oldest batch that is left of the stream was cut, if any is left.
     pub backlog_since_ns: Option<i64>,
     pub position: Option<Position>,
+    /// The spans of its first batches, which its node knew to be taken and has left out.
+    pub left_out: Option<u64>,
+    /// What was taken under these numbers longer ago than the host's book remembers. `None` while the previous release
+    /// may read the pack: that knows no fingerprints, and every reader must take the same batches.
+    pub recalled: Option<Vec<Fingerprints>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,7 +73,16 @@ pub enum Taken {
 
 impl Arrival {
     pub fn new(host: Name, stream: StreamId, report: StreamReport, batches: Vec<BatchArrival>) -> Self {
-        Arrival { host, stream, report, batches, backlog_since_ns: None, position: None }
+        Arrival {
+            host,
+            stream,
+            report,
+            batches,
+            backlog_since_ns: None,
+            position: None,
+            left_out: None,
+            recalled: None,
+        }
     }
 
     pub fn encode_all(arrivals: &[Arrival], is_tagged: bool) -> Vec<u8> {

@@ -21,6 +21,7 @@ pub enum Service {
     Assemble,
     Query,
     Reports,
+    Fingerprints,
 }
 
 /// How urgent a call and its answer are. When a link is full, the classes that have bytes waiting share it by their

@@ -3,6 +3,7 @@
 //! An owner keeps its books up to date as the feed grows. Any node can work out the same books from a checkpoint, to
 //! take the hosts over or to report on them while their owner is away.
 
+pub(crate) mod archive;
 mod book;
 mod doubt;
 mod former_clocks;

@@ -25,6 +25,8 @@ fn arrival(host: &str, stream: u64, numbers: Range<u64>) -> Arrival {
         report: StreamReport { captured, acknowledged, in_flight: captured - acknowledged, ..Default::default() },
         batches: numbers.map(|number| BatchArrival::new(number, 10, 0, taken.clone())).collect(),
         position: None,
+        left_out: None,
+        recalled: Some(Vec::new()),
         backlog_since_ns: None,
     }
 }

@@ -7,9 +7,12 @@
 //! A shipment names the batch that it follows on from, and so its branch. During an upgrade it may not, and is then
 //! placed by its counts.
 //!
-//! Only recent cuts are kept. An older number is new if its cut is later than all that were forgotten. But until its
-//! first answer such an agent reckons cluster time on from the snapshot's, so its batches look like repeats that a paused
-//! node has held up. They are passed over, and counted as [unverified](super::unverified) once a branch follows on from them.
+//! Until its first answer such an agent reckons cluster time on from the snapshot's, so its batches look like repeats that
+//! a paused node has held up. Their [fingerprints](super::fingerprints) tell: the recent ones are kept here, and an arrival
+//! brings the older ones that it needs.
+//!
+//! Where those are lost, a used number is new if its cut is later than all that were forgotten. The others are passed
+//! over, and counted as [unverified](super::unverified) once a branch follows on from them.
 //!
 //! If it restarts first, it ships them as an old copy of its disk ships repeats. But such a copy holds no more than the
 //! stream has had waiting at once, so what lies beyond that is new.
@@ -18,14 +21,17 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use reqpath_records::{BatchId, Name, StreamId, StreamReport};
+use reqpath_records::{BatchId, Name, SECOND_NS, StreamId, StreamReport};
 use serde::{Deserialize, Serialize};
 
-use super::{ABANDONED_AFTER_NS, Account, Stream, sum, take_count};
+use super::{ABANDONED_AFTER_NS, Account, Fingerprints, Stream, sum, take_count};
 use crate::pack::{Arrival, BatchArrival, CLOCK_SLACK_NS};
 
 /// About 8 s. Every checkpoint holds them.
 const RECENT_CUTS_MAX: usize = 32;
+/// About two minutes, in 2.5 kB of every checkpoint. A trail that others outlast by as long gives them up.
+const PRINTS_MAX: usize = 512;
+const PRINTS_KEPT_NS: i64 = 128 * SECOND_NS;
 const DOUBTFUL_RUNS_MAX: usize = 8;
 /// What an agent gives a batch that its spool has lost.
 const UNKNOWN_CUT_NS: i64 = 0;
@@ -62,6 +68,12 @@ struct Trail {
     /// in its spool at any time, the first report to acknowledge one has all but the last, so that one begins within this.
     /// `None` unless it has been kept from the stream's first batch on.
     backlog_max: Option<u64>,
+    prints: Fingerprints,
+    /// When it last took a batch.
+    noted_ns: i64,
+    /// What this node has yet to file, which decides no batch's fate. `None` stands for all of `prints`.
+    #[serde(skip)]
+    unfiled: Option<Fingerprints>,
 }
 
 /// Consecutive batches that were passed over without proof that they are repeats.
@@ -80,16 +92,19 @@ enum Taken {
 }
 
 impl Trail {
-    fn has_taken(&self, batch: &BatchArrival, has_ended: bool, now_ns: i64) -> Taken {
+    fn has_taken(&self, batch: &BatchArrival, arrival: &Arrival, now_ns: i64) -> Taken {
         if !(self.first_number..self.next_number).contains(&batch.number) {
             return Taken::Never;
+        }
+        if let Some(is_same) = self.recognises(batch, arrival) {
+            return if is_same { Taken::Surely } else { Taken::Never };
         }
         let first_recent = self.next_number - self.recent_ns.len() as u64;
         match batch.number.checked_sub(first_recent).map(|index| self.recent_ns[index as usize]) {
             Some(cut_ns) if cut_ns == UNKNOWN_CUT_NS || batch.cut_ns == UNKNOWN_CUT_NS => Taken::Perhaps,
             Some(cut_ns) if cut_ns == batch.cut_ns => Taken::Surely,
             Some(_) => Taken::Never,
-            None if self.is_partial && has_ended => Taken::Perhaps,
+            None if self.is_partial && arrival.report.ended => Taken::Perhaps,
             None => {
                 let future_ns = self.future.filter(|&(last, _)| batch.number <= last).map(|(_, cut_ns)| cut_ns);
                 // The batches of a lost pack are known only to come before the recent ones.
@@ -104,7 +119,16 @@ impl Trail {
         }
     }
 
+    /// `None` if there is no fingerprint for its number.
+    fn recognises(&self, batch: &BatchArrival, arrival: &Arrival) -> Option<bool> {
+        let recalled = arrival.recalled.as_ref()?.iter().filter(|prints| prints.branch == self.id);
+        self.prints.has(batch.id()).or_else(|| recalled.filter_map(|prints| prints.has(batch.id())).max())
+    }
+
     fn note(&mut self, batch: &BatchArrival, now_ns: i64) {
+        self.unfiled.get_or_insert_with(|| self.prints.clone()).push(self.id, batch.id(), Fingerprints::BATCHES_MAX);
+        self.prints.push(self.id, batch.id(), PRINTS_MAX);
+        self.noted_ns = now_ns;
         self.keep_recent(if batch.number == self.next_number { RECENT_CUTS_MAX - 1 } else { 0 });
         self.recent_ns.push_back(batch.cut_ns);
         self.next_number = batch.number.saturating_add(1);
@@ -154,7 +178,13 @@ impl Branches {
             let backlog_max = (!is_partial).then(|| spooled(&stream.report));
             self.trails.push(Trail { id, origin: id, is_partial, backlog_max, ..Trail::default() });
         }
-        self.trails.iter_mut().filter(|trail| trail.id == id).for_each(|trail| trail.note(batch, stream.heard_ns));
+        for trail in &mut self.trails {
+            if trail.id == id {
+                trail.note(batch, stream.heard_ns);
+            } else if stream.heard_ns.saturating_sub(trail.noted_ns) > PRINTS_KEPT_NS {
+                trail.prints = Fingerprints::default();
+            }
+        }
     }
 
     /// To be called before the stream takes the report. One from its past proves no backlog, as it may be a copy's.
@@ -214,6 +244,29 @@ enum Way {
 }
 
 impl Account {
+    /// The fingerprints that have come since this was last called, or all after a checkpoint was loaded.
+    pub fn take_unfiled(&mut self) -> impl Iterator<Item = Fingerprints> {
+        let take = |it: &mut Trail| it.unfiled.replace(Fingerprints::default()).unwrap_or_else(|| it.prints.clone());
+        self.memo.branches.trails.iter_mut().map(take).filter(|prints| !prints.numbers().is_empty())
+    }
+
+    /// A backlog can pass through the book before any of it is filed.
+    pub fn unfiled(&self, branches: &[StreamId], numbers: &Range<u64>) -> Vec<Fingerprints> {
+        let trails = self.memo.branches.trails.iter().filter(|trail| branches.contains(&trail.id));
+        trails.filter_map(|trail| trail.unfiled.as_ref()?.within(numbers)).collect()
+    }
+
+    /// Of a stream and its branches, those that have taken some of these numbers and no longer have their fingerprints.
+    pub fn forgetful(&self, origin: StreamId, numbers: &Range<u64>) -> Vec<StreamId> {
+        let has_forgotten = |trail: &&Trail| {
+            let first_kept = trail.prints.numbers().next().unwrap_or(trail.next_number);
+            // The original may take more before the arrival is read.
+            let first_safe = trail.next_number.saturating_sub(PRINTS_MAX as u64 / 2).max(first_kept);
+            trail.origin == origin && trail.first_number.max(numbers.start) < first_safe.min(numbers.end)
+        };
+        self.memo.branches.trails.iter().filter(has_forgotten).map(|trail| trail.id).collect()
+    }
+
     /// To be called before an arrival is heard. Puts it in the terms of the branch that it belongs to, and returns false
     /// if it has nothing to tell.
     pub fn follow_branches(&mut self, arrival: &mut Arrival, now_ns: i64) -> bool {
@@ -225,6 +278,8 @@ impl Account {
         let is_heard = |(_, stream): &&(&Trail, &Stream)| now_ns - stream.heard_ns < ABANDONED_AFTER_NS;
         let are_side_by_side = family.members.iter().filter(is_heard).count() > 1;
         let is_chained = family.members.iter().any(|(trail, _)| family.follows(trail) == Some(true));
+        let is_from_the_past =
+            matches!(way, Way::Repeat(_)) && repeats > 0 && !is_chained && arrival.recalled.is_some();
         let goes_on = matches!(way, Way::Along(_));
         let [first, end] = [repeats, arrival.batches.len()].map(|index| spans_before(arrival, index));
         match way {
@@ -254,6 +309,12 @@ impl Account {
         }
         if let Some(stream) = self.streams.iter_mut().rfind(|it| it.id == id).filter(|_| goes_on) {
             stream.report.ended &= !outlives_its_end(stream, arrival, now_ns);
+        }
+        // A spool that has more than its stream may be a copy's, which only its later batches show.
+        if let Some(stream) =
+            self.stream(id).filter(|it| is_from_the_past && spooled(&arrival.report) > spooled(&it.report))
+        {
+            arrival.report = StreamReport { ended: arrival.report.ended, ..stream.report.clone() };
         }
         // Copies that ship equal counts can be mistaken for each other, so just the report that brings a batch is believed.
         let is_running = |stream: &&mut Stream| stream.id == id && !stream.report.ended && !arrival.report.ended;
@@ -364,7 +425,7 @@ impl<'a> Family<'a> {
     }
 
     fn has_taken(&self, trail: &Trail, batch: &BatchArrival) -> Taken {
-        trail.has_taken(batch, self.arrival.report.ended, self.now_ns)
+        trail.has_taken(batch, self.arrival, self.now_ns)
     }
 
     fn is_new(&self, batch: &BatchArrival) -> bool {
@@ -441,10 +502,10 @@ fn run_of(arrival: &Arrival, indexes: Range<usize>) -> Run {
     Run { origin: arrival.stream, numbers, spans_before }
 }
 
-/// As its agent counts. Ingest may have left the first batches out, which shows only if the agent has no more.
-fn spans_before(Arrival { report, batches, backlog_since_ns, .. }: &Arrival, index: usize) -> u64 {
-    let left_out = backlog_since_ns.map_or(report.in_flight.saturating_sub(spans_of(batches)), |_| 0);
-    report.acknowledged + left_out + spans_of(&batches[..index])
+/// As its agent counts. Ingest may have left the first batches out, which in an upgrade shows only if the agent has no more.
+fn spans_before(Arrival { report, batches, backlog_since_ns, left_out, .. }: &Arrival, index: usize) -> u64 {
+    let shown = backlog_since_ns.map_or(report.in_flight.saturating_sub(spans_of(batches)), |_| 0);
+    report.acknowledged + left_out.unwrap_or(shown) + spans_of(&batches[..index])
 }
 
 fn since(report: &StreamReport, base: &StreamReport) -> StreamReport {

@@ -1,7 +1,7 @@
-//! Counts the spans that were passed over as repeats, though the batches that would prove it are forgotten.
+//! Counts the spans that were passed over as repeats, though the fingerprints that would prove it are lost.
 //!
 //! An old copy of an agent's disk holds such spans, and they are stored. So does the disk of a machine that went back to
-//! a snapshot with its memory and then restarted its agent, and they are lost. Nothing tells the two apart.
+//! a snapshot with its memory and then restarted its agent, and they are lost. Nothing else tells the two apart.
 
 use std::collections::VecDeque;
 use std::ops::Range;

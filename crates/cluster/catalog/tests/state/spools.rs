@@ -40,6 +40,8 @@ impl Spool {
             batches: self.waiting.iter().take(count).cloned().collect(),
             backlog_since_ns: self.waiting.get(count).map(|batch| batch.cut_ns),
             position: None,
+            left_out: None,
+            recalled: None,
         };
         if account.follow_branches(&mut arrival, now_ns) {
             account.hear(arrival.stream, arrival.report, now_ns);

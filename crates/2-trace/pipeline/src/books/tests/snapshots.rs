@@ -51,24 +51,25 @@ fn a_reverted_agents_batches_are_stored_before_its_first_answer() {
     assert_eq!((ledger.captured, ledger.stored), (100, 100), "some spans are neither stored nor counted");
 }
 
+/// No node has the fingerprints that the book has forgotten.
 #[test]
 fn they_are_counted_if_the_snapshot_is_too_old_to_tell_them_from_repeats() {
     for later_starts in [0, 70] {
         let mut books = Books::of_all();
-        books.ship(cut_from(0, arrival("h", 1, 0..500)));
-        books.ship(ended(arrival("h", 1, 500..500)));
+        books.ship(cut_from(0, arrival("h", 1, 0..900)));
+        books.ship(ended(arrival("h", 1, 900..900)));
         (2..2 + later_starts).for_each(|stream| books.ship(ended(arrival("h", stream, 0..0))));
         let held_up = cut_from(100, arrival("h", 1, 100..102));
         for arrival in [after_revert(2..4), held_up, after_revert(2..3), after_revert(3..6)] {
             books.ship(arrival);
             books = books.through_checkpoint();
-            assert_eq!(books.ledger("h").captured, 5000, "a node that was paused may have held them");
+            assert_eq!(books.ledger("h").captured, 9000, "a node that was paused may have held them");
         }
         let mut answered = after_revert(6..8);
         answered.batches[1].cut_ns = START_NS + SECOND_NS;
         (0..2).for_each(|_| books.enter(pack(), at(2.0), Some(vec![answered.clone()])));
         let ledger = books.ledger("h");
-        assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (5060, 5010, 50, 0));
+        assert_eq!((ledger.captured, ledger.stored, ledger.dropped, ledger.in_flight), (9060, 9010, 50, 0));
     }
 }
 
@@ -84,34 +85,42 @@ fn shipped_by(run: u64, arrival: Arrival) -> Arrival {
 #[test]
 fn they_are_shown_as_unverified_if_the_agent_restarts_before_that_answer() {
     let mut books = Books::of_all();
-    books.ship(shipped_by(1, cut_from(0, arrival("h", 1, 0..500))));
+    books.ship(shipped_by(1, cut_from(0, arrival("h", 1, 0..900))));
     for run in 1..10 {
         [2..3, 2..4, 2..3].into_iter().for_each(|numbers| books.ship(shipped_by(run, after_revert(numbers))));
         books = books.through_checkpoint();
         let ledger = books.ledger("h");
-        assert_eq!((ledger.captured, unverified(&ledger.unseen)), (5000, 20 * run));
+        assert_eq!((ledger.captured, unverified(&ledger.unseen)), (9000, 20 * run));
     }
     books.ship(ended(after_revert(2..4)));
     assert_eq!(unverified(&books.ledger("h").unseen), 200, "an agent of the earlier release names no run");
 }
 
 #[test]
-#[should_panic(expected = "neither stored nor counted")]
-fn known_issue_they_are_counted_as_captured_if_the_agent_restarts_before_that_answer() {
+fn they_are_counted_as_captured_if_the_agent_restarts_before_that_answer() {
     let mut books = Books::of_all();
     [cut_from(0, arrival("h", 1, 0..500)), ended(after_revert(2..4))].into_iter().for_each(|it| books.ship(it));
     assert_eq!(books.ledger("h").captured, 5020, "some spans are neither stored nor counted");
+    assert_eq!(books.ledger("h").stored, 5020);
+}
+
+#[test]
+fn the_books_take_what_the_previous_release_takes_while_that_may_read_the_pack() {
+    let mut books = Books::of_all();
+    let arrivals = [cut_from(0, arrival("h", 1, 0..500)), ended(after_revert(2..4))];
+    arrivals.into_iter().for_each(|it| books.ship(Arrival { recalled: None, ..it }));
+    assert_eq!((books.ledger("h").stored, unverified(&books.ledger("h").unseen)), (5000, 20));
 }
 
 #[test]
 fn repeats_are_not_in_doubt_once_a_later_one_is_known() {
     let mut books = Books::of_all();
-    books.ship(cut_from(0, arrival("h", 1, 0..500)));
+    books.ship(cut_from(0, arrival("h", 1, 0..900)));
     let mut ship = |numbers: Range<u64>| {
         books.ship(shipped_by(2, cut_from(numbers.start as i64, arrival("h", 1, numbers))));
         unverified(&books.ledger("h").unseen)
     };
-    assert_eq!([ship(0..100), ship(100..500), ship(500..500), ship(0..100)], [1000, 0, 0, 0]);
+    assert_eq!([ship(0..100), ship(100..900), ship(900..900), ship(0..100)], [1000, 0, 0, 0]);
 }
 
 /// Whether the original went on after the snapshot was known only to the history that the restore gave up.
@@ -207,24 +216,26 @@ impl Agent {
     }
 }
 
+/// Without fingerprints.
 #[test]
 fn copies_with_lost_answers_and_held_up_shipments_have_each_span_stored_once_or_counted() {
     for is_chained in [false, true] {
-        let beyond_flight = run_copies(is_chained).into_iter().filter(|it| it.overcount > it.in_flight);
+        let beyond_flight = run_copies(is_chained, false).into_iter().filter(|it| it.overcount > it.in_flight);
         let seeds = Vec::from_iter(beyond_flight.map(|it| it.seed));
         assert_eq!(seeds, [47, 75, 103], "only these count held-up shipments too");
     }
 }
 
 #[test]
-#[should_panic(expected = "stored spans are counted too")]
-fn known_issue_no_span_of_a_copy_is_both_stored_and_counted() {
-    assert!(run_copies(true).iter().all(|it| it.overcount == 0), "stored spans are counted too");
+fn no_span_of_a_copy_is_both_stored_and_counted() {
+    assert!(run_copies(true, true).iter().all(|it| it.overcount == 0), "stored spans are counted too");
 }
 
 #[test]
 fn copies_that_chain_their_batches_never_share_a_branch() {
-    assert_eq!(run_copies(true).iter().filter(|it| it.are_mixed).count(), 0);
+    for has_fingerprints in [false, true] {
+        assert_eq!(run_copies(true, has_fingerprints).iter().filter(|it| it.are_mixed).count(), 0);
+    }
 }
 
 struct Copies {
@@ -236,7 +247,7 @@ struct Copies {
     are_mixed: bool,
 }
 
-fn run_copies(is_chained: bool) -> Vec<Copies> {
+fn run_copies(is_chained: bool, has_fingerprints: bool) -> Vec<Copies> {
     let mut outcomes = Vec::new();
     for seed in 0..400 {
         let (mut random, mut books) = (SmallRng::seed_from_u64(seed), Books::of_all());
@@ -261,6 +272,7 @@ fn run_copies(is_chained: bool) -> Vec<Copies> {
                 agent.cut(spans, now.time_ns, serial);
                 cut_by.extend((tick >= 50).then_some((serial, index)));
                 let shipment = agent.shipment(if is_calm { 999 } else { random.random_range(0..8) });
+                let shipment = Arrival { recalled: has_fingerprints.then(Vec::new), ..shipment };
                 let (count, fate) = (shipment.batches.len(), if is_calm { 9 } else { random.random_range(0..10) });
                 match fate {
                     0 => held.push((tick + random.random_range(1..80), shipment)),
@@ -280,7 +292,10 @@ fn run_copies(is_chained: bool) -> Vec<Copies> {
         // What was on its way at the snapshot may be counted though it is stored.
         let doubted = copies * on_their_way;
         assert!((made..=made + doubted).contains(&ledger.captured), "seed {seed}: {made} {ledger:?}");
-        assert!(ledger.in_flight == 0 && (age > 3 || ledger.stored == made), "seed {seed}: {made} {ledger:?}");
+        assert!(
+            ledger.in_flight == 0 && (age > 3 && !has_fingerprints || ledger.stored == made),
+            "seed {seed}: {made} {ledger:?}"
+        );
         let overcount = ledger.captured - made;
         assert_eq!(
             ledger.dropped,
