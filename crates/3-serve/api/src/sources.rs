@@ -85,8 +85,9 @@ impl Sources {
             && let Ok(renewing) = self.renewing.clone().try_lock_owned()
         {
             let (health, kept) = (health.clone(), self.pulse.clone());
-            tokio::spawn(async move {
-                let pulse = in_time(health.status()).await.map_or_else(|_| Pulse::unknown(), |it| Pulse::of(&it));
+            reqpath_platform::spawn(async move {
+                let pulse =
+                    in_time(health.status()).await.map_or_else(|_| Pulse::unknown(&*health), |it| Pulse::of(&it));
                 kept.send_replace(Some((Instant::now(), pulse)));
                 drop(renewing);
             });
@@ -95,7 +96,7 @@ impl Sources {
         let kept = timeout(PULSE_WITHIN, kept.wait_for(younger_than(PULSE_LIFE))).await;
         Ok(match kept.ok().and_then(|kept| kept.ok()?.clone()) {
             Some((taken, pulse)) => Pulse { now_ns: pulse.now_ns + (asked - taken).as_nanos() as i64, ..pulse },
-            None => Pulse::unknown(),
+            None => Pulse::unknown(&**health),
         })
     }
 
@@ -179,8 +180,8 @@ impl Removals {
 }
 
 impl Pulse {
-    fn unknown() -> Self {
-        Pulse { now_ns: wall_ns(), unknown: true, ..Pulse::default() }
+    fn unknown(health: &dyn Health) -> Self {
+        Pulse { now_ns: health.catalog().map_or_else(wall_ns, |it| it.now_ns()), unknown: true, ..Pulse::default() }
     }
 
     fn of(status: &Status) -> Self {

@@ -22,6 +22,7 @@ const MILD_NS_MIN: f64 = 10.0 * MILLISECOND_NS as f64;
 const MILD_STEPS_MIN: usize = 4;
 /// The requests of the newest seconds have had no time to be slow, or to time out.
 const UNSETTLED_SECONDS: f64 = 5.0;
+const PARTIES_MAX: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Case<'a> {
@@ -35,8 +36,8 @@ pub struct Verdict {
     pub blames: Vec<Vec<Part>>,
     pub expenses: Vec<Expense>,
     pub headline: Option<Harm>,
-    /// The largest other trouble of the period.
-    pub besides: Option<Harm>,
+    /// The other troubles of the period, the largest first.
+    pub besides: Vec<Harm>,
     /// The largest slowdown that is too small to be a finding.
     pub slight: Option<Party>,
     /// All that is clearly added to the period's requests, or to those of a spell that goes on, against their usual time.
@@ -71,7 +72,7 @@ impl Case<'_> {
             |harm: &Harm| harm.symptom != Symptom::Slowness || self.stands_out(harm, &expenses, usual_ns) == Some(true);
         let is_slower = slow().any(|harm| self.stands_out(harm, &expenses, usual_ns).is_some());
         let mut ranking = self.rank(&harms, is_finding).into_iter();
-        let (headline, besides) = (ranking.next(), ranking.next());
+        let (headline, besides) = (ranking.next(), ranking.collect());
         let new_entry = new_entry.map(|entry| Unusual { entry: Some(entry), sign: Sign::NewAndHeavy });
         let unusual = headline.is_none().then(|| self.requests.unusual().or(new_entry)).flatten();
         Verdict {
@@ -120,12 +121,13 @@ impl Case<'_> {
         ranking.sort_by(|a, b| {
             weights[&b.culprit.party].total_cmp(&weights[&a.culprit.party]).then(b.weight().total_cmp(&a.weight()))
         });
+        ranking.truncate(PARTIES_MAX);
+        for harm in ranking.iter_mut().filter(|harm| self.company(harm).is_some()) {
+            harm.culprit.doubt(Doubt::InCompany);
+        }
         if let Some(first) = ranking.first_mut() {
             let share = weights[&first.culprit.party] / weights.values().sum::<f64>();
             weights.remove(&first.culprit.party);
-            if self.company(first).is_some() {
-                first.culprit.doubt(Doubt::InCompany);
-            }
             if let Some((rival, _)) = largest(weights, |it| it.1).filter(|_| share < SURE_FROM) {
                 first.culprit.grade(Doubt::Shared(rival), share);
             }

@@ -20,7 +20,7 @@ const INCIDENTS_MAX: usize = 1_000;
 #[serde(default)]
 pub struct Oversight {
     pub counted: Counted,
-    /// Oldest first. Only the last may still go on.
+    /// Oldest first.
     pub incidents: VecDeque<Incident>,
     pub notify: Notify,
     /// The Kubernetes Service at each virtual address.
@@ -103,8 +103,12 @@ pub enum OversightCommand {
         after: Option<u64>,
         counted: Counted,
     },
-    Declare(Box<Incident>),
-    /// Of the incident that goes on.
+    /// Follows the incident `after`, which may still go on.
+    Declare {
+        after: Option<i64>,
+        incident: Box<Incident>,
+    },
+    /// Of an incident that goes on.
     Revise {
         id: i64,
         charge: Box<Charge>,
@@ -138,8 +142,9 @@ impl Catalog {
         };
         until(true).await;
         tokio::select! {
-            _ = work => {}
+            biased;
             () = until(false) => {}
+            _ = work => {}
         }
     }
 }
@@ -168,23 +173,26 @@ impl Incident {
 }
 
 impl Oversight {
-    pub fn ongoing(&self) -> Option<&Incident> {
-        self.incidents.back().filter(|incident| incident.end.is_none())
+    pub fn ongoing(&self) -> impl Iterator<Item = &Incident> {
+        self.incidents.iter().filter(|incident| incident.end.is_none())
     }
 
     /// A leader that has been replaced may still propose, so each command says what it builds on.
     pub(crate) fn apply(&mut self, command: OversightCommand) -> Result<(), Rejection> {
         match command {
             OversightCommand::Count { after, counted } if after == self.counted.next_sequence => self.counted = counted,
-            OversightCommand::Declare(incident)
-                if self.incidents.back().is_none_or(|last| last.end.is_some() && last.id < incident.id) =>
+            OversightCommand::Declare { after, incident }
+                if after == self.incidents.back().map(|last| last.id)
+                    && after < Some(incident.id)
+                    && self.ongoing().all(|it| it.charge.service != incident.charge.service) =>
             {
                 self.incidents.push_back(*incident);
-                self.incidents.drain(..self.incidents.len().saturating_sub(INCIDENTS_MAX));
+                let oldest_ended = self.incidents.iter().position(|it| it.end.is_some());
+                oldest_ended.filter(|_| self.incidents.len() > INCIDENTS_MAX).map(|index| self.incidents.remove(index));
             }
-            OversightCommand::Count { .. } | OversightCommand::Declare(_) => return Err(Rejection::Conflict),
+            OversightCommand::Count { .. } | OversightCommand::Declare { .. } => return Err(Rejection::Conflict),
             OversightCommand::Revise { id, charge, slow, end } => {
-                let incident = self.incidents.back_mut().filter(|last| last.id == id && last.end.is_none());
+                let incident = self.incidents.iter_mut().rfind(|it| it.id == id && it.end.is_none());
                 let incident = incident.ok_or(Rejection::Conflict)?;
                 (incident.charge, incident.slow, incident.end) = (*charge, slow, end);
             }
@@ -227,9 +235,12 @@ impl Oversight {
 mod tests {
     use super::*;
 
-    fn declare(id: i64) -> OversightCommand {
+    fn declare(after: Option<i64>, id: i64) -> OversightCommand {
         let (charge, slow, told) = Default::default();
-        OversightCommand::Declare(Box::new(Incident { id, since_ms: 0, end: None, charge, slow, told }))
+        OversightCommand::Declare {
+            after,
+            incident: Box::new(Incident { id, since_ms: 0, end: None, charge, slow, told }),
+        }
     }
 
     fn end(id: i64) -> OversightCommand {
@@ -244,7 +255,8 @@ mod tests {
             counted: Counted { next_sequence: Some(next), counters: Bytes::new() },
         };
         let mut oversight = Oversight::default();
-        let commands = [declare(5), declare(6), end(5), end(5), declare(5), count(None, 9), count(None, 7)];
+        let commands =
+            [declare(None, 5), declare(None, 6), end(5), end(5), declare(Some(5), 5), count(None, 9), count(None, 7)];
         assert_eq!(commands.map(|it| oversight.apply(it).is_ok()), [true, false, true, false, false, true, false]);
     }
 
@@ -256,7 +268,7 @@ mod tests {
         };
         let (mut oversight, told) =
             (Oversight::default(), OversightCommand::Told { id: 2, receiver: 1, stage: Stage::Begun });
-        for command in [notify(&["a"]), declare(1), end(1), declare(2), told, notify(&["b", "a"])] {
+        for command in [notify(&["a"]), declare(None, 1), end(1), declare(Some(1), 2), told, notify(&["b", "a"])] {
             oversight.apply(command).unwrap();
         }
         let told = oversight.incidents.iter().map(|incident| Vec::from_iter(incident.told.clone()));

@@ -182,7 +182,9 @@ impl Cell {
     }
 
     pub fn trouble(&self, process: u32) -> Trouble {
-        if self.in_incident() { self.layout.processes[process as usize].trouble } else { Trouble::NONE }
+        let trouble = self.layout.processes[process as usize].trouble;
+        let has_begun = || self.is_incident_at(self.now_ns - nanoseconds(trouble.after_s));
+        if self.in_incident() && has_begun() { trouble } else { Trouble::NONE }
     }
 
     pub fn call(&mut self, at: CallRef) -> &mut Call {

@@ -71,10 +71,12 @@ pub struct Trouble {
     pub waits: f64,
     pub gaps: f64,
     pub error_chance: Share,
+    pub after_s: f64,
 }
 
 impl Trouble {
-    pub const NONE: Trouble = Trouble { waits: 1.0, gaps: 1.0, error_chance: crate::bounded::Within(0.0) };
+    pub const NONE: Trouble =
+        Trouble { waits: 1.0, gaps: 1.0, error_chance: crate::bounded::Within(0.0), after_s: 0.0 };
 }
 
 pub struct Service {
@@ -283,6 +285,7 @@ impl Builder<'_> {
             waits: so_far.waits * effect.waits.get(),
             gaps: so_far.gaps * effect.gaps.get(),
             error_chance: crate::bounded::Within(so_far.error_chance.0.max(effect.error_chance.0)),
+            after_s: so_far.after_s.max(effect.after_s.0),
         })
     }
 

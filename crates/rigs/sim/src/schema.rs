@@ -269,4 +269,7 @@ pub struct Effect {
     pub gaps: Factor,
     #[serde(default)]
     pub error_chance: Share,
+    /// It begins this long into the incident.
+    #[serde(default)]
+    pub after_s: Within<0, 1_000_000>,
 }

@@ -1,7 +1,8 @@
 //! When a run of verdicts becomes an incident, and when that is over. It reads no clock.
 //!
 //! A verdict may be wrong once, or right about a hiccup that nobody should be woken for. A hiccup stays in view for as
-//! long as the period that is judged, so anything short of sure failures of users' requests must outlast that.
+//! long as the period that is judged, so seeing it again proves nothing. Anything short of sure failures of users'
+//! requests must therefore harm requests that began well after it was first seen, or else outlast the period.
 
 use reqpath_catalog::{Charge, Ending};
 
@@ -10,17 +11,29 @@ use crate::Period;
 /// A look takes in this much at least, and up to a roll-up's grain more. The long one is for services with few requests.
 pub(super) const REACHES_MS: [i64; 2] = [12_000, 120_000];
 const GRAIN_MS: i64 = 10_000;
-/// Sure failures must be seen twice, this far apart.
+/// Harm goes on if it shows in a step that began at least this part of a reach after it was first seen.
+const GOES_ON_PARTS: i64 = 3;
+/// Whatever makes an incident must be seen twice, this far apart.
 const CONFIRMED_AFTER_MS: i64 = 1_500;
 const CLEAR_FOR_MS: i64 = 10_000;
 /// Without an all-clear, an incident ends when it has not been seen for this long: with many requests, and with few.
 const UNSEEN_FOR_MS: [i64; 2] = [60_000, 300_000];
 const MANY_REQUESTS: u64 = 100;
 
+#[derive(Clone)]
+pub(super) struct Accused {
+    pub charge: Charge,
+    /// It would be sure if nobody else were accused.
+    pub is_clear: bool,
+    /// Users' requests or messages that began after this time are harmed.
+    pub felt_after_ms: Option<i64>,
+}
+
 /// The verdict on a period that ends now.
 pub(super) struct Look {
     pub period: Period,
-    pub charge: Option<Charge>,
+    /// The gravest first.
+    pub accused: Vec<Accused>,
     pub is_all_clear: bool,
     pub requests: u64,
     pub has_failed_requests: bool,
@@ -31,8 +44,8 @@ pub(super) struct Suspicion {
     reach_ms: i64,
     /// The period of the first look in this run of accusations.
     first: Option<Period>,
-    /// Who has been surely failing, and since when.
-    failing: Option<(String, i64)>,
+    /// Who has been surely failing or has gone on, and since when.
+    proven: Option<(String, i64)>,
 }
 
 /// Follows an incident.
@@ -60,7 +73,7 @@ fn lasted_ms(run: &mut Option<(String, i64)>, service: Option<&String>, now_ms: 
 
 impl Suspicion {
     pub fn new(reach_ms: i64) -> Self {
-        Suspicion { reach_ms, first: None, failing: None }
+        Suspicion { reach_ms, first: None, proven: None }
     }
 
     /// It leaves out the last incident, which was seen until `after_ms`.
@@ -69,14 +82,17 @@ impl Suspicion {
     }
 
     /// If this makes an incident, gives it with the time since which it has been seen.
-    pub fn weigh(&mut self, Look { period, charge, has_failed_requests, .. }: Look) -> Option<(Charge, i64)> {
-        let failing =
-            charge.as_ref().filter(|it| it.is_failing && it.is_sure && has_failed_requests).map(|it| &it.service);
-        let is_confirmed = lasted_ms(&mut self.failing, failing, period.until_ms) >= Some(CONFIRMED_AFTER_MS);
-        self.first = charge.as_ref().map(|_| self.first.unwrap_or(period));
-        let first = self.first?;
+    pub fn weigh(&mut self, Look { period, accused, has_failed_requests, .. }: Look) -> Option<(Charge, i64)> {
+        let Some(Accused { charge, felt_after_ms, .. }) = accused.into_iter().next() else {
+            *self = Suspicion::new(self.reach_ms);
+            return None;
+        };
+        let first = *self.first.get_or_insert(period);
+        let is_proven = charge.is_failing && charge.is_sure && has_failed_requests
+            || felt_after_ms >= Some(first.until_ms + self.reach_ms / GOES_ON_PARTS);
+        let proven_ms = lasted_ms(&mut self.proven, is_proven.then_some(&charge.service), period.until_ms);
         let has_lasted = period.until_ms - first.until_ms > self.reach_ms + GRAIN_MS;
-        (is_confirmed || has_lasted).then_some((charge?, first.since_ms))
+        (proven_ms >= Some(CONFIRMED_AFTER_MS) || has_lasted).then_some((charge, first.since_ms))
     }
 }
 
@@ -92,9 +108,11 @@ impl Vigil {
 
     pub fn weigh(&mut self, declared: &Charge, look: Look) -> Option<Turn> {
         let now_ms = look.period.until_ms;
-        let rival = look.charge.as_ref().filter(|it| it.is_sure && it.service != declared.service);
+        let own = look.accused.iter().position(|it| it.charge.service == declared.service);
+        let charge = look.accused.into_iter().nth(own.unwrap_or(0)).map(|it| it.charge);
+        let rival = charge.as_ref().filter(|it| it.is_sure && it.service != declared.service);
         let rival_ms = lasted_ms(&mut self.rival, rival.map(|it| &it.service), now_ms);
-        let Some(charge) = look.charge else {
+        let Some(charge) = charge else {
             let unseen_ms = UNSEEN_FOR_MS[usize::from(look.requests < MANY_REQUESTS)];
             let is_over = now_ms - self.seen_ms >= if look.is_all_clear { CLEAR_FOR_MS } else { unseen_ms };
             return is_over.then_some(Turn::Ended(Ending { until_ms: self.seen_ms, is_all_clear: look.is_all_clear }));
@@ -105,7 +123,9 @@ impl Vigil {
             Some(ms) if ms > REACHES_MS[0] + GRAIN_MS => {
                 Some(Turn::Ended(Ending { until_ms: now_ms - ms, is_all_clear: false }))
             }
-            None if charge.is_sure && (!declared.is_sure || is_narrowed) => Some(Turn::Confirmed(charge)),
+            None if own == Some(0) && charge.is_sure && (!declared.is_sure || is_narrowed) => {
+                Some(Turn::Confirmed(charge))
+            }
             _ => None,
         }
     }
@@ -119,16 +139,17 @@ mod tests {
     fn looks(letters: &str) -> impl Iterator<Item = Look> {
         (0..).zip(letters.chars()).map(|(step, letter)| Look {
             period: Period { since_ms: 2_000 * step - 12_000, until_ms: 2_000 * step },
-            charge: letter.is_alphabetic().then(|| Charge {
-                service: letter.to_uppercase().collect(),
-                is_failing: letter != 'S',
-                is_sure: letter.is_uppercase(),
-                ..Charge::default()
-            }),
+            accused: Vec::from_iter(letter.is_alphabetic().then(|| accused(letter))),
             is_all_clear: letter == '.',
             requests: 500,
             has_failed_requests: letter != 'J',
         })
+    }
+
+    fn accused(letter: char) -> Accused {
+        let (service, is_sure) = (letter.to_uppercase().collect(), letter.is_uppercase());
+        let charge = Charge { service, is_failing: letter != 'S', is_sure, ..Charge::default() };
+        Accused { charge, is_clear: is_sure, felt_after_ms: None }
     }
 
     fn declared_at(letters: &str) -> Option<usize> {
@@ -137,7 +158,7 @@ mod tests {
     }
 
     fn ended_at(letters: &str) -> Option<(usize, bool)> {
-        let (mut vigil, declared) = (Vigil::new(0), looks("A").next()?.charge?);
+        let (mut vigil, declared) = (Vigil::new(0), accused('A').charge);
         looks(letters).enumerate().find_map(|(step, look)| match vigil.weigh(&declared, look)? {
             Turn::Ended(end) => Some((step, end.is_all_clear)),
             Turn::Confirmed(_) => None,
@@ -150,6 +171,27 @@ mod tests {
         let hiccup = "S".repeat(12);
         assert_eq!(declared_at(&[&*hiccup; 3].join(".")), None);
         assert_eq!(["S", "a", "J"].map(|letter| declared_at(&letter.repeat(20))), [Some(12); 3]);
+    }
+
+    #[test]
+    fn a_slowdown_is_declared_once_later_requests_are_slow_too() {
+        let declared_at = |last_hot_ms: i64| {
+            let mut suspicion = Suspicion::new(REACHES_MS[0]);
+            looks(&"S".repeat(12)).position(|mut look| {
+                look.accused[0].felt_after_ms = Some(last_hot_ms.min(since_ms(look.period.until_ms - 2_000)));
+                suspicion.weigh(look).is_some()
+            })
+        };
+        assert_eq!([0, 10_000].map(declared_at), [None, Some(7)]);
+    }
+
+    #[test]
+    fn a_graver_incident_does_not_end_one_that_is_still_seen() {
+        let (mut vigil, declared) = (Vigil::new(0), accused('A'));
+        for mut look in looks(&"B".repeat(40)) {
+            look.accused.push(declared.clone());
+            assert!(vigil.weigh(&declared.charge, look).is_none());
+        }
     }
 
     #[test]

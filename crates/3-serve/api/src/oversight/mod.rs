@@ -1,6 +1,7 @@
 //! What the cluster does unasked, on its leader: it counts for `/metrics/services`, judges whether there is an incident,
 //! and sends notices. All that must outlast a leader is in the catalog.
 
+mod courier;
 mod judge;
 mod notices;
 mod watching;
@@ -9,10 +10,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use reqpath_platform::owned;
 use reqpath_store::Traces;
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use self::courier::HttpCourier;
+pub use self::courier::{Courier, Letter};
 use crate::Health;
 use crate::isolation::THREADS;
 use crate::service_metrics::keep_counting;
@@ -22,14 +27,25 @@ const RESTART_PAUSE: Duration = Duration::from_secs(5);
 
 /// It works only while this node leads.
 pub async fn oversee(traces: Arc<dyn Traces>, health: Arc<dyn Health>) -> Infallible {
+    // On readers' threads a panic does not end the node.
+    oversee_on(THREADS.handle().clone(), Arc::new(HttpCourier), traces, health).await
+}
+
+/// The same for a simulation, which has its own thread and receivers.
+pub async fn oversee_on(
+    threads: Handle,
+    courier: Arc<dyn Courier>,
+    traces: Arc<dyn Traces>,
+    health: Arc<dyn Health>,
+) -> Infallible {
     let Some(catalog) = health.catalog().cloned() else { return std::future::pending().await };
     let sources = Arc::new(Sources::new(traces, Some(health)));
     let lead = async || {
-        // On readers' threads a panic does not end the node, and the other tasks go on until all start again.
-        let (mut tasks, threads) = (JoinSet::new(), THREADS.handle());
-        tasks.spawn_on(keep_counting(sources.clone(), catalog.clone()), threads);
-        tasks.spawn_on(watching::keep_watching(sources.clone(), catalog.clone()), threads);
-        tasks.spawn_on(notices::keep_telling(catalog.clone()), threads);
+        let mut tasks = JoinSet::new();
+        tasks.spawn_on(owned(keep_counting(sources.clone(), catalog.clone())), &threads);
+        tasks.spawn_on(owned(watching::keep_watching(sources.clone(), catalog.clone())), &threads);
+        tasks.spawn_on(owned(notices::keep_telling(catalog.clone(), courier.clone())), &threads);
+        // After a panic the others go on until all start again.
         tasks.join_next().await;
         sleep(RESTART_PAUSE).await;
     };

@@ -5,20 +5,21 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
 use reqpath_catalog::{Catalog, Command, Incident, OversightCommand, Receiver, Stage, State};
+use reqpath_platform::owned;
 use reqpath_records::MILLISECOND_NS;
-use reqwest::{Client, RequestBuilder, Url};
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
+use super::{Courier, Letter};
 use crate::v1::IncidentView;
 
 const LOOK_PAUSE: Duration = Duration::from_millis(250);
-const ANSWER_LIMIT: Duration = Duration::from_secs(10);
 const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
 /// Alertmanager forgets its alerts when it restarts, and wants them repeated. That sends no second notification.
@@ -28,7 +29,7 @@ const ALERT_LIFE_MS: i64 = 3_600_000;
 /// A receiver that was down for longer is spared what has ended meanwhile.
 const STALE_AFTER_MS: i64 = 24 * 3_600_000;
 
-pub(super) async fn keep_telling(catalog: Catalog) -> Infallible {
+pub(super) async fn keep_telling(catalog: Catalog, courier: Arc<dyn Courier>) -> Infallible {
     let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
     loop {
         let receivers = catalog.read(|state| state.oversight.notify.receivers.clone());
@@ -37,19 +38,21 @@ pub(super) async fn keep_telling(catalog: Catalog) -> Infallible {
         while tasks.try_join_next().is_some() {}
         running.retain(|_, task| !task.is_finished());
         for (number, receiver) in receivers {
-            running.entry(number).or_insert_with(|| tasks.spawn(serve(catalog.clone(), number, receiver)));
+            running
+                .entry(number)
+                .or_insert_with(|| tasks.spawn(owned(serve(catalog.clone(), courier.clone(), number, receiver))));
         }
         sleep(LOOK_PAUSE).await;
     }
 }
 
 /// Each receiver has its own, so that a dead one holds up no other.
-async fn serve(catalog: Catalog, number: u32, receiver: Receiver) -> Infallible {
+async fn serve(catalog: Catalog, courier: Arc<dyn Courier>, number: u32, receiver: Receiver) -> Infallible {
     let (mut told_at, mut retry_pause) = (Instant::now(), RETRY_PAUSE_MIN);
     loop {
         let repeats = matches!(receiver, Receiver::Alertmanager(_)) && told_at.elapsed() > REPEAT_AFTER;
         if catalog.read(|state| due(state, number, repeats)).is_some() {
-            if let Err(cause) = tell(&catalog, number, &receiver, repeats).await {
+            if let Err(cause) = tell(&catalog, &*courier, number, &receiver, repeats).await {
                 tracing::warn!("a notice to {receiver} will be sent again: {cause}");
                 sleep(retry_pause).await;
                 retry_pause = RETRY_PAUSE_MAX.min(2 * retry_pause);
@@ -63,7 +66,7 @@ async fn serve(catalog: Catalog, number: u32, receiver: Receiver) -> Infallible 
 
 /// The oldest notice that this receiver lacks. An end never comes without its beginning.
 fn due(state: &State, receiver: u32, repeats: bool) -> Option<(Incident, Stage)> {
-    let (oversight, now_ms) = (&state.oversight, crate::wall_ns() / MILLISECOND_NS);
+    let (oversight, now_ms) = (&state.oversight, state.now().time_ns / MILLISECOND_NS);
     oversight.notify.receivers.get(&receiver)?;
     oversight.incidents.iter().find_map(|incident| {
         let stage = match (incident.told.get(&receiver), incident.end) {
@@ -77,7 +80,13 @@ fn due(state: &State, receiver: u32, repeats: bool) -> Option<(Incident, Stage)>
     })
 }
 
-async fn tell(catalog: &Catalog, number: u32, receiver: &Receiver, repeats: bool) -> Result<(), String> {
+async fn tell(
+    catalog: &Catalog,
+    courier: &dyn Courier,
+    number: u32,
+    receiver: &Receiver,
+    repeats: bool,
+) -> Result<(), String> {
     // A leader that has been replaced does not get past this with what it knew before.
     catalog.barrier().await.map_err(|cause| cause.to_string())?;
     let Some((incident, stage)) = catalog.read(|state| due(state, number, repeats)).filter(|_| catalog.leads()) else {
@@ -90,13 +99,9 @@ async fn tell(catalog: &Catalog, number: u32, receiver: &Receiver, repeats: bool
         stage,
         link: link.unwrap_or_default(),
         cluster: catalog.cluster_id(),
+        now_ms: catalog.now_ns() / MILLISECOND_NS,
     };
-    let send = async { notice.request(receiver)?.send().await?.error_for_status() };
-    // An address may hold a token.
-    let answer = send.await.map_err(|cause| format!("{:#}", anyhow::Error::from(cause.without_url())))?;
-    if !answer.status().is_success() {
-        return Err(format!("it answered {}, and no redirect is followed", answer.status()));
-    }
+    courier.deliver(notice.letter(receiver)).await?;
     if incident.told.get(&number) < Some(&stage) {
         let told = OversightCommand::Told { id: incident.id, receiver: number, stage };
         catalog.propose(Command::Oversight(told)).await.map_err(|cause| cause.to_string())?;
@@ -109,6 +114,7 @@ struct Notice {
     stage: Stage,
     link: String,
     cluster: u64,
+    now_ms: i64,
 }
 
 fn time(unix_ms: i64) -> String {
@@ -116,21 +122,17 @@ fn time(unix_ms: i64) -> String {
 }
 
 impl Notice {
-    fn request(&self, receiver: &Receiver) -> reqwest::Result<RequestBuilder> {
-        let http = Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ANSWER_LIMIT);
-        // A machine with no certificates of its own can still use plain HTTP.
-        let is_plain = Url::parse(receiver.url()).is_ok_and(|url| url.scheme() == "http");
-        let http = if is_plain { http.tls_certs_only([]) } else { http }.build()?;
-        Ok(match receiver {
+    fn letter(&self, receiver: &Receiver) -> Letter {
+        match receiver {
             Receiver::Alertmanager(url) => {
                 let url = url.trim_end_matches('/').trim_end_matches("/api/v2/alerts");
-                http.post(format!("{url}/api/v2/alerts")).json(&[self.alert()])
+                Letter { url: format!("{url}/api/v2/alerts"), idempotency_key: None, body: json!([self.alert()]) }
             }
             Receiver::Webhook(url) => {
                 let key = format!("{:x}-{}-{}", self.cluster, self.incident.id, self.status());
-                http.post(url).header("idempotency-key", key).json(&self.webhook())
+                Letter { url: url.clone(), idempotency_key: Some(key), body: self.webhook() }
             }
-        })
+        }
     }
 
     fn status(&self) -> &'static str {
@@ -148,7 +150,7 @@ impl Notice {
 
     /// Alertmanager knows an alert by its labels, so none of them may change during an incident.
     fn alert(&self) -> Value {
-        let (incident, now_ms) = (&self.incident, crate::wall_ns() / MILLISECOND_NS);
+        let (incident, now_ms) = (&self.incident, self.now_ms);
         let ends_ms = if self.stage == Stage::Ended { incident.until_ms } else { None };
         let confined_to = incident.confined_to.iter().map(|(key, value)| format!("{key}={value}"));
         json!({

@@ -1,20 +1,21 @@
 //! The leader's task: asks for the verdict on the present again and again, and records incidents in the catalog.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_catalog::{Catalog, Charge, Command, Incident, OversightCommand};
+use reqpath_catalog::{Catalog, Charge, Command, Ending, Incident, Oversight, OversightCommand};
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use reqpath_store::{Bounds, RollupQuery, SlowTraces};
 use tokio::time::{Instant, sleep};
 
-use super::judge::{Look, REACHES_MS, Suspicion, Turn, Vigil};
+use super::judge::{Accused, Look, REACHES_MS, Suspicion, Turn, Vigil};
 use crate::problem::Problem;
 use crate::reads::Unread;
 use crate::sources::Sources;
-use crate::v1::{Mood, Overview, OverviewQuery, overview_of};
+use crate::v1::{Mood, OverviewQuery, Suspect, overview_of};
 use crate::{Moment, Period};
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
@@ -25,17 +26,36 @@ const LONG_LOOKS_APART: u64 = 5;
 /// A trace of an incident is slow if it took longer than 99% of its kind did in this time before.
 const USUAL_NS: i64 = 300 * SECOND_NS;
 const SLOW_ENTRIES_MAX: usize = 32;
+/// Each takes a look of its own.
+const ONGOING_MAX: usize = 4;
 
 struct Watch {
     sources: Arc<Sources>,
     catalog: Catalog,
     suspicions: [Suspicion; 2],
-    /// With its incident's id.
-    vigil: Option<(i64, Vigil)>,
+    /// By their incidents' ids.
+    vigils: BTreeMap<i64, Vigil>,
+    /// The services, and whether they fail, that have been found to be part of the incidents that go on.
+    company: BTreeSet<(String, bool)>,
+}
+
+/// What a new incident follows.
+struct Past {
+    last_id: Option<i64>,
+    /// With its beginning.
+    last_ended: Option<(i64, Ending)>,
+}
+
+impl Past {
+    fn of(Oversight { incidents, .. }: &Oversight) -> Self {
+        let ended = incidents.iter().filter_map(|it| Some((it.since_ms, it.end?)));
+        Past { last_id: incidents.back().map(|last| last.id), last_ended: ended.max_by_key(|(_, end)| end.until_ms) }
+    }
 }
 
 pub(super) async fn keep_watching(sources: Arc<Sources>, catalog: Catalog) -> Infallible {
-    let mut watch = Watch { sources, catalog, suspicions: REACHES_MS.map(Suspicion::new), vigil: None };
+    let (vigils, company) = Default::default();
+    let mut watch = Watch { sources, catalog, suspicions: REACHES_MS.map(Suspicion::new), vigils, company };
     let mut round = 0;
     loop {
         let began = Instant::now();
@@ -47,9 +67,9 @@ pub(super) async fn keep_watching(sources: Arc<Sources>, catalog: Catalog) -> In
     }
 }
 
-fn charge(Overview { finding, .. }: Overview) -> Option<Charge> {
-    let place = finding.place.filter(|_| matches!(finding.mood, Mood::Failing | Mood::Slow))?;
-    Some(Charge {
+fn accused(Suspect { finding, is_clear, is_felt, last_hot }: Suspect) -> Option<Accused> {
+    let place = finding.place?;
+    let charge = Charge {
         headline: format!("{} {}", place.service, finding.headline),
         service: place.service,
         method: place.method,
@@ -58,7 +78,8 @@ fn charge(Overview { finding, .. }: Overview) -> Option<Charge> {
         detail: finding.detail,
         confined_to: finding.confined_to.unwrap_or_default(),
         example: finding.example,
-    })
+    };
+    Some(Accused { charge, is_clear, felt_after_ms: last_hot.filter(|_| is_felt).map(|step| step.since_ms) })
 }
 
 impl Watch {
@@ -67,52 +88,96 @@ impl Watch {
             return Ok(());
         }
         let now_ms = self.sources.pulse().await?.now_ns / MILLISECOND_NS;
-        match self.catalog.read(|state| state.oversight.incidents.back().cloned()) {
-            Some(incident) if incident.end.is_none() => self.follow(incident, now_ms).await,
-            last => self.search(last, now_ms, with_long_look).await,
+        let (ongoing, past) =
+            self.catalog.read(|state| (Vec::from_iter(state.oversight.ongoing().cloned()), Past::of(&state.oversight)));
+        if !self.vigils.keys().eq(ongoing.iter().map(|it| &it.id)) {
+            let mut vigils = std::mem::take(&mut self.vigils);
+            self.vigils.extend(ongoing.iter().map(|it| (it.id, vigils.remove(&it.id).unwrap_or(Vigil::new(now_ms)))));
+            (self.suspicions, self.company) = (REACHES_MS.map(Suspicion::new), BTreeSet::new());
         }
+        for incident in &ongoing {
+            self.follow(incident.clone(), &ongoing, now_ms).await?;
+        }
+        if ongoing.len() < ONGOING_MAX { self.search(&ongoing, past, now_ms, with_long_look).await } else { Ok(()) }
     }
 
     async fn look(&self, period: Period, usual_until_ms: Option<i64>) -> Result<Look, Problem> {
         let [since, until] = [period.since_ns(), period.until_ns()].map(|time_ns| Some(Moment::UnixNs(time_ns)));
-        let overview =
+        let (overview, suspects) =
             overview_of(&self.sources, OverviewQuery { since, until, ..Default::default() }, usual_until_ms).await?;
         let (is_all_clear, requests) = (overview.finding.mood == Mood::Calm, overview.totals.requests.calls);
         let has_failed_requests = overview.totals.requests.failed > 0;
-        Ok(Look { period, is_all_clear, requests, has_failed_requests, charge: charge(overview) })
+        Ok(Look {
+            period,
+            is_all_clear,
+            requests,
+            has_failed_requests,
+            accused: suspects.into_iter().filter_map(accused).collect(),
+        })
     }
 
-    async fn search(&mut self, last: Option<Incident>, now_ms: i64, with_long_look: bool) -> Result<(), Problem> {
-        let last_end = last.as_ref().and_then(|last| last.end);
-        // One that had no all-clear must not be what the next is held against.
-        let unclear = last
-            .as_ref()
-            .filter(|_| last_end.is_some_and(|end| !end.is_all_clear && now_ms - end.until_ms < REACHES_MS[1]));
+    async fn search(
+        &mut self,
+        ongoing: &[Incident],
+        Past { last_id: after, last_ended }: Past,
+        now_ms: i64,
+        with_long_look: bool,
+    ) -> Result<(), Problem> {
+        // One that has had no all-clear must not be what the next is held against.
+        let unclear = last_ended.filter(|(_, end)| !end.is_all_clear && now_ms - end.until_ms < REACHES_MS[1]);
         for reach in 0..=usize::from(with_long_look) {
-            let period = self.suspicions[reach].period(now_ms, last_end.map_or(0, |end| end.until_ms));
-            let look = self.look(period, unclear.map(|last| last.since_ms)).await?;
-            if let Some((charge, since_ms)) = self.suspicions[reach].weigh(look) {
-                let slow = self.slow_traces(since_ms, now_ms).await?;
-                let id = now_ms.max(last.map_or(0, |last| last.id + 1));
-                tracing::info!(id, "an incident: {}", charge.headline);
-                let incident = Incident { id, since_ms, end: None, charge, slow, told: Default::default() };
-                return self.commit(OversightCommand::Declare(Box::new(incident))).await;
+            let period = self.suspicions[reach].period(now_ms, last_ended.map_or(0, |(_, end)| end.until_ms));
+            let mut look = self.look(period, unclear.map(|(since_ms, _)| since_ms)).await?;
+            if !ongoing.is_empty() {
+                // Whoever is in doubt may only be an echo of those.
+                look.accused.retain(|Accused { charge, is_clear, felt_after_ms }| {
+                    *is_clear
+                        && felt_after_ms.is_some()
+                        && ongoing.iter().all(|it| it.charge.service != charge.service)
+                        && !self.company.contains(&(charge.service.clone(), charge.is_failing))
+                });
+                look.accused.iter_mut().for_each(|it| it.charge.is_sure = true);
             }
+            let Some((charge, since_ms)) = self.suspicions[reach].weigh(look) else { continue };
+            if self.began_with(ongoing, &charge).await? {
+                self.company.insert((charge.service, charge.is_failing));
+                continue;
+            }
+            let (id, slow) = (now_ms.max(after.map_or(0, |id| id + 1)), self.slow_traces(since_ms, now_ms).await?);
+            tracing::info!(id, "an incident: {}", charge.headline);
+            let incident = Box::new(Incident { id, since_ms, end: None, charge, slow, told: Default::default() });
+            return self.commit(OversightCommand::Declare { after, incident }).await;
         }
         Ok(())
+    }
+
+    /// Whether this harm was there when one of the incidents was declared. The traces tell, so a next leader agrees.
+    async fn began_with(&self, ongoing: &[Incident], charge: &Charge) -> Result<bool, Problem> {
+        let is_same = |it: &Accused| {
+            it.felt_after_ms.is_some()
+                && it.charge.service == charge.service
+                && (it.charge.is_failing || !charge.is_failing)
+        };
+        for &Incident { id, since_ms, .. } in ongoing {
+            if self.look(Period { since_ms, until_ms: id }, None).await?.accused.iter().any(is_same) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The present is held against the time before the incident, which would otherwise become what is usual.
     async fn follow(
         &mut self,
         Incident { id, since_ms, charge, slow, .. }: Incident,
+        ongoing: &[Incident],
         now_ms: i64,
     ) -> Result<(), Problem> {
-        self.suspicions = REACHES_MS.map(Suspicion::new);
-        let mut vigil = self.vigil.take().filter(|it| it.0 == id).map_or_else(|| Vigil::new(now_ms), |it| it.1);
-        let turn = self.look(vigil.period(now_ms), Some(since_ms)).await.map(|look| vigil.weigh(&charge, look));
-        self.vigil = Some((id, vigil));
-        let (charge, slow, end) = match turn? {
+        let mut look = self.look(self.vigils[&id].period(now_ms), Some(since_ms)).await?;
+        look.accused
+            .retain(|accused| ongoing.iter().all(|it| it.id == id || it.charge.service != accused.charge.service));
+        let turn = self.vigils.get_mut(&id).and_then(|vigil| vigil.weigh(&charge, look));
+        let (charge, slow, end) = match turn {
             None => return Ok(()),
             Some(Turn::Confirmed(charge)) => (charge, slow, None),
             Some(Turn::Ended(end)) => {

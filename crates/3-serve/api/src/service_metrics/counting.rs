@@ -50,7 +50,7 @@ async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) 
     if before.next_sequence == Some(end) {
         return Ok(0);
     }
-    let now_s = crate::wall_ns() / SECOND_NS;
+    let now_s = catalog.now_ns() / SECOND_NS;
     if listeners.is_empty() {
         let (from_ns, until_ns) = ((now_s - LISTENERS_FIRST_S).max(0) * SECOND_NS, (now_s + 1) * SECOND_NS);
         let query = RollupQuery { from_ns, until_ns, operations: true, without_entries: true, ..Default::default() };

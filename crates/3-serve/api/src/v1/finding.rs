@@ -1,6 +1,6 @@
 //! The one sentence that an overview comes to: the model's verdict in words, or why there is none.
 
-use reqpath_blame::{Evidence, Fault, Harm, Sign, Steps, Symptom, Unusual, Verdict};
+use reqpath_blame::{Doubt, Evidence, Fault, Harm, Sign, Steps, Symptom, Unusual, Verdict};
 use reqpath_records::{MILLISECOND_NS, TraceId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -65,6 +65,17 @@ pub struct Finding {
     /// The culprit's release that came within ten minutes before the trouble.
     #[serde(default)]
     pub release: Option<super::Release>,
+}
+
+/// One party of a verdict, with what it takes to tell an incident from a hiccup.
+pub(crate) struct Suspect {
+    pub finding: Finding,
+    /// It would be sure if no other party had harm.
+    pub is_clear: bool,
+    /// Otherwise only calls fail that no request depends on.
+    pub is_felt: bool,
+    /// The last step in which it was worse than usual.
+    pub last_hot: Option<Period>,
 }
 
 /// All that a finding is made from.
@@ -139,7 +150,23 @@ impl Grounds<'_> {
         self.verdict.headline.as_ref().map_or_else(|| self.nobody(), |harm| self.accuse(harm))
     }
 
+    pub fn suspects(&self) -> Vec<Suspect> {
+        let suspect = |harm @ Harm { culprit, .. }: &Harm| Suspect {
+            finding: self.accuse(harm),
+            is_clear: culprit.is_sure() || culprit.doubts().all(|doubt| matches!(doubt, Doubt::Shared(_))),
+            is_felt: harm.symptom != Symptom::FailedCalls,
+            last_hot: self.inquest.last_of(harm.hot()),
+        };
+        self.harms().map(suspect).collect()
+    }
+
+    fn harms(&self) -> impl Iterator<Item = &Harm> {
+        self.verdict.headline.iter().chain(&self.verdict.besides)
+    }
+
     fn accuse(&self, harm @ Harm { culprit, .. }: &Harm) -> Finding {
+        let is_other = |it: &&Harm| it.culprit.party != culprit.party;
+        let has_new_failures = self.verdict.has_new_failures && !self.harms().take(1).any(|it| is_other(&it));
         let (place, conduct, sure) = (Place::of_culprit(culprit), wording::conduct(culprit), culprit.is_sure());
         let service = place.service.clone();
         let groups = || self.failures.iter().filter(|group| group.place.service == service);
@@ -228,15 +255,14 @@ impl Grounds<'_> {
             (!through.is_empty()).then(|| format!("It shows as trouble in {}.", through.join(", then "))),
             (!unsaid.is_empty()).then(|| format!("Note that {}.", unsaid.join("; "))),
             self.easing(harm.hot()),
-            self.verdict
-                .besides
-                .as_ref()
+            self.harms()
+                .find(is_other)
                 .map(|it| format!("Besides, {} {}.", it.culprit.party, wording::conduct(&it.culprit))),
             self.quiet().map(|quiet| format!("{quiet}.")),
         ]);
         let rivals = culprit.doubts().filter(|_| !sure).filter_map(|doubt| doubt.rival());
         Finding {
-            mood: if matches!(harm.symptom, Symptom::Slowness | Symptom::Lag) && !self.verdict.has_new_failures {
+            mood: if matches!(harm.symptom, Symptom::Slowness | Symptom::Lag) && !has_new_failures {
                 Mood::Slow
             } else {
                 Mood::Failing

@@ -44,6 +44,7 @@ pub use absence::{Absence, AbsenceCause};
 pub use compare::{CompareQuery, Compared, ComparedCall, Contrast, Difference};
 pub use comparison::{FailureGroup, Slowdown};
 pub(crate) use export::BINARY_PAGE;
+pub(crate) use finding::Suspect;
 pub use finding::{Finding, Mood};
 pub use groups::{Groups, GroupsQuery};
 pub(crate) use health::StatusQuery;

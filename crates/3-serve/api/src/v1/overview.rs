@@ -11,7 +11,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::comparison::{Entry, FailureGroup, Slowdown, Tally, Totals, failure_groups, slowdowns};
 use super::example::slow_example;
-use super::finding::Grounds;
+use super::finding::{Grounds, Suspect};
 use super::inquest::{Inquest, Scope};
 use super::recurrence::recurring;
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
@@ -106,7 +106,7 @@ pub struct Baseline {
 #[utoipa::path(get, path = "/api/v1/overview", params(OverviewQuery),
     responses((status = OK, body = Overview), (status = "default", body = Problem)))]
 pub(super) async fn overview(State(sources): Shared, Query(query): Query<OverviewQuery>) -> Answer<Overview> {
-    overview_of(&sources, query, None).await.map(Json)
+    overview_of(&sources, query, None).await.map(|(overview, _)| Json(overview))
 }
 
 /// With `usual_until_ms`, the period is held against the time before that, and not the time just before itself.
@@ -114,7 +114,7 @@ pub(crate) async fn overview_of(
     sources: &Sources,
     query: OverviewQuery,
     usual_until_ms: Option<i64>,
-) -> Result<Overview, Problem> {
+) -> Result<(Overview, Vec<Suspect>), Problem> {
     let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
     let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
     let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(REQUEST_GRAIN_NS);
@@ -173,6 +173,8 @@ pub(crate) async fn overview_of(
         finding.example = slow_example(sources, &scope, period, &inquest, &verdict, harm.culprit.party).await?;
     }
     finding.confine(sources, &verdict, &inquest, watched, &scope.unread).await?;
+    let mut suspects = grounds.suspects();
+    suspects.iter_mut().take(1).for_each(|first| first.finding = finding.clone());
     let is_dead_end = totals.requests.calls == 0 && scope.is_narrowed() && scope.labels.is_empty();
     let reached_from = if is_dead_end { query.reached_from(sources, period, &scope.unread).await? } else { Vec::new() };
     let similar = match is_dead_end && reached_from.is_empty() {
@@ -192,7 +194,7 @@ pub(crate) async fn overview_of(
     let mut coverage = pulse.coverage(asked, Some(&now.requests), &scope.unread);
     coverage.partial_because.extend(removals);
     let step_ms = chart.step_ns / MILLISECOND_NS;
-    Ok(Overview {
+    let overview = Overview {
         finding,
         period,
         totals,
@@ -213,7 +215,8 @@ pub(crate) async fn overview_of(
         similar,
         stored,
         coverage,
-    })
+    };
+    Ok((overview, suspects))
 }
 
 fn last_request_ms(chart: &Rollup) -> Option<i64> {

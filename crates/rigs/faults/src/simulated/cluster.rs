@@ -6,17 +6,21 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use reqpath_agent::Urls;
+use reqpath_api::oversee_on;
 use reqpath_catalog::Catalog;
 use reqpath_node::operator::{Order, Outcome, obey};
 use reqpath_node::{Config, Node};
+use reqpath_platform::owned;
 use reqpath_platform::simulation::{Host, SimNetwork, World};
 use reqpath_records::{Name, ServedByService};
+use tokio::runtime::Handle;
 
 use super::door::Door;
 use super::hardware::{self, Dials};
-use super::{SECOND, Scenario, eventually};
+use super::{Pager, SECOND, Scenario, eventually};
 
 const ORDER_LIMIT: Duration = Duration::from_secs(300);
 
@@ -26,6 +30,7 @@ pub struct Cluster {
     pub(super) world: World,
     /// The founders, then the spares.
     pub servers: Vec<Server>,
+    pub pager: Arc<Pager>,
     network_faults: Mutex<BTreeMap<u64, NetworkFault>>,
 }
 
@@ -41,6 +46,8 @@ pub struct Server {
     was_removed: AtomicBool,
     /// As its file has them now.
     founders: Mutex<Vec<String>>,
+    /// Without one it does not oversee.
+    pager: Option<Arc<Pager>>,
 }
 
 #[derive(Clone, Default)]
@@ -52,6 +59,7 @@ pub(super) struct Running {
 impl Cluster {
     pub(super) async fn found(world: World, scenario: &Scenario) -> Result<Arc<Self>> {
         let addresses: Vec<_> = (1..=scenario.nodes + scenario.spares()).map(|it| format!("node-{it}")).collect();
+        let pager = Arc::new(Pager { world: world.clone(), letters: Mutex::default() });
         let server = |(place, address): (usize, &String)| Server {
             host: world.host(address),
             config: Config {
@@ -69,6 +77,7 @@ impl Cluster {
             held_down: Mutex::new(1),
             was_removed: AtomicBool::new(false),
             founders: addresses[..scenario.nodes].to_vec().into(),
+            pager: scenario.oversees.then(|| pager.clone()),
         };
         let servers: Vec<_> = addresses.iter().enumerate().map(server).collect();
         for server in &servers {
@@ -81,7 +90,7 @@ impl Cluster {
         for server in &servers[..scenario.nodes] {
             server.wait_until_ready().await?;
         }
-        Ok(Arc::new(Cluster { world, servers, network_faults: Mutex::default() }))
+        Ok(Arc::new(Cluster { world, servers, pager, network_faults: Mutex::default() }))
     }
 
     pub(super) fn urls(&self) -> Urls {
@@ -248,12 +257,18 @@ impl Server {
     fn start(&self) {
         self.door.lock().has_power = true;
         let config = Config { founders: self.founders.lock().clone(), ..self.config.clone() };
-        run_program(self.host.clone(), self.dials.clone(), self.running.clone(), config);
+        run_program(self.host.clone(), self.dials.clone(), self.running.clone(), config, self.pager.clone());
     }
 }
 
 /// What `reqpath node` does.
-fn run_program(host: Arc<Host>, dials: Arc<Mutex<Dials>>, running: Arc<Mutex<Running>>, config: Config) {
+fn run_program(
+    host: Arc<Host>,
+    dials: Arc<Mutex<Dials>>,
+    running: Arc<Mutex<Running>>,
+    config: Config,
+    pager: Option<Arc<Pager>>,
+) {
     let (process, platform) = host.boot();
     let platform = hardware::wrap(platform, dials.clone());
     let catalog = process.enter(|| Node::open_catalog(&platform, &config));
@@ -261,7 +276,9 @@ fn run_program(host: Arc<Host>, dials: Arc<Mutex<Dials>>, running: Arc<Mutex<Run
     drop(earlier);
     let (ask_for_restart, restart_asked) = tokio::sync::oneshot::channel();
     // Outside the process, which a restart ends.
-    tokio::spawn(async move { restart_asked.await.map(|(running, config)| run_program(host, dials, running, config)) });
+    tokio::spawn(async move {
+        restart_asked.await.map(|(running, config, pager)| run_program(host, dials, running, config, pager))
+    });
     process.spawn(async move {
         let work = async {
             // A real node exits if it cannot open its blobs, and its service manager starts it again.
@@ -271,6 +288,10 @@ fn run_program(host: Arc<Host>, dials: Arc<Mutex<Dials>>, running: Arc<Mutex<Run
                     Err(_) => tokio::time::sleep(SECOND).await,
                 }
             };
+            if let Some(pager) = pager.clone() {
+                let oversight = oversee_on(Handle::current(), pager, node.traces.clone(), node.health.clone());
+                tasks.spawn(owned(oversight.map(|never| match never {})));
+            }
             running.lock().node = Some(Arc::new(node));
             tasks.join_next().await
         };
@@ -279,6 +300,6 @@ fn run_program(host: Arc<Host>, dials: Arc<Mutex<Dials>>, running: Arc<Mutex<Run
             () = catalog.abandoned() => {}
             stopped = work => panic!("a stage stopped: {stopped:?}"),
         }
-        drop(ask_for_restart.send((running, config)));
+        drop(ask_for_restart.send((running, config, pager)));
     });
 }

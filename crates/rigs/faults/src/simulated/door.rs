@@ -71,7 +71,7 @@ impl Server {
         timeout(READ_LIMIT, self.ask(async |node| node.health.status().await)).await?
     }
 
-    async fn ingest(&self, shipment: &Shipment) -> Result<Ack> {
+    pub async fn ingest(&self, shipment: &Shipment) -> Result<Ack> {
         let request = shipment.encode();
         self.world.network.upload(shipment.host.as_str(), &self.host.address, request.len()).await;
         self.ask(async move |node| node.ingest.receive(request).await).await

@@ -8,6 +8,7 @@ mod fleet;
 mod hardware;
 mod operator;
 mod ordeals;
+mod pager;
 mod scenario;
 mod seeds;
 mod strains;
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use cluster::{Cluster, Server};
 pub use faults::{Aim, Fault, Strike};
 pub use fleet::{Fleet, Mishap};
+pub use pager::Pager;
 pub use scenario::{Limits, Scenario};
 pub use seeds::{Failure, run_seeds};
 pub use traffic::{Traffic, Volume, measure_traffic};
@@ -57,9 +59,18 @@ impl Scenario {
 
     /// Runs `script` beside the traffic and the strikes.
     pub fn run_with(&self, script: impl AsyncFnOnce(&Rig) -> Result<()> + Send) -> Result<(Verdict, History)> {
+        self.simulate(async |world| self.play(world, script).await)
+    }
+
+    /// With no fleet and no judge, for a script that is its own agent.
+    pub fn run_bare<T: Send>(&self, script: impl AsyncFnOnce(&Cluster) -> Result<T> + Send) -> Result<T> {
+        self.simulate(async |world| script(&*Cluster::found(world, self).await?).await)
+    }
+
+    fn simulate<T: Send>(&self, play: impl AsyncFnOnce(World) -> Result<T> + Send) -> Result<T> {
         // With a pool of its own, the nodes' parallel iterators stay on the simulation's thread.
         let pool = rayon::ThreadPoolBuilder::new().num_threads(1).stack_size(16 << 20).build()?;
-        pool.install(|| run(self.seed, async |world| self.play(world, script).await))
+        pool.install(|| run(self.seed, async |world| play(world).await))
     }
 
     async fn play(&self, world: World, script: impl AsyncFnOnce(&Rig) -> Result<()>) -> Result<(Verdict, History)> {

@@ -34,6 +34,8 @@ pub struct Scenario {
     pub retention: Retention,
     pub spool_bytes_max: u64,
     pub strikes: Vec<Strike>,
+    /// The leader judges incidents and sends notices.
+    pub oversees: bool,
 }
 
 impl Scenario {
@@ -58,6 +60,7 @@ impl Scenario {
             retention,
             spool_bytes_max: 256 << 20,
             strikes: Vec::new(),
+            oversees: false,
         }
     }
 

@@ -1,0 +1,27 @@
+//! The receiver of every notice that a simulated cluster sends.
+
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use reqpath_api::{Courier, Letter};
+use reqpath_platform::simulation::World;
+use tokio::time::sleep;
+
+/// Long enough for a fault to come between a notice and its answer.
+const ANSWER_TIME: Duration = Duration::from_millis(100);
+
+pub struct Pager {
+    pub(super) world: World,
+    /// Each with the time of its arrival.
+    pub letters: Mutex<Vec<(i64, Letter)>>,
+}
+
+#[async_trait]
+impl Courier for Pager {
+    async fn deliver(&self, letter: Letter) -> Result<(), String> {
+        self.letters.lock().push((self.world.now_ns(), letter));
+        sleep(ANSWER_TIME).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,153 @@
+//! Each incident is told once when it begins and once when it ends, whatever becomes of the leader.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use reqpath_catalog::{Command, OversightCommand, Receiver};
+use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike};
+use reqpath_sim::Workload;
+use tokio::time::sleep;
+
+use crate::{prompt, survive_with};
+
+const SHOP: &str = r#"
+[[service]]
+name = "web"
+runtime = "go"
+users_per_s = 20
+endpoint = [
+  { method = "POST /orders", plan = [{ call = ["billing"], timeout_ms = 2000 }] },
+  { method = "GET /search", plan = [{ call = ["index"], timeout_ms = 2000 }] },
+]
+
+[[service]]
+name = "billing"
+runtime = "go"
+endpoint = [{ method = "POST /charges", plan = [{ wait_ms = [20, 0.4] }] }]
+
+[[service]]
+name = "index"
+runtime = "go"
+endpoint = [{ method = "GET /words", plan = [{ wait_ms = [20, 0.4] }] }]
+"#;
+
+const FAILING: &str = r#"{ service = "billing", error_chance = 0.5 }"#;
+const SLOW: &str = r#"{ service = "billing", waits = 10 }"#;
+const ONCE: [&str; 2] = ["firing billing", "resolved billing"];
+const NOTICE_S_MAX: f64 = 30.0;
+
+fn shop(seed: u64, seconds: u64, during_s: [u64; 2], effects: &str, strikes: &[Strike]) -> Scenario {
+    let text = format!("seconds = {seconds}\n[incident]\nduring_s = {during_s:?}\neffects = [{effects}]\n{SHOP}");
+    Scenario { workload: Workload::parse(&text, "test".as_ref()).unwrap(), oversees: true, ..prompt(seed, strikes) }
+}
+
+#[derive(Debug, Default)]
+struct Told {
+    notices: Vec<String>,
+    /// From the start of the traffic.
+    times_s: Vec<f64>,
+    /// Those that came again with a known key.
+    repeats: usize,
+}
+
+fn told_with(scenario: &Scenario, script: impl AsyncFnOnce(&Rig) -> Result<()> + Send) -> Told {
+    let (mut told, mut keys) = (Told::default(), BTreeSet::new());
+    let mut heard = None;
+    survive_with(scenario, async |rig| {
+        heard = Some((rig.world.now_ns(), rig.cluster.pager.clone()));
+        let (server, receivers) = (rig.cluster.any(), vec![Receiver::Webhook("http://pager".into())]);
+        let (catalog, notify) = (server.catalog().unwrap(), OversightCommand::Notify { receivers, link: None });
+        server.host.process().spawn(async move { catalog.propose(Command::Oversight(notify)).await }).await??;
+        script(rig).await
+    });
+    let (began_ns, pager) = heard.unwrap();
+    for (at_ns, letter) in pager.letters.lock().drain(..) {
+        if keys.insert(letter.idempotency_key.unwrap()) {
+            let words = [&letter.body["status"], &letter.body["incident"]["service"]].map(|it| it.as_str().unwrap());
+            told.notices.push(words.join(" "));
+            told.times_s.push((at_ns - began_ns) as f64 / 1e9);
+        } else {
+            told.repeats += 1;
+        }
+    }
+    println!("{scenario}: {told:.1?}");
+    told
+}
+
+fn told(scenario: &Scenario) -> Told {
+    told_with(scenario, async |_| Ok(()))
+}
+
+/// Roll-ups have steps of 10 s, so the onsets are spread over one.
+#[test]
+fn failures_and_slowness_alone_are_told_within_half_a_minute() {
+    for (effect, onset_s) in (30..40).map(|onset_s| (SLOW, onset_s)).chain([(FAILING, 31), (FAILING, 38)]) {
+        let told = told(&shop(onset_s, onset_s + 75, [onset_s, onset_s + 30], effect, &[]));
+        assert_eq!((&told.notices[..], told.repeats), (&ONCE.map(String::from)[..], 0));
+        assert!((0.0..NOTICE_S_MAX).contains(&(told.times_s[0] - onset_s as f64)), "{told:?}");
+    }
+}
+
+#[test]
+fn a_slowdown_of_five_seconds_wakes_nobody() {
+    for onset_s in (30..40).step_by(2) {
+        assert_eq!(told(&shop(onset_s, 75, [onset_s, onset_s + 5], SLOW, &[])).notices, [""; 0]);
+    }
+}
+
+const OF_LEADERS: [Fault; 7] = {
+    use Fault::*;
+    [Kill, Pause, Partition, Deaf, Mute, Lost, RestartAll]
+};
+
+/// Before the incident is declared, while it goes on, and before its end is told.
+#[test]
+fn an_incident_is_told_once_whatever_becomes_of_the_leader() {
+    for (seed, (fault, at_s)) in (1..).zip(OF_LEADERS.into_iter().flat_map(|it| [21, 32, 70].map(|at_s| (it, at_s)))) {
+        let told = told(&shop(seed, 140, [20, 65], FAILING, &[Strike::at_worst(fault, at_s * SECOND, 25 * SECOND)]));
+        assert_eq!(told.notices, ONCE);
+        assert!(told.repeats == 0 && told.times_s[1] > 65.0, "{told:?}");
+        assert!(fault == Fault::RestartAll || told.times_s[0] < 20.0 + NOTICE_S_MAX, "{told:?}");
+    }
+}
+
+#[test]
+fn a_leader_that_is_struck_as_it_sends_leaves_at_most_a_repeat_with_the_same_key() {
+    for (seed, fault) in (1..).zip([Fault::Kill, Fault::Pause, Fault::Partition]) {
+        let told = told_with(&shop(seed, 120, [20, 55], FAILING, &[]), async |rig| {
+            for status in ["firing", "resolved"] {
+                while rig.cluster.pager.letters.lock().iter().all(|(_, letter)| letter.body["status"] != status) {
+                    sleep(SECOND / 50).await;
+                }
+                rig.inflict_on(rig.cluster.leader().unwrap(), fault, 15 * SECOND).await?;
+            }
+            Ok(())
+        });
+        assert_eq!(told.notices, ONCE);
+        assert!(told.repeats <= 2, "{told:?}");
+    }
+}
+
+#[test]
+fn the_clusters_own_faults_are_no_incident() {
+    for (seed, fault) in (1..).zip(OF_LEADERS.into_iter().chain([Fault::FleetCut, Fault::AgentCrash, Fault::Overload]))
+    {
+        let strike = Strike::at_worst(fault, 33 * SECOND, 30 * SECOND);
+        assert_eq!(told(&shop(seed, 105, [0, 1], "", &[strike])).notices, [""; 0]);
+    }
+}
+
+#[test]
+fn a_second_incident_is_told_while_the_first_goes_on_whether_it_is_graver_or_not() {
+    let seconds = ["error_chance = 0.15", "error_chance = 0.5", "error_chance = 1", "waits = 10"];
+    for (seed, (first, second)) in
+        (1..).zip([FAILING, SLOW].into_iter().flat_map(|it| seconds.map(|second| (it, second))))
+    {
+        let effects = format!(r#"{first}, {{ service = "index", after_s = 40, {second} }}"#);
+        let strikes = Vec::from_iter((seed % 3 == 0).then(|| Strike::at_worst(Fault::Kill, 60 * SECOND, 5 * SECOND)));
+        let mut told = told(&shop(seed, 185, [22, 135], &effects, &strikes));
+        told.notices[2..].sort();
+        assert_eq!(told.notices, ["firing billing", "firing index", "resolved billing", "resolved index"]);
+        assert!(told.times_s[1] < 62.0 + NOTICE_S_MAX && told.times_s[2] > 135.0, "{told:?}");
+    }
+}
