@@ -97,8 +97,8 @@ mod tests {
             if method.starts_with("send") { (Kind::Client, Exchange::Send) } else { (Kind::Server, Exchange::Process) };
         let mut span = Span::new(SpanId(id.into()), Instance::named("host", "app", "app-1"), kind, method.into(), 0);
         (span.facts.exchange, span.facts.message_key) = (Some(exchange), Some(Fingerprint::of(key)));
-        let (parent, start_ns, end_ns, inference, unobserved_beyond) = Default::default();
-        let spans = vec![PlacedSpan { span, parent, start_ns, end_ns, inference, unobserved_beyond }];
+        let (parent, start_ns, end_ns, inference, unobserved_beyond, callee) = Default::default();
+        let spans = vec![PlacedSpan { span, parent, start_ns, end_ns, inference, unobserved_beyond, callee }];
         let (sealed_ns, confidence, reasons, caused_by, first_failure) = Default::default();
         Trace { id: TraceId(100 + u128::from(id)), sealed_ns, confidence, reasons, caused_by, first_failure, spans }
     }
