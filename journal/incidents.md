@@ -56,6 +56,19 @@ A second incident at first had to go on as slowness must. With 1.5 failures a se
 The leader's tasks now run in the simulation where a scenario asks. In 21 runs with the leader killed, paused, deaf, mute, cut off or lost, or all nodes restarted, each notice came once. A leader that is struck as it sends leaves a repeat with the same key.
 They are off in the drawn seeds, which would take longer and have no judge of notices.
 
+## Slow traces crowded out failed ones
+
+An old script, which lowers the budget to two thirds of what is stored, found all 216 failed traces deleted. `f070e7d` keeps them all. The incident began with the cluster, so nothing was usual and every trace was slow.
+Thinning then freed nothing, the thinned segments passed half the budget, and the oldest were dropped whole. A long slowdown would do the same to any cluster. No test had put incidents and the budget together.
+
+| Option | Verdict |
+| --- | --- |
+| Spare nothing while over the budget | A cluster that lives at its budget would never keep a slow trace, and those kept earlier would still crowd |
+| Spare only the slowest 2% | It loses traces for which there is room |
+| The table notes which segments hold slow traces, and those are thinned again before any is dropped | Chosen. It costs a second rewrite of those segments, and only when room is short |
+
+Another old script asks that no trace without a failure outlives `all`. Its workload has an incident, so it now fails by design: a slow trace was 88 s old where 52 are allowed. With the incident left out the oldest is 53 s, which is within its slack.
+
 ## Not solved
 
 - Faults that begin together are one incident, and the lesser is only in the verdict's "Besides".

@@ -114,17 +114,19 @@ impl Node {
         let command = match job.action {
             Action::Drop => job.command(None, self.hosts(job).await?),
             Action::Split { until_ns } => self.split(job, until_ns).await?,
-            Action::Merge | Action::Thin => match self.rewrite(job).await {
-                // Over the budget and with no room to write the failed traces, only dropping them lets ingest go on.
-                Err(JobError::Blob(BlobError::Full(_))) if job.action == Action::Thin && self.exceeds(limits) => {
-                    job.command(None, self.hosts(job).await?)
+            Action::Merge => self.rewrite(job).await?,
+            Action::Thin | Action::Strip => match self.rewrite(job).await {
+                // Over the budget and with no room to write what is to be kept, only keeping less lets ingest go on.
+                Err(JobError::Blob(BlobError::Full(_))) if self.exceeds(limits) => {
+                    let action = if self.slow_traces(job).is_empty() { Action::Drop } else { Action::Strip };
+                    return Box::pin(self.carry_out(&Job { action, ..job.clone() }, limits)).await;
                 }
                 command => command?,
             },
         };
         let counter = match (&command.output, job.action) {
             (None, _) => "segments_dropped",
-            (Some(_), Action::Thin) => "segments_thinned",
+            (Some(_), Action::Thin | Action::Strip) => "segments_thinned",
             (Some(_), Action::Split { .. }) => "segments_split",
             (Some(_), _) => "segments_merged",
         };
@@ -147,14 +149,20 @@ impl Node {
         Ok(now.all_ns > planned.all_ns || now.failed_ns > planned.failed_ns || now.bytes > planned.bytes)
     }
 
+    /// Those that the job is to keep.
+    fn slow_traces(&self, job: &Job) -> Vec<SlowTraces> {
+        let concerns = |slow: &&SlowTraces| {
+            job.action == Action::Thin
+                && job.inputs.iter().any(|it| it.summary.coverage.start_ns.overlaps(slow.start_ns))
+        };
+        self.catalog
+            .read(|state| state.oversight.incidents.iter().map(|it| &it.slow).filter(concerns).cloned().collect())
+    }
+
     async fn rewrite(&self, job: &Job) -> Result<SegmentCommand, JobError> {
-        let (blobs, is_thinning) = (self.blobs.with_class(Class::Bulk), job.action == Action::Thin);
+        let (blobs, is_thinning) = (self.blobs.with_class(Class::Bulk), job.action != Action::Merge);
         let source = BlobSource(blobs.clone(), self.platform.disk.clone());
-        let concerns =
-            |slow: &&SlowTraces| job.inputs.iter().any(|it| it.summary.coverage.start_ns.overlaps(slow.start_ns));
-        let slow: Vec<_> = self
-            .catalog
-            .read(|state| state.oversight.incidents.iter().map(|it| &it.slow).filter(concerns).cloned().collect());
+        let slow = self.slow_traces(job);
         let mut merger = Merger::new(&job.inputs, is_thinning).sparing(slow.clone());
         for &input in &job.inputs {
             let bytes = Pieces::read(&source, &input, is_thinning.then_some(&slow)).await?;
@@ -164,7 +172,7 @@ impl Node {
         let parts = vec![merged.bytes];
         let blob =
             if is_thinning { blobs.put_to_free_room(parts).await? } else { blobs.put_replacement(parts).await? };
-        Ok(job.command(Some((blob, merged.summary)), expired))
+        Ok(SegmentCommand { spares_slow: !slow.is_empty(), ..job.command(Some((blob, merged.summary)), expired) })
     }
 
     async fn split(&self, job: &Job, until_ns: i64) -> Result<SegmentCommand, JobError> {

@@ -73,6 +73,7 @@ impl Tables {
                 thinned: true,
                 expired: vec![],
                 rest: None,
+                spares_slow: false,
             });
         }
         for (turn, time_ns) in (0..).zip((whole_since_ns..NOW_NS).step_by(gap_ns as usize + 1)) {

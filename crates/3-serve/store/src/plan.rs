@@ -31,8 +31,10 @@ pub struct Limits {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Merge,
-    /// Keep only the failed traces.
+    /// Keep only the failed traces, and the slow ones of incidents.
     Thin,
+    /// Keep only the failed traces.
+    Strip,
     Drop,
     /// Part what was sealed up to this time from the rest, so that it can expire.
     Split {
@@ -53,9 +55,10 @@ impl Job {
             first_sequence: self.inputs[0].first_sequence,
             inputs: self.inputs.iter().map(|input| input.blob).collect(),
             output,
-            thinned: self.action == Action::Thin,
+            thinned: matches!(self.action, Action::Thin | Action::Strip),
             expired,
             rest: None,
+            spares_slow: false,
         }
     }
 }
@@ -63,9 +66,7 @@ impl Job {
 /// Jobs that share no segment, oldest first. A long backlog is left to later plans.
 pub fn plan(table: &SegmentTable, now_ns: i64, limits: &Limits) -> Vec<Job> {
     let (mut jobs, is_crowded) = (Vec::new(), table.totals().segments > limits.segments);
-    let thinned = table.runs().filter(|run| run.thinned_at.is_some()).flat_map(Run::segments);
-    let thin_bytes = thinned.filter(|segment| segment.thinned_at.is_some()).map(|thin| thin.summary.bytes).sum();
-    let mut expiry = Expiry { limits, now_ns, bytes: table.runs().map(|run| run.bytes).sum(), thin_bytes };
+    let mut expiry = Expiry::new(table, now_ns, limits);
     let (mut stretch, mut action) = (Vec::new(), None);
     let mut plan_stretch = |stretch: &mut Vec<Segment>, action: Option<Action>| {
         match action {
@@ -96,16 +97,32 @@ pub fn plan(table: &SegmentTable, now_ns: i64, limits: &Limits) -> Vec<Job> {
 }
 
 /// Says what each segment is due for, oldest first. Over the budget the oldest go first, and failed traces may keep
-/// half of it.
+/// half of it. None of those goes to make room for a slow one.
 struct Expiry<'a> {
+    table: &'a SegmentTable,
     limits: &'a Limits,
     now_ns: i64,
-    /// Of all segments and of the thinned ones, less those that were found due.
+    /// Of all segments, of the thinned ones and of those with slow traces, less the ones that were found due.
     bytes: u64,
     thin_bytes: u64,
+    slow_bytes: u64,
 }
 
-impl Expiry<'_> {
+impl<'a> Expiry<'a> {
+    fn new(table: &'a SegmentTable, now_ns: i64, limits: &'a Limits) -> Self {
+        let bytes = table.runs().map(|run| run.bytes).sum();
+        let mut expiry = Expiry { table, limits, now_ns, bytes, thin_bytes: 0, slow_bytes: 0 };
+        for segment in table.runs().filter(|run| run.thinned_at.is_some()).flat_map(Run::segments) {
+            expiry.thin_bytes += if segment.thinned_at.is_some() { segment.summary.bytes } else { 0 };
+            expiry.slow_bytes += if table.spares_slow(&segment) { segment.summary.bytes } else { 0 };
+        }
+        expiry
+    }
+
+    fn is_crowded_without(&self, bytes: u64) -> bool {
+        self.bytes - bytes > self.limits.bytes && self.thin_bytes - bytes > self.limits.bytes / 2
+    }
+
     /// For a run with no thinned segment.
     fn may_concern(&self, run: &Run) -> bool {
         self.bytes > self.limits.bytes || self.now_ns.saturating_sub(run.sealed_ns.min) > self.limits.all_ns
@@ -114,9 +131,12 @@ impl Expiry<'_> {
     fn of(&mut self, segment: &Segment) -> Option<Action> {
         let (limits, is_thin) = (self.limits, segment.thinned_at.is_some());
         let (age_ns, over_budget) = (self.now_ns.saturating_sub(segment.sealed_ns.max), self.bytes > limits.bytes);
-        let is_crowded_out = is_thin && over_budget && self.thin_bytes > limits.bytes / 2;
+        let has_slow = self.table.spares_slow(segment);
+        let is_crowded_out = is_thin && self.is_crowded_without(self.slow_bytes);
         let action = if is_crowded_out || age_ns > limits.failed_ns.max(limits.all_ns) {
             Action::Drop
+        } else if has_slow && self.is_crowded_without(0) {
+            Action::Strip
         } else if !is_thin && (over_budget || age_ns > limits.all_ns) {
             Action::Thin
         } else {
@@ -124,6 +144,7 @@ impl Expiry<'_> {
         };
         self.bytes -= segment.summary.bytes;
         self.thin_bytes -= if is_thin { segment.summary.bytes } else { 0 };
+        self.slow_bytes -= if has_slow { segment.summary.bytes } else { 0 };
         Some(action)
     }
 

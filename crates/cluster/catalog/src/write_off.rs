@@ -94,6 +94,7 @@ impl State {
                 thinned: false,
                 expired,
                 rest: None,
+                spares_slow: false,
             })
             .ok()?;
             self.written_off.in_traces += summary.spans;

@@ -3,6 +3,7 @@
 //! Each added segment takes the next sequence number. Compaction only replaces neighbours, so the segments always
 //! cover disjoint runs of numbers, and a trace keeps its number for ever. That is what an export's cursor holds.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use reqpath_blobs::{BlobId, NewBlob};
@@ -42,6 +43,9 @@ pub struct SegmentTable {
     clock: RetentionClock,
     #[serde(default)]
     history: History,
+    /// The thinned segments that also hold the slow traces of incidents.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    with_slow: BTreeSet<BlobId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -103,6 +107,9 @@ pub struct SegmentCommand {
     /// Splits the one input: the output is its earlier part, and this the later. From level 2 on.
     #[serde(default)]
     pub rest: Option<Box<(NewBlob, Cut)>>,
+    /// The thinning has kept the slow traces of incidents too. From level 3 on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub spares_slow: bool,
 }
 
 /// How a segment was split between two commits.
@@ -210,6 +217,11 @@ impl SegmentTable {
         command.rest.as_deref().into_iter().for_each(|(_, cut)| self.totals.add(&cut.summary));
         self.totals.spans_expired += spans_before - self.totals.spans;
 
+        let had_slow = inputs.iter().filter(|input| self.with_slow.remove(&input.blob)).count() > 0;
+        if command.spares_slow || (had_slow && !command.thinned) {
+            self.with_slow.extend(command.new_blobs().map(|blob| blob.id));
+        }
+
         let last = inputs[inputs.len() - 1];
         if let (Some((earlier, summary)), Some((later, cut))) = (&command.output, command.rest.as_deref()) {
             let Cut { first_sequence, sealed_ns: [earlier_ns, later_ns], .. } = *cut;
@@ -220,7 +232,7 @@ impl SegmentTable {
             self.visible.insert(Segment { blob, summary, first_sequence, sealed_ns: later_ns, ..last });
         } else if let Some((blob, summary)) = &command.output {
             let thinned_at = inputs.iter().map(|input| input.thinned_at).max().flatten();
-            let newly_thinned = command.thinned && last.thinned_at.is_none();
+            let newly_thinned = command.thinned && (last.thinned_at.is_none() || had_slow);
             let level = inputs.iter().map(|input| input.level).max().filter(|_| !newly_thinned).unwrap_or(0);
             let segment = Segment {
                 blob: blob.id,
@@ -258,6 +270,10 @@ impl SegmentTable {
             (_, Some(_), _) => false,
         };
         (present && adds_up).then_some(inputs)
+    }
+
+    pub fn spares_slow(&self, segment: &Segment) -> bool {
+        self.with_slow.contains(&segment.blob)
     }
 
     pub fn totals(&self) -> SegmentTotals {

@@ -31,12 +31,13 @@ struct Rig {
     /// In order of commit.
     published: Vec<Trace>,
     expired: Vec<(Name, u64)>,
+    slow: Vec<SlowTraces>,
 }
 
 impl Rig {
     fn new(seed: u64) -> Self {
         let (store, traffic) = (MemoryTraces::new([]), Traffic::new(seed));
-        Rig { store, traffic, now_ns: START_NS, published: Vec::new(), expired: Vec::new() }
+        Rig { store, traffic, now_ns: START_NS, published: Vec::new(), expired: Vec::new(), slow: Vec::new() }
     }
 
     /// Forty commits of uneven size, some of them late.
@@ -71,7 +72,8 @@ impl Rig {
     }
 
     fn prepare(&self, job: &Job) -> SegmentCommand {
-        let (store, is_thinning) = (&*self.store.backend().store, job.action == Action::Thin);
+        let (store, is_thinning) = (&*self.store.backend().store, matches!(job.action, Action::Thin | Action::Strip));
+        let slow = if job.action == Action::Thin { &self.slow[..] } else { &[] };
         if let Action::Split { until_ns } = job.action {
             let bytes = block_on(Pieces::read(store, &job.inputs[0], None)).unwrap();
             let (parts, cut) = Merger::split(&job.inputs[0], &bytes, until_ns).unwrap();
@@ -81,15 +83,18 @@ impl Rig {
             });
             return SegmentCommand { rest: Some(Box::new((later, cut))), ..job.command(Some(output), Vec::new()) };
         }
-        let mut merger = Merger::new(&job.inputs, is_thinning);
+        let mut merger = Merger::new(&job.inputs, is_thinning).sparing(slow.to_vec());
         for input in &job.inputs {
-            merger.add(input, &block_on(Pieces::read(store, input, is_thinning.then_some(&[]))).unwrap()).unwrap();
+            merger.add(input, &block_on(Pieces::read(store, input, is_thinning.then_some(slow))).unwrap()).unwrap();
         }
         let mut store = store.write();
         let (merged, expired) = merger.finish();
         let blob = NewBlob { id: store.put(merged.bytes), bytes: merged.summary.bytes, copies: Vec::new() };
         if job.action != Action::Drop {
-            return job.command(Some((blob, merged.summary)), expired);
+            return SegmentCommand {
+                spares_slow: !slow.is_empty(),
+                ..job.command(Some((blob, merged.summary)), expired)
+            };
         }
         drop(store);
         let reader = Reader::new(self.store.backend().store.clone(), 0);

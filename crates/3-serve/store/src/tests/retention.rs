@@ -103,6 +103,29 @@ fn the_budget_takes_the_oldest_and_spares_failed_traces_longest() {
 }
 
 #[test]
+fn slow_traces_stay_while_there_is_room_and_go_before_any_failed_one() {
+    let (mut rig, roomy) = (Rig::new(32), Limits { all_ns: 10 * SECOND_NS, bytes: 8_000_000, ..DEFAULTS });
+    rig.slow
+        .push(SlowTraces { start_ns: Bounds::between(Some(START_NS + 40 * SECOND_NS), None), ..Default::default() });
+    for _ in 0..120 {
+        rig.advance(SECOND_NS, 300);
+        rig.tidy(&roomy);
+    }
+    let held = |rig: &Rig, failed| rig.export(&Filter { failed: Some(failed), ..Filter::default() }).len();
+    let (failed, others) = (held(&rig, true), held(&rig, false));
+    assert!(others > 50 * 300, "{others}");
+    let cursor = rig.page(&Filter::default(), ExportCursor::default(), 1).next;
+
+    let tight = Limits { bytes: rig.table().totals().bytes * 2 / 3, ..roomy };
+    rig.tidy(&tight);
+    assert!(rig.table().totals().bytes <= tight.bytes);
+    assert_eq!(held(&rig, true), failed);
+    assert!((15 * 300..others).contains(&held(&rig, false)));
+    assert!(rig.page(&Filter::default(), cursor, 1).overtaken);
+    assert_every_span_is_held_or_counted(&rig);
+}
+
+#[test]
 fn a_shortened_retention_splits_what_was_merged_under_the_old_one() {
     let mut rig = Rig::new(35);
     (0..600).for_each(|_| rig.advance(SECOND_NS, 8));
