@@ -206,7 +206,8 @@ impl Watch {
         slowed.sort_by_key(|&(added_ns, ..)| Reverse(added_ns));
         Ok(SlowTraces {
             start_ns: Bounds::between(Some(since_ns), None),
-            usual_ns: before.steps[0].requests.p99_ns,
+            // With nothing before, every trace would be slow.
+            usual_ns: if before.steps[0].requests.count > 0 { &before } else { &during }.steps[0].requests.p99_ns,
             usual_by_entry_ns: slowed.into_iter().take(SLOW_ENTRIES_MAX).map(|(_, entry, ns)| (entry, ns)).collect(),
         })
     }
