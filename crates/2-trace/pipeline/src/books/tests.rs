@@ -187,6 +187,16 @@ fn a_repeat_of_spans_that_were_counted_as_missing_is_dropped() {
 }
 
 #[test]
+fn so_is_one_that_was_cut_later_than_the_batch_after_it() {
+    let mut books = Books::of_all();
+    for (number, cut_s) in [(0, 990), (2, 992), (1, 993)] {
+        books.ship(cut_from(cut_s, arrival("h", 1, number..number + 1)));
+    }
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored, ledger.dropped), (30, 20, 10));
+}
+
+#[test]
 fn after_a_lost_checkpoint_an_ended_stream_keeps_what_the_feed_has_and_takes_no_repeat() {
     let (mut books, mut ended) = (Books::of_all(), reqpath_catalog::Account::default());
     ended.hear(StreamId(1), StreamReport { ended: true, ..arrival("h", 1, 5..5).report }, at(1.0).time_ns);

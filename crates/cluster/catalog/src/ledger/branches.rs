@@ -356,6 +356,7 @@ struct Family<'a> {
     members: Vec<(&'a Trail, &'a Stream)>,
     /// The stream itself was folded.
     is_folded: bool,
+    account: &'a Account,
     branches: &'a Branches,
     arrival: &'a Arrival,
     /// How many of its first batches are known to be taken.
@@ -371,7 +372,7 @@ impl<'a> Family<'a> {
         let members = Vec::from_iter(trails.filter_map(|trail| Some((trail, account.stream(trail.id)?))));
         let is_folded =
             account.stream(origin).is_none() && (!members.is_empty() || account.memo.folded.contains(&origin));
-        let family = Family { members, is_folded, branches, arrival, repeats: 0, now_ns };
+        let family = Family { members, is_folded, account, branches, arrival, repeats: 0, now_ns };
         let is_repeat = |batch| family.members.iter().any(|(trail, _)| family.has_taken(trail, batch) == Taken::Surely);
         // Whatever comes before a repeat is one too.
         let repeats = arrival.batches.iter().rposition(is_repeat).map_or(0, |last| last + 1);
@@ -396,7 +397,9 @@ impl<'a> Family<'a> {
                 return Way::Along(id);
             }
         }
-        let is_new = |&index: &usize| self.is_new(&batches[index]) || self.is_beyond_any_backlog(index);
+        let is_new = |&index: &usize| {
+            (self.is_new(&batches[index]) || self.is_beyond_any_backlog(index)) && !self.may_be_given_up(index)
+        };
         if let Some(index) = (self.repeats..batches.len()).find(is_new) {
             return self.after_gap(index).map_or(Way::Fork(index), Way::Along);
         }
@@ -432,6 +435,18 @@ impl<'a> Family<'a> {
         self.members.iter().all(|(trail, _)| self.has_taken(trail, batch) == Taken::Never)
             && (!self.is_folded
                 || !self.arrival.report.ended && by_age(batch, self.branches.folded_ns, self.now_ns) == Taken::Never)
+    }
+
+    /// Whether the batch of this index may be among those that were counted as missing, whose spans may be in traces. Their
+    /// cuts were never seen, and an answer can set an agent's time back, so a late cut does not make it new.
+    fn may_be_given_up(&self, index: usize) -> bool {
+        let (batch, spans_before) = (&self.arrival.batches[index], spans_before(self.arrival, index));
+        let is_unseen =
+            |trail: &Trail| batch.number < trail.next_number && trail.recognises(batch, self.arrival).is_none();
+        self.arrival.recalled.is_some()
+            && self.is_alone()
+            && is_unseen(self.members[0].0)
+            && self.account.was_given_up(self.arrival.stream, batch, spans_before, self.now_ns)
     }
 
     /// Whether no spool of the stream can have held the batch of this index together with the arrival's oldest.
