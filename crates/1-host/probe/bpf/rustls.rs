@@ -9,7 +9,7 @@ use crate::kernel::{Context, get_attach_cookie, read, read_user};
 use crate::machine::ARGUMENTS;
 use crate::tls::{self, APPLICATION_DATA, HEADER_BYTES, Pending, process};
 use crate::watch::{Task, emit, emit_copy};
-use crate::{map, program, sockets};
+use crate::{map, program};
 
 /// The places of `ContentType::ApplicationData` and `ProtocolVersion::TLSv1_2` among their variants.
 const DATA_VARIANT: u8 = 3;
@@ -54,9 +54,9 @@ unsafe fn report_sealing(task: Task, cipher: u64, payload: u64, sealer: &mut Sea
     task.begin(event, Action::Seal)?;
     (event.task, event.seq) = (cipher, sealer.untied as u32);
     match tls::socket_of(cipher) {
-        Some(sock) => {
-            (event.socket, event.ack) = (sockets::inode(sock)?, read(sock, WriteSeq));
-            event.seq = tls::count_written(sock, sealer.left as u32)?;
+        Some((sock, inode)) => {
+            (event.socket, event.ack) = (inode, read(sock, WriteSeq));
+            event.seq = tls::count_written(inode, sealer.left as u32)?;
         }
         None => sealer.untied += sealer.left,
     }
@@ -78,10 +78,10 @@ unsafe fn report_sealing(task: Task, cipher: u64, payload: u64, sealer: &mut Sea
 
 /// For a write that has shown a sealer's socket. Its first record begins at `start` in what that has sealed.
 #[inline(always)]
-pub unsafe fn report_tie(sealer: u64, start: u64, sock: u64, write: &Event) -> Option<()> {
+pub unsafe fn report_tie(sealer: u64, start: u64, write: &Event) -> Option<()> {
     let untied = core::mem::take(&mut SEALERS.get([process(), sealer])?.untied);
     (untied > 0).then_some(())?;
-    let seq = tls::count_written(sock, untied as u32)?;
+    let seq = tls::count_written(write.socket, untied as u32)?;
     emit(&Event { action: Action::Tie, task: sealer, parent: start, seq, ack: write.seq, ..*write })
 }
 

@@ -87,22 +87,25 @@ unsafe fn connection_in(call: [u64; 2]) -> u64 {
     TLS_CALLS.get(call).map_or(0, |call| call.connection)
 }
 
+/// A `struct sock`, and its inode.
+type Socket = (u64, u32);
+
 /// Nothing holds the `struct sock`, but another at its address has another inode.
 #[inline(always)]
-pub unsafe fn socket_of(connection: u64) -> Option<u64> {
+pub unsafe fn socket_of(connection: u64) -> Option<Socket> {
     let [sock, inode] = *TLS_SOCKETS.get([process(), connection])?;
-    (u64::from(sockets::inode(sock)?) == inode).then_some(sock)
+    (u64::from(sockets::inode(sock)?) == inode).then_some((sock, inode as u32))
 }
 
 #[inline(always)]
-unsafe fn stream_of(sock: u64) -> Option<&'static mut Stream> {
-    TLS_STREAMS.get_or_insert(sockets::inode(sock)?, Stream { read: 0, written: 0, reported: 0 })
+unsafe fn stream_of(inode: u32) -> Option<&'static mut Stream> {
+    TLS_STREAMS.get_or_insert(inode, Stream { read: 0, written: 0, reported: 0 })
 }
 
 /// Gives the number of the first of them.
 #[inline(always)]
-pub unsafe fn count_written(sock: u64, len: u32) -> Option<u32> {
-    let stream = stream_of(sock)?;
+pub unsafe fn count_written(inode: u32, len: u32) -> Option<u32> {
+    let stream = stream_of(inode)?;
     let first = stream.written;
     accept(stream, len);
     Some(first)
@@ -135,12 +138,12 @@ pub unsafe fn end_call() -> Option<Pending> {
 }
 
 #[inline(always)]
-unsafe fn report_offer(task: Task, sock: u64, buffer: u64, len: u32) -> Option<&'static mut Stream> {
-    let (stream, event) = (stream_of(sock)?, &mut Event::default());
+unsafe fn report_offer(task: Task, (sock, inode): Socket, buffer: u64, len: u32) -> Option<&'static mut Stream> {
+    let (stream, event) = (stream_of(inode)?, &mut Event::default());
     let known = stream.reported;
     (len > known).then_some(())?;
     task.begin(event, Action::Encrypt)?;
-    (event.socket, event.ack) = (sockets::inode(sock)?, read(sock, WriteSeq));
+    (event.socket, event.ack) = (inode, read(sock, WriteSeq));
     (event.seq, stream.reported) = (stream.written.wrapping_add(known), len);
     let (mut address, mut left) = (buffer + u64::from(known), len - known);
     for _ in 1..PARTS_MAX {
@@ -162,10 +165,10 @@ fn accept(stream: &mut Stream, len: u32) {
 }
 
 #[inline(always)]
-pub unsafe fn report_read(task: Task, sock: u64, buffer: u64, len: u32, ends_record: bool) -> Option<()> {
-    let (stream, event) = (stream_of(sock)?, &mut Event::default());
+pub unsafe fn report_read(task: Task, (sock, inode): Socket, buffer: u64, len: u32, ends_record: bool) -> Option<()> {
+    let (stream, event) = (stream_of(inode)?, &mut Event::default());
     task.begin(event, Action::Decrypt)?;
-    (event.socket, event.ack, event.parent) = (sockets::inode(sock)?, read(sock, ReadSeq), ends_record.into());
+    (event.socket, event.ack, event.parent) = (inode, read(sock, ReadSeq), ends_record.into());
     (event.seq, event.len, stream.read) = (stream.read, len, stream.read.wrapping_add(len));
     emit_copy(event, buffer)
 }
@@ -184,7 +187,7 @@ pub unsafe fn see_write(task: Task, sock: u64, write: &Event) -> Option<()> {
     let [connection, start] = core::mem::take(TLS_SAMPLES.get((process(), read_user(first + SAMPLE_OFFSET)))?);
     (connection != 0).then_some(())?;
     tie(connection, sock, write.socket);
-    rustls::report_tie(connection, start, sock, write)
+    rustls::report_tie(connection, start, write)
 }
 
 #[inline(always)]
@@ -209,7 +212,7 @@ unsafe fn enter(task: Task, registers: Context, place: u64) -> Option<Pending> {
 
 /// The call that returns, its socket, and how many bytes it has moved.
 #[inline(always)]
-unsafe fn leave(registers: Context) -> Option<(Pending, u64, u32)> {
+unsafe fn leave(registers: Context) -> Option<(Pending, Socket, u32)> {
     let (call, result) = (end_call()?, registers.register::<u64>(RESULT) as i32);
     (result > 0).then_some(())?;
     let len = if call.count == 0 { result as u32 } else { read_user(call.count) };
@@ -249,21 +252,21 @@ program! {
         if place == hook::HANDSHAKE {
             return Some(TLS_CALLS.get(handshake())?.connection = 0);
         }
-        let (call, sock, len) = leave(registers)?;
+        let (call, socket, len) = leave(registers)?;
         match place & hook::WRITE {
             // A read takes from one record only, so one that leaves room in its buffer has finished that.
-            0 => report_read(task, sock, call.buffer, len, u64::from(len) < call.capacity),
-            _ => Some(accept(stream_of(sock)?, len)),
+            0 => report_read(task, socket, call.buffer, len, u64::from(len) < call.capacity),
+            _ => Some(accept(stream_of(socket.1)?, len)),
         }
     }
 }
 
 /// `half` is the address of one of a `tls.Conn`'s two `halfConn`s.
 #[inline(always)]
-unsafe fn go_socket(task: Task, half: u64, direction: usize) -> Option<u64> {
+unsafe fn go_socket(task: Task, half: u64, direction: usize) -> Option<Socket> {
     let layout = layout_of(task)?;
     let sock = go::socket(task, layout.go_image, half - layout.go_halves[direction])?;
-    tcp::is_tcp::<UNTYPED>(sock).then_some(sock)
+    tcp::is_tcp::<UNTYPED>(sock).then_some((sock, sockets::inode(sock)?))
 }
 
 program! {
@@ -279,7 +282,7 @@ program! {
                 (read_user::<u8>(second) == APPLICATION_DATA).then_some(())?;
                 Some(accept(report_offer(task, go_socket(task, first, 1)?, payload, len)?, len))
             }
-            hook::DECRYPT => Some(TLS_CALLS.insert(goroutine, Pending::on(first))),
+            hook::DECRYPT => Some(TLS_CALLS.get_or_insert(goroutine, Pending::on(0))?.connection = first),
             // It has returned the payload, and then the record's type.
             _ => {
                 let half = core::mem::take(&mut TLS_CALLS.get(goroutine)?.connection);

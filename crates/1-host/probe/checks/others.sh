@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The probes on further frameworks, each through a live cluster, and on the cases that no rule follows in full.
+# The probes on every framework, version and load, each through a live cluster, and on the cases that no rule follows in full.
 # Run it from the repository's root. It needs what `.ci/checks/probes` needs, and takes about 10 minutes on 6 cores.
 source .ci/support.sh
 checks=crates/1-host/probe/checks
@@ -33,10 +33,11 @@ cargo build --quiet --locked --workspace --example tokio_relay
 cp target/debug/examples/tokio_relay "$others"
 
 for load in paced saturated; do
-  for runtime in {fastify,koa,gin,fasthttp,tornado,sanic,quart}{,-old}; do
+  for runtime in {node,go,aiohttp,fastapi,fastify,koa,gin,fasthttp,tornado,sanic,quart}{,-old}; do
     echo "$runtime $load chain,loop,fan,wait --right 99 --cluster"
   done
-  for runtime in django{,-old} jetty; do echo "$runtime $load chain,loop,wait --right 99 --cluster"; done
+  for runtime in django{,-old} flask java jetty; do echo "$runtime $load chain,loop,wait --right 99 --cluster"; done
+  echo "nginx $load one,chain --right 99 --cluster"
   echo "tokio $load chain,loop,fan,wait --right 95 --cluster"
   for runtime in node fastify; do echo "$runtime $load pool --right 99 --cluster"; done
   for runtime in java-async netty; do echo "$runtime $load chain,wait --against-packets"; done
