@@ -19,7 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 
 /// While this many full reports wait for a slow disk, packets wait in the kernel's ring, which counts what it drops.
-/// Under deep pipelines each takes 30 MiB.
+/// Under deep pipelines each takes up to 30 MiB.
 const WAITING_REPORTS_MAX: usize = 1;
 /// How long a stopping agent waits for the cluster before it leaves the rest in the spool.
 const FAREWELL: Duration = Duration::from_secs(5);
@@ -231,8 +231,17 @@ impl Reports {
                 tell.send_replace(());
             }
         });
+        let runtime = tokio::runtime::Handle::current();
         std::thread::Builder::new().name("capture".into()).spawn(move || {
-            let mut send = |report| sender.blocking_send(Ok(report)).map_err(|_| anyhow!("the agent is stopping"));
+            let mut send = |report: Report| {
+                let is_full = report.batch.spans.len() >= reqpath_capture::WAITING_SPANS_MAX;
+                sender.blocking_send(Ok(report)).map_err(|_| anyhow!("the agent is stopping"))?;
+                // With a third one begun, a starved agent would pass its memory limit.
+                if is_full {
+                    drop(runtime.block_on(sender.reserve()));
+                }
+                Ok(())
+            };
             if let Err(cause) = source(&of_source, tally.as_deref(), &mut send) {
                 drop(sender.blocking_send(Err(cause)));
             }

@@ -5,7 +5,7 @@ use reqpath_records::{Batch, Coverage, Loss, Name, Span};
 use crate::{Report, Unseen};
 
 /// A batch is cut early once this many spans wait.
-const WAITING_SPANS_MAX: usize = 50_000;
+pub const WAITING_SPANS_MAX: usize = 25_000;
 
 pub(crate) struct Cutter {
     host: Name,

@@ -34,6 +34,7 @@ use std::fmt;
 
 use reqpath_records::{Batch, CaptureGap, HashKey, MILLISECOND_NS, Name};
 
+pub use cutter::WAITING_SPANS_MAX;
 pub use labels::Labels;
 pub use rules::Rules;
 
