@@ -39,6 +39,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Express, by how long it takes over an input](matcher-counting.md)
 - [A second engine, and a contest between the two](matcher-flow.md)
 - [Observed parents: keeping, auditing and cheaply linking them](matcher-observed.md)
+- [What the flow has taken over from the search](matcher-ports.md)
 - [Following a process that changes](matcher-deploys.md)
 - [Evidence names a request, and order breaks ties](matcher-evidence.md)
 - [A margin over the promise: connections and a trellis](matcher-haze.md)

@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 
 use crate::engine::{Engine, Round};
 use crate::flow::Flow;
+use crate::horizon::Horizon;
 use crate::share::Share;
 use crate::window::{Changes, Window};
 
@@ -18,8 +19,10 @@ const AUDIT_NS: Range<i64> = 2 * SECOND_NS..120 * SECOND_NS;
 const AUDIT_CALLS: u64 = 1500;
 const CALLS_MIN: u64 = 100;
 /// The rest after an audit is this many times as long, and doubles with each a few times.
-const REST_FACTOR: i64 = 8;
-const DOUBLINGS_MAX: u32 = 4;
+const REST_FACTOR: i64 = 30;
+const DOUBLINGS_MAX: u32 = 2;
+/// A process that timing links well needs no more.
+const EFFORT: f32 = 0.1;
 const MEMORY_CALLS: f32 = 300.0;
 /// Timing overrules a rule if it expects to miss less than the first share of the calls. It gives way again above the second.
 const DOUBT_MAX: [f32; 2] = [0.07, 0.2];
@@ -58,7 +61,8 @@ impl Audit {
         }
         let (mut it, mut changes) = (self.auditor.take()?, Changes::default());
         it.window.admit(round.finished, round.open, &mut changes);
-        it.flow.advance(&mut it.window, Round { changes: &changes, ..round });
+        let horizon = Horizon { effort: EFFORT, ..round.horizon };
+        it.flow.advance(&mut it.window, Round { changes: &changes, horizon, ..round });
         self.judge(&std::mem::take(&mut it.window.fragments));
         if self.is_overruled {
             return Some(it.flow);

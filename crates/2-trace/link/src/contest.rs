@@ -119,6 +119,7 @@ pub struct Contest {
     /// The time after the last challenge, and the most that the leader has expected since.
     rest_ns: Range<i64>,
     best_accuracy: f32,
+    had_full_pool: bool,
     /// Of the recent calls: those whose parent was observed.
     observed: Share,
     audit: Audit,
@@ -135,6 +136,7 @@ impl Contest {
             challenges: 0,
             rest_ns: 0..0,
             best_accuracy: 0.0,
+            had_full_pool: false,
             observed: Share::default(),
             audit: Audit::default(),
         }
@@ -167,7 +169,13 @@ impl Contest {
         };
         let is_resting = self.rest_ns.contains(&horizon.watermark_ns);
         let has_fallen = accuracy < self.best_accuracy - FALL_MIN;
-        !self.is_fixed && is_in_doubt && (!is_resting || has_fallen)
+        let had_full_pool = std::mem::replace(&mut self.had_full_pool, self.search.belief.has_full_pool());
+        let starts_queue = self.had_full_pool && !had_full_pool && !self.flow_leads && !horizon.is_hurried();
+        !self.is_fixed && !self.flow_has_queue() && (starts_queue || is_in_doubt && (!is_resting || has_fallen))
+    }
+
+    fn flow_has_queue(&self) -> bool {
+        self.flow.as_ref().is_some_and(|flow| flow.has_queue())
     }
 
     /// Runs both engines. If the lead changes, the old leader's round is taken back. Returns the challenge if it goes on.
@@ -185,10 +193,11 @@ impl Contest {
         it.score.note(&copy.fragments[earlier_fragments..], !flow_led);
         it.score.note(&window.fragments[before.fragments.len()..], flow_led);
         let lead = if flow_led { -it.score.lead } else { it.score.lead } - MARGIN * it.score.calls;
-        if lead > if flow_led { 0.0 } else { DEVIATIONS } * it.score.squares.sqrt()
-            && it.score.compared >= CALLS_MIN
-            && self.is_challenger_fit()
-        {
+        let is_ahead = lead > if flow_led { 0.0 } else { DEVIATIONS } * it.score.squares.sqrt();
+        // Behind a full pool the search stays sure after its count has slipped. The flow checks its own against the responses.
+        let flow_wins = self.flow.as_ref().is_some_and(|flow| flow.has_proven_queue());
+        let has_won = is_ahead && it.score.compared >= CALLS_MIN && self.is_challenger_fit();
+        if flow_wins && !flow_led || !flow_wins && has_won {
             std::mem::swap(window, copy);
             window.succeed(before);
             self.flow_leads = !flow_led;
@@ -204,7 +213,7 @@ impl Contest {
         let is_needless =
             !self.flow_leads && lead < 0.0 && it.score.compared >= CALLS_MIN && self.expected_accuracy() > CONTENT_MIN;
         let is_overdue = !(0..CHALLENGE_NS_MAX).contains(&(now_ns - it.began_ns));
-        if !(has_had_its_time || is_needless || is_overdue) {
+        if !(flow_wins || has_had_its_time || is_needless || is_overdue) {
             return Some(it);
         }
         if !is_needless {
@@ -235,9 +244,10 @@ impl Contest {
 
     /// Whether the process has observed parents that are believed.
     fn is_observed(&mut self, round: Round) -> bool {
-        let calls = round.finished.iter().filter(|span| span.kind == Kind::Client);
         self.observed.fade_down_to(0.0, OBSERVED_MEMORY_CALLS);
-        calls.for_each(|call| self.observed.add(1.0, call.facts.observed.is_some().into()));
+        for span in round.finished {
+            self.observed.add((span.kind == Kind::Client).into(), span.facts.observed.is_some().into());
+        }
         !self.is_fixed && !self.audit.is_overruled() && self.observed.leaning_on(0.0, 1.0) > OBSERVED_SHARE_MIN
     }
 

@@ -8,7 +8,7 @@
 //! every one leaves in exactly one fragment. An `engine` decides them, and a `contest` picks the engine:
 //!
 //! - `flow` links each message to the one before it, and passes requests both ways along those links. Its work for a span is
-//!   bounded, and falls as more is known. It has the processes with observed parents, and wins on loops, fan-outs and slow event loops.
+//!   bounded, and falls as more is known. It has the processes with observed parents, and wins on loops, fan-outs, full pools and slow event loops.
 //! - The search finds each request's likely paths under a `model`, and lets requests bid for calls (`bidding`). Of its `tiers`,
 //!   `belief` also finds queues, pools, timers and hedges, and `routine` is a cheap one for a process that has settled.
 //!
@@ -22,6 +22,7 @@ mod audit;
 mod belief;
 mod bidding;
 mod blind;
+mod bracket;
 mod containment;
 mod contest;
 mod engine;

@@ -10,8 +10,7 @@ use std::collections::VecDeque;
 use reqpath_records::{Endpoint, Kind, MILLISECOND_NS, SECOND_NS, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::board::Bracket;
-
+use crate::bracket::Bracket;
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};
 
 /// A pool is watched for this long after the last sign of waiting or of doubt.

@@ -1,7 +1,7 @@
 //! The undecided calls of one class, and how many of them to expect without a bidder.
 
 use super::affinity::Affinity;
-use super::board::{Bracket, Witness};
+use super::board::Witness;
 use super::event::Event;
 use super::haze::Haze;
 use super::presence::Presence;
@@ -9,6 +9,7 @@ use super::prompts::Prompts;
 use super::strays::Strays;
 use super::timer::Timers;
 use super::waits::Landings;
+use crate::bracket::Bracket;
 use crate::model::{Callee, LONE_SHARE_MIN, Method, sharpen};
 use crate::share::Share;
 use crate::window::Slot;

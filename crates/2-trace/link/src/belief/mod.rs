@@ -147,6 +147,10 @@ pub struct Belief {
 }
 
 impl Belief {
+    pub fn has_full_pool(&self) -> bool {
+        self.board.handovers.is_common()
+    }
+
     pub fn with_model(model: Model) -> Self {
         let mut belief = Belief { model, ..Belief::default() };
         if std::mem::take(&mut belief.model.is_resumed) {

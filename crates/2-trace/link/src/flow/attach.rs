@@ -88,6 +88,7 @@ impl Flow {
         let node = &mut graph.nodes[id];
         (node.first_stance, node.stances, node.newest, node.standing.total) = (stance, 1, request, 1.0);
         (node.verdict.owners[0], node.chain, node.is_settled) = ((request, 1.0), request, true);
+        node.origin = id;
         graph.add_holder(request, id);
         (self.open_requests, self.newest_request) = (self.open_requests + 1, request);
     }
@@ -109,7 +110,12 @@ impl Flow {
         self.graph.stale.push([false; 2]);
         let is_clear = self.keep_edges(id, sources, drafts, [least, total]);
         self.note_likeliest(id, sources, total);
-        let prompt = sources.all.iter().filter(|it| it.best.arc.bin < bin(WAIT_NS_MIN)).map(|it| it.bid);
+        self.pools.note_sources(id, &sources.all, &mut self.graph);
+        let prompt = sources
+            .all
+            .iter()
+            .filter(|it| it.best.arc.bin < bin(WAIT_NS_MIN) || it.best.arc.has_queued)
+            .map(|it| it.bid);
         if !target.node.is_anchor && target.node.teaches && prompt.sum::<f32>() < 0.5 * total {
             self.waits.learn(&target.node, self.model.classes[target.node.class].interval_us);
         }
@@ -131,6 +137,7 @@ impl Flow {
         }
         graph.clock.outputs = graph.clock.outputs.wrapping_add(1);
         let is_named = node.clues.request != NONE || node.clues.kin != NONE;
+        node.turn = self.pools.note_output(&node, graph);
         node.follows_name = std::mem::replace(&mut self.was_named, is_named);
         (node.sent, node.newest, node.last_trigger) = (graph.clock, self.newest_request, self.last_trigger);
         node.guess = (self.open_requests.max(1) as f32).recip();
@@ -246,7 +253,7 @@ impl Flow {
     /// The other sources stay as a leak at one end, and an inflow at the other. Returns whether one settled node has nearly all the weight.
     fn keep_edges(&mut self, id: NodeId, sources: &Sources, drafts: &Drafts, [least, total]: [f32; 2]) -> bool {
         let (graph, mut is_clear) = (&mut self.graph, false);
-        let Node { clues, teaches, .. } = graph.nodes[id];
+        let Node { clues, teaches, turn, .. } = graph.nodes[id];
         for source in &sources.all {
             let first_arc = graph.arcs.next_id();
             for step in if source.rank > least { &sources.moves[source.moves.clone()] } else { &[] } {
@@ -272,7 +279,7 @@ impl Flow {
                 graph.add_edge(Edge { ends, messages, first_arc, belief, flow, input, ..Edge::default() });
             }
             let is_likely = || source.timed * self.model.order.foresight.of(source.context) > 0.003 * sources.timed;
-            if teaches && sources.all.len() > 1 && (is_kept || is_likely()) {
+            if teaches && turn.is_none() && sources.all.len() > 1 && (is_kept || is_likely()) {
                 self.forecasts.push_back(Forecast::new(id, source));
             }
         }

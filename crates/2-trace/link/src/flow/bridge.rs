@@ -58,6 +58,7 @@ impl Flow {
             for label in graph.labels[from][PAST].iter().filter(|it| it.request == request && it.weight > HOLDER_MIN) {
                 let (stance, worth) = (graph.stance(source, label.stance), label.weight / source.standing.total);
                 let reaction = Reaction::of(graph, &mut model.plans, from, stance, to.at_ns, &output);
+                let reaction = reaction.in_queue(to, &[], &model.plans);
                 if worth * reaction.arc.weight * FACTOR_MAX <= best_bid {
                     continue;
                 }

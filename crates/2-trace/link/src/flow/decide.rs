@@ -75,7 +75,10 @@ impl Flow {
         let stays = |owner: &(RequestId, f32)| self.graph.requests.get(owner.0).is_some_and(|it| !it.has_left);
         let is_prompt =
             || self.graph.edges_of(call, PAST).any(|(_, edge)| edge.belief > 0.9 && self.weakness(edge) < -1.0);
-        let is_kept = !call.is_anchor && self.model.classes[call.class].audit.keeps(is_prompt);
+        // No response claims a chain that ends in a queue.
+        let is_kept = !call.is_anchor
+            && !self.pools.had_queue(call.at_ns)
+            && self.model.classes[call.class].audit.keeps(is_prompt);
         call.verdict
             .owners
             .into_iter()

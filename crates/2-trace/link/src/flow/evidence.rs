@@ -153,6 +153,6 @@ impl Evidence {
 
 /// The request that used an output's connection last, if it is still open beside others.
 fn last_user(graph: &Graph, node: &Node) -> Option<usize> {
-    let request = graph.nodes.get(node.clues.reuses).filter(|_| node.guess < 1.0)?.chain;
+    let request = graph.nodes.get(node.clues.reuses).filter(|_| node.guess < 1.0 && node.turn.is_none())?.chain;
     graph.requests.get(request).is_some_and(|it| !it.is_over).then_some(request)
 }

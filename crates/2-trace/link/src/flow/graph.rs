@@ -8,6 +8,7 @@ use reqpath_records::SpanId;
 use super::labels::Labels;
 use super::observed::Observation;
 use super::plans::{Class, ClassSet, Method, StateId, Trigger};
+use super::pools::Turn;
 use super::ring::{Id, NONE, Ring};
 use crate::window::Slot;
 
@@ -110,6 +111,8 @@ pub struct Node {
     pub observed: Observation,
     /// Probes watch its process, but did not see it.
     pub is_unprobed: bool,
+    /// It was shipped before its reply was read.
+    pub is_read_guessed: bool,
     /// Its request is known, so that no belief passes through it: an arrival, a response, or a call that was observed.
     pub is_anchor: bool,
     /// Opens when it returns, or at once for an arrival.
@@ -147,6 +150,14 @@ pub struct Node {
     /// The input that triggered the output before it, and whether that is more than a guess.
     pub last_trigger: u32,
     pub follows_name: bool,
+    /// Its request keeps the connection afterwards.
+    pub is_in_transaction: bool,
+    /// If it left a full pool's queue.
+    pub turn: Option<Turn>,
+    /// The arrival or the queued call that timing alone leads back to.
+    pub origin: NodeId,
+    /// The first of the calls that it seems to run beside.
+    pub fan: NodeId,
 }
 
 impl Node {
@@ -209,6 +220,8 @@ pub struct Arc {
     pub stances: [u8; 2],
     pub trigger: Trigger,
     pub follows_failure: bool,
+    /// Its gap was spent waiting for a connection.
+    pub has_queued: bool,
     pub bin: u8,
     pub weight: f32,
 }

@@ -9,6 +9,7 @@ use super::graph::{Clues, Gate, Message, NEVER_NS, Node, NodeId, Request, Reques
 use super::plans::{FAILED_RESPONSE, RESPONSE};
 use super::ring::NONE;
 use crate::abandoned::is_abandoned;
+use crate::bracket::Bracket;
 use crate::horizon::Horizon;
 use crate::window::{Phase, Slot, Window, clamp_time};
 
@@ -41,8 +42,6 @@ pub struct Intake {
     /// It also says when calls are written. The start of the latest call for which it did not, as before its probes are attached.
     knows_writes: bool,
     unprobed_ns: i64,
-    /// How long the latest reply waited to be read.
-    reply_lag_us: i32,
 }
 
 impl Intake {
@@ -55,6 +54,12 @@ impl Intake {
         self.knows_writes && call.facts.start_lag_us.is_none() && call.exchange() == Exchange::Call && !call.failed()
     }
 
+    /// A call is shipped once its reply has come, which may be before the process reads that.
+    fn is_read_unseen(&self, span: &Span) -> bool {
+        let has_reply = span.kind == Kind::Client && span.end_ns.is_some() && !span.lacks_answer();
+        self.knows_reads && has_reply && span.facts.end_lag_us.is_none()
+    }
+
     fn would_know_read(&self, request: &Span) -> bool {
         self.knows_reads && request.start_ns > self.unprobed_ns
     }
@@ -62,6 +67,14 @@ impl Intake {
 
 fn lagged(time_ns: i64, lag_us: Option<i32>) -> i64 {
     clamp_time(clamp_time(time_ns) + 1000 * i64::from(lag_us.unwrap_or(0)))
+}
+
+/// Inputs are mostly read in order. `reads` has when others came, and how long they waited.
+fn lag_among(reads: &[(i64, i32)], came_ns: i64) -> i32 {
+    let place = reads.partition_point(|read| read.0 < came_ns);
+    let around = &reads[place.saturating_sub(1)..reads.len().min(place + 1)];
+    let read_ns = around.iter().map(|&(ns, lag_us)| lagged(ns, Some(lag_us))).min();
+    read_ns.map_or(0, |ns| ((ns - clamp_time(came_ns)) / 1000 + 1).clamp(0, i32::MAX.into()) as i32)
 }
 
 impl Ticket {
@@ -117,6 +130,15 @@ impl Flow {
                 self.intake.unprobed_ns = call.start_ns.min(watermark_ns);
             }
         }
+        let spans = || awaited.iter().filter_map(|it| it.ticket.span(window));
+        let mut reads = Vec::new();
+        if spans().any(|span| self.intake.is_read_unseen(span)) {
+            reads.extend(spans().filter_map(|span| match span.kind {
+                Kind::Server => Some(span.start_ns).zip(span.facts.start_lag_us),
+                Kind::Client => span.end_ns.zip(span.facts.end_lag_us),
+            }));
+            reads.sort_unstable();
+        }
         for (place, it) in awaited.iter_mut().enumerate() {
             let Some(span) = it.ticket.span(window) else {
                 it.has_ended = true;
@@ -129,8 +151,9 @@ impl Flow {
             let (is_call, lag_us) = (span.kind == Kind::Client, span.facts.start_lag_us);
             let near = |at_ns: i64| if at_ns - watermark_ns < FUTURE_NS { at_ns } else { watermark_ns };
             let start_ns = near(lagged(span.start_ns, lag_us.filter(|_| is_call)));
-            let read_ns = near(lagged(span.start_ns, lag_us)).max(start_ns);
-            let is_open = window.phase(it.ticket.slot) == Phase::Open;
+            let (is_open, read_ns) = (window.phase(it.ticket.slot) == Phase::Open, lagged(span.start_ns, lag_us));
+            // In a recording, an open request already says when it will be read.
+            let read_ns = start_ns.max(if is_open && !horizon.is_final { read_ns } else { near(read_ns) });
             if it.node == NONE {
                 add(Stage::Start, start_ns);
             }
@@ -140,11 +163,8 @@ impl Flow {
                 add(Stage::Read, read_ns);
             }
             if !is_open {
-                // A call is shipped once its reply has come, which may be before the process reads that.
-                let is_unread =
-                    is_call && self.intake.knows_reads && span.facts.end_lag_us.is_none() && !span.lacks_answer();
-                let lag_us = span.facts.end_lag_us.or(is_unread.then_some(self.intake.reply_lag_us));
-                self.intake.reply_lag_us = lag_us.filter(|_| is_call).unwrap_or(self.intake.reply_lag_us);
+                let guess = || span.end_ns.filter(|_| self.intake.is_read_unseen(span)).map(|ns| lag_among(&reads, ns));
+                let lag_us = span.facts.end_lag_us.or_else(guess);
                 add(Stage::End, near(span.end_ns.map_or(watermark_ns, |ns| lagged(ns, lag_us))).max(read_ns));
             }
         }
@@ -182,6 +202,8 @@ impl Flow {
         let class = self.model.classes.class_of(span);
         let mut node = Node { ticket, at_ns, message: Message::Call, class, ..Node::default() };
         node.clues = self.evidence.read(span, &self.names, &mut self.graph);
+        let goes_on = self.graph.nodes.get(node.clues.reuses).is_some_and(|last| last.is_in_transaction);
+        node.is_in_transaction = Bracket::of(span.method).map_or(goes_on, |it| it == Bracket::Begin);
         node.is_unprobed = self.intake.is_unprobed(span);
         let id = self.add_node(node);
         self.names.note(span.id, id, None);
@@ -199,6 +221,7 @@ impl Flow {
 
     fn add_reply(&mut self, call: NodeId, span: &Span, at_ns: i64) {
         if self.graph.nodes.has(call) {
+            self.graph.nodes[call].is_read_guessed = self.intake.is_read_unseen(span);
             self.graph.nodes[call].observed.replied_ns =
                 span.end_ns.map_or(at_ns, |ns| lagged(ns, span.facts.end_lag_us));
         }

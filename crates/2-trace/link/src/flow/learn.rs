@@ -15,6 +15,9 @@ const BELIEF_MIN: f32 = 0.03;
 /// A wait explains anything. So a step after a longer gap than this teaches the plan only so much.
 const SLOW_NS: i64 = 11 * MILLISECOND_NS;
 const SLOW_WEIGHT: f32 = 0.066;
+/// A wait after a call is believed if that call so likely followed an input promptly, and was so likely the request's own.
+const PROMPT_MIN: f32 = 0.5;
+const OWNED_MIN: f32 = 0.3;
 /// Plans fade each time that the nodes have grown by half, and at least this often.
 const FADING_NODES_MAX: usize = 20_000;
 /// The share of background work that any class starts with, and the share of strays at which half of them are believed.
@@ -137,11 +140,17 @@ impl Flow {
             graph.edges_of(node, PAST).inspect(|it| linked += it.1.belief).filter(|it| it.1.belief > BELIEF_MIN)
         {
             let (from, belief) = (&graph.nodes[edge.ends[PAST]], edge.belief);
-            let Arc { stances, trigger, follows_failure, bin: gap, .. } = draw_arc(graph, edge);
+            let Arc { stances, trigger, follows_failure, has_queued, bin: gap, .. } = draw_arc(graph, edge);
+            let (gap, gap_belief) = if has_queued { (0, 0.0) } else { (gap, belief) };
             self.evidence.learn_threads(from, node, belief);
             // Requests would learn that they merely wait, unless that is believed only of a node with no other use.
             let is_rivalled = || graph.edges_of(from, FUTURE).nth(1).is_some() || from.standing.leak > 0.05;
-            if gap >= WAIT_BIN && node.message == Message::Response && is_rivalled() {
+            let was_prompt = || {
+                let prompt = graph.edges_of(from, PAST).filter(|(_, it)| graph.arcs[it.first_arc].bin < bin(SLOW_NS));
+                prompt.map(|(_, it)| it.belief).sum::<f32>() > PROMPT_MIN
+                    && graph.labels[edge.ends[PAST]][PAST].of(node.clues.request) > OWNED_MIN
+            };
+            if gap >= WAIT_BIN && node.message == Message::Response && is_rivalled() && !was_prompt() {
                 continue;
             }
             let state = graph.stance(from, stances[PAST]).state;
@@ -149,7 +158,7 @@ impl Flow {
             let weight = belief
                 * node.clarity
                 * if gap >= bin(SLOW_NS) && !self.waits.are_fixed(node.class) { SLOW_WEIGHT } else { 1.0 };
-            let (next, count) = plans.learn(output, Lesson { state, trigger, bin: gap, belief, weight });
+            let (next, count) = plans.learn(output, Lesson { state, trigger, bin: gap, belief: gap_belief, weight });
             if plans[state].place.method != BACKGROUND {
                 self.model.classes[node.class].note_state(next, count, weight);
             }

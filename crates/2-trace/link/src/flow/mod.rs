@@ -5,7 +5,7 @@
 //!
 //! 1. `intake` orders the messages by when the process read or wrote them.
 //! 2. One pass (`attach`) gives each output edges from its few likeliest `sources` on the `frontier`. An edge's weight is the
-//!    product of what the `plans`, the `gaps`, fixed `waits`, the process's `order` and the `evidence` say. A call whose parent was
+//!    product of what the `plans`, the `gaps`, fixed `waits`, full `pools`, the process's `order` and the `evidence` say. A call whose parent was
 //!    `observed` needs no search.
 //! 3. `propagate` passes requests along the edges as `labels`, forward from arrivals and back from responses. Where a label
 //!    from the future meets none from the past, a `bridge` adds the missing edge.
@@ -32,6 +32,7 @@ mod names;
 mod observed;
 mod order;
 mod plans;
+mod pools;
 mod propagate;
 mod rating;
 mod reaction;
@@ -102,6 +103,7 @@ pub struct Flow {
     intake: intake::Intake,
     frontier: frontier::Frontier,
     names: names::Names,
+    pools: pools::Pools,
     evidence: evidence::Evidence,
     waits: waits::Waits,
     rater: rating::Rater,
@@ -139,7 +141,8 @@ impl Engine for Flow {
         if self.link_directly(window, round) {
             return self.note_bypassed(finished);
         }
-        if (self.model.redone_at_ns..YOUNG_NS).contains(&self.model.age_ns) && !self.is_observed() {
+        if (self.model.redone_at_ns..YOUNG_NS).contains(&self.model.age_ns) && !self.is_observed() && !self.has_queue()
+        {
             self.model.redone_at_ns = self.model.age_ns * 7 / 5;
             self.forget_spans();
         }
@@ -189,6 +192,14 @@ impl Flow {
         self.coverage.share() > 0.9
     }
 
+    pub fn has_queue(&self) -> bool {
+        self.pools.had_queue(self.round_ns)
+    }
+
+    pub fn has_proven_queue(&self) -> bool {
+        self.has_queue() && self.pools.is_proven()
+    }
+
     pub fn needs_audit(&self) -> bool {
         !self.coverage.is_borne_out() || self.expected_accuracy() < UNAUDITED_ACCURACY_MIN
     }
@@ -205,6 +216,7 @@ impl Flow {
                 Event::Input(id) => {
                     self.graph.clock.inputs = self.graph.clock.inputs.wrapping_add(1);
                     self.frontier.open_gate(self.graph.nodes[id].gate, &mut self.graph, &self.model.plans);
+                    self.pools.note_input(id, &self.graph);
                     self.waits.note_input(id, at_ns);
                     self.audit_input(id);
                 }
@@ -247,6 +259,7 @@ impl Flow {
         let undecided = self.undecided_calls.first().copied().unwrap_or(NodeId::MAX);
         self.graph.trim(self.oldest_arrival().min(self.learned + 1).min(undecided));
         self.frontier.drop_stale_entries(&self.graph);
+        self.pools.tidy(&self.graph);
         self.evidence.tidy(&self.graph);
         self.names.forget_old(self.graph.nodes.ids().len());
     }

@@ -115,6 +115,9 @@ pub fn place_in_queue(trigger: Trigger, older: f32, own: f32, younger: Option<f3
 /// The circumstances of an edge to the node `id`, but for its place in the queue.
 #[inline]
 pub fn context(graph: &Graph, from: &Node, reaction: &Reaction, id: NodeId, to: &Node) -> Context {
+    if to.turn.is_some() {
+        return [BLANK; TABLES];
+    }
     let Clock { inputs: input, outputs, .. } = reaction.since;
     let outputs = octave(to.sent.outputs.wrapping_sub(outputs).wrapping_sub(1));
     if reaction.arc.trigger == Trigger::Sent {

@@ -219,13 +219,15 @@ impl Flow {
         let (graph, node) = (&self.graph, &self.graph.nodes[id]);
         let (owner, belief) = node.owner();
         let is_confirmed = node.clues.request != NONE || belief > 0.7 && graph.labels[id][FUTURE].of(owner) > 0.3;
-        let sure = graph.edges_of(node, PAST).find(|(_, edge)| is_confirmed && edge.belief > 0.7);
+        let sure =
+            graph.edges_of(node, PAST).find(|(_, edge)| is_confirmed && node.turn.is_none() && edge.belief > 0.7);
         self.graph.nodes[id].input = sure.map_or(0, |(_, edge)| edge.input);
     }
 
     /// Weighs a node's edges again by the inputs that its neighbours answer.
     fn follow_lag(&mut self, id: NodeId) {
-        if self.graph.edges_of(&self.graph.nodes[id], PAST).nth(1).is_none() {
+        let node = &self.graph.nodes[id];
+        if node.turn.is_some() || self.graph.edges_of(node, PAST).nth(1).is_none() {
             return;
         }
         let neighbours = neighbours(&self.graph, id);

@@ -1,13 +1,18 @@
 //! How well one stance of an earlier node explains an output, by the plans and the gaps.
 
 use super::gaps::bin;
-use super::graph::{Arc, Clock, Gate, Graph, Message, NodeId, Stance};
+use super::graph::{Arc, Clock, Gate, Graph, Message, Node, NodeId, Stance};
 use super::plans::{Output, Plans, StateId, Trigger};
+use super::pools::{Candidate, weight_in_queue};
 
 /// A call's sibling may leave this long after it, even if its reply has come by then.
 const SIBLING_NS_MAX: i64 = 500_000;
-/// Calls in one packet may be anyone's.
-const SAME_PACKET_FACTOR: f32 = 0.002;
+/// What follows a call in its packet, or after its wait in a queue, may be anyone's.
+const HELD_FACTOR: f32 = 0.002;
+/// For each microsecond: the density of the time that it takes to hand over a connection.
+const HANDOVER_DENSITY: f32 = 3e-3;
+/// The factor for a call's passing a pool's queue, since its request has kept the connection.
+const JUMPING: f32 = 0.003;
 
 #[derive(Clone, Copy, Default)]
 pub struct Reaction {
@@ -31,7 +36,8 @@ impl Reaction {
         let (own, Some(gate)) = (&graph.gates[node.gate], graph.gates.get(stance.gate)) else { return it };
         let is_open = |gate: &Gate| gate.missing == 0 && gate.at_ns <= at_ns;
         if node.message == Message::Call && (!is_open(gate) || at_ns - node.at_ns < SIBLING_NS_MAX) {
-            let (bin, factor) = (bin(at_ns - node.at_ns), if at_ns == node.at_ns { SAME_PACKET_FACTOR } else { 1.0 });
+            let was_held = at_ns == node.at_ns || node.turn.is_some();
+            let (bin, factor) = (bin(at_ns - node.at_ns), if was_held { HELD_FACTOR } else { 1.0 });
             (it.arc.weight, it.arc.bin) = (factor * plans.weigh(state, output, Trigger::Sent, bin).1, bin);
             it.soon = plans.waits(state, Trigger::Sent, bin);
         }
@@ -53,6 +59,17 @@ impl Reaction {
             it.later += plans.waits(state, Trigger::Returned, 0);
         }
         it
+    }
+
+    /// The same by its place in the queue, if the output has left one.
+    #[inline(always)]
+    pub fn in_queue(mut self, to: &Node, near: &[Candidate], plans: &Plans) -> Self {
+        let Some(turn) = to.turn else { return self };
+        let share = self.chance * weight_in_queue(self.input(), turn, near);
+        let (queued, prompt) = (HANDOVER_DENSITY * share, JUMPING * self.arc.weight);
+        (self.arc.weight, self.arc.has_queued) = (queued + prompt, queued > prompt);
+        self.soon = plans.waits(self.state, self.arc.trigger, 0);
+        self
     }
 
     /// The input that triggers it, or zero.

@@ -91,6 +91,9 @@ impl Flow {
             self.add_freed(target, sources);
             self.waits.due(&target.node).into_iter().for_each(|input| self.add_source(input, target, sources));
         }
+        for place in 0..self.pools.near.len() {
+            self.add_source(self.pools.near[place].node, target, sources);
+        }
         self.add_named(target, sources);
         self.appraise(target, ends, sources);
     }
@@ -176,7 +179,8 @@ impl Flow {
     }
 
     fn add_source(&mut self, id: NodeId, target: &Target, sources: &mut Sources) {
-        if self.graph.nodes.get(id).is_some_and(|it| !it.standing.is_spent || id == target.node.clues.kin) {
+        let is_due = || id == target.node.clues.kin || self.pools.near.iter().any(|it| it.node == id);
+        if self.graph.nodes.get(id).is_some_and(|it| !it.standing.is_spent || is_due()) {
             match sources.all.iter_mut().find(|source| source.node == id) {
                 Some(source) => source.count = 1.0,
                 None => _ = self.consider(id, 1.0, AWAKE_MIN, target, sources),
@@ -194,6 +198,7 @@ impl Flow {
         for place in 0..node.stances {
             let stance = graph.stance(node, place);
             let reaction = Reaction::of(graph, plans, id, stance, to.at_ns, &target.output);
+            let reaction = reaction.in_queue(to, &self.pools.near, plans);
             let (live, weight) = (stance.live.max(LIVE_SHARE_MIN * stance.mass), reaction.arc.weight);
             let timed = live * weight;
             waiting += live * (reaction.soon + reaction.later);
@@ -244,7 +249,7 @@ impl Flow {
         for (place, source) in sources.all.iter_mut().enumerate() {
             source.context =
                 context(&self.graph, &self.graph.nodes[source.node], &source.best, target.id, &target.node);
-            if place < awake {
+            if place < awake && target.node.turn.is_none() {
                 older = if place == dozing { 0.0 } else { older };
                 let younger = (place >= dozing).then_some(wanting - older - source.wants);
                 source.context[0] = place_in_queue(source.best.arc.trigger, older, source.wants, younger);

@@ -1,9 +1,10 @@
 //! Calls that wait for a pooled connection, or for the packet that an event loop writes.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use rand::Rng;
+use reqpath_link::{HostLinker, Library, Matcher, Options};
 use reqpath_records::Kind;
 
 use crate::process::{EPOCH_NS, Process, assert_at_least, ms};
@@ -43,6 +44,24 @@ fn a_call_that_waited_for_a_connection_belongs_to_the_request_that_waited() {
 #[test]
 fn only_the_first_call_of_a_transaction_waits() {
     assert_at_least(pooled(1, &["BEGIN", "UPDATE", "COMMIT"], true, 2.5).link().percent(), 95.0);
+}
+
+#[test]
+fn the_flow_alone_follows_a_pool_and_its_transactions() {
+    for (methods, holds) in [(["SELECT", "SELECT", "UPDATE"], false), (["BEGIN", "UPDATE", "COMMIT"], true)] {
+        let linker = HostLinker::new("host".into(), Options { matcher: Matcher::Flow });
+        assert_at_least(pooled(2, &methods, holds, 2.3).link_with(linker, &Library::default()).percent(), 95.0);
+    }
+}
+
+/// As with Node's `pg`.
+#[test]
+fn the_queue_links_the_calls_that_probes_lose_in_a_pool() {
+    let mut process = pooled(3, &["SELECT", "SELECT"], false, 2.2);
+    let calls = process.spans.iter().filter(|span| span.kind == Kind::Client);
+    let lasts = BTreeMap::from_iter(calls.map(|call| (process.truth[&call.id].unwrap(), call.id)));
+    process.spans.iter_mut().for_each(|span| span.facts.observed = lasts.get(&span.id).copied());
+    assert_at_least(process.link().percent(), 97.0);
 }
 
 #[test]

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use super::Board;
 use crate::belief::event::Event;
 use crate::belief::lane::Lane;
+use crate::bracket::Bracket;
 use crate::share::Share;
 use crate::window::{Changes, Phase, Slot, Window};
 
@@ -48,23 +49,6 @@ pub enum Witness {
     Transaction,
     /// No search explains the call, and it came just after an event of the request.
     Timing,
-}
-
-/// A statement that opens a transaction, or closes one.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Bracket {
-    Begin,
-    End,
-}
-
-impl Bracket {
-    pub fn of(method: reqpath_records::Name) -> Option<Self> {
-        match method.as_str() {
-            "BEGIN" | "START" | "MULTI" => Some(Bracket::Begin),
-            "COMMIT" | "ROLLBACK" | "END" | "EXEC" | "DISCARD" => Some(Bracket::End),
-            _ => None,
-        }
-    }
 }
 
 /// What a call's evidence says. It pins its root.

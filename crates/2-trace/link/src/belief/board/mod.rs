@@ -23,7 +23,7 @@ pub use admission::{TIE_SPREAD_NS_MAX, TIE_STEP_NS};
 use connections::Connections;
 use delay::DelayWatch;
 use evidence::Evidence;
-pub use evidence::{Bracket, Name, Witness};
+pub use evidence::{Name, Witness};
 pub use reuse::{Release, Reuse};
 use sequels::Sequels;
 
