@@ -6,6 +6,7 @@ use std::time::Duration;
 use reqpath_faults::History;
 use reqpath_faults::simulated::{Fault, Rig, SECOND, Server, Strike};
 use reqpath_records::{Name, SECOND_NS, ServedByService, Trace};
+use reqpath_sim::Workload;
 use tokio::time::sleep;
 
 use crate::{WARM, lasting, list, survive_with};
@@ -130,4 +131,22 @@ fn every_status_in_an_overload_tells_of_it_and_the_present_is_in_time_after_it()
     assert!(history.statuses().iter().any(|status| status.backlog_ms > 20_000), "it was no overload");
     assert_eq!(percents[8], 0, "traces are late 10 s after it");
     assert_eq!(crate::lag::most_unannounced(&history, began_ns), 0);
+}
+
+/// The express lane tells the main one of its incomplete traces' spans. On slow disks a slice ends with some uncommitted.
+#[test]
+fn a_trace_that_a_slices_end_fences_off_is_not_taken_for_sealed() {
+    for seed in [97, 100] {
+        let mut scenario = lasting(WARM + 60 * SECOND, seed);
+        let text = scenario.workload.text().replace("every_s = 200", "every_s = 2");
+        let text = text.replace("users_per_s = 18", "users_per_s = 50");
+        scenario.workload = Workload::parse(&text, "test".as_ref()).unwrap();
+        let (_, history) = survive_with(&scenario, async |rig: &Rig| {
+            sleep(WARM).await;
+            rig.inflict_on(rig.cluster.any(), Fault::Overload, 40 * SECOND).await
+        });
+        assert!(history.statuses().iter().any(|status| status.present_since_ns.is_some()), "no slice was opened");
+        let is_found = |code| history.traces().iter().any(|trace| has_any(trace, &[code]));
+        assert_eq!(["agent_dropped", "sealed_apart"].map(is_found), [true, false]);
+    }
 }
