@@ -9,6 +9,7 @@ use anyhow::Result;
 use reqpath_assemble::{Assembler, Backlog, Holder, Origin};
 use reqpath_catalog::{Cause, Slice, State, Worker};
 use reqpath_records::{Announced, FINAL_WITHIN_NS, KnownHost, Linked, MILLISECOND_NS, Name, Seat, Span, Trace, View};
+use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
@@ -74,15 +75,27 @@ struct Stage {
     released: Instant,
     /// The catalog's count of changes to hosts' addresses, as far as the assembler knows them.
     address_changes: Option<u64>,
+    hosts_by_key: HostsByKey,
 }
+
+/// Pulses name the hosts that have backlogs by short keys, which two may share.
+type HostsByKey = FxHashMap<u32, Vec<Name>>;
 
 pub(crate) async fn run(lane: Arc<Lane>, mut inputs: mpsc::UnboundedReceiver<Input>) -> Result<()> {
     let Some(first) = inputs.recv().await else { return Ok(()) };
     let seat = lane.seat;
     lane.with_assembler(move |assembler| assembler.take_seat(seat)).await;
     let (waiting, unreleased, released) = ([first].into(), Vec::new(), Instant::now());
-    let mut stage =
-        Stage { lane, waiting, seats: 0, horizon_ns: i64::MIN, unreleased, released, address_changes: None };
+    let mut stage = Stage {
+        lane,
+        waiting,
+        seats: 0,
+        horizon_ns: i64::MIN,
+        unreleased,
+        released,
+        address_changes: None,
+        hosts_by_key: HostsByKey::default(),
+    };
     loop {
         let began = Instant::now();
         stage.waiting.extend(std::iter::from_fn(|| inputs.try_recv().ok()));
@@ -154,8 +167,12 @@ impl Stage {
         let sealed = releases.then(|| std::mem::take(&mut self.unreleased));
         self.released = if releases { began } else { self.released };
         let hosts: Vec<KnownHost> = context.catalog.read(|state| state.hosts.changed_since(&mut self.address_changes));
+        for &KnownHost { name, .. } in &hosts {
+            let sharing = self.hosts_by_key.entry(reqpath_catalog::Backlog::key(name)).or_default();
+            sharing.extend(Some(name).filter(|name| !sharing.contains(name)));
+        }
         let (now_ns, horizon_ns) = (context.catalog.now_ns(), self.horizon_ns);
-        let backlogs = context.catalog.read(|state| backlogs(state, lane.slice, now_ns));
+        let backlogs = context.catalog.read(|state| backlogs(state, lane.slice, &self.hosts_by_key, now_ns));
         let unmonitored = context.catalog.read(|state| state.settings.unmonitored());
         let gives_way = lane.slice.is_none() && context.catalog.read(State::is_express_short);
         let work = move |assembler: &mut Assembler| {
@@ -182,8 +199,7 @@ impl Stage {
             .for_each(|(peer, message)| context.exchange.post_letters(lane.channel(), peer, message));
         context.resent_letters.fetch_add(step.resent, Relaxed);
         if lane.slice.is_some() {
-            let deferred = defer_unfinished(&mut step.sealed, &mut step.origins);
-            self.defer(&deferred)?;
+            self.defer(&defer_unfinished(&mut step.sealed, &mut step.origins))?;
         }
         let slowest_ns = lane.assembled.lock().slowest_ns.max(slowest_ns);
         lane.sealing.push(step.sealed, step.origins, slowest_ns);
@@ -215,17 +231,19 @@ impl Stage {
 }
 
 /// A trace that can still be in time keeps its deadline. One that is late anyway may as well be whole.
-fn backlogs(state: &State, slice: Option<Slice>, now_ns: i64) -> Vec<(Name, Backlog)> {
-    let convert = |(host, backlog): (Name, &reqpath_catalog::Backlog)| {
+fn backlogs(state: &State, slice: Option<Slice>, hosts: &HostsByKey, now_ns: i64) -> Vec<(Name, Backlog)> {
+    let convert = |backlog: &reqpath_catalog::Backlog| {
         let held_by = match backlog.cause {
             Cause::Cluster => Holder::Cluster,
             Cause::Agent | Cause::Lateness => Holder::Agent,
             Cause::Silence => return None,
         };
         let until_ns = backlog.front_ns.saturating_add(REACH_NS).min(now_ns - FINAL_WITHIN_NS);
-        Some((host, Backlog { held_by, awaited_until_ns: if backlog.is_awaited { until_ns } else { i64::MIN } }))
+        Some(Backlog { held_by, awaited_until_ns: if backlog.is_awaited { until_ns } else { i64::MIN } })
     };
-    state.backlogs_by_host(slice).into_iter().filter_map(convert).collect()
+    let keyed = state.backlogs(slice).flat_map(|backlog| backlog.hosts.iter().map(move |key| (key, backlog)));
+    let named = keyed.filter_map(|(key, backlog)| hosts.get(key).zip(convert(backlog)));
+    named.flat_map(|(hosts, backlog)| hosts.iter().map(move |&host| (host, backlog))).collect()
 }
 
 impl Input {

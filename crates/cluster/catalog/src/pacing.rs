@@ -1,7 +1,5 @@
 //! How far each seat's lanes have come, and the slice of time that the express lane has.
 
-use std::collections::BTreeMap;
-
 use reqpath_records::{Name, SECOND_NS, Seat};
 use serde::{Deserialize, Serialize};
 
@@ -126,13 +124,6 @@ impl State {
 
     pub fn backlogs(&self, slice: Option<Slice>) -> impl Iterator<Item = &Backlog> {
         self.pacings(slice).flat_map(|(_, pacing)| &pacing.backlogs)
-    }
-
-    pub fn backlogs_by_host(&self, slice: Option<Slice>) -> Vec<(Name, &Backlog)> {
-        let by_key =
-            BTreeMap::from_iter(self.backlogs(slice).flat_map(|it| it.hosts.iter().map(move |&key| (key, it))));
-        let hosts = self.hosts.iter().take_while(|_| !by_key.is_empty());
-        hosts.filter_map(|(host, _)| Some((host, *by_key.get(&Backlog::key(host))?))).collect()
     }
 
     /// A slice's assemblers know one view, so a new view ends it.
