@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use reqpath_catalog::{Command, Cost, Group, Progress};
+use reqpath_catalog::{Command, Cost, Group, Progress, State};
 use reqpath_platform::Class;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -17,6 +17,8 @@ use crate::lane::Lane;
 use crate::linking::ready_to_leave;
 
 const INTERVAL: Duration = Duration::from_millis(2500);
+/// The books then grow with the backlog, and the main lane learns nothing that a takeover would miss.
+const OVERLOADED_INTERVAL: Duration = Duration::from_secs(10);
 /// Full links starve a checkpoint, and a takeover then reads all the feed since the last. After this long it stops giving way.
 const OVERDUE_AFTER: Duration = Duration::from_secs(6);
 /// Even if hosts wait to be handed over.
@@ -29,13 +31,14 @@ pub(crate) async fn run(main: Arc<Lane>) -> Result<()> {
     let mut interval = INTERVAL.mul_f64((main.context.platform.machine.random() % 100) as f64 / 200.0 + 0.5);
     let mut committed = Instant::now();
     for number in 1.. {
-        let _ = timeout(std::mem::replace(&mut interval, INTERVAL), main.checkpoint_now.notified()).await;
+        let _ = timeout(interval, main.checkpoint_now.notified()).await;
         sleep(GATHER_TIME).await;
         match commit(&main, number, committed.elapsed() > OVERDUE_AFTER).await {
             Ok(()) => committed = Instant::now(),
             Err(cause) => tracing::debug!(%cause, "a checkpoint was not committed"),
         }
         sleep(PAUSE).await;
+        interval = if main.context.catalog.read(State::is_overloaded) { OVERLOADED_INTERVAL } else { INTERVAL };
     }
     Ok(())
 }

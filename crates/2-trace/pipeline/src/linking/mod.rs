@@ -52,8 +52,8 @@ const SHORT_DELAY_NS: i64 = 3 * SECOND_NS / 4;
 /// How far a seat's express lane may be ahead of one that is short of time. It is more than a step.
 const EXPRESS_LEAD_NS_MAX: i64 = 3 * SECOND_NS / 2;
 /// Each waiting batch takes room in the books and in every checkpoint. A seat's hosts share this many, and each gets
-/// between about 4 and 40 minutes' worth. The rest waits in the agents' spools.
-const QUEUED_BATCHES: (usize, [usize; 2]) = (400_000, [1_000, 10_000]);
+/// between about 8 and 40 minutes' worth. The rest waits in the agents' spools.
+const QUEUED_BATCHES: (usize, [usize; 2]) = (400_000, [2_000, 10_000]);
 const LIBRARY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Steps read a copy, so that a long one keeps nobody from adding to the library.
