@@ -146,7 +146,7 @@ impl Period {
 
     /// A longer one's steps are laid on round times, where roll-ups of hours and days are quick.
     pub(crate) fn is_long(self) -> bool {
-        self.length_ms() > 3_600_000
+        self.length_ms() > 30 * 60_000
     }
 
     /// The length of about so many steps, and the period from where the first begins.

@@ -199,7 +199,7 @@ mod tests {
     #[test]
     fn the_steps_of_a_long_period_cover_it_exactly_and_are_round_but_for_its_ends() {
         let stored = Period { since_ms: 1_799_150_000_000, until_ms: 1_799_150_000_000 + 15 * 86_400_000 };
-        for length_ms in (121..120_000).step_by(97).map(|grains| grains * GRAIN_MS) {
+        for length_ms in (61..120_000).step_by(97).map(|grains| grains * GRAIN_MS) {
             let period = Period { since_ms: stored.until_ms - 70_000 - length_ms, until_ms: stored.until_ms - 70_000 };
             let (queries, samples) = queries(period, None, stored);
             assert!(queries.is_sorted_by(|one, next| one.until_ns <= next.from_ns));

@@ -52,8 +52,12 @@ impl Shelf {
         // Each is listed under many names, so that nothing cached for one serves another.
         let commit = |number: u32| {
             let (blob, second) = (BlobId { number, ..BlobId::default() }, number / COMMITS_PER_SECOND);
-            let (summary, sealed_ns) =
+            let (mut summary, sealed_ns) =
                 (segments[second as usize].1, Bounds::at(START_NS + i64::from(second + 2) * SECOND_NS));
+            // An id leads to one of those names, as it leads to one real segment.
+            let [min, next] = [number, number + 1]
+                .map(|it| START_NS + SECOND_NS + i64::from(it) * SECOND_NS / i64::from(COMMITS_PER_SECOND));
+            summary.coverage.assembled_ns = Bounds { min, max: next - 1 };
             Segment { blob, summary, first_sequence: 0, last_sequence: 0, sealed_ns, level: 0, thinned_at: None }
         };
         let repeated = REPEATED_SECONDS.map(|second| {
