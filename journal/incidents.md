@@ -69,6 +69,8 @@ Thinning then freed nothing, the thinned segments passed half the budget, and th
 
 Another old script asks that no trace without a failure outlives `all`. Its workload has an incident, so it now fails by design: a slow trace was 88 s old where 52 are allowed. With the incident left out the oldest is 53 s, which is within its slack.
 
+Four recordings of the real shop, replayed into a cluster, each gave just one incident. One of them, a wrong port with a hedged verdict, had given none live.
+
 ## Not solved
 
 - Faults that begin together are one incident, and the lesser is only in the verdict's "Besides".

@@ -52,6 +52,8 @@ That case was not measured without timestamps, or at a lower rate. Nor was anyth
 | A frozen consumer that acknowledges nothing | One look at its socket's unread bytes at each cut | Its missing calls: a consumer may make none. The window: it shuts only after megabytes |
 | Links in OTLP | The exporter remembers recent keys, and the later end links to the earlier | A look-up in the store for each page: thousands of keys a second, and the send may not be final yet |
 
+With a real NATS server and 20 messages a second, a stopped subscriber was named with a hedge when asked after 26 s, and not yet after 12 s (one run). The other two are tested only on made-up records.
+
 ## Not solved
 
 - The twelve faults have each been right once, on two builds, and never all in one run. Several groups, redelivery and like bodies are tested on made-up traces only.
