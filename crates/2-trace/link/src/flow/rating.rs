@@ -160,8 +160,9 @@ impl Flow {
             };
             #[cfg(feature = "signs")]
             crate::rating::trail::note(!call.is_anchor, call.ticket.id, &signs.values());
+            let by_queue = if self.pools.had_queue(call.at_ns) { self.pools.confidence_max() } else { 1.0 };
             let by_signs = || shared.plus(signs.values(), &weights::LINK_BY_LINK).probability();
-            let confidence = if call.is_anchor { by_audit(call.class) } else { by_signs() };
+            let confidence = if call.is_anchor { by_audit(call.class) } else { by_signs().min(by_queue) };
             rater.health.note_link(confidence);
             least = least.min(confidence);
             if call.is_anchor { confidence } else { stake.limit(confidence) }

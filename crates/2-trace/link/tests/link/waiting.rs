@@ -54,6 +54,15 @@ fn the_flow_alone_follows_a_pool_and_its_transactions() {
     }
 }
 
+#[test]
+fn requests_that_are_refused_at_once_leave_a_pools_queue_alone() {
+    let mut process = pooled(4, &["SELECT", "UPDATE"], false, 2.2);
+    process.gap_ms = 0.02;
+    process.serve("POST /order", 20.0, 0.0..20.0, |handler| handler.request().error = Some(true));
+    let linker = HostLinker::new("host".into(), Options { matcher: Matcher::Flow });
+    assert_at_least(process.link_with(linker, &Library::default()).percent(), 95.0);
+}
+
 /// As with Node's `pg`.
 #[test]
 fn the_queue_links_the_calls_that_probes_lose_in_a_pool() {

@@ -19,6 +19,9 @@ const CONFIRMED_MIN: f32 = 0.25;
 const LONG_WAIT_NS: i64 = 50 * MILLISECOND_NS;
 const PROOF_REQUESTS: f32 = 10.0;
 const MEMORY_REQUESTS: f32 = 100.0;
+/// Under this share, no link beside the queue is sure.
+const SURE_CONFIRMED_MIN: f32 = 0.4;
+const UNSURE: f32 = 0.89;
 
 /// The input so many places behind this one in the queue.
 fn step(inputs: &Ring<Input>, from: Id, places: isize) -> Option<Id> {
@@ -70,6 +73,10 @@ impl Pools {
         let Some(pool) = self.by_peer.get_mut(&self.queued_for) else { return false };
         let waits = |id: &Id| self.inputs.get(*id).is_some_and(|input| input.is_queued);
         let Some(head) = (pool.head..).take(REACH).find(waits) else { return false };
+        // One that has only just come was refused.
+        if self.inputs.get(arrival).is_some_and(|input| response.at_ns - input.at_ns < LONG_WAIT_NS) {
+            return false;
+        }
         let was_served = self.inputs.get(arrival).is_none_or(|input| input.is_answered);
         let has_called = was_served && arrival.abs_diff(head) > (self.inputs.next_id() - head) / 4;
         if !has_called {
@@ -81,6 +88,11 @@ impl Pools {
             (pool.head, pool.set_at, self.inputs[input].is_queued) = (input + 1, graph.attached().end, false);
         }
         true
+    }
+
+    /// For a link that may rest on the queue's order.
+    pub fn confidence_max(&self) -> f32 {
+        if self.confirmed.leaning_on(1.0, 1.0) > SURE_CONFIRMED_MIN { 1.0 } else { UNSURE }
     }
 
     pub fn is_proven(&self) -> bool {
