@@ -82,6 +82,8 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [A host that holds up its node](busy-hosts.md)
 - [The urgent first, and no more work under overload](urgent-first.md)
 - [Deadlines, flow control and lag apart, and the present ahead of a backlog](present-first.md)
+- [An overload of nodes that have whole cores](overload.md)
+- [Assembly among 24,000 hosts](large-fleets.md)
 
 ## The cluster
 

@@ -77,7 +77,7 @@ The lane that waits stopped linking 2 s past the last queued host once it held a
 
 ## Not solved
 
-- The overload above. The next steps are to let a span that waits for a backlog sleep until that backlog's front passes it, and to measure on nodes with whole cores of their own.
+- The overload above. It has since been [measured on whole cores, and partly mended](overload.md).
 - A catch-up still holds about three times the usual spans. That is a small part of a node's memory at 12,200 spans a second, and was not measured at a higher rate.
 - The present waits for a backlog's transfer. At 2 million spans a second, that keeps requests in time from 3 s after a cut only up to about 25 million spans.
 - Not measured: an overload of five minutes and its verdict, whole requests that are marked on the worst day, overviews of long periods, and each node's work from 6 to 100 nodes on this design.

@@ -78,10 +78,10 @@ still had pieces: that agent had just shipped into the slice, so the main lane s
 ## A true reason that the judge rejects
 
 On a branch with one more field in each pulse, seed 1,000,054 failed because a reason blamed a prompt agent. That agent had been down for 118 ms during the very call, and had declared it.
-`was_prompt` sees only gaps of over one and a half batches, and should count any restart. It is not changed yet, so the seed can fail again when timing shifts.
+`was_prompt` sees only gaps of over one and a half batches, and should count any restart. A rule that accepts a reason if the agent was down while the root was open awaits a second reader. The judge is not changed yet, so the seed can fail again when timing shifts.
 
 ## Spans that were called sealed too soon
 
 The burst on full links once denied two stored calls. The express lane told the main one of an incomplete trace's spans as it assembled that trace. Its commits were queued, the slice ended, and the trace was
 fenced off. When the main lane linked those spans again, the first side of a call met its partner's stale record and was `sealed_apart`, and the second met nobody. They are now told after the commit.
-Only that run showed it, and it has no scene of its own.
+`a_trace_that_a_slices_end_fences_off_is_not_taken_for_sealed` has lossy agents and slow disks. With the fault planted, two seeds of six showed it, and those are the test's. Starved processors hardly did, since few commits are then queued.
