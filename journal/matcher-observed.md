@@ -27,3 +27,18 @@ The second cost two services of `production --probes` half a point, and the whol
 
 Only timing that is doing well may now overrule a rule. A blind flow does that job in place of the search, at a bounded cost. A test with no model, by how often a response promptly
 follows another request's reply, was dropped on paper: a runtime that reads all its inputs and then answers them fails it with a right rule.
+
+At full breadth a cold auditor cost about 100 µs a span on a real Node capture, three times what the search had there. It now runs at a tenth of the effort, for about 35, and rests 30 to 120 times as long as it ran.
+So a rule that turns wrong can go unaudited by timing for minutes.
+
+## Without the graph
+
+An anchor still cost its node, edges and labels. While every call names a request, the flow now links by a look-up. The first call that does not brings the graph back, from the spans in the window.
+
+| µs a span, dev profile, loaded machine | before | after |
+| --- | --- | --- |
+| the real Node capture with its true parents as observations, between audits | 2.8 to 4.6 | 0.4 to 0.7 |
+| the same from second 5 to 31, audits included | 8.3 to 9.2 | 0.4 |
+| `production --probes`, where one host in four has none | 12.7 | 7.6 |
+
+Audits should add about 0.3 in the long run, by their share of the time; no run was long enough to measure that. A chain that a response claims, as after a timer in Node, still needs the graph.

@@ -43,11 +43,19 @@ a slip and a young flow is modest. Now a queue that responses confirm decides th
 | `rail-history` | 83.0, 95.1 | 89.7, 94.6 | 149, 19 |
 | `tariffs-rates` | 97.7, 99.8 | | 37, 8 |
 
+Three live runs of Node with `pg`, made afterwards, got 97.3% and 98.2% paced, and 99.7% saturated. The paced recording that was tuned on ends at 89.9%: its queue keeps emptying, and its rule lapses.
+
+Tuning on those services hid a fault that the whole storm showed. `parcels-plans` refuses requests at once, and each passed for one that gave up, which moved the head to the tail. It fell from 99.5 to 91.6%,
+with sure links 77% right in its worst 5 s. With a least wait for giving up, and a limit on the confidence beside an unconfirmed queue, it gets 99.4%. The two were not measured apart. Asking that the request be in
+the older half of the queue was far worse, at 81 to 90% on three services.
+
+The whole storm went from 95.6 to 95.9%. Its cost did not move beyond the noise, at about 30 µs a span, of which the Go process takes over a quarter. The flow alone costs about 10. **The aim of 6 is missed.**
+
 ## A call and then a wait
 
 A wait before a response was never learned from a node with rivals, lest requests learn that they merely wait. So the plan could only go the wrong way round. It is now learned
 after a call that was itself prompt. `rules` went from 42% to 97.4%, and from 57 to 7 µs a span. Together with the pools that left thirteen other inputs within 0.7 points or better,
-except `ledger`, which fell from 93% to 90% in the flow alone.
+except `ledger`, which fell from 93% to 90% in the flow alone. The flow alone now gets 98.3% of `marrowgate`, so it does not yet match the cheap matcher.
 
 ## Tried, and not kept
 
@@ -62,5 +70,6 @@ except `ledger`, which fell from 93% to 90% in the flow alone.
 
 - **The flow is not the first engine, and nothing was deleted.** It still lacks order in a burst, fixed delays, timers, branches, hedges, queues for cores and threads, and a saved model.
   The Go process gains from more edges and softer exclusion, which harm real Go. So try setting them for each node, by how much weight its edges leave out.
+- Where calls are observed in part, the search is no longer asked, though it was half a point better on two services.
 - A hurried host starts no challenge at a full pool, and the search keeps it.
 - Parallel calls into one pool count as separate waiters, and sleeping requests as waiters too.
