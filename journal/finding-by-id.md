@@ -67,8 +67,7 @@ Of 200 each, a known id took 100 ms and an unknown one 8 ms, or 110 and 27 ms wi
 
 ## Not solved
 
-- `measure_peak` must count the process's CPU time. Its search by service and label also takes too long to finish: see [labels](labels-and-comparing.md#not-solved).
-- Unmerged commits of under about 15,000 spans, from a fleet of 2,400 hosts, take over 27 bytes a span. Merging by spans instead of by bytes would bring them to 17.
+- Commits of under 32,000 spans are now merged if a span takes over 25 bytes. Neither their merged size nor the added CPU was measured. By the two sizes above, the smallest that stay take about 22.
 - Thinned segments have no locator, so a look-up reads a page of each: about 7,000 for 14 days. That was not measured.
 - Ids in bodies, and in a queue's message properties, are not read.
 - An agent whose key differs from the nodes' is not noticed. Its ids are simply never found.

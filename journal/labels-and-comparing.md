@@ -87,4 +87,4 @@ A node now keeps one list of the instances that its sieves have met, with their 
 - An instance that refuses connections serves nothing, so trouble is never confined to it.
 - Only the culprit's own releases are considered, not a caller's that overloads it.
 - The map is narrowed by labels, but does not group its boxes by them.
-- The estimate of an overview by label, beyond 32 MiB, has no test of its own, and was not timed.
+- The estimate of an overview by label, beyond 32 MiB, has no test of its own, and takes 20 s of CPU at the peak.
