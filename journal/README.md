@@ -15,6 +15,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [What the agent's fixes cost](agent-cost.md)
 - [Finding the process behind a connection](agent-owners.md)
 - [Socket events beside packets](probes.md)
+- [What probes cost](probe-cost.md)
 - [Reading protocols as an observer](agent-parsers.md)
 - [The agent's spool](agent-spool.md)
 - [Workers, names, and calls that break](agent-workers.md)

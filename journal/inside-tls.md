@@ -47,10 +47,32 @@ The first two were ruled out on paper. Go's `tls.Conn` leads to its descriptor.
   The live check showed it, in its second run. Such text now counts as missed too.
 - **A flag for "this hole has been told"** hid a second hole. It is now a count of bytes.
 
-## Cost
+## asyncio's wrong parents
 
-Reading added 17 µs to nginx's request and 4 µs to Go's, by medians on a loaded machine whose runs differed by more than that. Node 24 had 22 µs added, from 44 (38 to 46) to 66 (63 to 77),
-with one uprobe single-stepped. It has not been measured since that was mended.
+aiohttp on uvloop got 0 to 5 wrong parents of 600, and once 24. TLS only bunches new connections' first requests. There were three causes.
+
+| Cause | Change | Runs with a wrong parent |
+| --- | --- | --- |
+| | | 8 of 15 |
+| A listener that is older than the uprobes passed for one connection's task until two had answered. That fits the 24 | Such a task tops no branch until it has itself read or answered | 2 of 6 |
+| The rule for uvicorn passes on aiohttp while rounds have one request. With two, the first task went to the last read | It notices that a request's read made no task | 3 of 15 |
+| A connection's task is made as its first request is read, which looked like uvicorn again | A maker's own open request comes before the last read | 0 of 25 |
+
+I also suspected `Context.copy`, which has no uprobe, so that a copy can pass for a dead task at its address. The events that I read did not show it.
+
+## BoringSSL and rustls
+
+| Question | Chosen | Not chosen, and why |
+| --- | --- | --- |
+| Stripped BoringSSL's functions | The reasons that each gives to the error queue, and whom it calls. They fitted grpcio 1.60 and 1.86, Android's copy and Envoy 1.40 | Line numbers and byte patterns change with each build |
+| Whether a place is an entry | The table for unwinding says that the return address is on top | A return probe on a part that the compiler moved away would overwrite a local |
+| Where in rustls | Its ciphers, which are called through tables | `PlaintextSink::write` may be inlined, and its object moves after the handshake |
+| Its structures | A slice is known by its values: it follows its record's header, or lies inside that record | Fixed offsets. One is left, for the message that is sealed |
+| A new cipher's socket | Its text waits in the agent until a write shows its first record | The thread's last read is wrong after an acceptor has waited |
+
+Taking any address and length for the sealed record read TLS 1.2 but not 1.3, so the capacity before them must fit too.
+One run by hand gave the right name and status to every call through Envoy, and through rustls on aws-lc built by Rust 1.97 with the other mangling. CI has grpcio, and rustls on ring.
+[The cost](probe-cost.md) has its own entry.
 
 ## Guesses
 
@@ -58,15 +80,13 @@ None could be deleted. Capture files, hosts without uprobes and Java still need 
 
 ## Not solved
 
-- **rustls.** Its symbols are `PlaintextSink::write` and `take_received_plaintext`, or each provider's `encrypt` and `decrypt`. All take structures whose layout is the compiler's, and only one compiler was at hand.
-  It has no `BIO_write`, so the sample of its output would have to come from `encrypt`'s result.
-- **Stripped BoringSSL,** as in `grpcio`. Its functions could be found by the file names and line numbers that they pass to the error queue.
+- **Stripped rustls,** and its versions other than 0.23. A compiler that orders `OutboundPlainMessage` otherwise would leave its writes unread, though the status says that it is read.
+- **An unread Java client** once had an `unreadable` mark beside its 57 right spans, which fails the check. That was one of five runs, at a load average of 90. The cause is not known.
 - **HTTP/2 with one end unread** has one span. The unread end would have to take spans from its peer.
 - **Old HTTP/2 connections** lack their table of headers, as they do in the clear. A gRPC call that succeeds there has no outcome.
 - **A login** is one call where it is read, and one for each turn where it is not, so its later turns join nothing.
 - **A server of TLS 1.3 that refuses its client's certificate** after a read client has sent its request gives that named call, failed as `closed`, and no `handshake`.
 - **A library that is loaded after a process was probed** is not read, though the status says that the process is.
 - **`reqpath score`** calls a span that has taken the other end's name altered.
-- **asyncio's observed parents** were wrong for 0 to 5 of 600 calls in most runs of the check, and for 24 in one. The check allows 30. In one such burst, calls on uvloop all named one earlier call. Whether TLS causes that is not known.
 - **The mixed stack's share of named calls** has not been taken with TLS read.
 - Arm64, kernels before 6.10 and the kernel's own TLS are untested.

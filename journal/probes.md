@@ -110,6 +110,22 @@ Two misses were Django's. The third was Koa at 87%: failures from before the upr
 - The bugs' three scripts for a NodePort, an ingress and a Unix hop were run with and without probes. In one round, at a load average of 220, three of six failed with about a third of the calls or more absent, and two could not judge. I did not find out whether the cluster was only behind. The other rounds passed.
 - The shop's "timing alone" kept the observed parents, and so showed 99.9% for a starved Express. It is 12.6%.
 
+## The whole matrix
+
+`others.sh` ran whole, in 54 runs, and two failed. The first runtimes' 22 runs through a cluster were added to it later: 20 gave 99.99% or more, and time ran out before saturated Java and nginx.
+
+| Failure | Cause | Change | Afterwards |
+| --- | --- | --- | --- |
+| Fastify with a full agent, 98.9% | While the queue was short, missing calls ended the trust in a request's own next call on its connection | A port whose queued calls are dated by Node's numbers keeps its trust. Responses still test it | 100% twice; undici's and `pg`'s pools as before |
+| Netty with a slow callee, 83% against 94% without probes | Some replies are read by their request's own loop. Those passes proved the last read, and 3% of calls observed, a third wrongly, misled the matcher | A pass on a route that is in debt counts only for that route | None observed. [One point is still missing](#not-solved) |
+
+**The kill test** had once found uprobes for only 8 of 100 agents, which was put down to load. So 28 further agents now wait for their uprobes. One of those then waited 90 s in vain,
+and 1,344 more kills did not repeat that. But every check builds the shared relays anew, and the test took a program whose file had been replaced for one without uprobes.
+Replacing the file by hand gives the same failure. That it happened in those two runs is likely, and not shown.
+
+**A starved agent** took 293 MiB under deep pipelines. I was asked whether the search for TLS libraries did it, but no TLS was in use. With the shipping thread starved on purpose it was 297 MiB, as three full reports
+were held at once. With two at most, of half the size, it is 218 to 251 MiB in the `dev` build. That is little room under 256, and the peak still grew through the 15 s.
+
 ## What no observer can tell
 
 | One truth | The other | The same evidence |
@@ -119,12 +135,12 @@ Two misses were Django's. The third was Koa at 87%: failures from before the upr
 
 ## Not solved
 
+- **The cost to a service** [misses its aims](probe-cost.md).
+- **Netty with a slow callee** fails `others.sh`, and so `.ci/full`: 93.7% against 94.5% without probes, and 89.8% against 91.1%. Nothing is observed there.
+  On one recording, taking the thread ids away gave 93.0% for 92.0%. My guess is that the flow's belief in threads feeds itself. It has no `known_issue_` test.
 - **A plain queue in Node,** as in `pg` and undici's `Pool`, and **a call between two awaited timers.** Only the chains that begin at a request or end in a response are observed.
 - **Java's pools, its `HttpClient` and Netty.** Work moves through queues in compiled code, where no uprobe can go, and objects move. A busy thread is not woken, so futexes show only the idle case.
 - **Tokio** when stripped, with HTTP/2, or with a channel that many requests share.
-- **The cost to a service** has not been measured on a quiet machine or in a release build. On a loaded one nginx paid 11 µs a request, against an aim of 5. Each system call of a watched task passes two hooks, and outside the first pid namespace each of those makes a second look-up.
-- **The check's kills depend on speed.** `.ci/checks/probes` passed twice running. In the third run no request failed, but only 8 of 100 agents had placed their uprobes on FastAPI within the second that they lived, and it asks for 25. The others had 94 to 96. The load average was 130; the cause is not known. Agents that wait for their uprobes before they are killed would make it stricter, and free of the machine's speed.
-- **`others.sh`** has not been run as a whole. Its cases were run one by one, those that no rule follows mostly with the slow callee only.
 - **A pool's thread that is idle when the probes come** misses its next item, since it is already inside `get`. That took a mixed run of 4 s to 98.6%. The run of fan-outs alone uses every thread in its warm-up.
 - **grpcio's own threads** write some of an asyncio client's calls.
 - **Without probes,** a call whose owner was not found is taken for a Unix hop's only on a quiet host. The calls behind such a hop still count as requests of their own.
