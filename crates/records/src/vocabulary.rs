@@ -54,6 +54,7 @@ vocabulary! {
         Kafka = 13 "kafka",
         Amqp = 14 "amqp",
         Nats = 15 "nats",
+        Smtp = 16 "smtp",
     }
 }
 

@@ -1,4 +1,4 @@
-"""Checks stores, queues, DNS and FastCGI, with a real server and two real clients each, against tshark."""
+"""Checks stores, queues, DNS, FastCGI and SMTP, with a real server and two real clients each, against tshark."""
 
 import os
 import re
@@ -12,7 +12,7 @@ from common import REQPATH, Span, expect, read_spans, run_all, start_nginx
 from harness import sandbox
 from harness.sandbox import Host, Process, run
 
-MONGODB, MEMCACHED, AMQP, NATS, DNS, FASTCGI = 27017, 11211, 5672, 4222, 53, 9000
+MONGODB, MEMCACHED, AMQP, NATS, DNS, FASTCGI, SMTP = 27017, 11211, 5672, 4222, 53, 9000, 25
 CLIENTS = Path(__file__).with_name("clients")
 PAGE = "<?php if (str_contains($_SERVER['REQUEST_URI'], 'broken')) oops(); echo str_repeat('CANARY', 30000);"
 
@@ -37,6 +37,9 @@ def start_servers(host: Host) -> int:
     host.serve("php", FASTCGI, next(Path("/usr/sbin").glob("php-fpm*")), "-nFR", "-y", folder / "fpm.conf")
     script = f"include /etc/nginx/fastcgi_params; fastcgi_param SCRIPT_FILENAME {folder}/index.php;"
     start_nginx(host, 80, f"server {{ location / {{ {script} fastcgi_pass 127.0.0.1:{FASTCGI}; }} }}")
+    certificate, key = folder / "mail.crt", folder / "mail.key"
+    run("openssl", "req", "-x509", "-nodes", "-subj", "/CN=mx.test", "-out", certificate, "-keyout", key)
+    host.start("smtp", sys.executable, CLIENTS / "mail.py", "serve", SMTP, certificate, key).wait_to_say("serving")
     broker = host.start("kafka", sys.executable, CLIENTS / "drivers.py", "broker").wait_to_say("port=")
     return int(re.findall(r"port=(\d+)", broker.log.read_text())[0])
 
@@ -50,6 +53,9 @@ def talk(host: Host, kafka: int) -> None:
         host.run("curl", "--silent", "--user", "me:CANARY", "--data", "CANARY", f"http://127.0.0.1{path}")
         request = (f"SCRIPT_FILENAME={host.folder}/index.php", "REQUEST_METHOD=POST", f"REQUEST_URI={path}")
         host.run("env", "-i", *request, "/usr/bin/cgi-fcgi", "-bind", "-connect", f"127.0.0.1:{FASTCGI}", input="")
+    envelope = ("--mail-from", "CANARY@shop.test", "--mail-rcpt", "CANARY@shop.test")
+    host.run("curl", "--silent", "--user", "me:CANARY", *envelope, "-T", "-", "smtp://127.0.0.1", input="CANARY")
+    host.run(sys.executable, CLIENTS / "mail.py", "send", SMTP)
 
 
 @dataclass
@@ -136,11 +142,28 @@ class Comparison:
         records = self.tshark(FASTCGI, "fcgi", "fcgi.type", f"tcp.srcport=={FASTCGI}")
         return self.ends(self.at(FASTCGI), [at for at, kind in records if kind == "3"])
 
+    def up_to_starttls(self) -> "Comparison":
+        """What follows is read only by probes, so there a file and a live agent may differ."""
+        (upgrade,) = (span for span in self.at(SMTP) if span["method"] == "STARTTLS")
+        encrypted = [span for span in self.at(SMTP) if span["start_ns"] > upgrade["start_ns"]]
+        expect(bool(encrypted), True, "calls after STARTTLS")
+        return Comparison(self.pcap, [span for span in self.spans if span not in encrypted])
+
+    def smtp(self) -> str:
+        clear = self.up_to_starttls()
+        wanted = {f"{verb} 250 ok": 3 for verb in ("EHLO", "MAIL", "RCPT", "DATA")}
+        wanted |= {"AUTH 235 ok": 2, "AUTH 535 rejected": 1, "RCPT 452 throttled": 1, "RCPT 550 rejected": 1}
+        clear.calls(SMTP, "smtp", wanted | {"RSET 250 ok": 1, "QUIT 221 ok": 2, "STARTTLS 220 ok": 1})
+        replies = self.tshark(SMTP, "smtp", "smtp.response.code", 'smtp.response matches "^[0-9]{3} "')
+        ends = [at for at, code in replies if code not in ("220", "334", "354")]
+        return self.ends(clear.at(SMTP)[:-1], ends)
+
     def same_calls(self, live: "Comparison", kafka: int) -> None:
-        for port in (MONGODB, MEMCACHED, AMQP, NATS, DNS, FASTCGI, kafka):
+        readings = self.up_to_starttls(), live.up_to_starttls()
+        for port in (MONGODB, MEMCACHED, AMQP, NATS, DNS, FASTCGI, SMTP, kafka):
             ours, theirs = (
                 Counter((span["seq"], span["method"], span["status"]) for span in reading.at(port))
-                for reading in (self, live)
+                for reading in readings
             )
             expect(theirs - ours, ours - theirs, "calls that the other lacks")
         names = {
@@ -173,6 +196,7 @@ def main() -> None:
         "NATS": ours.nats,
         "DNS": ours.dns,
         "FastCGI": ours.fastcgi,
+        "SMTP": ours.smtp,
         "live capture": lambda: ours.same_calls(Comparison(pcap, read_spans(folder / "live.jsonl")), kafka),
         "privacy": lambda: expect("CANARY" in (log + out.read_text()).upper(), False, "a leak"),
     })  # fmt: skip

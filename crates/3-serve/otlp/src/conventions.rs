@@ -79,6 +79,8 @@ pub(crate) fn add_protocol(attributes: &mut Vec<KeyValue>, span: &Span) {
             add("messaging.destination.name", subject);
         }
         Some(Protocol::Dns) => add("dns.question.name", Some(operation)),
+        // OpenTelemetry has no conventions for mail.
+        Some(Protocol::Smtp) => {}
         None | Some(Protocol::Tcp | Protocol::Tls) => {}
         Some(Protocol::Other) if span.facts.protocol.is_some() => {}
         Some(

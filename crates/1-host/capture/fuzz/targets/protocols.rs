@@ -3,7 +3,7 @@
 
 use reqpath_wire::{Chunk, Conversation, Ending, Findings, IdRules, Names, Side};
 
-const OPENINGS: [(Side, &[u8]); 24] = [
+const OPENINGS: [(Side, &[u8]); 26] = [
     (Side::First, b""),
     (Side::First, b"GET / HTTP/1.1\r\n\r\n"),
     (Side::First, b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x02\x01\x04\0\0\0\x01\x83\x84"),
@@ -28,6 +28,8 @@ const OPENINGS: [(Side, &[u8]); 24] = [
     (Side::First, b"\0\x13\0\0\x01\0\0\x01\0\0\0\0\0\0\x01a\0\0\x01\0\x01"),
     (Side::First, b"POST /graphql HTTP/1.1\r\nContent-Length: 99\r\n\r\n{\"query\":\"query "),
     (Side::First, b"POST /a.B/C HTTP/1.1\r\nContent-Type: application/grpc-web\r\n\r\n"),
+    (Side::Second, b"220 a ESMTP\r\n"),
+    (Side::First, b"MAIL FROM:<>\r\nDATA\r\n"),
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

@@ -8,6 +8,7 @@ mod http2;
 mod ids;
 mod limits;
 mod lookups;
+mod mail;
 mod opaque;
 mod order;
 mod privacy;

@@ -39,6 +39,7 @@ fn no_secret_reaches_a_batch_wherever_its_packet_is_cut() {
         produce(1),
         kafka(&[b"\0\x24\0\x01\0\0\0\x01\0\x06CANARY\0\0\0\x06CANARY"]),
         "HPUB user.canary _INBOX.CANARY 22 28\r\nNATS/1.0\r\na:CANARY\r\n\r\nCANARY\r\n".into(),
+        "EHLO CANARY\r\nAUTH PLAIN CANARY\r\nCANARY\r\nMAIL FROM:<CANARY>\r\nDATA\r\nCANARY\r\n.\r\n".into(),
         fastcgi("/reset/CANARY1?token=CANARY"),
         b"\0\x25\0\x07\x01\0\0\x01\0\0\0\0\0\0\x07CANARY7\x07example\x03com\0\0\x01\0\x01".into(),
         "POST /graphql HTTP/1.1\r\nContent-Length: 99\r\n\r\n{\"query\":\"query A { b(c: \\\"CANARY\\\") }\"}".into(),

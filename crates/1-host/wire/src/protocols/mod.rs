@@ -15,6 +15,7 @@ mod nats;
 mod postgres;
 pub(crate) mod proxy;
 mod redis;
+mod smtp;
 pub(crate) mod tls;
 pub(crate) mod unknown;
 
@@ -38,6 +39,7 @@ const REGISTRY: &[Entry] = &[
     entry::<memcached::Binary>(),
     entry::<memcached::Text>(),
     entry::<nats::Nats>(),
+    entry::<smtp::Smtp>(),
     entry::<redis::Redis>(),
 ];
 
