@@ -45,6 +45,15 @@ fn pipelined_commands_get_their_own_replies_and_a_message_holds_none() {
 }
 
 #[test]
+fn lmtps_replies_for_each_recipient_go_to_no_other_command() {
+    let mut recording = Recording::connected();
+    recording.answer("220 mx.test LMTP\r\n").ask("LHLO a.test\r\n").answer("250 mx.test\r\n");
+    recording.ask(ENVELOPE).answer(INVITATION).ask("text\r\n.\r\nRSET\r\n").answer("250 ok\r\n452 full\r\n250 ok\r\n");
+    let calls = recording.read().calls();
+    assert!(calls.iter().all(|call| !call.contains("failed")), "{calls:?}");
+}
+
+#[test]
 fn commands_follow_a_refused_data() {
     let turns = [GREETING, ENVELOPE, "250 ok\r\n550 no\r\n554 nobody\r\n", "HELP\r\n", "214 ok\r\n"];
     assert_calls(&turns, &["MAIL 250 ok", "RCPT 550 failed", "DATA 554 failed", "HELP 214 ok"]);

@@ -17,7 +17,9 @@ const VERBS: [&str; 15] = [
 const UNLISTED: &str = "SMTP";
 
 /// Commands that FTP, POP3 and Redis do not have.
-const OPENINGS: [&str; 3] = ["EHLO ", "HELO ", "MAIL FROM:"];
+const OPENINGS: [&str; 4] = ["EHLO ", "HELO ", LMTP_HELLO, "MAIL FROM:"];
+/// LMTP (RFC 2033) answers a message once for each recipient, so its replies would go to the wrong commands.
+const LMTP_HELLO: &str = "LHLO ";
 /// With those, the commands that a line of a message is unlikely to pass for.
 const LANDMARKS: [&str; 7] = ["RCPT TO:", "BDAT ", "DATA\r\n", "RSET\r\n", "NOOP\r\n", "QUIT\r\n", "STARTTLS\r\n"];
 
@@ -121,6 +123,10 @@ impl Smtp {
             return Err(Step::Handover);
         }
         let line = line(head)?;
+        if starts_with(line, LMTP_HELLO.as_bytes()) {
+            calls.handover = Some(Handover::GiveUp);
+            return Err(Step::Handover);
+        }
         require(line.len() >= COMMAND_BYTES_MIN && (self.next == Next::Command || is_landmark(line)))?;
         let mut words = line.split(u8::is_ascii_whitespace);
         let listed = |word: &[u8]| VERBS.into_iter().find(|verb| word.eq_ignore_ascii_case(verb.as_bytes()));
