@@ -58,6 +58,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Busy instances in a retry storm](matcher-storm.md)
 - [Calls that no plan explains](matcher-strays.md)
 - [Tying late, unread and waiting calls to their events](matcher-ties.md)
+- [Calls between pauses, starved event loops, and an oracle](matcher-pauses.md)
 - [Calls that no plan accounts for](matcher-unplanned.md)
 - [A call that waited belongs to the request that waited](matcher-waiting.md)
 - [Runs behind the tables of accuracy](accuracy-runs.md)

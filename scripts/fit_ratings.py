@@ -1,7 +1,6 @@
 """Fits the weights by which the matcher rates links and requests, or judges them. Needs numpy.
 
-Each folder is one input's signs, from the link crate's `replay` example with `--features signs`, `--signs`, and
-`--search` or `--flow`.
+Each folder is one input's signs for one engine, from the link crate's `replay` example with `--features signs` and `--signs`.
 """
 
 import argparse
@@ -24,6 +23,8 @@ SURE, TINY, WINDOW_S = 0.9, 1e-3, 5
 LINKS_KEPT, TRACES_KEPT = 60, 4000
 #: The fit aims a little beyond the promises: for links rated sure where over 97% are right, and for the calibration errors of links and of traces.
 SURE_SHARE_MIN, ERROR_MAX = 0.91, 0.035
+#: An input in which the engine rated fewer is left out.
+REQUESTS_MIN = 1000
 ROUNDS, STEPS, BATCH = 8, 2500, 1024
 
 
@@ -31,7 +32,7 @@ ROUNDS, STEPS, BATCH = 8, 2500, 1024
 class Input:
     name: str
     instances: list[str]
-    #: The first columns are the instance, the seconds at which it began and left, and whether it is right.
+    #: The first columns are the instance, the second at which it began, its confidence, and whether it is right.
     #: The next is its true trace.
     requests: Array
     #: After the same first four: whether it has a true parent, and the row of the request that it was given.
@@ -82,17 +83,22 @@ def calibration_error(said: Array, right: Array) -> float:
     return float(np.abs(np.bincount(np.minimum(said * 10, 9).astype(int), said - right)).sum() / len(said))
 
 
-def fit(signs: Array, right: Array, seeds: list[int], stress: Callable[[Array | None], Array]) -> Array:
+def fit(signs: Array, right: Array, start: list[int] | Array, stress: Callable[[Array | None], Array]) -> Array:
     """Minimises the log loss by Adam. Before each round, `stress` weighs the rows by the last round's probabilities.
 
-    The first ways each start from the odds in one sign of `seeds`, and the rest at random.
+    It starts from earlier weights, or the first ways each from the odds in one of these signs. Other ways start at random.
     """
     rng = np.random.default_rng(0)
     mean, spread = signs.mean(axis=0), signs.std(axis=0) + 1e-3
     scaled = np.hstack([(signs - mean) / spread, np.ones((len(signs), 1))]).astype(np.float32)
     weights = (0.3 * rng.random((scaled.shape[1], WAYS)) ** 4).astype(np.float32)
-    weights[:, : len(seeds)], weights[-1] = 0, -5
-    weights[seeds, range(len(seeds))] = spread[seeds]
+    weights[-1] = -5
+    if isinstance(start, list):
+        weights[:-1, : len(start)] = 0
+        weights[start, range(len(start))] = spread[start]
+    else:
+        is_used = start[:-1].any(axis=0)
+        weights[:, is_used] = np.vstack([start[:-1] * spread[:, None], start[-1] + mean @ start[:-1]])[:, is_used]
     slope, variance, said = np.zeros_like(weights), np.zeros_like(weights), None
     for turn in range(ROUNDS):
         chances = stress(said)
@@ -149,7 +155,7 @@ def of_traces(trace: Array, said: Array, right: Array) -> tuple[Array, Array]:
     return np.exp(np.bincount(trace, np.log(said + 1e-30))), np.bincount(trace, 1 - right) == 0
 
 
-def fit_requests(folders: list[Path], link_weights: Array) -> Array:
+def fit_requests(folders: list[Path], link_weights: Array, start: Array | None) -> Array:
     rng, parts = np.random.default_rng(0), []
     for source in map(Input.read, folders):
         signs, ceiling = source.whole_signs(probability(source.link_signs(source.links), link_weights))
@@ -170,7 +176,7 @@ def fit_requests(folders: list[Path], link_weights: Array) -> Array:
         return np.repeat(weights, sizes)
 
     signs, right = (np.concatenate([part[column] for part in parts]) for column in (0, 1))
-    fitted = fit(signs, right, [source.request_signs, source.request_signs + 1], stress)
+    fitted = fit(signs, right, [source.request_signs, source.request_signs + 1] if start is None else start, stress)
 
     def trace_error(weights: Array) -> float:
         rated = (
@@ -236,11 +242,16 @@ def main() -> None:
     parser.add_argument("engine", choices=WEIGHTS)
     parser.add_argument("folders", nargs="+", type=Path)
     parser.add_argument("--judge", action="store_true", help="keep the present weights")
+    parser.add_argument("--requests", action="store_true", help="only refine those of requests, which steer no link")
     arguments = parser.parse_args()
+    arguments.folders = [it for it in arguments.folders if len(Input.read(it).requests) >= REQUESTS_MIN]
     names, file = sign_names(arguments.folders[0]), WEIGHTS[arguments.engine]
-    if not arguments.judge:
+    if arguments.requests:
+        link_weights, present = read_weights(file)
+        write_weights(file, names, link_weights, fit_requests(arguments.folders, link_weights, present))
+    elif not arguments.judge:
         link_weights = fit_links(arguments.folders, (names[0] + names[1] + names[3]).index("doubt"))
-        write_weights(file, names, link_weights, fit_requests(arguments.folders, link_weights))
+        write_weights(file, names, link_weights, fit_requests(arguments.folders, link_weights, None))
     for source in map(Input.read, arguments.folders):
         print(judge(source, *read_weights(file)), flush=True)
 

@@ -39,7 +39,9 @@ pub use codec::{
 };
 pub use coverage::{Coverage, Loss, Process};
 pub use facts::{Facts, Fingerprint, Form, Ids};
-pub use fragment::{Announced, Call, FormerClock, Fragment, HostProgress, Inference, Linked, Parentless, RunnerUp};
+pub use fragment::{
+    Announced, Call, Exactness, FormerClock, Fragment, HostProgress, Inference, Linked, Parentless, RunnerUp,
+};
 pub use hash_key::HashKey;
 pub use labels::{Labels, Member};
 pub use lull::Lull;

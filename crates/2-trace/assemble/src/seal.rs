@@ -1,7 +1,7 @@
 //! Lays a gathered tree out as a trace, depth first, with every child inside its parent.
 
 use reqpath_failure::{Awaited, Walker};
-use reqpath_records::{Callee, Cause, Kind, MILLISECOND_NS, PlacedSpan, Reason, SpanId, Trace, TraceId};
+use reqpath_records::{Callee, Cause, Exactness, Kind, MILLISECOND_NS, PlacedSpan, Reason, SpanId, Trace, TraceId};
 use rustc_hash::FxHashMap;
 
 use crate::fleet::Fleet;
@@ -181,6 +181,7 @@ impl<'a> Layout<'a> {
             self.doubt_requests_without_calls();
         }
         let (mut spans, mut reasons) = (std::mem::take(&mut self.spans), std::mem::take(&mut self.reasons));
+        let has_cause = caused_by.is_some();
         if caused_by.take_if(|cause| spans.iter().any(|placed| placed.span.id == cause.span)).is_some() {
             reasons.push(Gap::NeverClaimed.into());
         }
@@ -193,6 +194,8 @@ impl<'a> Layout<'a> {
         name_unread_ends(&mut spans);
         let mut shared = Vec::new();
         let confidence = Some(take_confidence(&mut spans, &reasons, &mut shared));
+        // The doubt of a lone call is its trace's, since it has no link.
+        spans[0].inference.take_if(|_| !has_cause);
         let first_failure = walker.first_failure(&spans, &shared);
         Trace { id, sealed_ns: None, confidence, reasons, caused_by, first_failure, spans }
     }
@@ -201,15 +204,15 @@ impl<'a> Layout<'a> {
 /// The probability that the tree is exact. Processes are matched apart, so their requests' confidences multiply.
 /// Each arrives in its request's `inference`, and is taken out. So is the call that it `shared`, if any.
 fn take_confidence(spans: &mut [PlacedSpan], reasons: &[Reason], shared: &mut Vec<(SpanId, Awaited)>) -> f32 {
-    let mut of_requests = 1.0;
+    let mut of_requests = Exactness::default();
     for request in spans.iter_mut().filter(|placed| placed.span.kind == Kind::Server) {
         let Some(inference) = request.inference.take() else { continue };
-        of_requests *= inference.confidence;
+        of_requests.add(inference.confidence);
         let call = inference.runners_up.first().map(|it| Awaited::of_runner_up(request.span.id, it));
         shared.extend(call.map(|call| (request.span.id, call)));
     }
     let of_root = spans[0].inference.as_ref().map_or(1.0, |link| link.confidence);
-    of_requests * of_root * reasons.iter().map(chance_of_wholeness).product::<f32>()
+    of_requests.probability() * of_root * reasons.iter().map(chance_of_wholeness).product::<f32>()
 }
 
 fn is_inside((start_ns, end_ns): (i64, Option<i64>), request: &PlacedSpan) -> bool {

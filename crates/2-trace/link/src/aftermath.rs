@@ -45,7 +45,9 @@ impl Aftermath {
                         seen.delay_ns = seen.delay_ns.max(delay_ns);
                     }
                 }
-                Fragment::Lone { call, why: why @ Parentless::Background } if !call.is_blind_mark() => {
+                Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::Unproven) }
+                    if !call.is_blind_mark() =>
+                {
                     let seen = self.calls.entry(kind(call)).or_default();
                     let began_after_ns =
                         call.start_ns.saturating_sub(seen.delay_ns.saturating_mul(2).max(LASTING_NS_MIN));

@@ -3,6 +3,7 @@
 use reqpath_records::Span;
 
 use crate::PlanReport;
+use crate::holders::Holders;
 use crate::horizon::Horizon;
 use crate::window::{Changes, Window};
 
@@ -13,6 +14,7 @@ pub struct Round<'a> {
     pub open: &'a [&'a Span],
     pub changes: &'a Changes,
     pub horizon: Horizon,
+    pub holders: &'a Holders,
 }
 
 pub trait Engine {

@@ -8,6 +8,7 @@ use crate::containment::{contain, unmatch};
 use crate::contest::Contest;
 use crate::engine::{Engine, Round};
 use crate::greedy::Greedy;
+use crate::holders::Holders;
 use crate::horizon::Horizon;
 use crate::late_calls::LateCalls;
 use crate::lost_calls::LostCalls;
@@ -67,6 +68,7 @@ pub struct InstanceLinker {
     matcher: Matcher,
     decider: Decider,
     late_calls: LateCalls,
+    holders: Holders,
     abandoned: Abandoned,
     blind: Blind,
     orphans: Orphans,
@@ -94,6 +96,7 @@ impl InstanceLinker {
             matcher,
             decider: Decider::new(matcher, model),
             late_calls,
+            holders: Holders::default(),
             abandoned,
             blind,
             orphans,
@@ -146,7 +149,7 @@ impl InstanceLinker {
         let starts_again = self.decider.leading_search().is_some_and(|it| it.belief.has_started_falsely());
         horizon.is_final |= self.overflowed || starts_again;
         let let_go = if horizon.is_final { self.window.open_requests() } else { Vec::new() };
-        let round = Round { finished, open, changes: &changes, horizon };
+        let round = Round { finished, open, changes: &changes, horizon, holders: &self.holders };
         let has_survived = contain(|| advance(self.decider.engine_mut(), &mut self.window, round));
         if !has_survived {
             (self.failures, self.failed_ns) = (self.failures + 1, Some(horizon.watermark_ns));
@@ -168,6 +171,7 @@ impl InstanceLinker {
             self.queues.follow_sends([finished, open], fragments, earlier_fragments, tally, horizon.watermark_ns);
             let (fragments, tally) = (&mut self.window.fragments[earlier_fragments..], &mut self.window.tally);
             self.late_calls.follow([finished, open], fragments, tally, horizon.watermark_ns);
+            self.holders.follow([finished, open], fragments, horizon.watermark_ns);
             self.abandoned.follow(finished, fragments);
             self.blind.follow([finished, open], fragments, horizon.watermark_ns);
             self.lost_calls.follow(fragments, horizon.watermark_ns, open_requests);
@@ -201,8 +205,12 @@ impl InstanceLinker {
     }
 
     fn expected_accuracy(&self) -> Option<f32> {
-        Some(self.decider.engine().expected_accuracy() * self.late_calls.accuracy_factor())
-            .filter(|&it| self.window.tally.linked_calls > 0 || it < 1.0)
+        Some(
+            self.decider.engine().expected_accuracy()
+                * self.late_calls.accuracy_factor()
+                * self.holders.accuracy_factor(),
+        )
+        .filter(|&it| self.window.tally.linked_calls > 0 || it < 1.0)
     }
 
     pub fn report(&self, with_plans: bool) -> InstanceReport {

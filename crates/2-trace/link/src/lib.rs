@@ -13,6 +13,7 @@
 //!   `belief` also finds queues, pools, timers and hedges, and `routine` is a cheap one for a process that has settled.
 //!
 //! Both give each link a calibrated `rating`. What either gives is then mended for `late_calls` and `abandoned` requests, whose calls come after they have left.
+//! `holders` weighs whether the lone calls are those of requests that pause, and tells the engines where to look.
 //!
 //! It reads no clock, socket or disk, and the same batches at the same effort always give the same fragments.
 
@@ -29,6 +30,7 @@ mod engine;
 mod flow;
 mod greedy;
 mod health;
+mod holders;
 mod horizon;
 mod host;
 mod instance;

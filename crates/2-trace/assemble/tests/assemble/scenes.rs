@@ -552,6 +552,25 @@ fn a_trace_of_40_000_spans_names_its_deep_failure() {
 }
 
 #[test]
+fn slight_doubts_beside_the_worst_count_for_less_and_still_keep_a_trace_from_certainty() {
+    let of_both = |confidence| {
+        let ([_, front], [to_back, back]) = (call(1, 250, 1, 0, 10), call(2, 1, 2, 1, 9));
+        let front = Fragment::Request { request: front, calls: vec![inferred(to_back)], confidence };
+        assemble(vec![front, Fragment::Request { request: back, calls: Vec::new(), confidence }])[0].confidence.unwrap()
+    };
+    assert!((0.97..0.975).contains(&of_both(0.98)) && (0.988..=0.99).contains(&of_both(0.994)));
+}
+
+#[test]
+fn an_unproven_lone_call_is_a_complete_trace_that_is_not_sure_and_has_no_link() {
+    let [call, request] = call(2, 1, 2, 1, 9);
+    let lone = Fragment::Lone { call, why: Parentless::Unproven };
+    let traces = assemble(vec![lone, Fragment::Request { request, calls: Vec::new(), confidence: 1.0 }]);
+    assert!(traces[0].reasons.is_empty() && (0.6..0.8).contains(&traces[0].confidence.unwrap()));
+    assert!(traces[0].spans.iter().all(|placed| placed.inference.is_none()));
+}
+
+#[test]
 fn a_trace_is_as_sure_as_all_its_requests_together() {
     let ([_, front], [to_back, back]) = (call(1, 250, 1, 0, 10), call(2, 1, 2, 1, 9));
     let traces = assemble(vec![

@@ -37,7 +37,7 @@ struct Arguments {
     /// Write the first input to this file, and link nothing
     #[arg(long)]
     pack: Option<PathBuf>,
-    /// Write each input's signs into a folder of its name in this one
+    /// Write each input's signs into ENGINE/INPUT in this folder, by the engine that led
     #[cfg(feature = "signs")]
     #[arg(long)]
     signs: Option<PathBuf>,
@@ -143,17 +143,19 @@ fn replay(input: &Path, arguments: &Arguments) -> Result<String> {
     let name = input.file_name().unwrap_or_default().to_string_lossy();
     #[cfg(feature = "signs")]
     if let Some(folder) = &arguments.signs {
-        signs::write(
-            input,
-            &folder.join(&*name),
-            outcomes.clone(),
-            from_ns,
-            reqpath_link::sign_names(arguments.options().matcher),
-        )?;
+        for (engine, matcher) in [("flow", Matcher::Flow), ("search", Matcher::Search)] {
+            signs::write(
+                &folder.join(engine).join(&*name),
+                outcomes.clone(),
+                from_ns,
+                reqpath_link::sign_names(matcher),
+            )?;
+        }
     }
     let flags = if arguments.flags { flags::report(outcomes.clone(), from_ns) } else { String::new() };
     let robbed = if arguments.robbed { tally::robbed(outcomes.clone(), from_ns) } else { String::new() };
-    Ok(tally::report(&name, outcomes, from_ns, arguments.after, &arguments.by) + &flags + &robbed)
+    let traces = tally::traces(outcomes.clone());
+    Ok(tally::report(&name, outcomes, from_ns, arguments.after, &arguments.by) + &traces + &flags + &robbed)
 }
 
 fn print_plans(report: &InstanceReport) {

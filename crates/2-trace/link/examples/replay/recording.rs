@@ -90,7 +90,7 @@ fn read_packed(path: &Path) -> Result<Vec<Host>> {
     packed.into_iter().map(unpack).collect()
 }
 
-pub fn file_in(folder: &Path, name: &str) -> PathBuf {
+fn file_in(folder: &Path, name: &str) -> PathBuf {
     let compressed = ["gz", "zst"].map(|ending| folder.join(format!("{name}.{ending}")));
     compressed.into_iter().find(|path| path.exists()).unwrap_or(folder.join(name))
 }
@@ -115,8 +115,10 @@ fn read_folder(folder: &Path) -> Result<Vec<Host>> {
     let unknown = Answer { parent: None, is_judged: false, is_in_incident: false, has_failed: false };
     let host = |(name, mut spans): (Name, Vec<Span>)| {
         spans.sort_by_key(closes_ns);
-        let answer =
-            |span: &Span| answers.get(&span.id).filter(|_| span.kind == Kind::Client).map_or(unknown, |it| *it);
+        let answer = |span: &Span| {
+            let answer = answers.get(&span.id).map_or(unknown, |it| *it);
+            Answer { is_judged: answer.is_judged && span.kind == Kind::Client, ..answer }
+        };
         Host { name, answers: spans.iter().map(answer).collect(), spans }
     };
     Ok(by_host.into_iter().map(host).collect())

@@ -4,16 +4,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use reqpath_link::InstanceReport;
-use reqpath_records::{Batch, Fragment, Instance, Kind, Linked, Parentless, SECOND_NS, Span, SpanId};
+use reqpath_records::{Batch, Exactness, Fragment, Instance, Kind, Linked, Parentless, SECOND_NS, Span, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::recording::Host;
 
 pub const HEADING: &str = "                            spans  ns/span  right   said  error  sure worst | exact  said error  sure right | \
-                           held ms, mean p99 | flagged  background, incident, failed";
+                           held ms, mean p99 | flagged  background, incident, failed, disowned";
 pub const SURE: f32 = 0.9;
 /// The worst of an instance's 5 s counts if it has this many sure links.
 const WINDOW_LINKS_MIN: f64 = 200.0;
+/// Wrong links can make a cycle.
+const DEPTH_MAX: usize = 256;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum Grouping {
@@ -64,7 +66,12 @@ impl Outcome {
 
     pub fn note_step(&mut self, batches: &[Batch], linked: Linked, cpu: Duration, reports: &[InstanceReport]) {
         #[cfg(feature = "signs")]
-        self.signs.extend(reqpath_link::take_signs());
+        {
+            // A challenger rates spans too, but before the leader does in a round.
+            let mut signs = FxHashMap::from_iter(reqpath_link::take_signs());
+            self.signs
+                .extend(linked.fragments.iter().flat_map(Fragment::spans).filter_map(|it| signs.remove_entry(&it.id)));
+        }
         let flagged = reports.iter().filter(|report| report.below_floor);
         self.flags.extend(flagged.map(|report| (report.instance, linked.progress.watermark_ns)));
         let brought = || batches.iter().flat_map(|batch| &batch.spans);
@@ -141,8 +148,8 @@ struct Row {
     /// Of the requests that are rated sure: the exact ones.
     sure_exact: Mean,
     held_ns: Vec<i64>,
-    /// Background work, links in an incident, and links of failed requests.
-    special: [Mean; 3],
+    /// Background work, links in an incident, and links of failed requests. Then the requests' calls that are sure background work.
+    special: [Mean; 4],
 }
 
 impl Row {
@@ -206,7 +213,10 @@ pub fn report<'a>(
                 } else if answer.is_judged {
                     let kinds = [answer.parent.is_none(), answer.is_in_incident, answer.has_failed];
                     row.special.iter_mut().zip(kinds).filter(|it| it.1).for_each(|(mean, _)| mean.add(is_right));
-                    answer.parent.into_iter().for_each(|_| row.right.add(is_right));
+                    if answer.parent.is_some() {
+                        row.right.add(is_right);
+                        row.special[3].add(fate.parent.is_none() && fate.confidence >= SURE);
+                    }
                     if fate.parent.is_some() {
                         row.links.add(fate.confidence, is_right);
                         row.sure.add(fate.confidence >= SURE);
@@ -224,6 +234,38 @@ pub fn report<'a>(
         _ => row.line(&format!("  second {second}")),
     };
     rows.iter_mut().map(line).collect()
+}
+
+/// The whole traces of users' requests, if every call were joined to its callee.
+pub fn traces<'a>(hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>) -> String {
+    let (mut parents, mut requests) = (FxHashMap::default(), Vec::new());
+    for (host, outcome) in hosts {
+        let spoiled = outcome.spoiled(host);
+        for ((span, answer), fate) in host.spans.iter().zip(&host.answers).zip(&outcome.fates) {
+            let is_request = span.kind == Kind::Server;
+            parents.insert(span.id, if is_request { answer.parent } else { fate.parent });
+            requests.extend(is_request.then(|| (span.id, fate.confidence, !spoiled.contains(&span.id))));
+        }
+    }
+    let mut traces = FxHashMap::from_iter(
+        requests
+            .iter()
+            .filter(|it| parents[&it.0].is_none_or(|call| !parents.contains_key(&call)))
+            .map(|it| (it.0, (Exactness::default(), true))),
+    );
+    for (request, confidence, is_exact) in requests {
+        let mut ancestors = std::iter::successors(Some(request), |id| *parents.get(id)?).take(DEPTH_MAX);
+        let root = ancestors.find(|id| traces.contains_key(id));
+        let Some(trace) = root.and_then(|root| traces.get_mut(&root)) else { continue };
+        trace.0.add(confidence);
+        trace.1 &= is_exact;
+    }
+    let (mut ratings, mut exact) = (Ratings::default(), Mean::default());
+    for (confidence, is_exact) in traces.into_values() {
+        ratings.add(confidence.probability(), is_exact);
+        exact.add(is_exact);
+    }
+    format!("  traces: {:.1} exact, {:.1} said, error {:.1}\n", exact.percent(), ratings.0.percent(), ratings.error())
 }
 
 /// A line for each request that is rated over 0.99, though a call of its own lies in it and has left with no parent.

@@ -93,8 +93,7 @@ impl Belief {
                     call.tenant.into_iter().for_each(|method| self.rater.note_own_leftover(method));
                 }
                 if !is_background || !is_likely_lone {
-                    self.rater
-                        .note_leftover(call.class, self.board.lanes[usize::from(call.class.0)].presence.bound_method());
+                    self.rater.note_leftover(call.class, self.board.lanes[usize::from(call.class.0)].presence.holder);
                 }
                 let is_proven = is_tick || window.tally.has_turned_over();
                 window.leave_unlinked(

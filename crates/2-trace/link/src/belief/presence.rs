@@ -2,12 +2,10 @@
 //!
 //! A matcher that fails to find a call's request learns that such calls are background work, and then stops looking.
 //! But background work goes on while the process is idle, and a request's calls do not. In a process that is never idle,
-//! the same holds for the requests of one method. And where requests follow each other without a break, background work
+//! [`Holders`] shows the same for the requests of one method. And where requests follow each other without a break, background work
 //! does not give each of them the same number of calls.
 
-use std::ops::RangeInclusive;
-
-use reqpath_records::{Kind, Name, Span};
+use reqpath_records::{Kind, Name};
 
 use super::Belief;
 use super::board::Board;
@@ -15,6 +13,7 @@ use super::event::NEVER_NS;
 use super::search::TRAILING_NS;
 use super::track::Track;
 use crate::abandoned::{GOES_ON_NS, is_abandoned};
+use crate::holders::Holders;
 use crate::model::Method;
 use crate::share::Share;
 use crate::window::{Changes, Phase, Window};
@@ -26,12 +25,9 @@ const ROUND_NS_MAX: i64 = 1_000_000_000;
 const IDLE_RATE: f32 = 0.1;
 const OUTSIDE_CALLS_MIN: f32 = 3.0;
 const OUTSIDE_SHARE_MIN: f32 = 0.02;
-/// Of a class with this share of background work, so many calls in a round are compared with each method.
-const SUSPECT_LONE_SHARE_MIN: f32 = 0.2;
-const SAMPLES_MAX: usize = 8;
-const MEMORY_SAMPLES: f32 = 300.0;
-/// Among many methods, one may hold a few calls by chance.
-const CHANCE_SAMPLES: f32 = 6.0;
+/// Of a class's calls. Fewer may be of requests that were not recorded.
+const FREE_SHARE_MIN: f32 = 0.04;
+const HELD_SHARE: f32 = 0.95;
 /// With more requests in hand, none is taken to have had the process to itself.
 const SPARSE_REQUESTS_MAX: usize = 64;
 
@@ -65,16 +61,8 @@ pub struct Presence {
     uneven: Share,
     /// It waits for a queue's next job.
     is_consumer: bool,
-    /// The calls sampled. By method: how many began within one of its requests, and how many other moments did.
-    samples: f32,
-    within: Vec<[f32; 2]>,
-    /// What that shows for the likeliest method.
-    method_share: f32,
-    method: Method,
-}
-
-fn bound_share(expected_outside: f32, outside: f32) -> f32 {
-    (expected_outside - 3.0 * outside).max(0.0) / (expected_outside + EXPECTED_CALLS_HALF)
+    /// The method whose requests are seen to make its calls, though no search finds them.
+    pub holder: Option<Method>,
 }
 
 /// The share of background work, given how many exceptions it would have made (`all`), and how many there were. With none,
@@ -93,17 +81,13 @@ impl Presence {
 
     /// The share of its calls that this shows to be made for requests.
     pub fn bound_share(&self) -> f32 {
-        bound_share(self.expected, self.outside).max(self.method_share)
+        let share = (self.expected - 3.0 * self.outside).max(0.0) / (self.expected + EXPECTED_CALLS_HALF);
+        if self.holder.is_some() { share.max(HELD_SHARE) } else { share * f32::from(!self.is_partly_free()) }
     }
 
     /// That a call which began while just one request was open is background work all the same.
     pub fn background_risk(&self) -> f32 {
         background_risk(self.occasions).min(background_risk(self.uneven))
-    }
-
-    /// The method whose requests are seen to make its calls, though no search finds them.
-    pub fn bound_method(&self) -> Option<Method> {
-        (self.method_share > 0.5).then_some(self.method)
     }
 
     /// The share of its calls that those outside every request show to be background work.
@@ -112,7 +96,13 @@ impl Presence {
     }
 
     pub fn is_free(&self) -> bool {
-        self.is_consumer || self.outside >= OUTSIDE_CALLS_MIN.max(OUTSIDE_SHARE_MIN * self.calls)
+        self.is_consumer
+            || self.outside >= OUTSIDE_CALLS_MIN.max(OUTSIDE_SHARE_MIN * self.calls)
+            || self.is_partly_free()
+    }
+
+    fn is_partly_free(&self) -> bool {
+        self.outside >= OUTSIDE_CALLS_MIN && self.outside - self.outside.sqrt() > FREE_SHARE_MIN * self.expected
     }
 
     /// For a call that began while this request alone was open, or else for any other.
@@ -148,29 +138,6 @@ impl Presence {
         {
             self.expected = 0.0;
         }
-    }
-
-    /// Each sample is a call's start, and some other moment. `requests` are the methods and periods of those in hand.
-    fn sample(&mut self, samples: &[[i64; 2]], requests: &[(Method, RangeInclusive<i64>)], methods: usize) {
-        let kept = 1.0 - samples.len() as f32 / MEMORY_SAMPLES;
-        self.samples = kept * self.samples + samples.len() as f32;
-        // A bit for each sample.
-        let mut held = vec![[0_u32; 2]; methods];
-        for (method, period) in requests {
-            for (times_ns, bit) in samples.iter().zip(0..) {
-                let held = held[usize::from(method.0)].iter_mut().zip(times_ns);
-                held.for_each(|(bits, time_ns)| *bits |= u32::from(period.contains(time_ns)) << bit);
-            }
-        }
-        self.within.resize(methods, [0.0; 2]);
-        for (within, held) in self.within.iter_mut().zip(held) {
-            *within = [0, 1].map(|side| kept * within[side] + held[side].count_ones() as f32);
-        }
-        let share = |[calls, others]: &[f32; 2]| {
-            bound_share((self.samples - others - CHANCE_SAMPLES).max(0.0), self.samples - calls)
-        };
-        let shares = self.within.iter().map(share).zip((0..).map(Method));
-        (self.method_share, self.method) = shares.max_by(|a, b| a.0.total_cmp(&b.0)).unwrap_or_default();
     }
 }
 
@@ -228,29 +195,11 @@ impl Belief {
                 lane.presence.observe(start_ns, period_ns, self.idle_share);
             }
         }
-        if !is_queued && from_ns < until_ns {
-            self.compare_with_methods(window, from_ns);
-        }
     }
 
-    fn compare_with_methods(&mut self, window: &Window, from_ns: i64) {
-        let (round_ns, mut requests) = (self.board.watermark_ns - from_ns, Vec::new());
-        for lane in &mut self.board.lanes {
-            if lane.lone_share < SUSPECT_LONE_SHARE_MIN && lane.presence.bound_method().is_none() {
-                continue;
-            }
-            let calls = &lane.offers[lane.place_from(from_ns)..];
-            let sampled = calls.iter().step_by(calls.len().div_ceil(SAMPLES_MAX).max(1));
-            let half_a_round_on = |at_ns: i64| from_ns + (at_ns - from_ns + round_ns / 2) % round_ns;
-            let samples: Vec<[i64; 2]> = sampled.map(|&(at_ns, _)| [at_ns, half_a_round_on(at_ns)]).collect();
-            if samples.is_empty() {
-                continue;
-            }
-            if requests.is_empty() {
-                let period = |span: &Span| span.start_ns..=span.end_ns.unwrap_or(NEVER_NS).saturating_add(TRAILING_NS);
-                requests.extend(self.tracks.iter().map(|track| (track.method, period(window.span(track.request)))));
-            }
-            lane.presence.sample(&samples, &requests, self.model.methods.entries.len());
+    pub fn hear(&mut self, holders: &Holders) {
+        for (lane, (name, _)) in self.board.lanes.iter_mut().zip(&self.model.callees.entries) {
+            lane.presence.holder = holders.of(*name).and_then(|method| self.model.methods.find(method)).map(Method);
         }
     }
 }

@@ -22,6 +22,8 @@ use crate::window::Slot;
 /// How many events on each side of a stray are looked at, and how far back the first stray's may lie.
 pub const CAUSES_MAX: usize = 24;
 const REACH_NS: i64 = 50_000_000;
+const PROMPT_NS_MIN: f32 = 3e6;
+const PROMPT_GAPS: f32 = 20.0;
 /// A call is a stray if all requests together believe in it less than this.
 pub const CLAIMED_MAX: f32 = 0.3;
 const CONFIDENCE_MIN: f32 = 0.45;
@@ -181,7 +183,10 @@ impl Belief {
         let (board, lane) = (&self.board, &self.board.lanes[class]);
         let (mut of_requests, mut of_nobody) = (0.0, owned_per_ns * (1.0 / lane.prompted_share() - 1.0));
         let mut owners = Vec::<(Slot, f32)>::new();
-        for cause in earlier {
+        // Where requests wait, the process's gaps reach far enough to fit any background work of a class that they call promptly.
+        let prompt_ns = || PROMPT_NS_MIN.max(PROMPT_GAPS * self.model.shapes.reaction.quantile_ns(0.3));
+        let reach_ns = if lane.affinity.reactive_share > 0.5 { prompt_ns() } else { f32::MAX };
+        for cause in earlier.take_while(|cause| ((event.start_ns - cause.at_ns) as f32) < reach_ns) {
             let density = lane.strays.lead_ratio(self.kind_of(cause)) * cause.density(call, board, &self.model);
             let Some((request, belief)) = self.owner(cause.slot) else {
                 of_nobody += density * (1.0 - 0.9 * lane.presence.bound_share());

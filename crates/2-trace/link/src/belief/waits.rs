@@ -94,7 +94,7 @@ impl Belief {
                 let returns = returns.get_or_insert_with(|| self.stray_returns(is_sparse));
                 self.name_last_call(place, returns, prompt_ns as i64)
             };
-            if (has_landed | (is_sparse && self.name_bound_calls(place))) && self.effort.can_afford(self.board.work) {
+            if (has_landed | self.name_bound_calls(place, is_sparse)) && self.effort.can_afford(self.board.work) {
                 self.search(place, Scope::Exploring);
             }
         }
@@ -160,12 +160,16 @@ impl Belief {
     }
 
     /// Gives a request the strays that began while it had the process to itself, if their class is shown to be no
-    /// background work. Returns whether there were any.
-    fn name_bound_calls(&mut self, place: usize) -> bool {
-        let request = self.tracks[place].request;
-        if !self.board[request].was_alone {
+    /// background work. For a class that its method holds, only that method's requests count. Returns whether there were any.
+    fn name_bound_calls(&mut self, place: usize, is_sparse: bool) -> bool {
+        let Track { request, method, .. } = self.tracks[place];
+        let is_holder = self.board.lanes.iter().any(|lane| lane.presence.holder == Some(method));
+        if !(self.board[request].was_alone && is_sparse || is_holder) {
             return false;
         }
+        let rivals = self.tracks.iter().filter(|it| it.method == method && it.request != request);
+        let rivals = Vec::from_iter(rivals.map(|it| &self.board[it.request]).map(|it| it.start_ns..it.end_ns));
+        self.board.work += self.tracks.len() as u64 * u64::from(is_holder);
         let [first, end] = [self.board[request].start_ns, self.board[request].end_ns]
             .map(|at_ns| place_from(&self.board.offers, at_ns));
         let mut has_named = false;
@@ -173,7 +177,12 @@ impl Belief {
             let call = self.board.offers[offer].1;
             let presence = &self.board.lane(call).presence;
             let share = presence.bound_share().max(1.0 - presence.background_risk());
-            if self.board[call].was_alone && share > BOUND_SHARE_MIN && self.is_nobodys(call) {
+            let is_sole = || !rivals.iter().any(|times_ns| times_ns.contains(&self.board[call].start_ns));
+            // That a class's prompt calls keep to requests says nothing of its strays.
+            let is_prompt = self.board.lane(call).affinity.reactive_share > 0.5;
+            let was_alone =
+                self.board[call].was_alone && is_sparse && !is_prompt || presence.holder == Some(method) && is_sole();
+            if was_alone && share > BOUND_SHARE_MIN && self.is_nobodys(call) {
                 self.board.name_by_timing(call, request, share);
                 self.teach_wait(place, call, share);
                 has_named = true;

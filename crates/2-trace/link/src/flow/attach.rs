@@ -25,6 +25,9 @@ const BLUR: f32 = 0.046;
 /// After so many lessons from a class, one output in four teaches: if it names its request, and if not.
 const MATURE_NAMED: u64 = 300;
 const MATURE: u64 = 9200;
+/// For an output to be unprompted: the share of requests with no call out, and the typical gaps since the last input.
+const WAITING_SHARE_MIN: f32 = 0.1;
+const PROMPT_GAPS_MAX: i64 = 5;
 
 /// A stance in the making.
 #[derive(Clone, Copy)]
@@ -146,6 +149,9 @@ impl Flow {
         if node.at_ns >= self.whole_from_ns {
             classes[node.class].note_attendance(self.open_requests == 0, self.idle.leaning_on(0.0, 1.0));
         }
+        node.is_unprompted = !is_named
+            && self.rater.backlog > WAITING_SHARE_MIN * self.open_requests as f32
+            && self.waits.quiet_ns(node.at_ns) > PROMPT_GAPS_MAX * self.typical_gap_ns;
         let is_drawn = (id as u32).wrapping_mul(0x85eb_ca6b) >> 30 == 0;
         node.teaches = is_drawn || classes[node.class].lessons < if is_named { MATURE_NAMED } else { MATURE };
         self.evidence.weigh_clues(graph, &classes[node.class], &mut node);

@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 
 use super::observed::Audit;
 use super::plans::{Class, FIRST_CALL, Method, Output, StateId};
+use crate::holders::Holders;
 use crate::share::Share;
 
 /// Methods beyond this many, of requests and of calls each, share one model.
@@ -27,10 +28,14 @@ pub struct Traits {
     pub lessons: u64,
     /// Of its calls: those that began background work.
     pub origins: Share,
+    /// Of its calls: those that no prompt step ties to a request, though one that waits would take them.
+    pub loose: Share,
     /// Of its calls: those that began while no request was open.
     pub unattended: Share,
     /// How many would have if all were background work.
     pub idle_calls: f32,
+    /// Its lone calls are shown to be those of requests that pause.
+    pub is_held: bool,
     /// Its calls wait for work to do.
     pub is_poll: bool,
     /// Of its linked calls: those that outlived their request.
@@ -127,6 +132,12 @@ impl Classes {
         self.traits.resize_with(self.traits.len().max(usize::from(class) + 1), Traits::default);
         self[class].is_poll = call.facts.exchange == Some(Exchange::Wait);
         class
+    }
+
+    pub fn hear(&mut self, holders: &Holders) {
+        for (&(name, _), &class) in &self.calls {
+            self.traits[usize::from(class)].is_held = holders.of(name).is_some();
+        }
     }
 
     pub fn is_rare(&self, class: Class) -> bool {

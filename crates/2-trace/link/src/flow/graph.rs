@@ -129,6 +129,8 @@ pub struct Node {
     pub is_settled: bool,
     /// It has left as background work.
     pub is_job: bool,
+    /// It came long after any input, while requests were waiting with no call out.
+    pub is_unprompted: bool,
     /// The request that its likeliest predecessors lead back to.
     pub chain: RequestId,
     /// The input that triggered it, once an anchor has confirmed that; or zero.

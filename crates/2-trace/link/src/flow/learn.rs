@@ -28,6 +28,13 @@ const RARE_BACKGROUND: f32 = 0.003;
 /// A rule is taken to miss at least the first share of calls. Up to the second, its silence says something.
 const MISSED_MIN: f32 = 0.02;
 const MISSED_MAX: f32 = 0.1;
+/// A request waits if it takes this many of its process's typical gaps.
+const IDLE_GAPS_MIN: i64 = 10;
+const IDLE_WEAKNESS_MIN: f32 = -1.0;
+/// A class with this share of loose calls has background work. A run of calls is followed this far for a tie to a request.
+const LOOSE_SHARE_MIN: f32 = 0.003;
+const RUN_MAX: usize = 64;
+const MEMORY_LOOSE_CALLS: f32 = 1000.0;
 
 /// What timing alone foresaw of one edge.
 #[derive(Clone, Copy)]
@@ -83,7 +90,8 @@ impl Flow {
         let traits = &self.model.classes[call.class];
         let share = traits.origins.leaning_on(0.0, 1.0);
         let earned = share.powi(3) / (share.powi(2) + BACKGROUND_HALF * BACKGROUND_HALF);
-        let earned = earned.max(traits.free_share());
+        let earned = earned.max(traits.free_share()).max(traits.loose.leaning_on(0.0, 1.0));
+        let earned = if traits.is_held { traits.free_share() } else { earned };
         // Among many requests, some will fit any call of a rare class.
         let of_rarity = RARE_BACKGROUND * (1.0 - call.guess) * (traits.interval_us / RARE_INTERVAL_US).min(1.0).powi(2);
         // The more of the requests' calls are observed, the less likely is it one of theirs that was not.
@@ -105,6 +113,38 @@ impl Flow {
             || self.model.classes.is_rare(class)
             || self.model.classes[class].is_unattended()
             || self.model.classes[class].free_share() > 0.0
+            || self.model.classes[class].loose.leaning_on(0.0, 1.0) > LOOSE_SHARE_MIN
+    }
+
+    /// Whether an edge has a request wait, and fits no better than chance.
+    fn is_idle(&self, edge: &Edge) -> bool {
+        let [Some(from), Some(to)] = edge.ends.map(|id| self.graph.nodes.get(id)) else { return false };
+        let gap_ns = to.at_ns.saturating_sub(self.graph.gates[from.gate].at_ns);
+        gap_ns > IDLE_GAPS_MIN * self.typical_gap_ns && self.weakness(edge) > IDLE_WEAKNESS_MIN
+    }
+
+    /// The belief that a call comes between two waits, with any that go on from it. A request that waits fits background work as well as
+    /// its own calls, and would learn to make those. So they count as background work, unless they keep to the request's times.
+    fn looseness(&self, call: &Node, origin: f32) -> f32 {
+        let graph = &self.graph;
+        if !call.is_unprompted
+            || call.clues.request != NONE
+            || self.model.classes[call.class].is_held
+            || self.waits.are_fixed(call.class)
+        {
+            return 0.0;
+        }
+        let waits = graph.edges_of(call, PAST).filter(|it| self.is_idle(it.1));
+        let belief = origin + waits.map(|it| it.1.belief).sum::<f32>();
+        if belief < BELIEF_MIN {
+            return 0.0;
+        }
+        let next = |node: &&Node| {
+            let (_, edge) = graph.edges_of(node, FUTURE).find(|it| it.1.belief > 0.3 && !self.is_idle(it.1))?;
+            graph.nodes.get(edge.ends[FUTURE])
+        };
+        let mut run = std::iter::successors(Some(call), next).take(RUN_MAX);
+        if run.any(|node| node.clues.request != NONE) { 0.0 } else { belief.min(1.0) }
     }
 
     /// Learns from the nodes before both of these.
@@ -124,7 +164,8 @@ impl Flow {
             if node.teaches {
                 let node = self.graph.nodes[id];
                 let output = self.model.classes.output(node.class, node.clues.naming);
-                let linked = self.learn_steps(&node, &output);
+                let looseness = self.looseness(&node, 0.0);
+                let linked = self.learn_steps(&node, &output, looseness);
                 self.learn_class(&node, linked);
                 forecasts.clear();
                 forecasts.extend(std::iter::from_fn(|| self.forecasts.pop_front_if(|it| it.ends[FUTURE] == id)));
@@ -134,7 +175,7 @@ impl Flow {
     }
 
     /// Returns the belief in all its edges.
-    fn learn_steps(&mut self, node: &Node, output: &Output) -> f32 {
+    fn learn_steps(&mut self, node: &Node, output: &Output, looseness: f32) -> f32 {
         let (graph, plans, mut linked) = (&self.graph, &mut self.model.plans, 0.0);
         for (_, edge) in
             graph.edges_of(node, PAST).inspect(|it| linked += it.1.belief).filter(|it| it.1.belief > BELIEF_MIN)
@@ -144,7 +185,12 @@ impl Flow {
             let (gap, gap_belief) = if has_queued { (0, 0.0) } else { (gap, belief) };
             self.evidence.learn_threads(from, node, belief);
             // Requests would learn that they merely wait, unless that is believed only of a node with no other use.
-            let is_rivalled = || graph.edges_of(from, FUTURE).nth(1).is_some() || from.standing.leak > 0.05;
+            let is_rivalled = || {
+                graph
+                    .edges_of(from, FUTURE)
+                    .any(|(_, it)| it.ends != edge.ends && !graph.nodes[it.ends[FUTURE]].is_unprompted)
+                    || from.standing.leak > 0.05
+            };
             let was_prompt = || {
                 let prompt = graph.edges_of(from, PAST).filter(|(_, it)| graph.arcs[it.first_arc].bin < bin(SLOW_NS));
                 prompt.map(|(_, it)| it.belief).sum::<f32>() > PROMPT_MIN
@@ -157,6 +203,7 @@ impl Flow {
             let state = if follows_failure { plans.after_failure(state) } else { state };
             let weight = belief
                 * node.clarity
+                * f32::from(looseness == 0.0)
                 * if gap >= bin(SLOW_NS) && !self.waits.are_fixed(node.class) { SLOW_WEIGHT } else { 1.0 };
             let (next, count) = plans.learn(output, Lesson { state, trigger, bin: gap, belief: gap_belief, weight });
             if plans[state].place.method != BACKGROUND {
@@ -167,18 +214,17 @@ impl Flow {
     }
 
     fn learn_class(&mut self, node: &Node, linked: f32) {
-        let is_shown = self.shows_background_work(node.class);
+        let background = node.verdict.background;
+        let origin = if self.shows_background_work(node.class) { background.min(1.0 - linked).max(0.0) } else { 0.0 };
+        let was_loose = self.model.classes[node.class].loose.leaning_on(0.0, 1.0) > LOOSE_SHARE_MIN;
+        let looseness = self.looseness(node, origin * f32::from(was_loose));
         let (graph, plans, traits) = (&self.graph, &mut self.model.plans, &mut self.model.classes[node.class]);
         traits.lessons += 1;
         if node.message != Message::Call {
             return;
         }
-        let background = node.verdict.background;
-        traits.origins.add_fading(
-            1.0,
-            if is_shown { background.min(1.0 - linked).max(0.0) } else { 0.0 },
-            MEMORY_OUTPUTS,
-        );
+        traits.origins.add_fading(1.0, origin, MEMORY_OUTPUTS);
+        traits.loose.add_fading(1.0, looseness, MEMORY_LOOSE_CALLS);
         if background > BELIEF_MIN {
             let stances = node.stance_ids().map(|stance| &graph.stances[stance]);
             let stances =

@@ -124,16 +124,19 @@ pub struct Flow {
     /// Earlier requests may have left the window before their calls, and so show nothing of that.
     whole_from_ns: i64,
     last_event_ns: i64,
+    typical_gap_ns: i64,
     newest_request: RequestId,
     last_trigger: u32,
     was_named: bool,
 }
 
 impl Engine for Flow {
-    fn advance(&mut self, window: &mut Window, round @ Round { finished, changes, horizon, .. }: Round) {
+    fn advance(&mut self, window: &mut Window, round @ Round { finished, changes, horizon, holders, .. }: Round) {
         if self.model.plans.is_overgrown() {
             *self = Flow { is_blind: self.is_blind, ..Flow::default() };
         }
+        self.model.classes.hear(holders);
+        self.typical_gap_ns = self.model.plans.typical_gap_ns();
         let now_ns = horizon.watermark_ns - LOOKAHEAD_NS;
         let elapsed_ns = (now_ns - std::mem::replace(&mut self.round_ns, now_ns)).clamp(0, SECOND_NS / 2);
         self.model.age_ns += if changes.admitted.is_empty() { 0 } else { elapsed_ns };

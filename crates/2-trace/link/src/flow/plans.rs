@@ -384,6 +384,11 @@ impl Plans {
         self.calls_per_request(method, START) > 1.5
     }
 
+    /// The shorter of the process's median gaps after an arrival and after a return, since either may be of waits.
+    pub fn typical_gap_ns(&self) -> i64 {
+        [1, 2].map(|row| self.curves[COLUMNS * row + EITHER].quantile_ns(0.5)).into_iter().fold(i64::MAX, i64::min)
+    }
+
     pub fn learn_stop(&mut self, id: StateId, weight: f32) {
         self.states[id as usize].stops += weight;
         self.states[id as usize].recount();

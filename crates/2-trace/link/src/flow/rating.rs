@@ -69,7 +69,8 @@ pub struct Rater {
     process: (Record, u64),
     methods: FxHashMap<Method, (Record, u64)>,
     classes: FxHashMap<Class, Record>,
-    backlog: f32,
+    /// A moving average of the open requests, less the open calls.
+    pub backlog: f32,
 }
 
 pub struct Ratings {
@@ -174,6 +175,6 @@ impl Flow {
             .plus(of_process, &weights::WHOLE_BY_PROCESS)
             .plus(of_request, &weights::WHOLE_BY_REQUEST);
         let whole = odds.plus(whole, &weights::WHOLE_BY_WHOLE).probability().min(least);
-        Ratings { links, whole: Stake::of_whole(accuracy).limit(whole) }
+        Ratings { whole: Stake::of_whole(links.len(), accuracy).limit(whole), links }
     }
 }

@@ -42,6 +42,11 @@ impl Waits {
         self.inputs.push_back((at_ns, id));
     }
 
+    /// The time since the last input.
+    pub fn quiet_ns(&self, at_ns: i64) -> i64 {
+        self.inputs.back().map_or(0, |last| at_ns - last.0)
+    }
+
     pub fn without_nodes(self) -> Self {
         Waits { classes: self.classes, ..Waits::default() }
     }

@@ -3,23 +3,22 @@
 //! A request leaves soon after its response, so neither matcher sees that such a call is its own, and the class passes for
 //! background work. But its calls have `ties` to the responses. Each goes to the candidate that best explains it, and later requests
 //! of that kind are only as sure as those links are. Background work that only waited for a request to end follows responses too, and
-//! is told apart by `waiters`. The same lone calls may instead be `confined` to the requests of one method, which then lack them.
+//! is told apart by `waiters`.
 
 mod callee;
-mod confined;
 mod responses;
 mod sequels;
 mod waiters;
 
 use reqpath_records::{Call, Fragment, Inference, Kind, Name, Parentless, RunnerUp, SECOND_NS, Span, SpanId};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::health::kept_over;
 use crate::share::Share;
 use crate::window::{Tally, clamp_time};
 use callee::{Callee, LAG_NS_MAX};
-use confined::{Confined, Request};
-use responses::{ResponseKind, Responses, Spacing, kind_of};
+pub use responses::Spacing;
+use responses::{ResponseKind, Responses, kind_of};
 use sequels::Returns;
 
 /// Responses are noted for this long after a call that no timer explains was left alone.
@@ -50,7 +49,6 @@ pub struct LateCalls {
     responses: Responses,
     responders: FxHashMap<ResponseKind, Responder>,
     callees: FxHashMap<Name, Callee>,
-    confined: Confined,
     returns: Returns,
     /// Of all calls: the late ones that are expected to be linked wrongly.
     errors: Share,
@@ -82,24 +80,15 @@ impl LateCalls {
         let is_noting = watermark_ns < self.watched_until_ns.max(self.quiet_until_ns);
         if is_noting {
             self.note_finished(finished, kept);
-            self.confined
-                .note_round(open.iter().filter(|span| span.kind == Kind::Server).map(|it| it.method).collect());
         } else {
             (self.responders, self.errors) = Default::default();
             self.responses = Responses::from(watermark_ns);
         }
         self.note_lone_calls(fragments);
-        if is_noting && watermark_ns < self.watched_until_ns {
-            self.note_confined(open, fragments);
-            self.doubt_confined(finished, fragments);
-        }
         self.learn(open);
         fragments.iter_mut().for_each(|fragment| self.doubt_trailing(fragment, tally));
         if self.callees.values().any(Callee::has_late_calls) {
             fragments.iter_mut().for_each(|fragment| self.link(fragment, tally));
-        }
-        if self.confined.is_any_shown() {
-            fragments.iter_mut().for_each(|fragment| self.count_as_lost(fragment));
         }
         if self.responders.values().any(|responder| responder.errors.part > 0.0) {
             fragments.iter_mut().for_each(|fragment| self.rate(fragment));
@@ -147,48 +136,6 @@ impl LateCalls {
             if !goes_on && callee.note_lone(call) {
                 self.watched_until_ns = self.watermark_ns + WATCH_NS;
             }
-        }
-    }
-
-    /// Samples one lone call of each class.
-    fn note_confined(&mut self, open: &[&Span], fragments: &[Fragment]) {
-        let open = open.iter().filter(|span| span.kind == Kind::Server);
-        let mut classes = FxHashSet::default();
-        let sample = |fragment: &Fragment| match fragment {
-            Fragment::Lone { call, why: Parentless::Background } if call.start_ns >= self.responses.known_from_ns => {
-                (!call.is_blind_mark() && classes.insert(call.method)).then(|| (call.method, clamp_time(call.start_ns)))
-            }
-            _ => None,
-        };
-        let samples: Vec<_> = fragments.iter().filter_map(sample).collect();
-        let Some(from_ns) = samples.iter().map(|sample| sample.1).min() else { return };
-        let ended = self.responses.since(from_ns);
-        let ended = ended.map(|it| Request { id: it.request, method: it.kind.0, times_ns: it.arrived_ns..it.at_ns });
-        let open = open.map(|it| Request { id: it.id, method: it.method, times_ns: it.start_ns..i64::MAX });
-        let requests: Vec<_> = ended.chain(open).filter(|it| self.confined.is_seldom_open(it.method)).collect();
-        samples.into_iter().for_each(|(class, start_ns)| self.confined.note_call(class, start_ns, &requests));
-    }
-
-    fn doubt_confined(&mut self, finished: &[&Span], fragments: &mut [Fragment]) {
-        if !self.confined.has_holders() {
-            return;
-        }
-        let lone = fragments.iter().filter(|it| matches!(it, Fragment::Lone { .. })).map(Fragment::head);
-        self.confined.note_calls(finished.iter().copied().filter(|span| span.kind == Kind::Client), lone);
-        for fragment in fragments {
-            if let Fragment::Request { request, calls, confidence } = fragment {
-                *confidence *= self.confined.chance_of_whole(request, calls);
-            }
-        }
-    }
-
-    fn count_as_lost(&mut self, fragment: &mut Fragment) {
-        if let Fragment::Lone { call, why: why @ Parentless::Background } = fragment
-            && let Some(method) = self.confined.method_of(call.method)
-        {
-            *why = Parentless::NotFound;
-            self.errors.add(0.0, 1.0);
-            self.responders.entry((method, false)).or_default().errors.add(0.0, 1.0);
         }
     }
 

@@ -13,6 +13,8 @@ const PER_LINK_AND_ERROR: f32 = 5.0;
 const HARMLESS_ERROR: f32 = 0.03;
 const PER_ERROR_OF_WHOLE: f32 = 10.0;
 const HARMLESS_ERROR_OF_WHOLE: f32 = 0.15;
+/// Few longer requests were in the fit, so such a one has the stake of its links as a whole too.
+const LINKS_OF_WHOLE_MIN: usize = 55;
 /// A request this long can spoil its seconds alone. If its method has no plan yet, each link adds this much.
 const LONG_LINKS_MIN: usize = 40;
 const PER_PLANLESS_LINK: f32 = 0.25;
@@ -31,8 +33,9 @@ impl Stake {
     }
 
     /// For a request as a whole. Where many links are wrong, its method's plan may lack a call that others always take.
-    pub fn of_whole(expected_accuracy: f32) -> Self {
-        Stake(1.0 + PER_ERROR_OF_WHOLE * (1.0 - expected_accuracy - HARMLESS_ERROR_OF_WHOLE).max(0.0))
+    pub fn of_whole(links: usize, expected_accuracy: f32) -> Self {
+        let Stake(of_links) = Stake::of(links * usize::from(links > LINKS_OF_WHOLE_MIN), false, expected_accuracy);
+        Stake(of_links + PER_ERROR_OF_WHOLE * (1.0 - expected_accuracy - HARMLESS_ERROR_OF_WHOLE).max(0.0))
     }
 
     pub fn limit(self, confidence: f32) -> f32 {
@@ -56,7 +59,7 @@ mod tests {
 
     #[test]
     fn a_request_of_a_process_that_is_mostly_wrong_is_sure_only_with_little_risk() {
-        assert_eq!([0.9, 0.4].map(|accuracy| Stake::of_whole(accuracy).limit(0.95)), [0.95, UNSURE_MAX]);
-        assert_eq!(Stake::of_whole(0.4).limit(0.995), 0.995);
+        assert_eq!([0.9, 0.4].map(|accuracy| Stake::of_whole(3, accuracy).limit(0.95)), [0.95, UNSURE_MAX]);
+        assert_eq!(Stake::of_whole(3, 0.4).limit(0.995), 0.995);
     }
 }

@@ -162,22 +162,43 @@ fn a_little_background_work_to_a_callee_of_the_requests_raises_no_lasting_flag()
     assert!(process.flagged_share_from(60.0) < 0.1);
 }
 
-/// Such a call fits any request that is waiting. But those that come while none is open show how many there are.
+/// Two minutes of requests, beside so many background calls to their callee. Such a call fits any request that is waiting.
+fn waiting_after_a_call(seed: u64, per_second: f64, jobs: usize) -> Process {
+    let mut process = Process::new(seed);
+    process.serve("GET /page", per_second, 0.0..120.0, |handler| {
+        handler.call("query", 10.0);
+        handler.wait(100.0);
+    });
+    for _ in 0..jobs {
+        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e4));
+        process.background("query", at_ns);
+    }
+    process
+}
+
 #[test]
 fn background_calls_to_a_callee_of_waiting_requests_are_mostly_left_alone_and_seldom_sure() {
     for seed in 8..12 {
-        let mut process = Process::new(seed);
-        process.serve("GET /page", 20.0, 0.0..120.0, |handler| {
-            handler.call("query", 10.0);
-            handler.wait(100.0);
-        });
-        for _ in 0..300 {
-            let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e4));
-            process.background("query", at_ns);
-        }
+        let process = waiting_after_a_call(seed, 20.0, 300);
         let outcome = process.link();
         let is_counted = |call: &Span| process.truth[&call.id].is_none() && call.start_ns > EPOCH_NS + ms(3e4);
         assert_at_least(outcome.percent_right(is_counted), 75.0);
+        assert_at_least(outcome.percent_exact_if_sure_from(0.0), 97.0);
+    }
+}
+
+#[test]
+fn background_calls_to_a_callee_of_the_requests_are_left_alone() {
+    let process = waiting_after_a_call(8, 20.0, 300);
+    assert_at_least(process.link().percent_right(|call| process.truth[&call.id].is_none()), 95.0);
+}
+
+#[test]
+fn so_are_they_in_a_process_that_is_never_idle() {
+    for (seed, per_second, jobs) in [(13, 100.0, 300), (14, 40.0, 1200)] {
+        let process = waiting_after_a_call(seed, per_second, jobs);
+        let outcome = process.link();
+        assert_at_least(outcome.percent_right(|call| process.truth[&call.id].is_none()), 90.0);
         assert_at_least(outcome.percent_exact_if_sure_from(0.0), 97.0);
     }
 }
@@ -277,8 +298,7 @@ fn with_reports() -> Process {
 }
 
 /// How many of the reports that began in these seconds are sure, and lack a call.
-fn sure_but_robbed_reports(seconds: Range<f64>) -> usize {
-    let process = with_reports();
+fn sure_but_robbed_reports(process: &Process, seconds: Range<f64>) -> usize {
     let outcome = process.link();
     let lacks = |id| process.truth.iter().any(|(&call, &request)| request == Some(id) && !outcome.is_right(call));
     let requests = outcome.requests_from(seconds.start).filter(|it| it.0.start_ns < EPOCH_NS + ms(1e3 * seconds.end));
@@ -289,14 +309,57 @@ fn sure_but_robbed_reports(seconds: Range<f64>) -> usize {
 
 #[test]
 fn long_requests_whose_calls_follow_no_event_are_not_sure_without_them() {
-    assert_eq!(sure_but_robbed_reports(80.0..160.0), 0);
+    assert_eq!(sure_but_robbed_reports(&with_reports(), 80.0..160.0), 0);
     let process = with_reports();
     assert!(process.link().percent() >= 90.0 || process.flagged_share_from(80.0) > 0.2);
 }
 
 #[test]
 fn not_even_the_first_long_requests_are_sure_without_their_calls() {
-    assert_eq!(sure_but_robbed_reports(0.0..80.0), 0);
+    assert_eq!(sure_but_robbed_reports(&with_reports(), 0.0..80.0), 0);
+}
+
+/// Reports of two seconds beside steady traffic: at random with so many open on average, or from so many customers without a break.
+fn with_open_reports(seed: u64, at_once: f64, is_steady: bool, callee: &str) -> Process {
+    let mut process = Process::new(seed);
+    process.serve("GET /page", 30.0, 0.0..90.0, |handler| _ = handler.call("query", 200.0));
+    let report = |handler: &mut Handler| {
+        for _ in 0..handler.process.rng.random_range(2..=6) {
+            handler.wait(350.0);
+            handler.call(callee, 5.0);
+        }
+        handler.wait(350.0);
+    };
+    if !is_steady {
+        process.serve("PUT /report", at_once / 2.0, 0.0..90.0, report);
+    }
+    for _ in 0..if is_steady { at_once as usize } else { 0 } {
+        let mut at_ns = EPOCH_NS + process.about_ns(100.0);
+        while at_ns < EPOCH_NS + ms(9e4) {
+            at_ns = process.serve_one("PUT /report", at_ns, report) + ms(0.5);
+        }
+    }
+    process
+}
+
+#[test]
+fn the_calls_of_long_requests_that_are_mostly_open_are_no_sure_background_work() {
+    let loads = [(0.7, false), (2.0, false), (8.0, false), (1.0, true), (4.0, true)];
+    for (seed, (at_once, is_steady)) in (0..).zip(loads) {
+        for callee in ["row", "query"] {
+            let process = with_open_reports(seed, at_once, is_steady, callee);
+            let outcome = process.link();
+            let is_background = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+            let disowned = outcome.fragments.iter().filter(is_background).count();
+            let robbed = sure_but_robbed_reports(&process, 0.0..90.0);
+            let reports = outcome.requests_from(0.0).filter(|it| it.0.method.as_str() == "PUT /report").count();
+            let calls = process.truth.len() + reports - outcome.requests_from(0.0).count();
+            assert!(
+                100 * disowned <= calls && 50 * robbed <= reports,
+                "seed {seed}: {disowned} calls, {robbed} reports"
+            );
+        }
+    }
 }
 
 #[test]

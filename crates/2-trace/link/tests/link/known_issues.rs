@@ -3,7 +3,7 @@
 use rand::Rng;
 use reqpath_records::Span;
 
-use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms, serve_shop};
+use crate::process::{Handler, Process, assert_at_least, ms, serve_shop};
 
 fn assert_nine_in_ten_are_right(gap_ms: f64, per_second: f64, seconds: f64, handle: impl Fn(&mut Handler)) {
     let mut process = Process::new(1);
@@ -72,19 +72,4 @@ fn known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged() {
 #[should_panic(expected = "is below 90%")]
 fn known_issue_background_calls_beside_requests_that_only_wait_are_left_alone() {
     assert_at_least(crate::honesty::waiting_beside_background_work(0).link().percent(), 90.0);
-}
-
-#[test]
-#[should_panic(expected = "is below 95%")]
-fn known_issue_background_calls_to_a_callee_of_the_requests_are_left_alone() {
-    let mut process = Process::new(8);
-    process.serve("GET /page", 20.0, 0.0..120.0, |handler| {
-        handler.call("query", 10.0);
-        handler.wait(100.0);
-    });
-    for _ in 0..300 {
-        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e4));
-        process.background("query", at_ns);
-    }
-    assert_at_least(process.link().percent_right(|call| process.truth[&call.id].is_none()), 95.0);
 }

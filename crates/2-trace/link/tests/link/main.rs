@@ -17,6 +17,7 @@ mod known_issues;
 mod late;
 mod models;
 mod observed;
+mod oracle;
 mod pace;
 mod pauses;
 mod periodic;

@@ -5,13 +5,15 @@
 //! than by giving each call its commonest owner. A chain that mixes slowly only makes that bound more generous.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use reqpath_records::{Kind, Span};
 
 use crate::observed::observed;
-use crate::process::{Handler, Process, assert_at_least, ms};
+use crate::oracle::Oracle;
+use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms};
 
 const DRAWS: usize = 8;
 /// A call is offered to the owners of this many on each side of it.
@@ -134,5 +136,65 @@ fn calls_that_a_wait_follows_at_500_at_once_fit_other_truths() {
                 * density(request.last_ns() - call.last_ns() - ms(1.1), 450.0)
         }
         _ => 0.0,
+    });
+}
+
+/// The oracle misses 90% in these seconds, and finds other truths that together outweigh the real one. The matcher owns up to its miss.
+fn assert_beyond_the_oracle(
+    process: &Process,
+    seconds: Range<f64>,
+    reach_ms: f64,
+    step: impl Fn(&Span, &Span, i64) -> f64,
+) {
+    let [blind, told] = [(false, 16), (true, 2)]
+        .map(|(is_told, sweeps)| Oracle::new(process, ms(reach_ms), &step, is_told).settled(sweeps));
+    let best = blind.percent_right(|call| seconds.contains(&((call.start_ns - EPOCH_NS) as f64 / 1e9)));
+    let (excess, outcome) = (blind.log_weight() - told.log_weight(), process.link());
+    let right = outcome.percent_right_during(seconds);
+    println!("the oracle gets {best:.1}% and the matcher {right:.1}%; other truths weigh e^{excess:.0} times as much");
+    assert!(best < 90.0 && excess > 0.0 && outcome.linker.reports()[0].below_floor);
+    assert_at_least(outcome.percent_exact_if_sure_from(0.0), 90.0);
+}
+
+fn looping(per_second: f64, seconds: f64) -> Process {
+    serving(0.15, per_second, seconds, |handler| {
+        (0..handler.process.rng.random_range(1..=40)).for_each(|_| _ = handler.call("row", 60.0));
+    })
+}
+
+fn step_of_loop(from: &Span, to: &Span, gap_ns: i64) -> f64 {
+    density(gap_ns, 0.15) * f64::from(from.kind == Kind::Client || to.kind == Kind::Client)
+}
+
+#[test]
+fn the_oracle_finds_the_signal_of_long_loops_at_100_at_once() {
+    assert_at_least(
+        Oracle::new(&looping(80.0, 4.0), ms(0.7), step_of_loop, false).settled(16).percent_right(|_| true),
+        95.0,
+    );
+}
+
+#[test]
+#[ignore = "takes 2 GB"]
+fn long_loops_at_500_at_once_are_beyond_the_oracle() {
+    assert_beyond_the_oracle(&looping(400.0, 4.0), 2.0..4.0, 0.7, step_of_loop);
+}
+
+#[test]
+#[ignore = "takes 1 GB"]
+fn gaps_of_milliseconds_at_350_at_once_are_beyond_the_oracle() {
+    let plan = ["GET /report", "token", "query", "stock", "GET /report"];
+    let process = serving(8.0, 700.0, 3.0, |handler| plan[1..4].iter().for_each(|it| _ = handler.call(it, 150.0)));
+    assert_beyond_the_oracle(&process, 1.0..2.5, 36.0, |from, to, gap_ns| {
+        density(gap_ns, 8.0) * f64::from(plan.windows(2).any(|it| it == [from.method.as_str(), to.method.as_str()]))
+    });
+}
+
+/// It is not told that each loop has exactly 100 calls.
+#[test]
+fn two_loops_on_one_connection_are_beyond_the_oracle() {
+    assert_beyond_the_oracle(&crate::rivals::loops(false), 0.0..60.0, 1.7, |from, to, gap_ns| match to.kind {
+        Kind::Client => density((gap_ns - ms(1.0)).max(1), 0.15),
+        Kind::Server => step_of_loop(from, to, gap_ns),
     });
 }

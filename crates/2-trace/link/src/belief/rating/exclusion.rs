@@ -9,6 +9,9 @@ use crate::window::{Slot, Window};
 
 /// A longer request is left to the formula, which it gives enough to go by.
 const LINKS_MAX: usize = 16;
+const LOOSE_WEAKNESS_MIN: f32 = 2.0;
+/// In calls for each typical gap.
+const LOOSE_CROWDING_MAX: f32 = 0.2;
 
 impl Belief {
     /// A request that has the process to itself fits any call between two waits, and has no rival. So such a link is only as
@@ -20,6 +23,16 @@ impl Belief {
         }
         let weakness = (support.weakness / support.reached).min(support.next_weakness / support.left);
         1.0 - self.board.lane(call).presence.background_risk() / (1.0 + (-weakness).exp())
+    }
+
+    /// Whether chance explains both a call and what follows its return far better than a path does, where a prompt step would show.
+    /// A young plan takes background work in that way, wherever its requests wait.
+    pub(in crate::belief) fn is_loose(&self, call: Slot) -> bool {
+        let support = self.rater.supports[call as usize];
+        support.weakness > LOOSE_WEAKNESS_MIN * support.reached
+            && support.next_weakness > LOOSE_WEAKNESS_MIN * support.left
+            && self.board.calls_per_ns() * self.model.shapes.typical_ns < LOOSE_CROWDING_MAX
+            && !(self.board[call].is_named() || self.board[call].was_alone || self.is_queued())
     }
 
     /// For each of a request's links, in their order. It is empty if none is rated so.
