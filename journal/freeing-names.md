@@ -26,6 +26,6 @@ Hosts' shares are now given anew each day. A flooding host can thereby fill half
 
 ## Not solved
 
-- No test fills a real node's table and sees it return. The choice of the moment has tests, and the restart is the override's.
+- No test fills a real node's table and sees it return, since a node waits for its first hour to pass. The choice of the moment has tests, and the restart is the override's.
 - A cluster of one or two nodes answers nothing during a restart. Agents spool meanwhile.
 - An agent's own table is never freed. It holds only its host's names.
