@@ -81,7 +81,8 @@ None could be deleted. Capture files, hosts without uprobes and Java still need 
 ## Not solved
 
 - **Stripped rustls,** and its versions other than 0.23. A compiler that orders `OutboundPlainMessage` otherwise would leave its writes unread, though the status says that it is read.
-- **An unread Java client** once had an `unreadable` mark beside its 57 right spans, which fails the check. That was one of five runs, at a load average of 90. The cause is not known.
+- **An unread Java client** once had an `unreadable` mark beside its 57 right spans, which fails the check. That was one of five runs, at a load average of 90, and its records were not kept.
+  By the code, a pause of over 50 ms inside a request gives just that, on purpose, and Java writes an upload's head and body apart.
 - **HTTP/2 with one end unread** has one span. The unread end would have to take spans from its peer.
 - **Old HTTP/2 connections** lack their table of headers, as they do in the clear. A gRPC call that succeeds there has no outcome.
 - **A login** is one call where it is read, and one for each turn where it is not, so its later turns join nothing.
