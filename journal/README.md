@@ -128,6 +128,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Blame on incidents that it had not seen](unseen-incidents.md)
 - [The web UI and the API under it](web-ui.md)
 - [One test of change, and one ranking](one-verdict.md)
+- [Twenty more unseen incidents, and the old bugs' scripts](blind-incidents.md)
 
 ## Operating
 
