@@ -16,15 +16,16 @@ KILLS, LATER_KILLS, AT_ONCE = 100, 28, 4
 
 
 def has_uprobes(relay: Process) -> bool:
-    """Whether its code differs from its file's."""
+    """Whether its code differs from its file's, which another check's build may have replaced since."""
     with open(f"/proc/{relay.child.pid}/mem", "rb") as memory:
         for words in map(str.split, Path(f"/proc/{relay.child.pid}/maps").read_text().splitlines()):
-            if words[1] == "r-xp" and Path(words[-1]).name.startswith(
+            if words[1] == "r-xp" and Path("".join(words[5:6])).name.startswith(
                 ("relay", "python", "libpython", "libssl", "peer", "rustls_peer", "cygrpc")
             ):
                 start, end = (int(address, 16) for address in words[0].split("-"))
                 memory.seek(start)
-                if not Path(words[-1]).read_bytes().startswith(memory.read(end - start), int(words[2], 16)):
+                file = Path(f"/proc/{relay.child.pid}/map_files/{start:x}-{end:x}")
+                if not file.read_bytes().startswith(memory.read(end - start), int(words[2], 16)):
                     return True
     return False
 
@@ -53,7 +54,7 @@ def agents_come_and_go(lab: Lab, relay: Process) -> str:
         agent = lab.relay.start_agent(REQPATH, "--out", lab.folder / f"{number}.jsonl", log=f"agent-{number}")
         time.sleep(random.Random(number).uniform(0, 1))
         if number >= KILLS:
-            wait_for("uprobes", lambda: has_uprobes(relay))
+            wait_for(f"uprobes in {sys.argv[1]}", lambda: has_uprobes(relay))
         had_uprobes = number >= KILLS or has_uprobes(relay)
         agent.child.kill()
         agent.child.wait()
