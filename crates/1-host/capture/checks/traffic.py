@@ -35,7 +35,7 @@ def start_servers(host: Host) -> None:
 
 def start_mysql(host: Host, *settings: str) -> Process:
     data = host.folder / "mysql"
-    options = ("--no-defaults", f"--datadir={data}", "--user=mysql", "--innodb-log-file-size=8M")
+    options = ("--no-defaults", f"--datadir={data}", f"--tmpdir={data}", "--user=mysql", "--innodb-log-file-size=8M")
     if not data.exists():
         data.mkdir()
         shutil.chown(data, "mysql")
