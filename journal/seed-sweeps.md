@@ -78,7 +78,8 @@ still had pieces: that agent had just shipped into the slice, so the main lane s
 ## A true reason that the judge rejects
 
 On a branch with one more field in each pulse, seed 1,000,054 failed because a reason blamed a prompt agent. That agent had been down for 118 ms during the very call, and had declared it.
-`was_prompt` sees only gaps of over one and a half batches, and should count any restart. A rule that accepts a reason if the agent was down while the root was open awaits a second reader. The judge is not changed yet, so the seed can fail again when timing shifts.
+`was_prompt` sees only gaps of over one and a half batches, and should count any restart. A rule that accepts a reason if the agent was down while the root was open was rejected by an independent review (by a model).
+It excused even `agent_late`, for a restart anywhere in the root. A replacement needs a scene of its own, and a planted false reason that it still catches. The judge is not changed yet, so the seed can fail again when timing shifts.
 
 ## Spans that were called sealed too soon
 
