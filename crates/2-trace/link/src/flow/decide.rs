@@ -75,6 +75,8 @@ impl Flow {
         let stays = |owner: &(RequestId, f32)| self.graph.requests.get(owner.0).is_some_and(|it| !it.has_left);
         let is_prompt =
             || self.graph.edges_of(call, PAST).any(|(_, edge)| edge.belief > 0.9 && self.weakness(edge) < -1.0);
+        // Probes miss some responses. A shared value then stands in for the claim.
+        let lacks_claim = |id| call.clues.request == id && !self.graph.requests[id].has_claimed;
         // No response claims a chain that ends in a queue.
         let is_kept = !call.is_anchor
             && !self.pools.had_queue(call.at_ns)
@@ -83,7 +85,7 @@ impl Flow {
             .owners
             .into_iter()
             .find(stays)
-            .filter(|owner| !is_kept && owner.1 > BELIEF_MIN.max(call.verdict.background))
+            .filter(|owner| (!is_kept || lacks_claim(owner.0)) && owner.1 > BELIEF_MIN.max(call.verdict.background))
     }
 
     fn send_off(&self, id: RequestId, links: &[Link], ratings: Ratings, window: &mut Window, horizon: Horizon) {

@@ -255,6 +255,8 @@ pub struct Request {
     pub holders: ListId,
     /// Its latest call that was named beyond doubt.
     pub last_named: NodeId,
+    /// Its response has named a call.
+    pub has_claimed: bool,
     /// It can send no more.
     pub is_over: bool,
     pub has_left: bool,

@@ -196,6 +196,7 @@ impl Flow {
 
     pub(super) fn observe_response(&mut self, request: RequestId, span: &Span) {
         let claimed = span.facts.observed.filter(|_| !self.is_blind);
+        self.graph.requests[request].has_claimed = claimed.is_some();
         let named = claimed.and_then(|call| self.names.get(call)).filter(|named| named.request.is_none());
         let nodes = &self.graph.nodes;
         let Some(node) = named.map(|named| named.node).filter(|&node| nodes.has(node)) else { return };

@@ -241,3 +241,18 @@ fn handlers_that_go_on_after_their_callers_have_left_prove_nothing_against_a_rul
     }
     observed(process, 1.0).link().assert_right_and_sure_from(0.0);
 }
+
+#[test]
+fn a_shared_value_links_the_call_that_a_response_fails_to_claim() {
+    let mut process = Process::new(14);
+    process.serve("GET /price", 300.0, 0.0..10.0, |handler| {
+        let request = handler.request().id;
+        handler.wait(4.0);
+        let call = handler.call("query", 0.3);
+        call.shares = Some(request);
+        let claim = Some(call.id).filter(|_| handler.chance(0.85));
+        observe(handler.request(), claim);
+        handler.wait(250.0);
+    });
+    assert_at_least(process.link().percent(), 99.5);
+}
