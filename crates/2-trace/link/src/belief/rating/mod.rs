@@ -37,9 +37,6 @@ const EXPERIENCE_MAX: (f32, f32) = (1000.0, 5000.0);
 /// Most wrong links are trades, of which both requests know.
 const LACKING_PER_DOUBT: f32 = 0.25;
 const LACKING_PER_SHORTFALL: f32 = 0.5;
-/// Over the first confidence a request is promised to lack no call. The fit has no run with faults, so that takes a margin.
-const UNCERTAIN_MAX: f32 = 0.99;
-const CERTAIN_RISK_MAX: f32 = 0.004;
 
 /// What a request's paths say for one call. Sums are weighted by belief.
 #[derive(Clone, Copy, Default)]
@@ -93,7 +90,6 @@ impl Belief {
             full_pool: f32::from(self.board.handovers.is_common()),
             exhaustion: f32::from(self.effort.is_exhausted(self.board.work)),
             sharpness: -log_share(calls_per_ns * self.model.shapes.typical_ns),
-            crowding: log_share(calls_per_ns * self.model.shapes.typical_ns),
         };
         let mut leaving = std::mem::take(&mut self.rater.leaving);
         let crossings = find_crossings(&mut self.rater.reactions, &self.model.shapes);
@@ -179,7 +175,6 @@ impl Belief {
             .plus(of_process.values(), &weights::WHOLE_BY_PROCESS)
             .plus(signs.values(), &weights::WHOLE_BY_REQUEST);
         let confidence = odds.plus(whole.values(), &weights::WHOLE_BY_WHOLE).probability();
-        let confidence = if 1.0 - confidence > CERTAIN_RISK_MAX { confidence.min(UNCERTAIN_MAX) } else { confidence };
         // A request is no surer than any of its links, nor than its own path.
         let of_path = (1.0 + whole.path.exp()).recip().max(whole.pathless);
         // If every call has found a request, and each of this one's can be no other's, it has just its own.

@@ -18,8 +18,6 @@ signs! {
         exhaustion,
         /// The fewer calls start within a typical gap, the more of the errors come from what the model lacks.
         sharpness,
-        /// The negative of that. In a crowd a plan can lose a step for good, while other requests take its calls.
-        crowding,
     }
 }
 
