@@ -209,7 +209,7 @@ impl Belief {
         } else {
             (0.1 + 5.0 * self.board.lane(claim.call).lone_share).min(1.0)
         };
-        claim.belief > weight * call.unclaimed() && !self.is_loose(claim.call)
+        claim.belief > weight * call.unclaimed() && !self.is_loose(claim.call, request)
     }
 
     /// A request that surely failed through some call, but leads for none, would be blamed for the failure itself.

@@ -186,7 +186,9 @@ impl Belief {
         // Where requests wait, the process's gaps reach far enough to fit any background work of a class that they call promptly.
         let prompt_ns = || PROMPT_NS_MIN.max(PROMPT_GAPS * self.model.shapes.reaction.quantile_ns(0.3));
         let reach_ns = if lane.affinity.reactive_share > 0.5 { prompt_ns() } else { f32::MAX };
-        for cause in earlier.take_while(|cause| ((event.start_ns - cause.at_ns) as f32) < reach_ns) {
+        let may_be_last =
+            |cause: &Cause| self.owner(cause.slot).is_some_and(|it| self.may_set_off_response(call, it.0));
+        for cause in earlier.filter(|cause| ((event.start_ns - cause.at_ns) as f32) < reach_ns || may_be_last(cause)) {
             let density = lane.strays.lead_ratio(self.kind_of(cause)) * cause.density(call, board, &self.model);
             let Some((request, belief)) = self.owner(cause.slot) else {
                 of_nobody += density * (1.0 - 0.9 * lane.presence.bound_share());

@@ -19,6 +19,7 @@ use crate::window::Slot;
 
 /// A response is prompt within this multiple of the process's ninth decile of gaps, or of its median if that is less.
 const PROMPT_FACTORS: (f32, f32) = (2.0, 20.0);
+const RESPONSE_NS_MAX: i64 = 2_000_000;
 /// A call that must be the last returns within this many times that of the response.
 const LAST_CALL_PROMPTS: i64 = 2;
 /// How many returns on each side of a response are looked at.
@@ -100,6 +101,12 @@ impl Belief {
         }
     }
 
+    /// Background work seldom returns just before a response, so such a call is not between two waits.
+    pub(super) fn may_set_off_response(&self, call: Slot, request: Slot) -> bool {
+        (0..RESPONSE_NS_MAX).contains(&self.board[request].end_ns.saturating_sub(self.board[call].end_ns))
+            && !self.board[call].is_open()
+    }
+
     fn is_nobodys(&self, call: Slot) -> bool {
         // A plan that lacks the true step grows one that takes such calls up, and an open request has yet to show that it is wrong.
         let is_heard =
@@ -179,9 +186,10 @@ impl Belief {
             let share = presence.bound_share().max(1.0 - presence.background_risk());
             let is_sole = || !rivals.iter().any(|times_ns| times_ns.contains(&self.board[call].start_ns));
             // That a class's prompt calls keep to requests says nothing of its strays.
-            let is_prompt = self.board.lane(call).affinity.reactive_share > 0.5;
+            let is_loose =
+                self.board.lane(call).affinity.reactive_share > 0.5 && !self.may_set_off_response(call, request);
             let was_alone =
-                self.board[call].was_alone && is_sparse && !is_prompt || presence.holder == Some(method) && is_sole();
+                self.board[call].was_alone && is_sparse && !is_loose || presence.holder == Some(method) && is_sole();
             if was_alone && share > BOUND_SHARE_MIN && self.is_nobodys(call) {
                 self.board.name_by_timing(call, request, share);
                 self.teach_wait(place, call, share);

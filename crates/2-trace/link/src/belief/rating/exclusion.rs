@@ -27,12 +27,13 @@ impl Belief {
 
     /// Whether chance explains both a call and what follows its return far better than a path does, where a prompt step would show.
     /// A young plan takes background work in that way, wherever its requests wait.
-    pub(in crate::belief) fn is_loose(&self, call: Slot) -> bool {
+    pub(in crate::belief) fn is_loose(&self, call: Slot, request: Slot) -> bool {
         let support = self.rater.supports[call as usize];
         support.weakness > LOOSE_WEAKNESS_MIN * support.reached
             && support.next_weakness > LOOSE_WEAKNESS_MIN * support.left
             && self.board.calls_per_ns() * self.model.shapes.typical_ns < LOOSE_CROWDING_MAX
             && !(self.board[call].is_named() || self.board[call].was_alone || self.is_queued())
+            && !self.may_set_off_response(call, request)
     }
 
     /// For each of a request's links, in their order. It is empty if none is rated so.
