@@ -30,6 +30,7 @@ Up to a third of them are linked, where none of a class of their own was.
 | Refuse such a link when deciding, too | A point or two more left alone, and five times as many of `marrowgate`'s calls disowned. Dropped |
 | Teach a wait before the response, though a background call competes for that node | This was the root of the worst case: the plan had no step to the response at all. 78 to 99.5% |
 | In the search: no naming by presence for a class whose other calls are prompt; a shorter reach for its strays; no link that is weak on both sides | 88 to 93, 91 to 94 on another seed, and 93 to 96% |
+| Those three rules for a request's last call too | **Wrong.** Three fault tests found a sure request without its last call, which followed a long wait. A call whose return comes just before the response is now exempt. The weights below were restored in the same step, so which of the two mended it is not known |
 
 The changes to the flow also took it from 48 to 70% of `marrowgate`'s traces, when it runs alone.
 
@@ -69,7 +70,7 @@ since Express's excess had made up for other services' modesty. The better mend 
 | to 0.1 | 971; 344 | 124; 93 |
 | more | 3,722; 3,236 | 1,042; 831 |
 
-Each of those limits guards a promise, so they stay. `Exactness` counts the slight doubts beside a trace's worst for about a third, and lifts no trace over 0.99.
+Each of those limits guards a promise, so they stay. `Exactness` counts the slight doubts beside a trace's worst for about a third, and lifts no trace over 0.99. That alone took `marrowgate` from about 5 points off to 2.5.
 
 ## An oracle for rows 107 and 118
 
