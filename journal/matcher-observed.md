@@ -48,3 +48,4 @@ Audits should add about 0.3 in the long run, by their share of the time; no run 
 Once responses' claims counted towards the observed share, the shop's grpcio went to the flow, and fell from 100% to 94% and 83% in two runs. Its responses name their calls, but not always, and the flow kept
 the others for a claim until their requests had left. That fault was old, and the search had hidden it by winning the process. A shared value now stands in for a missing claim, and the recording gets 99.95%.
 A call with neither is still lost, where over 85% of its class are claimed.
+The same recording also had 191 wrong observations, which is a fault of the agent's rule for threads.
