@@ -94,6 +94,7 @@ The new test also found that half of the two loops' sure requests were not exact
 ## Not solved
 
 - Late calls and `holders` still run after the engines. Only background work and unseen parents are candidates in the flow's assignment.
+- **A regression:** Express in the shop's kept recording fell from 80.3 to 72.6% from timing alone, under its aim of 80%. It showed before the flow followed pools, so these changes are the likely cause. It is not traced.
 - N8 with evidence, and polling's slow start.
 - The search often says `parent_not_found` of background calls to a callee of its requests, where the flow knows them.
 - A long request's calls between pauses are seldom linked.
