@@ -123,6 +123,9 @@ Two misses were Django's. The third was Koa at 87%: failures from before the upr
 and 1,344 more kills did not repeat that. But every check builds the shared relays anew, and the test took a program whose file had been replaced for one without uprobes.
 Replacing the file by hand gives the same failure. That it happened in those two runs is likely, and not shown.
 
+**grpcio as a server** gave 191 wrong links among about 4,500 calls in the shop. Another thread sometimes writes a worker's response, so the worker's chain ran on into its next request.
+For 10 s after such a response, each call now begins a chain of its own. One run then had no wrong link in 5,951. The price is that only a request's last call is observed there.
+
 **A starved agent** took 293 MiB under deep pipelines. I was asked whether the search for TLS libraries did it, but no TLS was in use. With the shipping thread starved on purpose it was 297 MiB, as three full reports
 were held at once. With two at most, of half the size, it is 218 to 251 MiB in the `dev` build. That is little room under 256, and the peak still grew through the 15 s.
 

@@ -9,6 +9,7 @@ use super::*;
 struct Story {
     parents: Parents,
     now: Event,
+    stream: u32,
     links: BTreeMap<u64, u64>,
 }
 
@@ -25,7 +26,7 @@ impl Story {
         self.now = Event { action, socket, time_ns: self.now.time_ns + 1000, ..self.now };
         let instance = Instance::named("host", "web", "web-1");
         let method = |id: u64| Name::new(&format!("step {}", id % 10));
-        let message = |&id: &u64| Message { id: SpanId(id), instance, method: method(id), seq: 0, stream: 0 };
+        let message = |&id: &u64| Message { id: SpanId(id), instance, method: method(id), seq: 0, stream: self.stream };
         let link = &mut |from: SpanId, (to, _): Link| _ = self.links.entry(from.0).or_insert(to.0);
         self.parents.handle(&self.now, act, &Vec::from_iter(ids.iter().map(message)), link);
         self
@@ -223,6 +224,14 @@ fn a_thread_that_is_handed_requests_calls_for_the_next_that_it_answers() {
         story.thread(b as u32).write(b);
     });
     assert_eq!(links, [[10, 11], [20, 21]]);
+}
+
+#[test]
+fn a_thread_whose_response_another_has_written_begins_anew() {
+    let links = Story { stream: 1, ..Story::of(Runtime::Unknown) }.repeat(20, |story, a, b| {
+        story.thread(1).read(a).read(b).thread(2).write(a + 1).thread(3).write(a).thread(2).write(b + 1).write(b);
+    });
+    assert_eq!(links, [[20, 21]]);
 }
 
 #[test]

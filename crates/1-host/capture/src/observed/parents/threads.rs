@@ -2,7 +2,7 @@
 //! One of a pool calls for the thread that queued its item.
 
 use reqpath_probe::{Action, Event, Runtime};
-use reqpath_records::Rule;
+use reqpath_records::{Rule, SECOND_NS};
 
 use super::ledger::{Ledger, Work};
 use super::proof::Proof;
@@ -11,6 +11,8 @@ use crate::recent::Recent;
 
 /// A thread that takes a request while it holds another is passed over for this many.
 const OVERLAP_PENALTY: u8 = 20;
+/// A stray response may be written after its thread's next call, so each casts doubt on the time that follows it.
+const STRAY_DOUBT_NS: i64 = 10 * SECOND_NS;
 
 #[derive(Default)]
 struct Thread {
@@ -36,6 +38,8 @@ pub(super) struct Threads {
     items: Recent<u64, Work, KEPT>,
     /// As for the last that answered. A pool of hundreds takes long to show it of each.
     are_handed_requests: bool,
+    /// In HTTP/2 one thread may write another's response, as in grpcio. That other's next call is then for a new request.
+    strays_until_ns: i64,
 }
 
 impl Follow for Threads {
@@ -63,6 +67,8 @@ impl Follow for Threads {
         }
         for message in messages {
             let work = thread.work_at(event);
+            let may_have_ended =
+                event.time_ns < self.strays_until_ns && work.is_some_and(|it| it.unclaimed_since_ns.is_some());
             match act {
                 Act::TakeRequests if thread.work.is_none_or(|work| work.first != message.id) => {
                     let overlaps = thread.work.replace(Work::of_request(message)).is_some_and(|it| ledger.is_open(&it));
@@ -75,7 +81,7 @@ impl Follow for Threads {
                 {
                     ledger.call(message, work)
                 }
-                Act::Call if thread.work.is_none() && thread.is_handed_requests => {
+                Act::Call if (thread.work.is_none() || may_have_ended) && thread.is_handed_requests => {
                     ledger.call(message, *thread.work.insert(Work::begun_by(message, event.time_ns)));
                 }
                 // A loop's first call for a request shows nothing amiss, and its response is never put to the test.
@@ -85,6 +91,9 @@ impl Follow for Threads {
                     let has_read = thread.work.take().is_some_and(|work| work.unclaimed_since_ns.is_none());
                     thread.is_handed_requests = !has_read && event.round == 0;
                     self.are_handed_requests = thread.is_handed_requests;
+                    if message.stream != 0 && work.is_none() {
+                        self.strays_until_ns = event.time_ns + STRAY_DOUBT_NS;
+                    }
                     ledger.respond(message, work);
                 }
                 _ => {}
