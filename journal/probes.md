@@ -119,6 +119,8 @@ Two misses were Django's. The third was Koa at 87%: failures from before the upr
 | Fastify with a full agent, 98.9% | While the queue was short, missing calls ended the trust in a request's own next call on its connection | A port whose queued calls are dated by Node's numbers keeps its trust. Responses still test it | 100% twice; undici's and `pg`'s pools as before |
 | Netty with a slow callee, 83% against 94% without probes | Some replies are read by their request's own loop. Those passes proved the last read, and 3% of calls observed, a third wrongly, misled the matcher | A pass on a route that is in debt counts only for that route | None observed. [One point is still missing](#not-solved) |
 
+**DNS queries** were known by their port alone, so of two that drew the same one, the first took the second's request. At least 13 of 18 runs of 400 queries had a wrong or missing link. With the nearest event of that port, none of 18 had.
+
 **The kill test** had once found uprobes for only 8 of 100 agents, which was put down to load. So 28 further agents now wait for their uprobes. One of those then waited 90 s in vain,
 and 1,344 more kills did not repeat that. But every check builds the shared relays anew, and the test took a program whose file had been replaced for one without uprobes.
 Replacing the file by hand gives the same failure. That it happened in those two runs is likely, and not shown.

@@ -10,6 +10,8 @@ use crate::identity::Actor;
 use crate::recent::Recent;
 
 const WAITING_MAX: usize = 256;
+/// A port may be drawn again while its last socket's packets and events still wait.
+const SOCKETS_MAX: usize = 4;
 
 struct Asker {
     actor: Actor,
@@ -20,27 +22,52 @@ struct Asker {
 }
 
 #[derive(Default)]
-pub(crate) struct Queries(Recent<u16, Asker, 7000>);
+pub(crate) struct Queries(Recent<u16, Vec<Asker>, 7000>);
 
 impl Queries {
     pub(super) fn handle(&mut self, event: &Event) {
-        let queries = self.0.remove(event.ports[0]).filter(|asker| asker.socket == event.socket).map(|it| it.queries);
+        let askers = self.0.get_or_insert_with(event.ports[0], || Vec::with_capacity(1));
+        let queries = askers.pop_if(|asker| asker.socket == event.socket).map(|it| it.queries);
         let (actor, queries) = (Actor { pid: event.pid, network: event.network }, queries.unwrap_or_default());
-        self.0.insert(event.ports[0], Asker { actor, socket: event.socket, asked_ns: event.time_ns, queries });
+        askers.drain(..usize::from(askers.len() >= SOCKETS_MAX));
+        askers.push(Asker { actor, socket: event.socket, asked_ns: event.time_ns, queries });
     }
 
     /// Events run ahead of packets, so one that is much older was of another socket.
     pub fn asker(&self, port: u16, time_ns: i64) -> Option<Actor> {
-        self.0.get(port).filter(|asker| time_ns - asker.asked_ns < SECOND_NS / 10).map(|asker| asker.actor)
+        let nearest = self.0.get(port)?.iter().min_by_key(|asker| asker.asked_ns.abs_diff(time_ns));
+        nearest.filter(|asker| time_ns - asker.asked_ns < SECOND_NS / 10).map(|asker| asker.actor)
     }
 
     pub fn place(&mut self, query: &Span) {
-        if let Some(asker) = self.0.get_mut(query.local.port).filter(|asker| asker.queries.len() < WAITING_MAX) {
+        let askers = self.0.get_mut(query.local.port).into_iter().flatten();
+        let nearest = askers.min_by_key(|asker| asker.asked_ns.abs_diff(query.start_ns));
+        if let Some(asker) = nearest.filter(|asker| asker.queries.len() < WAITING_MAX) {
             asker.queries.push_back(Message::of(query, 0));
         }
     }
 
     pub(super) fn pass(&mut self, event: &Event) -> Option<Message> {
-        self.0.get_mut(event.ports[0]).filter(|asker| asker.socket == event.socket)?.queries.pop_front()
+        self.0.get_mut(event.ports[0])?.iter_mut().rfind(|asker| asker.socket == event.socket)?.queries.pop_front()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_port_that_is_drawn_again_keeps_its_earlier_asker() {
+        let mut queries = Queries::default();
+        for pid in [1, 2] {
+            queries.handle(&Event {
+                pid,
+                socket: pid,
+                ports: [9, 53],
+                time_ns: 1000 * i64::from(pid),
+                ..Event::default()
+            });
+        }
+        assert_eq!([990, 1990].map(|time_ns| queries.asker(9, time_ns).unwrap().pid), [1, 2]);
     }
 }
