@@ -78,6 +78,12 @@ One run by hand gave the right name and status to every call through Envoy, and 
 
 None could be deleted. Capture files, hosts without uprobes and Java still need every one. On a connection that is read, none is in force after its first request.
 
+## A mark on a hello
+
+In one of seven runs of the check, Go's server had a stray `unreadable` mark on a connection from grpcio. With 150 new connections it showed once more: 1,643 bytes and 3 ms before the first request, so on the hello.
+grpcio offers only `h2`, which made the connection unreadable at once. The guess is that the server's socket was not yet known to be a probed process's. A hello holds no call, so it no longer gives a mark.
+Another 600 connections had none, but nor had 600 on the old build, so that proves nothing.
+
 ## Not solved
 
 - **Stripped rustls,** and its versions other than 0.23. A compiler that orders `OutboundPlainMessage` otherwise would leave its writes unread, though the status says that it is read.

@@ -117,6 +117,13 @@ fn http2_inside_tls_is_reported_and_gives_no_calls() {
 }
 
 #[test]
+fn a_hello_that_offers_only_http2_is_not_marked_as_an_unread_call() {
+    let marks = |recording: &Recording| recording.read().select(|span| span.method.as_str() == "unreadable").len();
+    assert_eq!(marks(&hellos(&["h2"], b"\0\x2b\0\x02\x03\x04")), 0);
+    assert_eq!(marks(tls13(&["h2"]).ask(data(200)).answer(data(300))), 2);
+}
+
+#[test]
 fn a_handshake_can_show_http2_without_any_control_frame() {
     for mut recording in [tls13(&["h2", "h2-16"]), tls13(&["grpc-exp", "h2"]), tls13_sized(BOTH, 32, 69), tls12("h2")] {
         assert_multiplexed(recording.ask(data(200)).answer(data(300)).ask(data(90)).answer(data(300)));

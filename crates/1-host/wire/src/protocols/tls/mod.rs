@@ -331,7 +331,9 @@ impl Parser for Tls {
         let is_of_old_connection = is_data && self.alpn.http2 == Http2::Unseen;
         let is_window_update = is_of_old_connection && self.is_window_update(role, body_bytes, calls);
         self.window_updates = self.window_updates.saturating_add(is_window_update.into());
-        if self.alpn.http2 == Http2::Certain || self.window_updates >= WINDOW_UPDATES_MIN {
+        // A hello holds no call, and may come before it is known whether its server's TLS is read.
+        let is_http2 = self.alpn.http2 == Http2::Certain && !is_client_hello(record);
+        if is_http2 || self.window_updates >= WINDOW_UPDATES_MIN {
             self.turns.give_up(calls);
         } else if is_window_update {
             calls.has_unread = true;
