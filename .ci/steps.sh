@@ -43,6 +43,11 @@ in_turn() {
   return $status
 }
 
+# install_for NAME...: has those checks install their tools, and no more.
+install_for() {
+  ONLY_INSTALL=1 in_turn "${@/#/.ci/checks/}"
+}
+
 was_started() {
   [[ $started == *" $1 "* ]]
 }

@@ -10,9 +10,9 @@ mkdir -p "$cache"
 
 # need PROGRAM DEBIAN_PACKAGE
 need() (
-  command -v "$1" >/dev/null && return
   exec 9>"$cache/apt.lock" && flock 9
-  apt-get update -qq
+  command -v "$1" >/dev/null && return
+  [[ $(find "$cache" -maxdepth 1 -name apt.updated -mmin -30) ]] || { apt-get update -qq && touch "$cache/apt.updated"; }
   DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends "$2" >/dev/null 9>&-
 )
 
@@ -51,9 +51,15 @@ ui_tools() (
   [[ node_modules/.package-lock.json -nt package-lock.json ]] || npm ci --silent
 )
 
+# Ends a run that is only to install what its check needs, as while the program is being built.
+installed() {
+  [[ ! ${ONLY_INSTALL:-} ]] || exit 0
+}
+
 # Starts the check again with a loopback of its own and no other network, so that checks share no port.
 # Call it with the check's arguments, once everything is installed.
 own_network() {
+  installed
   [[ ! ${HAS_OWN_NETWORK:-} && $UID == 0 ]] || return 0
   need ip iproute2
   rmdir "$scratch"

@@ -43,7 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_intermixed_args()
     options.program = options.program.resolve()
     options.file = options.file or DECLARATIONS.get(options.board)
-    if not options.program.is_file():
+    if options.board != "install" and not options.program.is_file():
         parser.error(f"{options.program} is missing: run cargo build --release, or give --program")
     if options.again and not options.again.is_dir():
         parser.error(f"{options.again} is no folder")
