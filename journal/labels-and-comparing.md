@@ -86,5 +86,5 @@ A node now keeps one list of the instances that its sieves have met, with their 
 - The UI, OTLP and Parquet do not show a call's `callee`. Blame, the counters and a comparison's tree still infer it.
 - An instance that refuses connections serves nothing, so trouble is never confined to it.
 - Only the culprit's own releases are considered, not a caller's that overloads it.
-- The map is narrowed by labels, but does not group its boxes by them.
+- The map groups its services by a label, but not its edges. Roll-ups do not know which zone or version a call went to.
 - The estimate of an overview by label, beyond 32 MiB, has no test of its own, and takes 20 s of CPU at the peak.

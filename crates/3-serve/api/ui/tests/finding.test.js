@@ -81,3 +81,14 @@ test("labels group a service's requests, and narrow the search, the overview and
   await page.getByRole("table", { name: "Services" }).getByText("ledger").waitFor();
   assert.equal(await page.getByRole("table", { name: "Services" }).getByText("storefront").count(), 0);
 });
+
+test("the map groups services by a label, each with the figures of its instances there", async (t) => {
+  const page = await open(t, `${server.url}/#/map?since=25s`);
+  await page.getByLabel("Group by").fill("version");
+  await page.keyboard.press("Enter");
+  const group = page.locator(".card", { hasText: "version=2.0.0" });
+  assert.match(await group.locator(".fleet").innerText(), /^ledger\s+[78]\d(\.\d)?%$/);
+  assert.equal(await page.locator(".fleet a:not(.bad)", { hasText: /^ledger$/ }).count(), 1);
+  await group.getByRole("link", { name: "its requests' map" }).click();
+  await arrive(page, /#\/map.*label=version%3D2.0.0/);
+});

@@ -3,13 +3,13 @@ import { get } from "../api.js";
 import { h } from "../dom.js";
 import { count, counted, period } from "../format.js";
 import { card, chip, coverageNotice, empty, line, stack, toned } from "../widgets/blocks.js";
-import { filterForm, labelField, listOf, serviceField } from "../widgets/fields.js";
+import { filterForm, keyField, labelField, listOf, serviceField } from "../widgets/fields.js";
 import { didYouMean, nearNames } from "../widgets/suggestions.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
 import { byInterest, columnsAround, columnsOfFleet } from "./choice.js";
 import { drawing, UNSEEN } from "./drawing.js";
-import { fleetGrid } from "./fleet.js";
+import { fleetGrid, groupCards } from "./fleet.js";
 import { isQueue, queuesCard, withQueues } from "./queues.js";
 
 /** @typedef {import("schema").ServiceMap} ServiceMap */
@@ -19,9 +19,11 @@ const KEY =
 
 /** @param {import("../address.js").Address} address */
 export async function mapView({ query }) {
-  const fleet = withCallersFigures(
-    await get("map", { since: query.since, until: query.until, label: listOf(query.label) }),
-  );
+  const scope = { since: query.since, until: query.until, label: listOf(query.label) };
+  const [fleet, groups] = await Promise.all([
+    get("map", scope).then(withCallersFigures),
+    query.by ? get("labels", { ...scope, by: [query.by, "service"] }) : null,
+  ]);
   const map = withQueues(fleet);
   const focus = query.service;
   const whole = focus && h("a", { class: "button", href: linkWith({ service: null }) }, "Whole fleet");
@@ -32,6 +34,7 @@ export async function mapView({ query }) {
     "Show",
     serviceField("Centre on service", "service", query),
     labelField("Requests through", query),
+    keyField("Group by", query),
   );
   if (!map.services.some(({ name }) => !focus || name === focus)) {
     const title = focus ? `No calls to or from ${focus} were seen` : "No calls were seen in this period";
@@ -65,7 +68,9 @@ export async function mapView({ query }) {
       drawing(map, columns, focus),
       h("p", { class: "legend" }, KEY),
     ),
+    groups && groupCards(groups, String(query.by), focus ? columns.flat() : [...named]),
     !focus &&
+      !groups &&
       drawn < named.size &&
       card("The whole fleet", "by name, with the failed share where it is 0.5% or more", fleetGrid(fleet)),
     queuesCard(fleet, focus),
