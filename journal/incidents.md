@@ -71,9 +71,14 @@ Another old script asks that no trace without a failure outlives `all`. Its work
 
 Four recordings of the real shop, replayed into a cluster, each gave just one incident. One of them, a wrong port with a hedged verdict, had given none live.
 
+## Closing one by hand
+
+An incident is held against the time before it, so a slower release stayed one for good, and nearly all its traces counted as slow. An order now ends it.
+Ending it was not enough for a young one: the usual baseline still lay before the slowdown, and the next look would declare it again. So a closed charge is passed over until its harm has filled the longest look's baseline.
+That follows from the list of incidents, so a new leader agrees. Ending it by itself after an hour was the other option, and would tell on-call that a fault is over when it is not.
+
 ## Not solved
 
 - Faults that begin together are one incident, and the lesser is only in the verdict's "Besides".
 - While another goes on there is no all-clear, so an incident ends a minute late, as "no longer seen".
-- A slowdown that is there to stay, as after a release, stays an incident. Nobody can close one by hand.
 - Losing sight pages nobody here; `deploy/alerts.yml` does that.

@@ -142,6 +142,13 @@ enum Action {
         #[command(flatten)]
         remote: Remote,
     },
+    /// End an incident whose harm is there to stay, such as a slower release
+    CloseIncident {
+        /// As in `reqpath incidents`
+        id: i64,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Count what a dead host's agent had not shipped as lost
     RetireHost {
         host: String,
@@ -220,6 +227,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Action::FinishUpgrade { remote } => (remote, Order::FinishUpgrade),
         Action::Unmonitored { add, remove, remote } => (remote, Order::Unmonitored { add, remove }),
+        Action::CloseIncident { id, remote } => (remote, Order::CloseIncident { id }),
         Action::RetireHost { host, remote } => (remote, Order::RetireHost { host }),
         Action::AbandonMissing { remote, .. } => (remote, Order::AbandonMissing),
         Action::WriteOff { remote, .. } => (remote, Order::WriteOff),

@@ -23,6 +23,7 @@ fn state(incident: &IncidentView) -> String {
     let state = match (incident.until_ms, incident.all_clear) {
         (None, _) => "goes on",
         (_, true) => "over",
+        _ if incident.closed => "closed",
         (_, false) => "no longer seen",
     };
     if incident.untold.is_empty() { state.into() } else { format!("{state}; not told: {}", incident.untold.join(", ")) }
@@ -37,7 +38,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let mut page = Page::default();
     match answer.incidents.is_empty() {
         true => page.line("No incidents."),
-        false => page.row(["SEEN", "STATE", "VERDICT", "EXAMPLE"]),
+        false => page.row(["ID", "SEEN", "STATE", "VERDICT", "EXAMPLE"]),
     }
     for incident in &answer.incidents {
         let seen =
@@ -45,7 +46,13 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let example = incident.example.map_or("-".into(), |id| id.to_string());
         let confined_to =
             String::from_iter(incident.confined_to.iter().map(|(key, value)| format!(" [{key}={value}]")));
-        page.row([period(seen), state(incident), incident.headline.clone() + &confined_to, example]);
+        page.row([
+            incident.id.to_string(),
+            period(seen),
+            state(incident),
+            incident.headline.clone() + &confined_to,
+            example,
+        ]);
     }
     page.line(match answer.receivers.is_empty() {
         true => "Notices go nowhere; see `reqpath cluster notify --help`.".into(),

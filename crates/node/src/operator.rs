@@ -13,6 +13,7 @@ use reqpath_catalog::{
 };
 use reqpath_consensus::{NotFounded, NotOverridden};
 use reqpath_platform::NodeId;
+use reqpath_records::MILLISECOND_NS;
 use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -73,6 +74,9 @@ pub enum Order {
     Notify {
         receivers: Vec<Receiver>,
         link: Option<String>,
+    },
+    CloseIncident {
+        id: i64,
     },
 }
 
@@ -167,6 +171,7 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
         }
         Order::Unmonitored { add, remove } => declare_unmonitored(catalog, add, remove).await,
         Order::Notify { receivers, link } => notify(catalog, receivers, link).await,
+        Order::CloseIncident { id } => close_incident(catalog, id).await,
         Order::AbandonMissing => {
             catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(not_overridden)
         }
@@ -217,6 +222,15 @@ async fn notify(catalog: &Catalog, receivers: Vec<Receiver>, link: Option<String
         return Err((StatusCode::CONFLICT, "run `reqpath cluster finish-upgrade` first".into()));
     }
     commit(catalog, Command::Oversight(OversightCommand::Notify { receivers, link })).await
+}
+
+async fn close_incident(catalog: &Catalog, id: i64) -> Result<Outcome, Refusal> {
+    catalog.barrier().await.map_err(unavailable)?;
+    if catalog.read(|state| state.oversight.incidents.iter().all(|it| it.id != id)) {
+        return Err((StatusCode::CONFLICT, format!("no incident has the id {id}; `reqpath incidents` lists them")));
+    }
+    let until_ms = catalog.now_ns() / MILLISECOND_NS;
+    commit(catalog, Command::Oversight(OversightCommand::Close { id, until_ms })).await
 }
 
 fn not_founded(cause: NotFounded) -> Refusal {

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqpath_records::TraceId;
+use reqpath_records::{MILLISECOND_NS, TraceId};
 use reqpath_segments::SlowTraces;
 use serde::{Deserialize, Serialize};
 
@@ -68,8 +68,16 @@ pub struct Charge {
 pub struct Ending {
     /// When it was last seen.
     pub until_ms: i64,
-    /// Otherwise it was only no longer seen, or another took its place.
-    pub is_all_clear: bool,
+    pub reason: EndReason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum EndReason {
+    AllClear,
+    /// Also if another took its place.
+    NoLongerSeen,
+    /// An operator accepted its harm as usual.
+    Closed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -114,6 +122,11 @@ pub enum OversightCommand {
         charge: Box<Charge>,
         slow: SlowTraces,
         end: Option<Ending>,
+    },
+    /// One that has ended stays as it is.
+    Close {
+        id: i64,
+        until_ms: i64,
     },
     Told {
         id: i64,
@@ -167,6 +180,10 @@ impl fmt::Display for Receiver {
 }
 
 impl Incident {
+    pub fn end_reason(&self) -> Option<EndReason> {
+        self.end.map(|end| end.reason)
+    }
+
     pub fn stage(&self) -> Stage {
         if self.end.is_some() { Stage::Ended } else { Stage::Begun }
     }
@@ -195,6 +212,11 @@ impl Oversight {
                 let incident = self.incidents.iter_mut().rfind(|it| it.id == id && it.end.is_none());
                 let incident = incident.ok_or(Rejection::Conflict)?;
                 (incident.charge, incident.slow, incident.end) = (*charge, slow, end);
+            }
+            OversightCommand::Close { id, until_ms } => {
+                let incident = self.incidents.iter_mut().rfind(|it| it.id == id).ok_or(Rejection::Conflict)?;
+                let end = incident.end.get_or_insert(Ending { until_ms, reason: EndReason::Closed });
+                incident.slow.start_ns.max = end.until_ms * MILLISECOND_NS;
             }
             OversightCommand::Told { id, receiver, stage } => {
                 let incident = self.incidents.iter_mut().rfind(|it| it.id == id).ok_or(Rejection::Conflict)?;
@@ -244,7 +266,7 @@ mod tests {
     }
 
     fn end(id: i64) -> OversightCommand {
-        let end = Some(Ending { until_ms: 0, is_all_clear: true });
+        let end = Some(Ending { until_ms: 0, reason: EndReason::AllClear });
         OversightCommand::Revise { id, charge: Box::default(), slow: SlowTraces::default(), end }
     }
 

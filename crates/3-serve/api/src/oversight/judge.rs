@@ -4,7 +4,7 @@
 //! long as the period that is judged, so seeing it again proves nothing. Anything short of sure failures of users'
 //! requests must therefore harm requests that began well after it was first seen, or else outlast the period.
 
-use reqpath_catalog::{Charge, Ending};
+use reqpath_catalog::{Charge, EndReason, Ending};
 
 use crate::Period;
 
@@ -115,13 +115,14 @@ impl Vigil {
         let Some(charge) = charge else {
             let unseen_ms = UNSEEN_FOR_MS[usize::from(look.requests < MANY_REQUESTS)];
             let is_over = now_ms - self.seen_ms >= if look.is_all_clear { CLEAR_FOR_MS } else { unseen_ms };
-            return is_over.then_some(Turn::Ended(Ending { until_ms: self.seen_ms, is_all_clear: look.is_all_clear }));
+            let reason = if look.is_all_clear { EndReason::AllClear } else { EndReason::NoLongerSeen };
+            return is_over.then_some(Turn::Ended(Ending { until_ms: self.seen_ms, reason }));
         };
         self.seen_ms = now_ms;
         let is_narrowed = declared.confined_to.is_empty() && !charge.confined_to.is_empty();
         match rival_ms {
             Some(ms) if ms > REACHES_MS[0] + GRAIN_MS => {
-                Some(Turn::Ended(Ending { until_ms: now_ms - ms, is_all_clear: false }))
+                Some(Turn::Ended(Ending { until_ms: now_ms - ms, reason: EndReason::NoLongerSeen }))
             }
             None if own == Some(0) && charge.is_sure && (!declared.is_sure || is_narrowed) => {
                 Some(Turn::Confirmed(charge))
@@ -160,7 +161,7 @@ mod tests {
     fn ended_at(letters: &str) -> Option<(usize, bool)> {
         let (mut vigil, declared) = (Vigil::new(0), accused('A').charge);
         looks(letters).enumerate().find_map(|(step, look)| match vigil.weigh(&declared, look)? {
-            Turn::Ended(end) => Some((step, end.is_all_clear)),
+            Turn::Ended(end) => Some((step, end.reason == EndReason::AllClear)),
             Turn::Confirmed(_) => None,
         })
     }

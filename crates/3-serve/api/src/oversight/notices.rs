@@ -179,6 +179,7 @@ impl Notice {
         let opening = match (self.stage, self.incident.all_clear) {
             (Stage::Begun, _) => "",
             (Stage::Ended, true) => "Over: ",
+            _ if self.incident.closed => "Closed: ",
             (Stage::Ended, false) => "No longer seen: ",
         };
         let headline = self.incident.headline.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");

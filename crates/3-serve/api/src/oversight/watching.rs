@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_catalog::{Catalog, Charge, Command, Ending, Incident, Oversight, OversightCommand};
+use reqpath_catalog::{Catalog, Charge, Command, EndReason, Ending, Incident, Oversight, OversightCommand};
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use reqpath_store::{Bounds, RollupQuery, SlowTraces};
 use tokio::time::{Instant, sleep};
@@ -28,6 +28,8 @@ const USUAL_NS: i64 = 300 * SECOND_NS;
 const SLOW_ENTRIES_MAX: usize = 32;
 /// Each takes a look of its own.
 const ONGOING_MAX: usize = 4;
+/// Harm that has lasted this long fills the longest look's baseline too, and accuses nobody.
+const BECOMES_USUAL_MS: i64 = 4 * REACHES_MS[1];
 
 struct Watch {
     sources: Arc<Sources>,
@@ -44,12 +46,19 @@ struct Past {
     last_id: Option<i64>,
     /// With its beginning.
     last_ended: Option<(i64, Ending)>,
+    /// Of the incidents that were closed before their harm could become usual.
+    accepted: Vec<Charge>,
 }
 
 impl Past {
-    fn of(Oversight { incidents, .. }: &Oversight) -> Self {
+    fn of(Oversight { incidents, .. }: &Oversight, now_ms: i64) -> Self {
         let ended = incidents.iter().filter_map(|it| Some((it.since_ms, it.end?)));
-        Past { last_id: incidents.back().map(|last| last.id), last_ended: ended.max_by_key(|(_, end)| end.until_ms) }
+        let closed = incidents.iter().filter(|it| it.end_reason() == Some(EndReason::Closed));
+        Past {
+            last_id: incidents.back().map(|last| last.id),
+            last_ended: ended.max_by_key(|(_, end)| end.until_ms),
+            accepted: closed.filter(|it| now_ms - it.id < BECOMES_USUAL_MS).map(|it| it.charge.clone()).collect(),
+        }
     }
 }
 
@@ -82,14 +91,20 @@ fn accused(Suspect { finding, is_clear, is_felt, last_hot }: Suspect) -> Option<
     Some(Accused { charge, is_clear, felt_after_ms: last_hot.filter(|_| is_felt).map(|step| step.since_ms) })
 }
 
+/// Whether `other` is of the same service, and no graver.
+fn covers(charge: &Charge, other: &Charge) -> bool {
+    charge.service == other.service && (charge.is_failing || !other.is_failing)
+}
+
 impl Watch {
     async fn look_around(&mut self, with_long_look: bool) -> Result<(), Problem> {
         if self.sources.stored().await?.is_none() {
             return Ok(());
         }
         let now_ms = self.sources.pulse().await?.now_ns / MILLISECOND_NS;
-        let (ongoing, past) =
-            self.catalog.read(|state| (Vec::from_iter(state.oversight.ongoing().cloned()), Past::of(&state.oversight)));
+        let (ongoing, past) = self
+            .catalog
+            .read(|state| (Vec::from_iter(state.oversight.ongoing().cloned()), Past::of(&state.oversight, now_ms)));
         if !self.vigils.keys().eq(ongoing.iter().map(|it| &it.id)) {
             let mut vigils = std::mem::take(&mut self.vigils);
             self.vigils.extend(ongoing.iter().map(|it| (it.id, vigils.remove(&it.id).unwrap_or(Vigil::new(now_ms)))));
@@ -119,15 +134,17 @@ impl Watch {
     async fn search(
         &mut self,
         ongoing: &[Incident],
-        Past { last_id: after, last_ended }: Past,
+        Past { last_id: after, last_ended, accepted }: Past,
         now_ms: i64,
         with_long_look: bool,
     ) -> Result<(), Problem> {
         // One that has had no all-clear must not be what the next is held against.
-        let unclear = last_ended.filter(|(_, end)| !end.is_all_clear && now_ms - end.until_ms < REACHES_MS[1]);
+        let unclear = last_ended
+            .filter(|(_, end)| end.reason == EndReason::NoLongerSeen && now_ms - end.until_ms < REACHES_MS[1]);
         for reach in 0..=usize::from(with_long_look) {
             let period = self.suspicions[reach].period(now_ms, last_ended.map_or(0, |(_, end)| end.until_ms));
             let mut look = self.look(period, unclear.map(|(since_ms, _)| since_ms)).await?;
+            look.accused.retain(|it| !accepted.iter().any(|charge| covers(charge, &it.charge)));
             if !ongoing.is_empty() {
                 // Whoever is in doubt may only be an echo of those.
                 look.accused.retain(|Accused { charge, is_clear, felt_after_ms }| {
@@ -153,11 +170,7 @@ impl Watch {
 
     /// Whether this harm was there when one of the incidents was declared. The traces tell, so a next leader agrees.
     async fn began_with(&self, ongoing: &[Incident], charge: &Charge) -> Result<bool, Problem> {
-        let is_same = |it: &Accused| {
-            it.felt_after_ms.is_some()
-                && it.charge.service == charge.service
-                && (it.charge.is_failing || !charge.is_failing)
-        };
+        let is_same = |it: &Accused| it.felt_after_ms.is_some() && covers(&it.charge, charge);
         for &Incident { id, since_ms, .. } in ongoing {
             if self.look(Period { since_ms, until_ms: id }, None).await?.accused.iter().any(is_same) {
                 return Ok(true);

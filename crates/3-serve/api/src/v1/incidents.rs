@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::extract::State;
-use reqpath_catalog::{Incident, Oversight};
+use reqpath_catalog::{EndReason, Incident, Oversight};
 use reqpath_records::{MILLISECOND_NS, TraceId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -42,8 +42,10 @@ pub struct IncidentView {
     /// The period in which it was seen, which may begin and end about 20 s wide of it. It has no end while it goes on.
     pub since_ms: i64,
     pub until_ms: Option<i64>,
-    /// It ended with an all-clear. Otherwise it goes on, was only no longer seen, or gave way to another.
+    /// It ended with an all-clear. Otherwise it goes on, was closed or no longer seen, or gave way to another.
     pub all_clear: bool,
+    /// An operator ended it.
+    pub closed: bool,
     /// The culprit. This and the rest are from the verdict that declared it.
     pub service: String,
     pub method: String,
@@ -66,7 +68,8 @@ impl IncidentView {
             id: incident.id,
             since_ms: incident.since_ms,
             until_ms: incident.end.map(|end| end.until_ms),
-            all_clear: incident.end.is_some_and(|end| end.is_all_clear),
+            all_clear: incident.end_reason() == Some(EndReason::AllClear),
+            closed: incident.end_reason() == Some(EndReason::Closed),
             service: charge.service,
             method: charge.method,
             mood: if charge.is_failing { Mood::Failing } else { Mood::Slow },

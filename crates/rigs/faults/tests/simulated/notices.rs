@@ -50,14 +50,20 @@ struct Told {
     repeats: usize,
 }
 
+async fn order(rig: &Rig, command: OversightCommand) -> Result<()> {
+    let server = rig.cluster.any();
+    let catalog = server.catalog().unwrap();
+    server.host.process().spawn(async move { catalog.propose(Command::Oversight(command)).await }).await??;
+    Ok(())
+}
+
 fn told_with(scenario: &Scenario, script: impl AsyncFnOnce(&Rig) -> Result<()> + Send) -> Told {
     let (mut told, mut keys) = (Told::default(), BTreeSet::new());
     let mut heard = None;
     survive_with(scenario, async |rig| {
         heard = Some((rig.world.now_ns(), rig.cluster.pager.clone()));
-        let (server, receivers) = (rig.cluster.any(), vec![Receiver::Webhook("http://pager".into())]);
-        let (catalog, notify) = (server.catalog().unwrap(), OversightCommand::Notify { receivers, link: None });
-        server.host.process().spawn(async move { catalog.propose(Command::Oversight(notify)).await }).await??;
+        let receivers = vec![Receiver::Webhook("http://pager".into())];
+        order(rig, OversightCommand::Notify { receivers, link: None }).await?;
         script(rig).await
     });
     let (began_ns, pager) = heard.unwrap();
@@ -150,4 +156,17 @@ fn a_second_incident_is_told_while_the_first_goes_on_whether_it_is_graver_or_not
         assert_eq!(told.notices, ["firing billing", "firing index", "resolved billing", "resolved index"]);
         assert!(told.times_s[1] < 62.0 + NOTICE_S_MAX && told.times_s[2] > 135.0, "{told:?}");
     }
+}
+
+#[test]
+fn a_closed_slowdown_is_not_told_again_and_hides_no_other_incident() {
+    let effects = format!(r#"{SLOW}, {{ service = "index", after_s = 110, error_chance = 0.5 }}"#);
+    let strike = Strike::at_worst(Fault::Kill, 70 * SECOND, 5 * SECOND);
+    let told = told_with(&shop(1, 165, [30, 165], &effects, &[strike]), async |rig| {
+        sleep(58 * SECOND).await;
+        let id = rig.cluster.pager.letters.lock()[0].1.body["incident"]["id"].as_i64().unwrap();
+        order(rig, OversightCommand::Close { id, until_ms: rig.world.now_ns() / 1_000_000 }).await
+    });
+    assert_eq!(told.notices[..3], ["firing billing", "resolved billing", "firing index"]);
+    assert!(told.times_s[1] < 62.0 && (140.0..155.0).contains(&told.times_s[2]), "{told:?}");
 }

@@ -50,8 +50,8 @@ function during({ since_ms, until_ms }) {
 }
 
 /** @param {Incident} incident */
-function state({ until_ms, all_clear, mood, untold = [] }) {
-  const ended = all_clear ? chip("good", "over") : chip("muted", "no longer seen");
+function state({ until_ms, all_clear, closed, mood, untold = [] }) {
+  const ended = all_clear ? chip("good", "over") : chip("muted", closed ? "closed" : "no longer seen");
   return line(
     until_ms == null ? chip(mood === "slow" ? "warn" : "bad", `still ${mood}`) : ended,
     untold.length > 0 && toned("warn", `not told: ${untold.join(", ")}`),
