@@ -38,4 +38,4 @@ That last test found two faults, and a third was seen while tracing the first:
 | The fingerprint is lost with its disk, or is beyond 30 days or the room | An old disk's repeat and a reverted agent's new batch leave the same cluster and the same shipment. `they_are_shown_as_unverified_if_the_agent_restarts_before_that_answer` |
 | A revert together with a restore | `a_restored_cluster_counts_what_a_reverted_agent_knows_of` |
 | Its node is only down or slow, an upgrade is unfinished, or 64 later starts have folded the stream | Not a limit: the evidence may exist. Waiting for it would stop a host's present for a second of its past, so those spans are counted as unverified |
-| Spans that were in the agent's memory, and in no batch | Not a limit, and not solved. Each copy cuts them into a batch of its own, so they are stored twice: up to 250 ms of the host's spans, and those that were open. After an old snapshot the first kind used to be dropped with its batch. Only the stored traces could tell |
+| Spans that were in the agent's memory, and in no batch | Each copy cuts them into a batch of its own, so no fingerprint can tell. [The stored traces do](suspects.md) |

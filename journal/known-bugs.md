@@ -26,7 +26,8 @@ or **limit**, where two truths leave the same evidence.
 | 81 | A power loss or lost spool is not counted | limit | Counted up to the last sync; later spans leave no evidence, and lie in a gap. [Agents' runs](agent-runs.md) |
 | 82 | A reverted agent loses spans uncounted | right; said where fingerprints are missing; limit with a restore | [Fingerprints](fingerprints.md). `they_are_counted_as_captured_if_the_agent_restarts_before_that_answer`, `each_span_of_every_copy_is_stored_once_…`. Where they are missing it is said, as `unverified_repeats` |
 | 83 | Stored spans are counted as lost | right; said where fingerprints are missing | `no_span_of_a_copy_is_both_stored_and_counted`. Without them `unverified_repeats` is an upper bound: `copies_with_lost_answers_…` |
-| Beside 82 | Spans that were in no batch at a snapshot are stored once for each copy | **open** | The fix of 82 widened it: after an old snapshot, those that had ended used to be dropped with their batch. [Only the stored traces could tell](fingerprints.md#what-stays). It has no expected failure |
+| Beside 82 | Spans that were in no batch at a snapshot are stored once for each copy | right; limit once the first copy's trace has expired | [They are looked for in the traces](suspects.md). `spans_that_were_in_no_batch_at_a_snapshot_are_stored_and_counted_once` |
+| K4 | Spans are stored or counted twice after a write-off | right | [The same](suspects.md). `repeats_from_…_a_wide_write_off_double_nothing` doubled spans in 10 of 24 seeds before |
 | 95 | A prompt agent is called silent | right | The status: `a_repeat_after_a_lost_checkpoint_…`. The reasons had [two other causes](seed-sweeps.md#the-nine) |
 | 104 | A late agent shows as prompt | right | `a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come`, and every batch now has an anchor |
 | 105 | A new host's first spans are misdated | right | `one_answer_dates_what_every_run_of_its_boot_has_cut` |

@@ -31,5 +31,4 @@ One of four runs on a starved machine stored 14 spans twice, with `captured` as 
 Those runs did show that a starved agent's cuts go back by up to 2 s from one batch to the next. The repeat of a lost batch is then "cut later than all that are known", so it began a branch, to which the count of missing spans does not apply.
 That gives just those figures, and is mended (`so_is_one_that_was_cut_later_than_the_batch_after_it`). It was found by reading, and is not proved to be what happened.
 
-**Not solved.** One of the 65, which had such cuts and a lost checkpoint, had no span twice in its traces but counted 2 too many. Its hosts' own counts were right, so 2 spans seem to have been sealed again after their first trace was written off.
-Cuts were also up to 1.7 s ahead of their sending, and a repeat is known as given up only if it was cut before the count.
+One of the 65 had no span twice in its traces but counted 2 too many. That run led to [the cause that all these cases share](../suspects.md).

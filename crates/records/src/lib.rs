@@ -50,7 +50,7 @@ pub use record::{Record, Recorder};
 pub use served::{Served, ServedByService};
 pub use shipment::{
     AGENT_CRASHED, Ack, BatchId, CaptureGap, EncodedBatch, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId,
-    StreamReport,
+    StreamReport, Unsent,
 };
 pub use span::{Endpoint, Kind, Span, SpanId};
 pub use stuck::Stuck;

@@ -59,6 +59,15 @@ pub struct Position {
     /// The batch before the shipment's first: the last that is acknowledged. `None` at a stream's start, and if the
     /// spool no longer has it.
     pub after: Option<BatchId>,
+    /// Only with a backlog, whose cuts say little of when it left.
+    pub unsent: Option<Unsent>,
+}
+
+/// The batches from this number on had never been sent at this cluster time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unsent {
+    pub first_number: u64,
+    pub at_ns: i64,
 }
 
 /// A machine that goes back to a snapshot uses a stream's numbers again, but not at the same nanoseconds.

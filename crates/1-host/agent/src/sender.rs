@@ -49,12 +49,13 @@ pub(crate) struct Sender {
     size: RequestSize,
     /// The cluster's, by the latest answer.
     level: u32,
+    answered_ns: Option<i64>,
 }
 
 impl Sender {
     pub fn new(shared: Arc<Shared>, transport: Arc<dyn Transport>, urls: &Urls, mut random: SmallRng) -> Self {
         let nodes = Nodes::new(urls, &mut random);
-        Sender { shared, transport, nodes, random, size: RequestSize::new(), level: 0 }
+        Sender { shared, transport, nodes, random, size: RequestSize::new(), level: 0, answered_ns: None }
     }
 
     pub async fn run(mut self) {
@@ -128,7 +129,7 @@ impl Sender {
     async fn next_shipment(&self) -> (Shipment, StreamReport) {
         let (order, report, (mut shipment, preparations)) = {
             let mut state = self.shared.state.lock();
-            let mut shipment = state.spool.shipment(self.size.bytes);
+            let mut shipment = state.spool.shipment(self.size.bytes, self.answered_ns);
             // Any other batch waits to be dated, and to learn what form the cluster reads.
             shipment.0.batches.retain(|it| state.cluster_time.is_some() || state.has_greeted && it.number == 0);
             let stream = state.spool.due();
@@ -149,7 +150,7 @@ impl Sender {
     async fn handle_ack(&mut self, Request { node, numbers, report, sent }: Request, ack: &Ack) {
         let took = sent.elapsed();
         self.nodes.answered(node, took, ack.owner_url.as_deref());
-        self.level = ack.level;
+        (self.level, self.answered_ns) = (ack.level, Some(ack.replied_ns));
         let sample = ClusterTime::from_round_trip(took, (self.shared.boot.uptime_ns)(), ack);
         let stream_is_done = report.ended && numbers.is_none() && {
             let spool = &mut self.shared.state.lock().spool;

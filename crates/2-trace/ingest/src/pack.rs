@@ -172,6 +172,7 @@ fn arrival(
         let (is_due, mut served) = (batch.cluster_cut_ns() <= *cut_ns_max, ServedByService::default());
         // Only a batch with no spans can be a greeting, which is never pushed back.
         let read = (is_due || batch.spans == 0).then(|| examine(batch, shipment.host, &mut served));
+        let anchor = read.iter().flatten().find_map(|read| read.anchor);
         let taken = match read {
             Some(Ok(read)) if read.is_greeting() || is_due => {
                 let watermark_ns = read.cluster_watermark_ns();
@@ -189,7 +190,7 @@ fn arrival(
             _ => break,
         };
         let &EncodedBatch { number, spans, cut_ns, cut_offset_ns, .. } = batch;
-        batches.push(BatchArrival { number, spans, cut_ns, cut_offset_ns, taken, served });
+        batches.push(BatchArrival { number, spans, cut_ns, cut_offset_ns, taken, served, anchor });
     }
     let (taken, left) = shipment.batches.split_at(batches.len());
     let last_before_more = taken.last().filter(|_| *sent_spans < shipment.report.in_flight);

@@ -94,7 +94,7 @@ impl Book {
 
     pub(crate) fn borrow(&mut self, main: &mut Book, from_ns: i64, horizon_ns: i64) {
         (self.heard, self.shipped_through_ns) = (main.heard, main.shipped_through_ns.max(from_ns));
-        self.unexplained_ns = main.unexplained_ns;
+        self.suspects.clone_from(&main.suspects);
         self.linked.clear();
         // Once it has a batch it has all that follow, whatever their clocks say.
         let (usual_ns, from_ns) = (from_ns + BATCH_GAP_NS_MAX, if self.watermark_ns == 0 { from_ns } else { i64::MIN });

@@ -94,6 +94,11 @@ impl Default for Groups {
 }
 
 impl Resume {
+    /// After a loss: whether batches that the checkpoint named are not read again.
+    pub fn skips_batches(&self) -> bool {
+        self.packs_position > self.oldest_position.max(Feed::FIRST_POSITION)
+    }
+
     /// Groups that have the same can be taken up together, whichever seats they have passed through since.
     pub fn point(&self) -> (&Start, u64, u64) {
         (&self.start, self.packs_position, self.receipts_position)

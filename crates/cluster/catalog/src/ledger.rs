@@ -56,6 +56,8 @@ pub struct StreamMemo {
     missed: Vec<Missed>,
     /// Last reports that only the catalog has, since their packs were lost. They count, and decide no batch's fate.
     unread: Vec<Stream>,
+    /// Spans that several branches report as captured, beyond the first time.
+    copies: u64,
 }
 
 /// The latest time at which a stream's spans were counted as missing. Their batches' numbers are not known.
@@ -123,7 +125,15 @@ impl Account {
             self.memo.branches.note_backlog(stream, &report);
         }
         let stream = self.note_report(id, report, now_ns);
-        let (missing, has_ended) = (stream.report.acknowledged.saturating_sub(stream.taken), stream.report.ended);
+        let (acknowledged, has_ended) = (stream.report.acknowledged, stream.report.ended);
+        self.memo.running = if has_ended { self.memo.running } else { Some(id) };
+        self.count_missing(id, acknowledged, now_ns)
+    }
+
+    /// The cluster once took a stream's first so many spans. Counts and returns those that this account lacks.
+    pub fn count_missing(&mut self, id: StreamId, spans: u64, now_ns: i64) -> u64 {
+        let Some(stream) = self.streams.iter_mut().rfind(|stream| stream.id == id) else { return 0 };
+        let missing = spans.saturating_sub(stream.taken);
         (stream.taken, stream.broken_off) = (stream.taken + missing, false);
         let missed = Missed { stream: id, taken: stream.taken, at_ns: now_ns };
         if stream.is_done() {
@@ -134,7 +144,6 @@ impl Account {
             self.memo.missed.push(missed);
         }
         add_count(&mut self.folded.dropped, MISSING.into(), missing);
-        self.memo.running = if has_ended { self.memo.running } else { Some(id) };
         missing
     }
 
@@ -182,8 +191,14 @@ impl Account {
     /// Whether a batch that came then, after so many spans of its stream, repeats spans that were counted as missing.
     /// Some of them may be in traces all the same.
     pub fn was_given_up(&self, id: StreamId, batch: &BatchArrival, spans_before: u64, now_ns: i64) -> bool {
-        self.missed(id)
-            .is_some_and(|it| spans_before < it.taken && (batch.cluster_cut_ns()..=now_ns).contains(&it.at_ns))
+        self.counted_ns(id, batch, spans_before, now_ns).is_some_and(|at_ns| at_ns <= now_ns)
+    }
+
+    /// When such a batch's spans were counted as missing. That may be after it came, if the feed is read again.
+    fn counted_ns(&self, id: StreamId, batch: &BatchArrival, spans_before: u64, now_ns: i64) -> Option<i64> {
+        // The previous release believes the cut, and may read a pack that has no anchors.
+        let cut_ns = if batch.anchor.is_some() { batch.cut_after_ns(now_ns) } else { batch.cluster_cut_ns() };
+        self.missed(id).filter(|it| spans_before < it.taken && cut_ns <= it.at_ns).map(|it| it.at_ns)
     }
 
     fn missed(&self, id: StreamId) -> Option<Missed> {
@@ -238,8 +253,14 @@ impl Account {
     }
 
     pub fn write_off(&mut self, spans: u64) {
-        self.stored -= spans;
+        // An express lane's account is empty.
+        self.stored = self.stored.saturating_sub(spans);
         add_count(&mut self.folded.dropped, WRITTEN_OFF.into(), spans);
+    }
+
+    /// For stored spans that another branch has brought too.
+    pub fn forget_copies(&mut self, spans: u64) {
+        (self.stored, self.memo.copies) = (self.stored - spans, self.memo.copies + spans);
     }
 
     /// What its agent had not shipped is lost, unless that is heard again.
@@ -281,6 +302,10 @@ impl Account {
     /// Whether a stream that had more to ship has not been heard since then.
     pub fn has_broken_off_before(&self, time_ns: i64) -> bool {
         self.streams.iter().any(|stream| !stream.is_done() && stream.heard_ns <= time_ns)
+    }
+
+    pub fn streams_heard_since(&self, time_ns: i64) -> usize {
+        self.streams.iter().filter(|stream| stream.heard_ns >= time_ns).count()
     }
 
     /// Whether any other stream may have more to ship.
@@ -344,7 +369,7 @@ impl Account {
         }
         self.memo.unverified.add_to(&mut total);
         Ledger {
-            captured: total.captured,
+            captured: total.captured.saturating_sub(self.memo.copies),
             stored: self.stored,
             in_flight: total.in_flight,
             dropped: sum(&total.dropped),

@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use reqpath_platform::tagged::{self, Unreadable};
-use reqpath_records::{BatchId, Name, Position, SECOND_NS, ServedByService, StreamId, StreamReport, TIME_NS_MAX};
+use reqpath_records::{
+    BatchId, ClockAnchor, Name, Position, SECOND_NS, ServedByService, StreamId, StreamReport, TIME_NS_MAX,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Fingerprints;
@@ -43,11 +45,22 @@ pub struct BatchArrival {
     pub taken: Taken,
     #[serde(default)]
     pub served: ServedByService,
+    /// `None` in the positional form.
+    #[serde(default)]
+    pub anchor: Option<ClockAnchor>,
 }
 
 impl BatchArrival {
     pub fn new(number: u64, spans: u32, cut_ns: i64, taken: Taken) -> Self {
-        BatchArrival { number, spans, cut_ns, cut_offset_ns: 0, taken, served: ServedByService::default() }
+        BatchArrival {
+            number,
+            spans,
+            cut_ns,
+            cut_offset_ns: 0,
+            taken,
+            served: ServedByService::default(),
+            anchor: None,
+        }
     }
 
     pub fn id(&self) -> BatchId {
@@ -56,6 +69,18 @@ impl BatchArrival {
 
     pub fn cluster_cut_ns(&self) -> i64 {
         self.cut_ns.saturating_sub(self.cut_offset_ns).clamp(-TIME_NS_MAX, TIME_NS_MAX)
+    }
+
+    /// Of its cut. A starved agent's is seconds.
+    pub fn uncertainty_ns(&self) -> i64 {
+        self.anchor.map_or(0, |anchor| anchor.uncertainty_ns.clamp(0, TIME_NS_MAX / 2))
+    }
+
+    /// It was surely cut after this cluster time. A cut that lies after the batch came proves nothing.
+    pub fn cut_after_ns(&self, now_ns: i64) -> i64 {
+        Some(self.cluster_cut_ns() - self.uncertainty_ns() - CLOCK_SLACK_NS)
+            .filter(|&ns| ns <= now_ns)
+            .unwrap_or(i64::MIN)
     }
 }
 
@@ -83,6 +108,12 @@ impl Arrival {
             left_out: None,
             recalled: None,
         }
+    }
+
+    /// No node had this batch before that cluster time.
+    pub fn sent_after_ns(&self, batch: &BatchArrival, now_ns: i64) -> i64 {
+        let unsent = self.position.and_then(|it| it.unsent).filter(|it| it.first_number <= batch.number);
+        unsent.map_or(i64::MIN, |it| now_ns.min(it.at_ns - CLOCK_SLACK_NS)).max(batch.cut_after_ns(now_ns))
     }
 
     pub fn encode_all(arrivals: &[Arrival], is_tagged: bool) -> Vec<u8> {

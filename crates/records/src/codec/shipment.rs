@@ -13,6 +13,7 @@ use super::wire::{Reader, Writer};
 use super::{DecodeError, check_limit};
 use crate::{
     Ack, BatchId, CaptureGap, EncodedBatch, Name, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport,
+    Unsent,
 };
 
 const VERSION: u8 = 1;
@@ -21,6 +22,7 @@ const VERSION_WITH_SECTIONS: u8 = 2;
 const RUN: usize = 0;
 const AFTER: usize = 1;
 const CUT_OFFSETS: usize = 2;
+const UNSENT: usize = 3;
 
 pub const SHIPMENT_BATCHES_MAX: usize = 1024;
 /// Applies to each of a report's lists: drop reasons, unseen reasons and gaps.
@@ -47,7 +49,7 @@ impl Shipment {
         })
     }
 
-    fn write_sections(&self, Position { run, after }: Position, out: &mut Writer) {
+    fn write_sections(&self, Position { run, after, unsent }: Position, out: &mut Writer) {
         out.section(RUN, |out| out.fixed(run.0, 8));
         if let Some(after) = after {
             out.section(AFTER, |out| {
@@ -57,6 +59,12 @@ impl Shipment {
         }
         if self.batches.iter().any(|batch| batch.cut_offset_ns != 0) {
             out.section(CUT_OFFSETS, |out| self.batches.iter().for_each(|batch| out.signed(batch.cut_offset_ns)));
+        }
+        if let Some(unsent) = unsent {
+            out.section(UNSENT, |out| {
+                out.number(unsent.first_number);
+                out.signed(unsent.at_ns);
+            });
         }
         out.end_sections();
     }
@@ -91,6 +99,7 @@ fn read_sections(input: &mut Reader, batches: &mut [EncodedBatch]) -> Result<Pos
             AFTER => position.after = Some(BatchId { number: read_count(section)?, cut_ns: time(section)? }),
             RUN => position.run = StreamId(section.fixed(8)?),
             CUT_OFFSETS => batches.iter_mut().try_for_each(|it| time(section).map(|ns| it.cut_offset_ns = ns))?,
+            UNSENT => position.unsent = Some(Unsent { first_number: read_count(section)?, at_ns: time(section)? }),
             _ => {}
         }
     }

@@ -10,7 +10,7 @@ mod tally;
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Position, Shipment, TIME_NS_MAX};
+use reqpath_records::{Position, SECOND_NS, Shipment, TIME_NS_MAX, Unsent};
 
 use crate::clock::ClusterTime;
 
@@ -28,6 +28,8 @@ pub(crate) struct Spool {
     /// The running stream begins with a greeting, which has not had its turn.
     pub owes_greeting: bool,
     turn: Option<Turn>,
+    /// The number from which on the running stream's batches have been in no shipment.
+    first_unsent: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -40,7 +42,7 @@ enum Turn {
 
 impl Spool {
     pub fn new(streams: Vec<Stream>) -> Self {
-        Spool { streams: streams.into(), owes_greeting: false, turn: None }
+        Spool { streams: streams.into(), owes_greeting: false, turn: None, first_unsent: 0 }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -73,13 +75,22 @@ impl Spool {
         if self.is_oldest_due() { &mut self.streams[0] } else { self.running() }
     }
 
-    /// Of the stream that is due. No other batch may pass an older stream's.
-    pub fn shipment(&mut self, bytes_max: usize) -> (Shipment, Vec<Preparation>) {
+    /// Of the stream that is due. No other batch may pass an older stream's. `answered_ns` is the latest answer's time.
+    pub fn shipment(&mut self, bytes_max: usize, answered_ns: Option<i64>) -> (Shipment, Vec<Preparation>) {
         let (index, bytes_max) = if self.is_oldest_due() { (0, bytes_max) } else { (self.streams.len() - 1, 0) };
         let stream = &self.streams[index];
         let (mut shipment, preparations) = stream.shipment(bytes_max);
         shipment.batches.retain(|_| self.turn != Some(Turn::Introduction));
-        shipment.position = Some(Position { after: stream.after, run: self.running().id });
+        let mut position = Position { after: stream.after, run: self.running().id, unsent: None };
+        // An earlier run may have sent any of its batches.
+        if let Some((first, last)) = shipment.batches.first().zip(shipment.batches.last())
+            && index == self.streams.len() - 1
+        {
+            let at_ns = answered_ns.filter(|&at_ns| at_ns.saturating_sub(first.cluster_cut_ns()) > SECOND_NS);
+            position.unsent = at_ns.map(|at_ns| Unsent { first_number: self.first_unsent, at_ns });
+            self.first_unsent = self.first_unsent.max(last.number + 1);
+        }
+        shipment.position = Some(position);
         (shipment, preparations)
     }
 

@@ -20,6 +20,7 @@ use super::former_clocks::FormerClocks;
 use super::given_up::GivenUp;
 use super::losses::Losses;
 use super::saved::packed;
+use super::suspects::Suspects;
 use crate::linking::{Marks, Work};
 use crate::ordinals::Ordinals;
 
@@ -64,8 +65,7 @@ pub(crate) struct Book {
     pub(super) first_heard_ns: Option<i64>,
     /// From the first to the last of the receipts that name ordinals which no batch here has, as after a pack is lost.
     pub(super) overrun_ns: Option<(i64, i64)>,
-    /// The same, once a new stream has passed over those ordinals. What it cut by then may be in those receipts' traces.
-    pub unexplained_ns: Option<(i64, i64)>,
+    pub suspects: Suspects,
     /// Its last owner's at the checkpoint, until it is taken over. The feed since then goes by this, as a backlog moves the
     /// horizon so fast that batches which came in time would seem overdue by today's.
     #[serde(skip)]
@@ -95,6 +95,9 @@ pub(crate) struct Stored {
     /// How long after its watermark it was cut. It only orders the work, so a checkpoint does without it.
     #[serde(skip)]
     pub late_ns: i64,
+    /// No node had it before this. A checkpoint's batches may have been sent at any time.
+    #[serde(skip)]
+    pub sent_after_ns: i64,
     #[serde(skip)]
     pub marks: Marks,
 }
@@ -141,8 +144,13 @@ impl Book {
 
     /// Takes the batches that are not repeats.
     pub(super) fn hear(&mut self, mut arrival: Arrival, Entered { position, blob, at, horizon_ns }: Entered) {
+        let origin = arrival.stream;
         if !self.account.follow_branches(&mut arrival, at.time_ns) {
             return;
+        }
+        // The previous release would forget which spans were copies, and count them as pending for ever.
+        if arrival.stream != origin && self.account.last_heard(arrival.stream).is_none() && arrival.recalled.is_some() {
+            self.suspects.note_fork(&arrival, &self.account, at.time_ns);
         }
         self.doubt.hear(&arrival, &self.account, self.next_ordinal);
         self.losses.hear(&arrival, &self.account, at.time_ns);
@@ -153,9 +161,16 @@ impl Book {
         self.refused_ns = arrival.backlog_since_ns.and(refused_ns.or(self.refused_ns));
         let horizon_ns = horizon_ns.min(self.former_horizon_ns.unwrap_or(i64::MAX));
         let mut spans_before = arrival.report.acknowledged;
-        let missing = self.account.hear(arrival.stream, arrival.report, at.time_ns);
+        let missing = self.account.hear(arrival.stream, std::mem::take(&mut arrival.report), at.time_ns);
         self.pass_over(missing);
-        for mut batch in arrival.batches {
+        let follows_gap = arrival.batches.first().is_some_and(|first| first.number > self.account.next_number(origin));
+        if let Some(left_out) = arrival.left_out.filter(|_| follows_gap && arrival.stream == origin) {
+            // Its node knew them to be in a pack, which has been lost since.
+            spans_before += left_out;
+            let missing = self.account.count_missing(origin, spans_before, at.time_ns);
+            self.pass_over(missing);
+        }
+        for mut batch in std::mem::take(&mut arrival.batches) {
             let was_given_up = self.account.was_given_up(arrival.stream, &batch, spans_before, at.time_ns);
             spans_before = spans_before.saturating_add(batch.spans.into());
             if matches!(batch.taken, Taken::Refused(_)) && !was_given_up {
@@ -169,7 +184,7 @@ impl Book {
             if is_new_start && self.sealed.end() > self.next_ordinal && !self.repeats_lost_pack(batch.cluster_cut_ns())
             {
                 // Receipts have used the ordinals of a lost pack, whose stream has not said how many there were.
-                self.unexplained_ns = self.overrun_ns;
+                self.overrun_ns.into_iter().for_each(|between_ns| self.suspects.note_unexplained(between_ns));
                 self.pass_over(self.sealed.end() - self.next_ordinal);
             }
             let Taken::Stored { bytes, watermark_ns } = batch.taken.clone() else {
@@ -185,7 +200,7 @@ impl Book {
                 (ordinals.end, self.watermark_ns.max(watermark_ns).min(at.time_ns));
             let cut_ns = batch.cluster_cut_ns().min(at.time_ns);
             let (due_ns, stream) = (cut_ns.max(horizon_ns), arrival.stream);
-            self.unlinked.push_back(Stored {
+            let stored = Stored {
                 position,
                 blob,
                 bytes,
@@ -194,8 +209,13 @@ impl Book {
                 cut_ns,
                 stream,
                 late_ns: cut_ns.saturating_sub(watermark_ns).clamp(0, WAIT_NS),
+                sent_after_ns: arrival.sent_after_ns(&batch, at.time_ns),
                 marks: Marks::default(),
-            });
+            };
+            match self.suspects.admit(&stored) || batch.spans == 0 {
+                true => self.unlinked.push_back(stored),
+                false => self.write_off(stored.ordinals),
+            }
         }
     }
 
@@ -256,6 +276,23 @@ impl Book {
         }
     }
 
+    /// Takes out of all counts the spans that another copy of their machine has shipped too.
+    pub fn forget_copies(&mut self, ordinals: Vec<u64>) {
+        self.account.forget_copies(ordinals.iter().filter(|&&ordinal| !self.sealed.contains(ordinal)).count() as u64);
+        ordinals.into_iter().for_each(|ordinal| self.sealed.insert(ordinal));
+    }
+
+    /// Batches of which this book knows nothing were sealed between these times, and any later one may repeat them. Its
+    /// own have been looked for in those traces, of which some up to `gone_until_ns` were not there.
+    pub(super) fn suspect_repeats(&mut self, (from_ns, until_ns): (i64, i64), gone_until_ns: Option<i64>) {
+        let unknowable = self.batches().filter(|batch| Some(batch.sent_after_ns) <= gone_until_ns);
+        self.write_off(Vec::from_iter(unknowable.flat_map(|batch| batch.ordinals.clone())));
+        self.suspects.unknowable_until_ns = self.suspects.unknowable_until_ns.max(gone_until_ns);
+        if gone_until_ns < Some(until_ns) {
+            self.suspects.note_unexplained((gone_until_ns.unwrap_or(from_ns), until_ns));
+        }
+    }
+
     /// For when nothing tells which of the spans that came before this position are in traces.
     pub(super) fn write_off_before(&mut self, position: u64) {
         let later = self.batches().find(|batch| batch.position > position);
@@ -306,6 +343,7 @@ impl Book {
         self.survivors.retain(|span| !sealed.contains(span.ordinal));
         let first_pending = sealed.missing(0..self.next_ordinal).next();
         self.former_clocks.forget_before(first_pending.unwrap_or(self.next_ordinal));
+        self.suspects.forget_before(first_pending.unwrap_or(self.next_ordinal));
         self.loans.retain_mut(|loan| {
             loan.ordinals.retain(|&ordinal| !sealed.contains(ordinal));
             !loan.ordinals.is_empty()

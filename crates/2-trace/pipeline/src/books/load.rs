@@ -14,6 +14,17 @@ use crate::receipt::SealedOrdinals;
 
 /// A batch may repeat one that was sealed this much earlier, which only a lost checkpoint knew.
 const REPEATED_WITHIN_NS: i64 = 60 * SECOND_NS;
+/// A stream that was silent for this long before a pack is taken to have had no batch in it.
+const SHIPS_WITHIN_NS: i64 = 10 * SECOND_NS;
+
+/// What a book lacks without some receipts.
+#[derive(Clone, Copy, PartialEq)]
+enum Unknown {
+    /// Which of its spans are sealed.
+    Seals,
+    /// Also which other batches were taken.
+    Batches,
+}
 
 /// The groups that resume from one point, each with its tenure, and with the readers of them all.
 ///
@@ -34,13 +45,21 @@ pub(crate) async fn load(context: &Context, resume: &Resume, groups: &[(Group, u
     let mut books = load_checkpoint(context, resume, groups).await?;
     let entries = context.catalog.read(|state| state.feed.since(books.receipts_position));
     let entries = entries.context("the feed has moved on")?;
+    if !matches!(resume.start, Start::Loss { .. }) {
+        books.catch_up(context, &entries, &resume.readers).await?;
+        return Ok(books);
+    }
+    // The earlier owners' receipts go by other ordinals.
+    let since = |state: &State| groups.iter().map(|&(group, _)| state.groups.get(group).since_position).max();
+    let since_position = context.catalog.read(since).unwrap_or_default();
+    let unusable = &entries[..entries.partition_point(|entry| entry.position < since_position)];
+    books.receipts_position += unusable.len() as u64;
     books.catch_up(context, &entries, &resume.readers).await?;
-    if matches!(resume.start, Start::Loss { .. }) {
-        // The earlier owners' receipts go by the ordinals that were lost.
-        let since = |state: &State| groups.iter().map(|&(group, _)| state.groups.get(group).since_position).max();
-        let since_position = context.catalog.read(since).unwrap_or_default();
-        let unusable = &entries[..entries.partition_point(|entry| entry.position < since_position)];
-        books.do_without(context, unusable, REPEATED_WITHIN_NS).await?;
+    books.do_without(context, unusable, REPEATED_WITHIN_NS, |_| Some(Unknown::Batches)).await?;
+    if resume.skips_batches() {
+        // Lenders may yet seal what they have of those, so the traces cannot tell.
+        let until_ns = entries.first().map_or(context.catalog.now_ns(), |first| first.at.time_ns);
+        books.hosts.values_mut().for_each(|book| book.suspect_repeats((until_ns, until_ns), Some(until_ns)));
     }
     Ok(books)
 }
@@ -104,13 +123,24 @@ impl Books {
             read_receipts(context, from(self.receipts_position), seats, |_| None),
         )?;
         let linked_ns = context.catalog.read(|state| state.roster.linked_ns());
-        let restarted = restarted_after_a_lost_pack(&packs);
+        let mut restarted = restarted_after_a_lost_pack(&packs);
+        let lost_pack = packs.iter().find(|read| read.is_lost_pack()).map(|read| read.entry.clone());
         self.take_packs_with(context, packs, self.packs_position.max(last.position + 1), linked_ns);
+        if let Some(lost) = &lost_pack {
+            // Nor do counts tell in which order several streams had their batches in it.
+            let has_several = |book: &Book| book.account.streams_heard_since(lost.at.time_ns - SHIPS_WITHIN_NS) > 1;
+            restarted.extend(self.hosts.iter().filter(|it| has_several(it.1)).map(|(&host, _)| (host, lost.position)));
+        }
         let misnumbered = self.take_out_misnumbered(&mut receipts, &restarted);
         // The position moves on only if all goes well, since a failed turn is taken again.
         self.take_receipts(&receipts, self.receipts_position);
-        let lost = receipts.iter().filter(|it| it.content.is_none() || misnumbered.contains(&it.entry.position));
-        self.do_without(context, Vec::from_iter(lost.map(|receipt| receipt.entry.clone())).as_slice(), 0).await?;
+        let lost = Vec::from_iter(receipts.iter().filter(|it| it.content.is_none()).map(|it| it.entry.clone()));
+        let unknown = if lost_pack.is_some() { Unknown::Batches } else { Unknown::Seals };
+        self.do_without(context, &lost, 0, |_| Some(unknown)).await?;
+        let unusable = receipts.iter().filter(|it| it.content.is_none() || misnumbered.contains(&it.entry.position));
+        let unusable = Vec::from_iter(unusable.map(|it| it.entry.clone()).filter(|_| !misnumbered.is_empty()));
+        self.do_without(context, &unusable, 0, |host| restarted.contains_key(&host).then_some(Unknown::Batches))
+            .await?;
         self.receipts_position = self.receipts_position.max(last.position + 1);
         Ok(())
     }
@@ -126,7 +156,7 @@ impl Books {
             for (host, ordinals) in content.iter_mut().flatten() {
                 let Some((book, &position)) = self.hosts.get(host).zip(hosts.get(host)) else { continue };
                 let first = book.batches().find(|batch| batch.position > position);
-                let end = first.map_or(u64::MAX, |batch| batch.ordinals.start);
+                let end = first.map_or(book.next_ordinal, |batch| batch.ordinals.start);
                 if ordinals.extract_if(.., |ordinal| *ordinal >= end).count() > 0 {
                     positions.push(entry.position);
                 }
@@ -136,11 +166,23 @@ impl Books {
     }
 
     /// For entries, in order, whose receipts cannot be used. Traces from `earlier_ns` before them are looked at too.
-    async fn do_without(&mut self, context: &Context, entries: &[Arc<FeedEntry>], earlier_ns: i64) -> Result<()> {
-        if let Some((first, last)) = entries.first().zip(entries.last())
-            && !self.recount(context, first.at.time_ns - earlier_ns, last.at.time_ns).await?
-        {
-            self.hosts.values_mut().for_each(|book| book.write_off_before(last.position));
+    async fn do_without(
+        &mut self,
+        context: &Context,
+        entries: &[Arc<FeedEntry>],
+        earlier_ns: i64,
+        unknown_of: impl Fn(Name) -> Option<Unknown>,
+    ) -> Result<()> {
+        let Some((first, last)) = entries.first().zip(entries.last()) else { return Ok(()) };
+        let between_ns = (first.at.time_ns - earlier_ns, last.at.time_ns);
+        let gone_until_ns = self.recount(context, between_ns).await?;
+        for (unknown, book) in self.hosts.iter_mut().filter_map(|(&host, book)| Some((unknown_of(host)?, book))) {
+            if gone_until_ns.is_some() {
+                book.write_off_before(last.position);
+            }
+            if unknown == Unknown::Batches {
+                book.suspect_repeats(between_ns, gone_until_ns);
+            }
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ mod read;
 mod recount;
 mod released;
 mod saved;
+mod suspects;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -28,7 +29,8 @@ use self::doubt::Doubt;
 pub(crate) use self::former_clocks::{BATCH_GAP_NS_MAX, Dated};
 pub(crate) use self::load::{load, load_accounts, resumes};
 pub(crate) use self::read::{Read, read_packs, read_receipts};
-pub(crate) use self::recount::sealed_ids;
+pub(crate) use self::recount::{Identity, Sealed, identity, sealed_between, sealed_from_snapshot};
+pub(crate) use self::suspects::{Fork, Suspects};
 use crate::Context;
 use crate::fetch::Piece;
 use crate::receipt::SealedOrdinals;

@@ -1,12 +1,14 @@
-//! Finds out from the stored traces which spans are sealed, when a receipt, a checkpoint or a pack was written off.
+//! Finds out from the stored traces which spans are sealed, where receipts and checkpoints cannot tell.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context as _, Result};
 use reqpath_catalog::State;
-use reqpath_records::{Batch, Name, SECOND_NS, SpanId};
+use reqpath_records::{Batch, Name, SECOND_NS, Span, SpanId};
 use reqpath_segments::Segment;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::{sleep, timeout};
 
 use super::{Books, Stored};
 use crate::Context;
@@ -14,21 +16,40 @@ use crate::fetch::fetch_all;
 
 /// How far a node's reading of cluster time may be ahead of the catalog's.
 const CLOCK_SLACK_NS: i64 = SECOND_NS;
+/// A commit is shown with the next pulse.
+const SHOWN_WITHIN: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-type Pending = FxHashMap<(Name, SpanId), u64>;
+/// A span's id and start. Copies of a machine give the same ids to their later spans.
+pub(crate) type Identity = (SpanId, i64);
+
+type Pending = FxHashMap<(Name, Identity), u64>;
+
+pub(crate) fn identity(span: &Span) -> Identity {
+    (span.id, span.start_ns)
+}
+
+/// A host's spans in the traces that were committed between two times.
+#[derive(Clone)]
+pub(crate) struct Sealed {
+    pub between_ns: (i64, i64),
+    pub spans: FxHashSet<Identity>,
+    /// Some of those traces, up to this time, have expired or were written off.
+    pub gone_until_ns: Option<i64>,
+}
 
 impl Books {
-    /// Marks the pending spans that are in traces which were committed between these times. Returns false, and does
-    /// nothing, if some of those traces have expired.
-    pub(super) async fn recount(&mut self, context: &Context, from_ns: i64, until_ns: i64) -> Result<bool> {
-        let Some(segments) = committed(context, from_ns, until_ns)? else { return Ok(false) };
+    /// Marks the pending spans that are in traces which were committed between these times. Returns the time up to
+    /// which some of those are gone.
+    pub(super) async fn recount(&mut self, context: &Context, between_ns: (i64, i64)) -> Result<Option<i64>> {
+        let (segments, gone_until_ns) = committed(context, between_ns).await?;
         let pending = self.pending_spans(context).await?;
         let segments = if pending.is_empty() { Vec::new() } else { segments };
-        for (host, ordinal) in find(context, segments, move |host, id| Some((host, *pending.get(&(host, id))?))).await?
+        for (host, ordinal) in find(context, segments, move |host, it| Some((host, *pending.get(&(host, it))?))).await?
         {
             self.hosts.entry(host).and_modify(|book| book.sealed.insert(ordinal));
         }
-        Ok(true)
+        Ok(gone_until_ns)
     }
 
     async fn pending_spans(&self, context: &Context) -> Result<Pending> {
@@ -36,32 +57,39 @@ impl Books {
         for (&host, book) in &self.hosts {
             let batches: Vec<&Stored> = book.batches().collect();
             let pieces: Vec<_> = batches.iter().map(|batch| (batch.blob, batch.bytes.clone())).collect();
-            let mut spans: Vec<_> = book.survivors.iter().map(|span| (span.id, span.ordinal)).collect();
+            let mut spans: Vec<_> = book.survivors.iter().map(|span| (identity(span), span.ordinal)).collect();
             for (stored, body) in batches.iter().zip(fetch_all(context, &pieces).await?) {
                 let batch = body.map(|body| Batch::decode_stored(&body)).transpose()?;
-                spans.extend(batch.iter().flat_map(|it| &it.spans).map(|span| span.id).zip(stored.ordinals.clone()));
+                spans.extend(batch.iter().flat_map(|it| &it.spans).map(identity).zip(stored.ordinals.clone()));
             }
             let unsealed = spans.into_iter().filter(|&(_, ordinal)| !book.sealed.contains(ordinal));
-            pending.extend(unsealed.map(|(id, ordinal)| ((host, id), ordinal)));
+            pending.extend(unsealed.map(|(span, ordinal)| ((host, span), ordinal)));
         }
         Ok(pending)
     }
 }
 
-/// The host's spans in the traces that were committed between these times. None, if some of those have expired.
-pub(crate) async fn sealed_ids(
+pub(crate) async fn sealed_between(context: &Context, host: Name, between_ns: (i64, i64)) -> Result<Sealed> {
+    let (segments, gone_until_ns) = committed(context, between_ns).await?;
+    let spans = find(context, segments, move |of, span| (of == host).then_some(span)).await?.into_iter().collect();
+    Ok(Sealed { between_ns, spans, gone_until_ns })
+}
+
+/// At least the host's sealed spans that were in no batch yet at some moment between these times.
+pub(crate) async fn sealed_from_snapshot(
     context: &Context,
     host: Name,
     (from_ns, until_ns): (i64, i64),
-) -> Result<FxHashSet<SpanId>> {
-    let segments = committed(context, from_ns, until_ns)?.unwrap_or_default();
-    Ok(find(context, segments, move |of, id| (of == host).then_some(id)).await?.into_iter().collect())
+) -> Result<Vec<Identity>> {
+    let (mut segments, _) = committed(context, (from_ns, context.catalog.read(State::now).time_ns)).await?;
+    segments.retain(|segment| segment.summary.coverage.start_ns.min <= until_ns);
+    find(context, segments, move |of, span| (of == host).then_some(span)).await
 }
 
 async fn find<T: Send + 'static>(
     context: &Context,
     segments: Vec<Segment>,
-    pick: impl Fn(Name, SpanId) -> Option<T> + Send + Sync + 'static,
+    pick: impl Fn(Name, Identity) -> Option<T> + Send + Sync + 'static,
 ) -> Result<Vec<T>> {
     let (mut all, pick, codec) = (Vec::new(), Arc::new(pick), context.codec);
     for segment in segments {
@@ -70,7 +98,7 @@ async fn find<T: Send + 'static>(
             let mut found = Vec::new();
             codec
                 .for_each_trace(&segment, &bytes, &mut |trace| {
-                    found.extend(trace.spans.iter().filter_map(|it| pick(it.span.instance.host(), it.span.id)));
+                    found.extend(trace.spans.iter().filter_map(|it| pick(it.span.instance.host(), identity(&it.span))));
                 })
                 .map(|()| found)
         };
@@ -79,18 +107,24 @@ async fn find<T: Send + 'static>(
     Ok(all)
 }
 
-fn committed(context: &Context, from_ns: i64, until_ns: i64) -> Result<Option<Vec<Segment>>> {
-    let from_ns = from_ns - context.catalog.ahead_ns();
-    context.catalog.read(|state| committed_in(state, from_ns, until_ns))
-}
-
-/// A trace is assembled before its commit, and stamped after it.
-fn committed_in(state: &State, from_ns: i64, until_ns: i64) -> Result<Option<Vec<Segment>>> {
-    ensure!(state.has_shown_all_before(until_ns), "some traces are not yet visible");
-    let [kept_since_ns, _] = state.segments.kept_since_ns(state.now().time_ns);
-    let is_wanted = |segment: &Segment| {
-        segment.sealed_ns.max >= from_ns && segment.summary.coverage.assembled_ns.min <= until_ns + CLOCK_SLACK_NS
+/// Also returns the time up to which some are gone.
+async fn committed(context: &Context, (from_ns, until_ns): (i64, i64)) -> Result<(Vec<Segment>, Option<i64>)> {
+    let shown = async {
+        while !context.catalog.read(|state| state.has_shown_all_before(until_ns)) {
+            sleep(POLL_INTERVAL).await;
+        }
     };
-    let runs = state.segments.runs().filter(|run| run.sealed_ns.max >= from_ns);
-    Ok((kept_since_ns <= Some(from_ns)).then(|| runs.flat_map(|run| run.segments()).filter(is_wanted).collect()))
+    timeout(SHOWN_WITHIN, shown).await.context("some traces are not yet visible")?;
+    let ahead_ns = context.catalog.ahead_ns();
+    let from_ns = from_ns - ahead_ns;
+    context.catalog.read(|state| {
+        let [kept_since_ns, _] = state.segments.kept_since_ns(state.now().time_ns);
+        let gone_until_ns = kept_since_ns.filter(|&ns| ns > from_ns).map(|ns| until_ns.min(ns + ahead_ns));
+        // A trace is assembled before its commit, and stamped after it.
+        let is_wanted = |segment: &Segment| {
+            segment.sealed_ns.max >= from_ns && segment.summary.coverage.assembled_ns.min <= until_ns + CLOCK_SLACK_NS
+        };
+        let runs = state.segments.runs().filter(|run| run.sealed_ns.max >= from_ns);
+        Ok((runs.flat_map(|run| run.segments()).filter(is_wanted).collect(), gone_until_ns))
+    })
 }

@@ -60,6 +60,7 @@ pub(super) fn book_of(host: LeftHost, checkpoint: Option<Bytes>, due_ns: i64) ->
         cut_ns,
         stream,
         late_ns: 0,
+        sent_after_ns: 0,
         marks: Default::default(),
     };
     let batches = host.batches.into_iter().map(stored).filter(|batch| batch.ordinals.start >= first_ordinal);

@@ -7,7 +7,7 @@ use reqpath_blobs::BlobId;
 use reqpath_catalog::migration::LeftHost;
 use reqpath_catalog::{Arrival, BatchArrival, Taken};
 use reqpath_platform::NodeId;
-use reqpath_records::{Batch, SpanId, StreamId, StreamReport};
+use reqpath_records::{Batch, ClockAnchor, Position, SpanId, StreamId, StreamReport, Unsent};
 
 use super::*;
 use crate::linking::tests::{call, hanging, link};
@@ -599,4 +599,38 @@ fn groups_that_have_passed_through_different_seats_are_loaded_together() {
         Vec::from_iter(loads.iter().map(|(it, groups)| (it.readers.len(), groups.len()))),
         [(128, 4095), (2, 1)]
     );
+}
+
+#[test]
+fn a_repeat_of_missing_spans_is_dropped_though_a_starved_agent_dated_it_after_their_count() {
+    let (mut books, mut repeat) = (Books::of_all(), cut_from(1003, arrival("h", 1, 1..2)));
+    repeat.batches[0].anchor = Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 3 * SECOND_NS });
+    [0..1, 2..2].into_iter().for_each(|numbers| books.ship(cut_from(999, arrival("h", 1, numbers))));
+    books.enter(pack(), at(9.0), Some(vec![repeat]));
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.captured, ledger.stored, ledger.dropped), (20, 10, 10));
+}
+
+#[test]
+fn batches_that_a_node_left_out_keep_their_ordinals_if_their_pack_is_lost() {
+    let (mut books, mut unanswered) = (Books::of_all(), arrival("h", 1, 1..3));
+    unanswered.batches.remove(0);
+    books.ship(arrival("h", 1, 0..1));
+    books.enter(pack(), at(0.0), None);
+    books.ship(Arrival { left_out: Some(10), ..unanswered });
+    books.ship(arrival("h", 1, 3..4));
+    assert_eq!((books.ordinals("h"), books.ledger("h").dropped), (vec![0, 20, 30], 10));
+}
+
+#[test]
+fn where_traces_are_gone_only_a_batch_that_may_have_been_sent_by_then_is_given_up() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(900, arrival("h", 1, 0..1)));
+    books.book("h").suspect_repeats((at(-60.0).time_ns, at(5.0).time_ns), Some(START_NS));
+    let mut books = books.through_checkpoint();
+    let unsent = Some(Unsent { first_number: 2, at_ns: at(8.0).time_ns });
+    let backlog = Arrival { position: Some(Position { unsent, ..Position::default() }), ..arrival("h", 1, 1..9) };
+    books.enter(pack(), at(9.0), Some(vec![cut_from(901, backlog)]));
+    let ledger = books.ledger("h");
+    assert_eq!((ledger.pending, ledger.dropped_by_reason), (70, [("written_off".into(), 20)].into()));
 }

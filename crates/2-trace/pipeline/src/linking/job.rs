@@ -12,13 +12,14 @@ use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use super::SharedLibrary;
+use super::doubles::{Doubles, Known};
 use super::lookahead::Lookahead;
 use super::namesakes::Namesakes;
 use super::pace::Effort;
 use super::spares::Spares;
 use crate::Context;
-use crate::books::{Dated, Stored, sealed_ids};
-use crate::fetch::{Piece, fetch_each};
+use crate::books::{Book, Dated, Stored};
+use crate::fetch::{Fetched, Piece, fetch_each};
 use crate::ordinals::Ordinals;
 
 /// By this long after a call's answer, a request that acted on it has mostly left.
@@ -36,8 +37,11 @@ pub(super) struct Linker {
     lacks_anchor: bool,
     namesakes: Namesakes,
     lookahead: Lookahead,
+    pub doubles: Doubles,
     /// In an express lane: the main one answers for the spans before this ordinal, and those that began by this time.
     foreign: Option<(u64, i64)>,
+    /// And for those that may be in a snapshot, which began by this time.
+    snapshots_ns: Option<i64>,
     /// Recent calls that left alone since their supposed request vanished. The true one may not have left yet.
     orphans: Vec<Fragment>,
     /// In an express lane: where its matcher goes when it is dropped, which may be after a job that has outlived the lane.
@@ -62,8 +66,6 @@ pub(super) struct Job {
     pub from_ns: i64,
     /// As in the last [`Output`].
     pub untold: Arc<Vec<Span>>,
-    /// Traces that were committed between these times may hold some of their spans, under other ordinals.
-    pub unexplained_ns: Option<(i64, i64)>,
     pub effort: f32,
     /// The agent has gone silent, so nothing more is waited for.
     pub flushes: bool,
@@ -102,6 +104,8 @@ pub(super) struct Output {
     pub lost: Vec<u64>,
     /// Those that turned out to be in traces.
     pub found: Vec<u64>,
+    /// Those that another copy of their machine has shipped before.
+    pub copies: Vec<u64>,
     pub redone: Vec<Seat>,
     pub retired: Vec<(Range<u64>, Vec<Span>)>,
     pub given_up: Vec<Span>,
@@ -117,32 +121,26 @@ type Bodies = std::vec::IntoIter<Option<Bytes>>;
 pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
     let pieces: Vec<Piece> = jobs.iter().flat_map(Job::pieces).collect();
     let (mut fetched, shared) = (fetch_each(context, &pieces).await.into_iter(), context.clone());
-    let mut sealed = Vec::new();
+    let mut inputs = Vec::new();
     for job in &jobs {
-        sealed.push(match job.unexplained_ns {
-            Some(between_ns) => sealed_ids(context, job.host, between_ns).await,
-            None => Ok(FxHashSet::default()),
-        });
+        inputs.push(job.look_up(context, fetched.by_ref().take(job.pieces().count()).collect()).await);
     }
     let run_all = move || {
         let (began, library) = (Instant::now(), shared.library.copy());
-        let run = |(job, sealed): (Job, anyhow::Result<_>)| {
-            let fetched: Vec<_> = fetched.by_ref().take(job.pieces().count()).collect();
-            match sealed.and_then(|sealed| Ok((fetched.into_iter().collect::<Result<Vec<_>, _>>()?, sealed))) {
-                Ok((bodies, sealed)) => {
-                    let before = shared.platform.machine.thread_time();
-                    let mut done = job.run(bodies.into_iter(), &sealed, &library, &shared.library);
-                    let computed = shared.platform.machine.thread_time() - before;
-                    done.output.iter_mut().for_each(|it| it.effort.computed = computed.min(it.effort.took));
-                    done
-                }
-                Err(cause) => {
-                    tracing::debug!(host = %job.host, "linking waits: {cause:#}");
-                    Done { host: job.host, linker: (!job.is_new).then_some(job.linker), output: None }
-                }
+        let run = |(job, input): (Job, anyhow::Result<(Bodies, Known)>)| match input {
+            Ok((bodies, found)) => {
+                let before = shared.platform.machine.thread_time();
+                let mut done = job.run(bodies, &found, &library, &shared.library);
+                let computed = shared.platform.machine.thread_time() - before;
+                done.output.iter_mut().for_each(|it| it.effort.computed = computed.min(it.effort.took));
+                done
+            }
+            Err(cause) => {
+                tracing::debug!(host = %job.host, "linking waits: {cause:#}");
+                Done { host: job.host, linker: (!job.is_new).then_some(job.linker), output: None }
             }
         };
-        let done = jobs.into_iter().zip(sealed).map(run).collect();
+        let done = jobs.into_iter().zip(inputs).map(run).collect();
         shared.busy.linking.add(began.elapsed());
         done
     };
@@ -159,10 +157,19 @@ impl Linker {
             lacks_anchor: false,
             namesakes: Namesakes::default(),
             lookahead: Lookahead::default(),
+            doubles: Doubles::default(),
             foreign: None,
+            snapshots_ns: None,
             orphans: Vec::new(),
             spares: None,
         })
+    }
+
+    pub fn begin(&mut self, book: &Book, batches: &[Stored], is_express: bool) {
+        self.doubles.begin(book, batches);
+        if is_express {
+            self.snapshots_ns = self.snapshots_ns.max(self.doubles.take_snapshots_ns());
+        }
     }
 
     fn note_foreign(&mut self, stored: &Stored, batch: &mut Batch, from_ns: i64) {
@@ -179,6 +186,7 @@ impl Linker {
     /// Their spans are still joined, and spoil the trees that they are part of. So those are left to the main lane.
     fn disown_foreign(&self, fragments: &mut Vec<Fragment>) {
         let Some((end, until_ns)) = self.foreign else { return };
+        let until_ns = until_ns.max(self.snapshots_ns.unwrap_or(i64::MIN));
         let is_foreign = |it: &mut Fragment| it.spans().any(|span| span.ordinal < end || span.start_ns <= until_ns);
         let foreign = Vec::from_iter(fragments.extract_if(.., is_foreign));
         fragments.extend(foreign.iter().flat_map(Fragment::spans).map(|&span| Fragment::Unmatched { span }));
@@ -210,19 +218,21 @@ impl Job {
         all.map(|batch| (batch.blob, batch.bytes.clone()))
     }
 
-    pub fn run(
-        mut self,
-        mut bodies: Bodies,
-        sealed: &FxHashSet<SpanId>,
-        library: &Library,
-        shared: &SharedLibrary,
-    ) -> Done {
+    async fn look_up(&self, context: &Context, fetched: Vec<Fetched>) -> anyhow::Result<(Bodies, Known)> {
+        let bodies = fetched.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let found = self.linker.doubles.look_up(context, self.host, &self.batches, &bodies).await?;
+        Ok((bodies.into_iter(), found))
+    }
+
+    pub fn run(mut self, mut bodies: Bodies, found: &Known, library: &Library, shared: &SharedLibrary) -> Done {
         let (began, mut output) = (Instant::now(), Output { batches: self.batches.len(), ..Output::default() });
         let (mut batches, mut sources) = (Vec::new(), Vec::new());
+        self.linker.doubles.learn(found);
         for stored in &self.batches {
             match decode(stored, &mut bodies) {
                 Some(mut batch) => {
                     output.dated.extend(Dated::of(stored, &batch));
+                    self.linker.doubles.take_out(stored, &mut batch, &mut self.linker.finished, &mut output);
                     if self.is_express {
                         self.linker.note_foreign(stored, &mut batch, self.from_ns);
                     }
@@ -233,12 +243,6 @@ impl Job {
             }
         }
         output.given_up.extend(batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.went_unanswered()));
-        if !sealed.is_empty() {
-            let spans = batches.iter().flat_map(|batch| &batch.spans);
-            output.found = spans.filter(|span| sealed.contains(&span.id)).map(|span| span.ordinal).collect();
-            output.found.iter().for_each(|&ordinal| self.linker.finished.insert(ordinal));
-            batches.iter_mut().for_each(|batch| batch.open.retain(|span| !sealed.contains(&span.id)));
-        }
         self.linker.lookahead.scan(self.ahead.iter().filter_map(|it| decode(it, &mut bodies)), &self.linker.finished);
         self.linker.lookahead.apply(&mut batches);
         output.end = batches.last().map(BatchEnd::of);

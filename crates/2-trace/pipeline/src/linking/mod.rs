@@ -3,6 +3,7 @@
 mod announce;
 mod backlog;
 mod credit;
+mod doubles;
 #[cfg(test)]
 mod flow_tests;
 mod horizon;

@@ -86,9 +86,15 @@ fn step(book: &mut Book, output: Output) -> Vec<u64> {
 
 /// Runs a real job on the book's next batches, with these contents. `sealed_ids` stands for the stored traces.
 pub(crate) fn link(book: &mut Book, batches: &[Batch], sealed_ids: impl Fn((i64, i64)) -> FxHashSet<SpanId>) -> Linked {
-    let job = Job { batches: book.unlinked.range(..batches.len()).cloned().collect(), flushes: true, ..begin(book) };
+    let mut job =
+        Job { batches: book.unlinked.range(..batches.len()).cloned().collect(), flushes: true, ..begin(book) };
+    job.linker.begin(book, &job.batches, false);
     let bodies = Vec::from_iter(batches.iter().map(|batch| Some(batch.encode())));
-    let sealed = job.unexplained_ns.map(sealed_ids).unwrap_or_default();
+    let sealed = job.linker.doubles.unread_ns(&job.batches).map(|between_ns| {
+        let spans = sealed_ids(between_ns).into_iter().map(|id| (id, START_NS)).collect();
+        crate::books::Sealed { between_ns, spans, gone_until_ns: None }
+    });
+    let sealed = doubles::Known { sealed, ..Default::default() };
     let done = job.run(bodies.into_iter(), &sealed, &Library::default(), &SharedLibrary::default());
     book.finish(done, at(START_NS)).0.unwrap()
 }
@@ -153,6 +159,7 @@ pub(super) fn with_backlog() -> Book {
         cut_ns: (100 + second as i64) * SECOND_NS,
         stream: Default::default(),
         late_ns: 0,
+        sent_after_ns: 0,
         marks: Default::default(),
     };
     let mut book = Book::default();
@@ -192,7 +199,7 @@ fn a_next_owner_marks_the_requests_that_may_have_made_a_call_which_went_to_a_van
     let linked = Linked { fragments, ..link(&mut book, &batch(Vec::new()), |_| unreachable!()) };
     let mut job = book.begin("host".into(), &grant(at(START_NS)), &Seats::default(), true);
     job.linker.follow_orphans(&linked);
-    let done = job.run(Vec::new().into_iter(), &FxHashSet::default(), &Library::default(), &SharedLibrary::default());
+    let done = job.run(Vec::new().into_iter(), &Default::default(), &Library::default(), &SharedLibrary::default());
     book.finish(done, at(START_NS));
     book.note_robbed();
     book.lend(Default::default());

@@ -219,9 +219,9 @@ impl Book {
         };
         let (redos, saves) = (lost.map(redo).collect::<Vec<_>>(), is_leaving || self.work.is_due_to_save(now));
         let (backlog_ns, ahead) = (self.waited_ns(), self.unscanned(batches.len(), &mut linker.finished));
+        linker.begin(self, &batches, now.is_express);
         let job = Job {
             host,
-            unexplained_ns: self.unexplained_ns.filter(|it| batches.iter().any(|batch| batch.cut_ns <= it.1)),
             flushes: !is_leaving && self.has_gone_silent(now),
             effort: self.work.pace.effort(backlog_ns).min(self.work.pace.effort_max(spans)),
             old_batches: self.old_batches(grant).filter(|_| saves).cloned().collect(),
@@ -261,6 +261,7 @@ impl Book {
             untold,
             lost,
             found,
+            copies,
             redone,
             retired,
             given_up,
@@ -270,6 +271,7 @@ impl Book {
             effort,
         } = output;
         found.into_iter().for_each(|ordinal| self.sealed.insert(ordinal));
+        self.forget_copies(copies);
         let work = &mut self.work;
         let jumps = dated.into_iter().filter(|&batch| self.former_clocks.follow(batch)).count();
         if let Some(linked) = linked.as_mut().filter(|_| jumps > 0 || work.progress.is_none()) {

@@ -267,6 +267,14 @@ impl Account {
         self.memo.branches.trails.iter().filter(has_forgotten).map(|trail| trail.id).collect()
     }
 
+    /// A branch that has just begun, and those that it may be a copy of.
+    pub fn lineage(&self, id: StreamId) -> Vec<StreamId> {
+        let trails = &self.memo.branches.trails;
+        let Some(branch) = trails.iter().find(|trail| trail.id == id) else { return Vec::new() };
+        let was_there = |it: &&Trail| (it.first_number..=it.next_number).contains(&branch.first_number);
+        trails.iter().filter(|trail| trail.origin == branch.origin).filter(was_there).map(|trail| trail.id).collect()
+    }
+
     /// To be called before an arrival is heard. Puts it in the terms of the branch that it belongs to, and returns false
     /// if it has nothing to tell.
     pub fn follow_branches(&mut self, arrival: &mut Arrival, now_ns: i64) -> bool {
@@ -304,7 +312,8 @@ impl Account {
         };
         let trail = self.memo.branches.trails.iter().find(|trail| trail.id == id);
         if let Some((trail, base)) = trail.and_then(|trail| Some((trail, trail.base.as_ref()?))) {
-            arrival.batches.retain(|batch| batch.number >= trail.first_number);
+            let before = arrival.batches.extract_if(.., |it| it.number < trail.first_number).last().map(|it| it.id());
+            arrival.position.iter_mut().for_each(|position| position.after = before.or(position.after));
             (arrival.stream, arrival.report) = (id, since(&arrival.report, base));
         }
         if let Some(stream) = self.streams.iter_mut().rfind(|it| it.id == id).filter(|_| goes_on) {
@@ -446,7 +455,7 @@ impl<'a> Family<'a> {
         self.arrival.recalled.is_some()
             && self.is_alone()
             && is_unseen(self.members[0].0)
-            && self.account.was_given_up(self.arrival.stream, batch, spans_before, self.now_ns)
+            && self.account.counted_ns(self.arrival.stream, batch, spans_before, self.now_ns).is_some()
     }
 
     /// Whether no spool of the stream can have held the batch of this index together with the arrival's oldest.

@@ -1,6 +1,6 @@
 //! A machine goes back to a snapshot that is older than any checkpoint remembers.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::Result;
 use reqpath_faults::Reader;
@@ -9,12 +9,15 @@ use reqpath_records::{
     Batch, BatchId, EncodedBatch, Position, SECOND_NS, Shipment, Span, SpanId, StreamId, StreamReport,
 };
 use reqpath_sim::Mesh;
+use reqpath_store::ExportCursor;
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// All that a snapshot holds of an agent.
 #[derive(Clone)]
 struct Agent {
     pattern: Span,
+    /// Begun and in no batch, each with the number of cuts that it outlasts.
+    in_memory: Vec<(Span, usize)>,
     waiting: VecDeque<EncodedBatch>,
     after: Option<BatchId>,
     report: StreamReport,
@@ -23,27 +26,45 @@ struct Agent {
 }
 
 impl Agent {
+    fn new(scenario: &Scenario, cluster: &Cluster) -> Self {
+        let mut mesh = Mesh::new(&scenario.workload, &scenario.options).unwrap();
+        let step = mesh.advance(scenario.options.start_ns + 2 * SECOND_NS);
+        let pattern = step.handovers.into_iter().flat_map(|it| it.batch.spans).next().unwrap();
+        let (in_memory, waiting, after, report) = Default::default();
+        Agent { pattern, in_memory, waiting, after, report, time_ns: cluster.any().catalog().unwrap().now_ns() }
+    }
+
+    fn begin(&mut self, id: u64, outlasted_cuts: usize) {
+        self.time_ns += 2;
+        self.in_memory.push((Span { id: SpanId(id), start_ns: self.time_ns - 2, ..self.pattern }, outlasted_cuts));
+    }
+
     fn cut(&mut self, made: &mut u64) {
         *made += 1;
-        self.time_ns += SECOND_NS / 10 + *made as i64;
-        let span =
-            Span { id: SpanId(*made), start_ns: self.time_ns - 2, end_ns: Some(self.time_ns - 1), ..self.pattern };
-        let body = Batch { spans: vec![span], ..Batch::empty(self.pattern.instance.host(), self.time_ns) }.encode();
+        self.time_ns += SECOND_NS / 10 + *made as i64 - 2;
+        self.begin(*made, 0);
+        let ended = self.in_memory.extract_if(.., |(_, cuts)| *cuts == 0);
+        let spans = Vec::from_iter(ended.map(|(span, _)| Span { end_ns: Some(self.time_ns - 1), ..span }));
+        self.in_memory.iter_mut().for_each(|(_, cuts)| *cuts -= 1);
+        let (count, open) = (spans.len() as u32, self.in_memory.iter().map(|(span, _)| span.reopened()).collect());
+        let body = Batch { spans, open, ..Batch::empty(self.pattern.instance.host(), self.time_ns) }.encode();
         let number = self.after.map_or(0, |it| it.number + 1) + self.waiting.len() as u64;
-        self.waiting.push_back(EncodedBatch { number, spans: 1, cut_ns: self.time_ns, cut_offset_ns: 0, body });
-        (self.report.captured, self.report.in_flight) = (self.report.captured + 1, self.report.in_flight + 1);
+        self.waiting.push_back(EncodedBatch { number, spans: count, cut_ns: self.time_ns, cut_offset_ns: 0, body });
+        self.report.captured += u64::from(count);
+        self.report.in_flight += u64::from(count);
     }
 
     async fn ship_all(&mut self, cluster: &Cluster, per_shipment: usize) -> Result<()> {
         while !self.waiting.is_empty() {
             let batches = self.waiting.iter().take(per_shipment).cloned().collect();
             let mut shipment = Shipment::new(self.pattern.instance.host(), StreamId(1), self.report.clone(), batches);
-            shipment.position = Some(Position { run: StreamId(1 + u64::from(self.report.ended)), after: self.after });
+            shipment.position =
+                Some(Position { run: StreamId(1 + u64::from(self.report.ended)), after: self.after, unsent: None });
             let ack = eventually("an answer", 60 * SECOND, async || cluster.any().ingest(&shipment).await).await?;
             while let Some(batch) = self.waiting.pop_front_if(|batch| batch.number < ack.next_number) {
                 (self.after, self.time_ns) = (Some(batch.id()), ack.replied_ns);
-                self.report.acknowledged += 1;
-                self.report.in_flight -= 1;
+                self.report.acknowledged += u64::from(batch.spans);
+                self.report.in_flight -= u64::from(batch.spans);
             }
         }
         Ok(())
@@ -63,13 +84,8 @@ impl Agent {
 #[test]
 fn each_span_of_every_copy_is_stored_once_though_all_nodes_have_restarted_since_the_snapshot() {
     let scenario = Scenario::calm(1);
-    let step =
-        Mesh::new(&scenario.workload, &scenario.options).unwrap().advance(scenario.options.start_ns + 2 * SECOND_NS);
-    let pattern = step.handovers.into_iter().flat_map(|it| it.batch.spans).next().unwrap();
     let script = async |cluster: &Cluster| {
-        let (time_ns, (waiting, after, report, mut made)) =
-            (cluster.any().catalog().unwrap().now_ns(), Default::default());
-        let mut original = Agent { pattern, waiting, after, report, time_ns };
+        let (mut original, mut made) = (Agent::new(&scenario, cluster), 0);
         original.run(cluster, 40, &mut made).await?;
         (0..3).for_each(|_| original.cut(&mut made));
         let snapshot = original.clone();
@@ -98,4 +114,58 @@ fn each_span_of_every_copy_is_stored_once_though_all_nodes_have_restarted_since_
         Ok(())
     };
     scenario.run_bare(script).unwrap();
+}
+
+async fn stored_spans(cluster: &Cluster) -> Result<Vec<(SpanId, i64)>> {
+    let (mut cursor, mut spans) = (ExportCursor::default(), Vec::new());
+    loop {
+        let page = cluster.any().export(cursor).await?;
+        spans.extend(page.traces.iter().flat_map(|trace| &trace.spans).map(|it| (it.span.id, it.span.start_ns)));
+        if page.caught_up {
+            return Ok(spans);
+        }
+        cursor = page.next;
+    }
+}
+
+/// The first to ship such a span has it pending or long sealed, and is the original or a copy.
+#[test]
+fn spans_that_were_in_no_batch_at_a_snapshot_are_stored_and_counted_once() {
+    let cases = [(1, false, false), (3, true, false), (30, false, true), (30, true, true), (400, false, false)];
+    for (seed, (age, is_cloned, nodes_restart)) in (2..).zip(cases) {
+        let scenario = Scenario::calm(seed);
+        let script = async |cluster: &Cluster| {
+            let (mut original, mut made, mut others) = (Agent::new(&scenario, cluster), 0, 0);
+            original.run(cluster, 50, &mut made).await?;
+            for (id, outlasted_cuts) in (1_000_000..).zip([0, 0, 1, 8, 50]) {
+                original.begin(id, outlasted_cuts);
+                others += 1;
+            }
+            let snapshot = original.clone();
+            original.run(cluster, age, &mut made).await?;
+            for pace in [1, 3] {
+                let mut copy = snapshot.clone();
+                // Copies go on to give one id to different spans.
+                copy.time_ns += pace as i64;
+                copy.begin(2_000_000, 0);
+                others += 1;
+                for turn in 0..30 {
+                    copy.run(cluster, 3, &mut made).await?;
+                    original.run(cluster, pace * usize::from(is_cloned), &mut made).await?;
+                    if nodes_restart && turn % 10 == 2 {
+                        let servers = cluster.in_service();
+                        servers.iter().for_each(|server| server.kill());
+                        servers.iter().for_each(|server| server.release());
+                    }
+                }
+            }
+            sleep(30 * SECOND).await;
+            let (stored, all) = (stored_spans(cluster).await?, made + others);
+            let ledger = cluster.any().status().await?.ledger;
+            assert_eq!([stored.len(), BTreeSet::from_iter(&stored).len()], [all as usize; 2], "seed {seed}");
+            assert_eq!((ledger.captured, ledger.in_traces, ledger.pending, ledger.dropped), (all, all, 0, 0));
+            Ok(())
+        };
+        scenario.run_bare(script).unwrap();
+    }
 }

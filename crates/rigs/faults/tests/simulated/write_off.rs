@@ -9,8 +9,8 @@ use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Mishap, Rig, SECOND, eventually};
 use reqpath_node::operator::Order;
 use reqpath_platform::Disk;
-use reqpath_records::Shipment;
 use reqpath_records::status::Ledger;
+use reqpath_records::{SECOND_NS, Shipment};
 use tokio::time::sleep;
 
 use crate::{WARM, closing_ledger, lasting, prompt, survive_with};
@@ -265,4 +265,102 @@ fn nor_do_packs_that_held_the_end_of_one_stream_and_the_start_of_the_next() {
         println!("{:?}\n{verdict}", closing_ledger(&history));
         assert!(verdict.breaches.0.keys().all(|(_, fault)| OF_ANY_LOSS.contains(fault)), "more than a loss: {verdict}");
     }
+}
+
+/// The lost blobs of a scene, by the bits of its seed.
+fn choose_losses(state: &State, seed: u64) -> Result<BTreeSet<BlobId>> {
+    let [has_checkpoints, has_receipts, has_traces] = [seed % 3 != 0, seed % 3 != 1, seed % 2 == 0];
+    let resumes = || state.groups.iter().map(|(_, holding)| &holding.resume);
+    let needed = state.feed.since(resumes().map(|it| it.receipts_position).min().unwrap()).context("no feed")?;
+    let is_pack = |item: &FeedItem| matches!(item, FeedItem::Pack { .. });
+    let last_ns = needed.iter().rfind(|it| is_pack(&it.item)).context("no pack")?.at.time_ns;
+    let recent = needed.iter().filter(|it| it.at.time_ns > last_ns - SECOND_NS && (has_receipts || is_pack(&it.item)));
+    let mut lost = BTreeSet::from_iter(recent.filter_map(|entry| Some(entry.item.head()?.0)));
+    lost.extend(resumes().filter_map(|resume| match resume.start {
+        Start::Checkpoint { blob, .. } if has_checkpoints => Some(blob),
+        _ => None,
+    }));
+    let segments = state.segments.visible().filter(|it| has_traces && it.sealed_ns.min > last_ns - SECOND_NS);
+    lost.extend(segments.step_by(2).map(|segment| segment.blob));
+    Ok(lost)
+}
+
+/// The last packs go with checkpoints, receipts or traces. Their shipments come again in any order, before the write-off
+/// or after it, while the agents are cut off or have ended.
+fn lose_much_and_repeat(seed: u64) -> Result<()> {
+    let (have_ended, repeats_early) = (seed / 6 % 2 == 0, seed / 12 % 2 == 0);
+    let script = async |rig: &Rig| {
+        sleep(12 * SECOND).await;
+        while have_ended && rig.fleet.agents.iter().any(|(_, mishaps)| !mishaps.is_closed()) {
+            sleep(SECOND / 20).await;
+        }
+        rig.fleet.uplink.set_cut(true);
+        sleep(SECOND * (2 + seed as u32 % 5) / 5).await;
+        let catalog = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
+        let lost = catalog.read(|state| choose_losses(state, seed))?;
+        rig.cluster.servers.iter().for_each(|server| server.kill());
+        for (server, blob) in rig.cluster.servers.iter().flat_map(|it| lost.iter().map(move |blob| (it, blob))) {
+            server.host.disk.remove(&format!("blobs/{blob}.v1")).await?;
+        }
+        rig.cluster.servers.iter().for_each(|server| server.release());
+        let repeat = async || {
+            for share in [0.1, 0.3, 1.0] {
+                rig.fleet.uplink.repeat_latest_if(|_| rig.world.dice.chance(share)).await;
+            }
+        };
+        sleep(10 * SECOND).await;
+        if repeats_early {
+            repeat().await;
+        }
+        for _ in 0..5 {
+            if rig.cluster.any().partial_status().await?.storage.blobs_lost > 0 {
+                rig.cluster.order(Order::WriteOff).await?;
+            }
+            sleep(SECOND).await;
+        }
+        repeat().await;
+        rig.fleet.uplink.set_cut(false);
+        Ok(())
+    };
+    let (verdict, history) = lasting(if have_ended { 12 } else { 16 } * SECOND, seed).run_with(script)?;
+    let ledger = closing_ledger(&history);
+    println!("seed {seed}: {} of {} spans are given up", counted_as_lost(&ledger), verdict.acknowledged_spans);
+    ensure!(verdict.breaches.0.keys().all(|(_, fault)| *fault != "a span is stored twice"), "{verdict}");
+    let unshipped = ledger.dropped_by_reason.get(&"capture_overflow".into()).unwrap_or(&0);
+    let counts = [ledger.captured - unshipped, ledger.in_traces + counted_as_lost(&ledger)];
+    ensure!(counts == [verdict.acknowledged_spans; 2], "{} acknowledged: {ledger:?}", verdict.acknowledged_spans);
+    Ok(())
+}
+
+fn no_span_is_stored_or_counted_twice(seeds: std::ops::Range<u64>) {
+    let failures =
+        Vec::from_iter(seeds.filter_map(|it| Some(format!("seed {it}: {:#}", lose_much_and_repeat(it).err()?))));
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn repeats_from_ended_agents_before_a_wide_write_off_double_nothing() {
+    no_span_is_stored_or_counted_twice(0..6);
+}
+
+#[test]
+fn repeats_from_running_agents_before_a_wide_write_off_double_nothing() {
+    no_span_is_stored_or_counted_twice(6..12);
+}
+
+#[test]
+fn repeats_from_ended_agents_after_a_wide_write_off_double_nothing() {
+    no_span_is_stored_or_counted_twice(12..18);
+}
+
+#[test]
+fn repeats_from_running_agents_after_a_wide_write_off_double_nothing() {
+    no_span_is_stored_or_counted_twice(18..24);
+}
+
+#[test]
+#[ignore = "takes minutes; `FIRST_SEED` says where to begin"]
+fn repeats_around_many_wide_write_offs_double_nothing() {
+    let first = std::env::var("FIRST_SEED").map_or(24, |text| text.parse().unwrap());
+    no_span_is_stored_or_counted_twice(first..first + 48);
 }

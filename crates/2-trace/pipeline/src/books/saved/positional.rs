@@ -19,7 +19,7 @@ use crate::books::doubt::Doubt;
 use crate::books::former_clocks::FormerClocks;
 use crate::books::given_up::GivenUp;
 use crate::books::losses::Losses;
-use crate::books::{Book, Loan, Stored};
+use crate::books::{Book, Loan, Stored, Suspects};
 use crate::ordinals::Ordinals;
 
 type Part = (Ledger, Vec<(Name, Counts, Pending)>);
@@ -40,6 +40,7 @@ struct Appendix {
     first_heard_ns: Option<i64>,
     overrun_between_ns: Option<(i64, i64)>,
     unexplained_ns: Option<(i64, i64)>,
+    suspects: Option<Suspects>,
     former_clocks: FormerClocks,
     /// A next owner answers with these until its first step.
     reports: Option<Vec<InstanceReport>>,
@@ -61,7 +62,8 @@ impl Appendix {
             losses: book.losses.clone(),
             first_heard_ns: book.first_heard_ns.filter(|_| book.watermark_ns == 0),
             overrun_between_ns: book.overrun_ns,
-            unexplained_ns: book.unexplained_ns,
+            unexplained_ns: book.suspects.unexplained_ns,
+            suspects: Some(book.suspects.clone()).filter(|it| !it.is_empty()),
             former_clocks: book.former_clocks.clone(),
             reports: book.work.reports.clone(),
             horizon_ns,
@@ -73,7 +75,8 @@ impl Appendix {
         (book.losses, book.work.reports) = (self.losses, self.reports);
         (book.first_heard_ns, book.former_clocks) = (self.first_heard_ns, self.former_clocks);
         book.former_horizon_ns = self.horizon_ns;
-        (book.overrun_ns, book.unexplained_ns) = (self.overrun_between_ns, self.unexplained_ns);
+        book.suspects = self.suspects.unwrap_or_default();
+        (book.overrun_ns, book.suspects.unexplained_ns) = (self.overrun_between_ns, self.unexplained_ns);
         for (batch, overdue_ns) in book.unlinked.iter_mut().zip(self.overdue_ns.into_iter().chain(repeat(0))) {
             batch.cut_ns = batch.due_ns.saturating_sub(overdue_ns);
         }
@@ -110,8 +113,8 @@ pub(super) fn decode(part: &[u8]) -> Result<(Ledger, Vec<(Name, Book)>)> {
 fn book_of(counts: Counts, (linked, unlinked, survivors, loans, given_up, _, models): Pending) -> Book {
     let (account, heard, watermark_ns, shipped_through_ns, next_ordinal, sealed, doubt) = counts;
     let stored = |(position, blob, bytes, ordinals, due_ns)| {
-        let (stream, late_ns, marks) = Default::default();
-        Stored { position, blob, bytes, ordinals, due_ns, cut_ns: due_ns, stream, late_ns, marks }
+        let (stream, late_ns, sent_after_ns, marks) = Default::default();
+        Stored { position, blob, bytes, ordinals, due_ns, cut_ns: due_ns, stream, late_ns, sent_after_ns, marks }
     };
     let unlinked = linked.into_iter().chain(unlinked).map(stored).collect();
     let pending = Book { unlinked, survivors, loans, given_up, models, ..Book::default() };

@@ -1,0 +1,59 @@
+# Spans that may be in traces already
+
+**Problem.** [K4](bugs/K4-write-off-then-resend.md) had been mended nine times, case by case, and still showed. And a span that was in an agent's memory at a snapshot was stored once for each copy.
+Both have one cause: a book took a span for new whenever it had no memory of it, also when it could know that its memory was incomplete.
+
+## How K4 was found
+
+About 65 runs of the real scene gave one miscount of 2, and its files were kept. Comparing each host's ledger with its spans in traces showed one trace that was sealed 8 s after the write-off.
+Its batch was first in a lost pack, and came again 0.1 s after the takeover. The books gave up what *arrived* before the takeover, where they had to doubt what was *sent* before it.
+
+The real scene loses blobs by luck. The simulated one chooses them: the last second's packs, with the checkpoints, that second's receipts or both, and in half the seeds some traces. It doubled spans in
+10 of its first 24 seeds, up to 98 of them. Nine had agents that still ran, which the real scene never tried.
+
+## The rule
+
+Whenever receipts cannot account for a period and batches of it are unknown, the book keeps that period. A batch that may have been sent before its end is a **suspect**, whenever it arrives.
+A suspect's span is linked only if all traces of the period are there and lack it. If some are gone, it is written off and counted.
+
+"May have been sent" is a bound and no guess: the cut, less its anchor's uncertainty and a second. A starved agent's cuts were 1.7 s ahead, and half its round trip bounds that.
+
+| Option | Outcome |
+| --- | --- |
+| Ordinals that follow from the stream and the agent's count | On paper. Receipts would survive lost packs, but not a lost checkpoint, and every format changes |
+| Number everything anew after any lost pack | On paper. It deletes three special cases, but a pack and a segment that are lost together would then cost all pending spans |
+| Store a suspect that the remaining traces lack, and correct the total | On paper. It loses less, but whoever follows the export gets the span twice |
+| Bound the doubt by the lost packs' bytes | On paper. Unsound: the feed's last arrival of a host can itself be an old repeat |
+| Go by the cut alone | A backlog of 25 minutes would be acknowledged and then given up |
+| **The cut, and the agent says what it has never sent** | **Chosen.** A section of 14 bytes, only with a backlog |
+
+The price, in the six seeds with running agents and lost traces: 146 to 202 of about 2,200 spans are given up. Before, 54 to 90 were, and 45 to 98 were doubled.
+
+Reading for the rule found five more ways to a wrong ordinal. The first two have tests of their own; the others were mended by reading.
+
+- The count of missing spans believed a cut that lay ahead.
+- Ingest leaves out batches that it knows to be taken. If their pack was lost, the next batch got their ordinals.
+- Two streams that ship side by side had their order in a lost pack guessed.
+- After a lost checkpoint, a second heir believed the first heir's receipts, though the catalog's account could have changed between them.
+- A checkpoint that was lost during a loan looked at no traces at all.
+
+## Snapshots
+
+A branch's first batch bounds the snapshot on the host's clock. The branch's spans that began by then are suspects, and so are those of the streams that it may be a copy of, since a clone can end an open span first.
+When the first one ends, the linker reads the host's pending spans and the segments with traces from around the snapshot, and keeps their ids and starts. The first in the feed wins, so every owner decides alike.
+An express lane does not know what is pending, and leaves suspects to the main one.
+
+| Option | Outcome |
+| --- | --- |
+| The agent notices | Only some hypervisors tell a guest, and the original must not drop them |
+| Count all that began before the branch's first cut as unverified | It gives up about 250 ms of new spans at each revert, and every open span that the original never finished |
+| Ids alone | Copies go on from one counter, so they give the same ids to different spans. With the start they differ |
+
+## What stays
+
+- **A limit.** The original shipped the span and its trace has expired; or it was switched off while the span was open, and that trace held another. Both leave the same cluster and the same shipment. The copy is stored, so it is in one trace, and `captured` may count it twice.
+- Ids repeat between copies. Nothing was seen to go wrong by it, but a trace's id is its root's with a millisecond and an assembler.
+- The look-up reads whole segments: seconds of the whole cluster's traces for each reverted host, and up to a minute's after a lost checkpoint. Its cost at the peak was not measured.
+- The counts of each service's requests are made at ingest, and count each copy.
+- A host whose greeting and all batches were in lost packs has no book to keep the period in.
+- Copies are not looked for until an upgrade is finished.
