@@ -103,7 +103,7 @@ prop_compose! {
     ) -> Shipment {
         let cut_offset_ns = position.map_or(0, |(.., offset_ns)| offset_ns);
         let position = position.map(|(run, after, _)| {
-            let unsent = (run % 2 == 0).then_some(reqpath_records::Unsent { first_number: run >> 20, at_ns: cut_offset_ns });
+            let unsent = run.is_multiple_of(2).then_some(reqpath_records::Unsent { first_number: run >> 20, at_ns: cut_offset_ns });
             Position { run: StreamId(run), after: after.map(|(number, cut_ns)| BatchId { number, cut_ns }), unsent }
         });
         let batches = (first.into()..).zip(bodies).map(|(number, (spans, cut_ns, body))| {

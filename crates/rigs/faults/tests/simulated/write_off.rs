@@ -269,7 +269,7 @@ fn nor_do_packs_that_held_the_end_of_one_stream_and_the_start_of_the_next() {
 
 /// The lost blobs of a scene, by the bits of its seed.
 fn choose_losses(state: &State, seed: u64) -> Result<BTreeSet<BlobId>> {
-    let [has_checkpoints, has_receipts, has_traces] = [seed % 3 != 0, seed % 3 != 1, seed % 2 == 0];
+    let [has_checkpoints, has_receipts, has_traces] = [!seed.is_multiple_of(3), seed % 3 != 1, seed.is_multiple_of(2)];
     let resumes = || state.groups.iter().map(|(_, holding)| &holding.resume);
     let needed = state.feed.since(resumes().map(|it| it.receipts_position).min().unwrap()).context("no feed")?;
     let is_pack = |item: &FeedItem| matches!(item, FeedItem::Pack { .. });
@@ -288,7 +288,7 @@ fn choose_losses(state: &State, seed: u64) -> Result<BTreeSet<BlobId>> {
 /// The last packs go with checkpoints, receipts or traces. Their shipments come again in any order, before the write-off
 /// or after it, while the agents are cut off or have ended.
 fn lose_much_and_repeat(seed: u64) -> Result<()> {
-    let (have_ended, repeats_early) = (seed / 6 % 2 == 0, seed / 12 % 2 == 0);
+    let (have_ended, repeats_early) = (seed % 12 < 6, seed % 24 < 12);
     let script = async |rig: &Rig| {
         sleep(12 * SECOND).await;
         while have_ended && rig.fleet.agents.iter().any(|(_, mishaps)| !mishaps.is_closed()) {
