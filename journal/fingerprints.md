@@ -39,3 +39,8 @@ That last test found two faults, and a third was seen while tracing the first:
 | A revert together with a restore | `a_restored_cluster_counts_what_a_reverted_agent_knows_of` |
 | Its node is only down or slow, an upgrade is unfinished, or 64 later starts have folded the stream | Not a limit: the evidence may exist. Waiting for it would stop a host's present for a second of its past, so those spans are counted as unverified |
 | Spans that were in the agent's memory, and in no batch | Each copy cuts them into a batch of its own, so no fingerprint can tell. [The stored traces do](suspects.md) |
+
+## A fault that only real nodes had
+
+The real network counted bytes in a table of five services, and fingerprints were the sixth. So any backlog older than a minute made the node that took it panic. The simulation has a network of its own, and no real test
+cut agents off for that long. A measurement with a cut of 4 minutes found it, before any release. `every_service_can_be_called` now tries them all.

@@ -51,6 +51,15 @@ async fn calls_share_a_connection_and_each_gets_its_own_answer() {
     assert!(matches!(network.call(&address, Service::Query, vec![], PATIENCE).await, Err(NetError::Refused(_))));
 }
 
+#[tokio::test]
+async fn every_service_can_be_called() {
+    let (network, address) = echo_at("127.0.0.1:0").await;
+    for service in (0..).map_while(|number| postcard::from_bytes::<Service>(&[number]).ok()) {
+        network.serve(service, Arc::new(Echo));
+        assert_eq!(network.call(&address, service, vec!["a".into()], PATIENCE).await, Ok("a".into()));
+    }
+}
+
 /// Holds a clone while it works, which is for ever.
 struct Endless(Arc<()>);
 

@@ -6,12 +6,16 @@ use bytes::Bytes;
 
 use crate::{NetError, Service};
 
-pub static TRAFFIC: Traffic = Traffic { unanswered_calls: AtomicU64::new(0), bytes: [const { AtomicU64::new(0) }; 5] };
+/// As many as a connection's greeting can name.
+const SERVICES_MAX: usize = 16;
+
+pub static TRAFFIC: Traffic =
+    Traffic { unanswered_calls: AtomicU64::new(0), bytes: [const { AtomicU64::new(0) }; SERVICES_MAX] };
 
 pub struct Traffic {
     /// They ran out of time, in a queue or at the peer, or lost their connection.
     pub unanswered_calls: AtomicU64,
-    bytes: [AtomicU64; 5],
+    bytes: [AtomicU64; SERVICES_MAX],
 }
 
 impl Traffic {
