@@ -77,7 +77,7 @@ impl Labels {
         Self::new(pairs.map(|(key, value)| (key, if value.is_empty() { instance.as_str() } else { value })))
     }
 
-    pub(crate) fn name(self) -> Name {
+    pub fn name(self) -> Name {
         self.0
     }
 

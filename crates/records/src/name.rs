@@ -181,6 +181,13 @@ impl Instance {
 
 macro_rules! compare_interned {
     ($type:ty, $content:ident) => {
+        impl $type {
+            /// Tells it from all others without a read of memory. It differs between runs, so no result may depend on it.
+            #[inline]
+            pub fn as_ptr(self) -> *const u8 {
+                std::ptr::from_ref(self.0).cast()
+            }
+        }
         impl PartialEq for $type {
             #[inline]
             fn eq(&self, other: &Self) -> bool {

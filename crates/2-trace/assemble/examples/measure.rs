@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use clap::Parser;
-use reqpath_records::{SECOND_NS, Trace};
+use reqpath_records::{HashKey, SECOND_NS, Trace};
 use reqpath_sim::Options;
 
 use crate::cluster::Cluster;
@@ -36,6 +36,9 @@ struct Args {
     load: f64,
     #[arg(long)]
     prompt_agents: bool,
+    /// Give spans all the facts that probes observe, and ids and labels.
+    #[arg(long)]
+    probes: bool,
     #[arg(long, default_value_t = 0.0)]
     unmonitored: f64,
     #[arg(long, default_value_t = 0)]
@@ -46,14 +49,22 @@ struct Args {
     shards: usize,
 }
 
+/// For profiles. Only Linux has the file.
+fn rename_thread(name: &str) {
+    _ = std::fs::write("/proc/thread-self/comm", name);
+}
+
 fn main() {
-    let Args { workload, seed, seconds, scale, load, prompt_agents, unmonitored, dead_agents, members, shards } =
+    let Args { workload, seed, seconds, scale, load, prompt_agents, probes, unmonitored, dead_agents, members, shards } =
         Args::parse();
     let options = Options {
         seconds: Some(seconds),
         scale,
         load,
         prompt_agents,
+        evidence: probes,
+        probes,
+        hash_key: probes.then(|| HashKey::derive(b"measure")),
         unmonitored,
         dead_agents,
         ..Options::seeded(seed)
@@ -69,7 +80,9 @@ fn main() {
             cluster.start(inputs);
             cluster.run_until(warm_ns);
             let cold = (cluster.cpu, cluster.message_bytes);
+            rename_thread(&format!("{name}-warm"));
             cluster.run_until(end_ns);
+            rename_thread(name);
             let warm = (cluster.cpu - cold.0, cluster.message_bytes - cold.1);
             cluster.finish();
             (name == "measured").then_some((cluster, warm))

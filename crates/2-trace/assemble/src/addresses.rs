@@ -1,21 +1,23 @@
 //! Which monitored host had an address at which time.
 
 use std::cmp::Reverse;
-use std::collections::hash_map::Entry;
 use std::net::IpAddr;
 
 use reqpath_records::{Endpoint, Name, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use crate::dense_map::DenseMap;
+use crate::warm::Depth;
 
 /// The latest are kept. With this many hosts at once, an address such as a container bridge's says nothing about who is behind it.
 const TENURES_MAX: usize = 8;
 
 #[derive(Clone, Default)]
 pub(crate) struct Addresses {
-    tenures: FxHashMap<[u8; 16], Vec<Tenure>>,
+    /// An address that has lost its hosts stays until the next [tidying](Self::forget_before).
+    tenures: DenseMap<[u8; 16], SmallVec<[Tenure; 1]>>,
     by_host: FxHashMap<Name, Vec<[u8; 16]>>,
-    /// Of the same addresses. Every other stub asks, and this is small enough to stay in the cache.
-    digests: FxHashSet<u32>,
 }
 
 /// In cluster time.
@@ -44,24 +46,15 @@ fn octets(ip: IpAddr) -> [u8; 16] {
     Endpoint::new(ip, 0).octets
 }
 
-pub(crate) fn digest(octets: [u8; 16]) -> u32 {
-    octets.as_chunks().0.iter().fold(0, |digest, &word| digest.rotate_left(9) ^ u32::from_le_bytes(word))
-}
-
 impl Addresses {
     /// Replaces all that was known of the host.
     pub fn know(&mut self, host: Name, since_ns: i64, addresses: &[(IpAddr, i64, i64)]) {
         let had = self.by_host.insert(host, addresses.iter().map(|&(ip, ..)| octets(ip)).collect());
         for address in had.into_iter().flatten() {
-            let Entry::Occupied(mut tenures) = self.tenures.entry(address) else { continue };
-            tenures.get_mut().retain(|tenure| tenure.host != host);
-            if tenures.get().is_empty() {
-                tenures.remove();
-            }
+            self.tenures.get_mut(address).into_iter().for_each(|tenures| tenures.retain(|it| it.host != host));
         }
         for &(ip, from_ns, until_ns) in addresses {
-            self.digests.insert(digest(octets(ip)));
-            let tenures = self.tenures.entry(octets(ip)).or_default();
+            let tenures = self.tenures.get_or_default(octets(ip));
             tenures.push(Tenure { host, from_ns, until_ns, claimed_ns: from_ns.max(since_ns) });
             // A new process is told of hosts in any order.
             tenures.sort_unstable_by_key(|tenure| Reverse(tenure.recency()));
@@ -69,17 +62,23 @@ impl Addresses {
         }
     }
 
-    /// Exact for IPv4, and very seldom wrong for IPv6.
     #[inline]
-    pub fn may_be_known(&self, endpoint: Endpoint) -> bool {
-        self.digests.contains(&digest(endpoint.octets))
+    pub fn is_known(&self, endpoint: Endpoint) -> bool {
+        self.tenures.get(endpoint.octets).is_some()
+    }
+
+    /// Gives the address's latest host at depths 2 and 3.
+    #[inline(always)]
+    pub fn warm(&self, at: Endpoint, depth: Depth) -> Option<Name> {
+        self.tenures.warm(at.octets, depth);
+        if matches!(depth, 2 | 3) { Some(self.tenures.get(at.octets)?.first()?.host) } else { None }
     }
 
     /// The host that had the address all through a period. An address that several had belongs to none of them,
     /// unless only the last to get it is still heard: a dead agent cannot say that its host has lost the address.
     /// For the same reason it stays with the last when none is heard, unless that has stopped and another has not.
     pub fn owner(&self, at: Endpoint, from_ns: i64, until_ns: i64, is_heard: impl Fn(Name) -> bool) -> Option<Name> {
-        let tenures = self.tenures.get(&at.octets)?.iter();
+        let tenures = self.tenures.get(at.octets)?.iter();
         let overlapping = tenures.filter(|tenure| tenure.from_ns <= until_ns && from_ns <= tenure.until_ns);
         let tenure = only(overlapping.clone()).or_else(|| {
             let heard = overlapping.clone().filter(|tenure| is_heard(tenure.host));
@@ -99,19 +98,19 @@ impl Addresses {
 
     /// The hosts that claim the address at that time, the latest first.
     pub fn holders(&self, at: Endpoint, time_ns: i64) -> impl Iterator<Item = Name> + Clone {
-        let tenures = self.tenures.get(&at.octets).into_iter().flatten();
+        let tenures = self.tenures.get(at.octets).into_iter().flatten();
         tenures.filter(move |tenure| (tenure.from_ns..=tenure.until_ns).contains(&time_ns)).map(|tenure| tenure.host)
     }
 
     pub fn forget_before(&mut self, time_ns: i64) {
         let mut losers = FxHashSet::default();
         self.tenures.retain(|_, tenures| {
-            losers.extend(tenures.extract_if(.., |tenure| tenure.until_ns < time_ns).map(|tenure| tenure.host));
+            losers.extend(tenures.iter().filter(|tenure| tenure.until_ns < time_ns).map(|tenure| tenure.host));
+            tenures.retain(|tenure| tenure.until_ns >= time_ns);
             !tenures.is_empty()
         });
-        let has = |host, address| self.tenures.get(&address).is_some_and(|all| all.iter().any(|it| it.host == host));
+        let has = |host, address| self.tenures.get(address).is_some_and(|all| all.iter().any(|it| it.host == host));
         self.by_host.retain(|&host, had| !losers.contains(&host) || had.iter().any(|&address| has(host, address)));
-        self.digests = self.tenures.keys().copied().map(digest).collect();
     }
 }
 

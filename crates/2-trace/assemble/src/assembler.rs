@@ -15,6 +15,7 @@ use crate::mail::{LANES, SeqHash, Standing, place, seat_at, shard_at};
 use crate::post::{Outbox, Post};
 use crate::progress::Progress;
 use crate::shard::{Shard, letters_in};
+use crate::warm::{CHUNK, warm, warm_interned};
 use crate::wire::envelope::{
     Envelope, FORMER_CLOCKS, HOST_RECORDS, LETTERS, LOST_CALLS, MISSING_CALLS, MalformedMessage, NEWS, PROGRESS, Part,
 };
@@ -243,7 +244,10 @@ impl Assembler {
     /// Takes the output of this seat's linkers, each host's in order.
     pub fn accept(&mut self, linked: &[&Linked]) {
         let mut by_shard = vec![Vec::new(); self.shards.len()];
-        for &linked in linked {
+        let ahead = |index: usize| linked.get(index).copied();
+        for (index, &linked) in linked.iter().enumerate() {
+            ahead(index + CHUNK / 2).into_iter().for_each(warm);
+            ahead(index + CHUNK / 4).into_iter().for_each(|it| warm_interned(it.progress.host.as_ptr()));
             by_shard[self.shard_of(linked.progress.host)].push(linked);
             for &former in &linked.former_clocks {
                 self.fleet.clocks.note_former(linked.progress.host, former);
@@ -260,7 +264,7 @@ impl Assembler {
         }
         let work = linked.iter().map(|linked| 2 * linked.fragments.len() + linked.unfinished.len()).sum();
         for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, linked)| {
-            linked.iter().for_each(|linked| shard.gatherer.accept(linked, &self.fleet, &mut shard.post));
+            shard.gatherer.accept(&linked, &self.fleet, &mut shard.post);
         });
     }
 
@@ -277,18 +281,15 @@ impl Assembler {
     /// Lets go of the fragments with these ordinals, which are in committed traces. Returns the hosts that have others.
     pub fn release(&mut self, sealed: Vec<(Name, Vec<u64>)>) -> Vec<Name> {
         let work = sealed.iter().map(|(_, ordinals)| ordinals.len()).sum::<usize>() / 8;
-        let mut by_shard = vec![FxHashMap::<Name, Vec<Vec<u64>>>::default(); self.shards.len()];
-        sealed
-            .into_iter()
-            .for_each(|(host, ordinals)| by_shard[self.shard_of(host)].entry(host).or_default().push(ordinals));
+        let mut by_shard = vec![Vec::new(); self.shards.len()];
+        for (index, of_host) in sealed.iter().enumerate() {
+            sealed.get(index + CHUNK).into_iter().for_each(|(host, _)| warm_interned(host.as_ptr()));
+            by_shard[self.shard_of(of_host.0)].push(of_host);
+        }
         for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, sealed)| {
-            let glossary = self.stay.glossaries.at(shard.post.place);
-            sealed
-                .into_iter()
-                .for_each(|(host, sealed)| shard.gatherer.release(host, &sealed, glossary, &mut shard.post));
+            shard.gatherer.release(&sealed, self.stay.glossaries.at(shard.post.place), &mut shard.post);
         });
-        let kept = self.shards.iter().flat_map(|shard| &shard.gatherer.kept).flatten();
-        kept.filter(|(_, fragments)| !fragments.is_empty()).map(|(&host, _)| host).collect()
+        self.shards.iter().flat_map(|shard| &shard.gatherer.kept).flat_map(|kept| kept.hosts()).collect()
     }
 
     /// For traces that will never be committed. None of their trees' other traces may be, either.
@@ -368,7 +369,8 @@ impl Assembler {
         let Fleet { coverage, clocks, roles, horizon_ns: reached_ns, .. } = &mut self.fleet;
         coverage.now_ns = now_ns;
         self.stay.other_progress.drain(..).for_each(|(from, news)| coverage.hear(from, news, clocks));
-        self.stay.own_progress.drain(..).for_each(|progress| coverage.hear_own(progress, clocks));
+        coverage.hear_own(&self.stay.own_progress, clocks);
+        self.stay.own_progress.clear();
         coverage.advance([*reached_ns, horizon_ns], least_ns >= Some(*reached_ns), clocks, roles);
         self.pass();
         while self.is_worth_another_pass() {

@@ -12,7 +12,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::clock_tree::{self, ClockSample, Relative};
-use crate::warm::warm;
+use crate::dense_map::DenseMap;
+use crate::warm::Depth;
 
 const SOLVE_EVERY_NS: i64 = SECOND_NS;
 /// How soon a host that no call has placed yet is worth solving again for.
@@ -47,7 +48,7 @@ pub struct ClockReport {
 
 #[derive(Clone, Default)]
 pub struct Clocks {
-    clocks: FxHashMap<Name, Clock>,
+    clocks: DenseMap<Name, Clock>,
     /// The tightest sample of each pair of hosts since the last solution.
     fresh: FxHashMap<[Name; 2], ClockSample>,
     forest: Vec<ClockSample>,
@@ -57,12 +58,16 @@ pub struct Clocks {
     solved_ns: Option<i64>,
 }
 
+/// What places a span comes first.
 #[derive(Clone, Default)]
+#[repr(C)]
 struct Clock {
     offset_ns: i64,
     /// When it had that offset, in cluster time.
     at_ns: i64,
     drift_ppm: f64,
+    /// Oldest first. Every seat is told, since one that has handed the host over still seals traces that begin there.
+    former: Vec<FormerClock>,
     uncertainty_ns: i64,
     anchor: Option<ClockAnchor>,
     /// Its anchor's offsets before that moved by over a second, each with when that was heard. Spans of then may still come.
@@ -76,8 +81,6 @@ struct Clock {
     stepped_ns: Option<i64>,
     /// Most of its samples contradicted the previous solution too.
     was_doubted: bool,
-    /// Oldest first. Every seat is told, since one that has handed the host over still seals traces that begin there.
-    former: Vec<FormerClock>,
 }
 
 fn is_leap(from_offset_ns: i64, to_offset_ns: i64) -> bool {
@@ -89,6 +92,21 @@ fn is_near(one_offset_ns: i64, other_offset_ns: i64) -> bool {
 }
 
 impl Clock {
+    #[inline]
+    fn offset_ns(&self, host_ns: i64) -> i64 {
+        let since_ns = host_ns.saturating_sub(self.offset_ns).saturating_sub(self.at_ns);
+        let since_s = since_ns.clamp(-REQUEST_NS_MAX, REQUEST_NS_MAX) / SECOND_NS;
+        self.offset_ns.saturating_add((since_s as f64 * self.drift_ppm * 1e3) as i64) / 1000 * 1000
+    }
+
+    /// By its offset and, just after a jump, by its anchor alone. A late agent's calls from before the jump can then pull
+    /// the offset back.
+    #[inline]
+    fn readings_ns(&self, host_ns: i64, now_ns: i64) -> [i64; 2] {
+        let (offset_ns, new_anchor) = (self.offset_ns(host_ns), self.anchor.filter(|_| self.is_unsettled(now_ns)));
+        [offset_ns, new_anchor.map_or(offset_ns, |anchor| anchor.offset_ns)].map(|ns| host_ns.saturating_sub(ns))
+    }
+
     fn set(&mut self, offset_ns: i64, uncertainty_ns: i64, now_ns: i64) {
         let drift_ns_max = now_ns.saturating_sub(self.at_ns) / DRIFT_PARTS + 2 * UNCERTAINTY_NS_MIN;
         // A better estimate is not drift.
@@ -107,6 +125,10 @@ impl Clock {
         if elapsed_ns >= DRIFT_BASELINE_NS_MAX {
             self.baseline = Some((from_ns + elapsed_ns / 2, from_offset_ns + gained_ns / 2));
         }
+    }
+
+    fn note_step(&mut self, now_ns: i64) {
+        (self.stepped_ns, self.group, self.baseline, self.was_doubted) = (Some(now_ns), None, None, false);
     }
 
     fn note_leap(&mut self, from_offset_ns: i64, now_ns: i64) {
@@ -133,22 +155,19 @@ impl Clock {
 impl Clocks {
     /// Host time minus cluster time, around a time on the host's clock. Whole microseconds, which store smaller.
     pub fn offset_ns(&self, host: Name, host_ns: i64) -> i64 {
-        let Some(clock) = self.clocks.get(&host) else { return 0 };
-        let since_ns = host_ns.saturating_sub(clock.offset_ns).saturating_sub(clock.at_ns);
-        let since_s = since_ns.clamp(-REQUEST_NS_MAX, REQUEST_NS_MAX) / SECOND_NS;
-        clock.offset_ns.saturating_add((since_s as f64 * clock.drift_ppm * 1e3) as i64) / 1000 * 1000
+        self.clocks.get(host).map_or(0, |clock| clock.offset_ns(host_ns))
     }
 
     /// The same for the clock that timed this span, which in a backlog need not be the host's present one.
-    pub(crate) fn offset_of(&self, span: &Span) -> i64 {
-        let host = span.instance.host();
-        let mut former = self.clocks.get(&host).into_iter().flat_map(|clock| &clock.former);
-        let former = former.find(|former| span.ordinal < former.until_ordinal);
-        former.map_or_else(|| self.offset_ns(host, span.start_ns), |former| former.offset_ns / 1000 * 1000)
+    #[inline]
+    pub(crate) fn offset_of(&self, host: Name, span: &Span) -> i64 {
+        let Some(clock) = self.clocks.get(host) else { return 0 };
+        let former = clock.former.iter().find(|former| span.ordinal < former.until_ordinal);
+        former.map_or_else(|| clock.offset_ns(span.start_ns), |former| former.offset_ns / 1000 * 1000)
     }
 
     pub(crate) fn note_former(&mut self, host: Name, former: FormerClock) {
-        let Clock { former: known, has_new_former, .. } = self.clocks.entry(host).or_default();
+        let Clock { former: known, has_new_former, .. } = self.clocks.get_or_default(host);
         *has_new_former = true;
         // A next owner tells them again.
         known.retain(|known| known.until_ordinal < former.until_ordinal);
@@ -156,9 +175,15 @@ impl Clocks {
         known.push(former);
     }
 
-    #[inline]
-    pub(crate) fn warm(&self, host: Name) {
-        self.clocks.get(&host).into_iter().for_each(warm);
+    #[inline(always)]
+    pub(crate) fn warm(&self, host: Name, depth: Depth) {
+        self.clocks.warm(host, depth);
+    }
+
+    /// For [`offset_of`](Self::offset_of) alone.
+    #[inline(always)]
+    pub(crate) fn warm_offset(&self, host: Name, depth: Depth) {
+        self.clocks.warm_first(host, depth, std::mem::offset_of!(Clock, uncertainty_ns));
     }
 
     pub(crate) fn correct(&self, host: Name, host_ns: i64) -> i64 {
@@ -167,24 +192,19 @@ impl Clocks {
 
     /// The offsets from before the host's leaps under which this time may have been read.
     pub(crate) fn offsets_before_leaps_ns(&self, host: Name, host_ns: i64) -> impl Iterator<Item = i64> + Clone {
-        let leaps = self.clocks.get(&host).into_iter().flat_map(|clock| &clock.leapt_from);
+        let leaps = self.clocks.get(host).into_iter().flat_map(|clock| &clock.leapt_from);
         leaps.filter(move |&&(offset_ns, heard_ns)| host_ns.saturating_sub(offset_ns) <= heard_ns).map(|leap| leap.0)
     }
 
-    /// Just after a jump, by the anchor alone. A late agent's calls from before the jump can then pull the offset back.
-    fn correct_by_new_anchor(&self, host: Name, host_ns: i64, now_ns: i64) -> Option<i64> {
-        let anchor = self.clocks.get(&host).filter(|clock| clock.is_unsettled(now_ns))?.anchor?;
-        Some(host_ns.saturating_sub(anchor.offset_ns))
-    }
-
     pub(crate) fn correct_at_earliest(&self, host: Name, host_ns: i64, now_ns: i64) -> i64 {
-        self.correct(host, host_ns).min(self.correct_by_new_anchor(host, host_ns, now_ns).unwrap_or(i64::MAX))
+        let [one_ns, other_ns] = self.clocks.get(host).map_or([host_ns; 2], |it| it.readings_ns(host_ns, now_ns));
+        one_ns.min(other_ns)
     }
 
     /// The latest cluster time that this can stand for, up to now, whether it was read before a leap or after.
     pub(crate) fn correct_at_latest(&self, host: Name, host_ns: i64, now_ns: i64) -> i64 {
-        let by_anchor_ns = self.correct_by_new_anchor(host, host_ns, now_ns);
-        let present_ns = self.correct(host, host_ns).max(by_anchor_ns.unwrap_or(i64::MIN));
+        let [one_ns, other_ns] = self.clocks.get(host).map_or([host_ns; 2], |it| it.readings_ns(host_ns, now_ns));
+        let present_ns = one_ns.max(other_ns);
         let former_ns =
             self.offsets_before_leaps_ns(host, host_ns).min().map(|offset_ns| host_ns.saturating_sub(offset_ns));
         match former_ns {
@@ -194,19 +214,19 @@ impl Clocks {
     }
 
     pub(crate) fn uncertainty_ns(&self, host: Name) -> i64 {
-        self.clocks.get(&host).map_or(UNKNOWN_UNCERTAINTY_NS, |clock| clock.uncertainty_ns)
+        self.clocks.get(host).map_or(UNKNOWN_UNCERTAINTY_NS, |clock| clock.uncertainty_ns)
     }
 
     pub(crate) fn is_unsettled(&self, host: Name, now_ns: i64) -> bool {
-        self.clocks.get(&host).is_some_and(|clock| clock.is_unsettled(now_ns))
+        self.clocks.get(host).is_some_and(|clock| clock.is_unsettled(now_ns))
     }
 
     pub(crate) fn has_stepped(&self, host: Name) -> bool {
-        self.clocks.get(&host).is_some_and(|clock| clock.stepped_ns.is_some())
+        self.clocks.get(host).is_some_and(|clock| clock.stepped_ns.is_some())
     }
 
     pub fn anchor(&mut self, host: Name, anchor: ClockAnchor, now_ns: i64) {
-        let clock = self.clocks.entry(host).or_default();
+        let clock = self.clocks.get_or_default(host);
         if std::mem::take(&mut clock.has_new_former) {
             clock.note_former_leaps(anchor, now_ns);
         }
@@ -214,17 +234,12 @@ impl Clocks {
             if is_leap(old.offset_ns, anchor.offset_ns) {
                 clock.note_leap(old.offset_ns, now_ns);
             }
-            self.note_step(host, now_ns);
+            clock.note_step(now_ns);
+            self.outdated.insert(host);
         }
-        if let Some(clock) = self.clocks.get_mut(&host).filter(|clock| clock.group.is_none()) {
+        if clock.group.is_none() {
             clock.set(anchor.offset_ns, anchor.uncertainty_ns, now_ns);
         }
-    }
-
-    fn note_step(&mut self, host: Name, now_ns: i64) {
-        let clock = self.clocks.entry(host).or_default();
-        (clock.stepped_ns, clock.group, clock.baseline, clock.was_doubted) = (Some(now_ns), None, None, false);
-        self.outdated.insert(host);
     }
 
     fn drop_outdated_samples(&mut self) {
@@ -237,13 +252,13 @@ impl Clocks {
     }
 
     pub(crate) fn forget(&mut self, host: Name) {
-        self.clocks.remove(&host);
+        self.clocks.remove(host);
         self.outdated.insert(host);
     }
 
     /// It fits the clock that one of its hosts had before a leap, and not the present one.
     fn is_outdated(&self, sample: &ClockSample) -> bool {
-        let [Some(caller), Some(callee)] = sample.hosts.map(|host| self.clocks.get(&host)) else { return false };
+        let [Some(caller), Some(callee)] = sample.hosts.map(|host| self.clocks.get(host)) else { return false };
         let fits = |caller_ns: i64, callee_ns: i64| {
             callee_ns.saturating_sub(caller_ns).abs_diff(sample.offset_ns) < FAR_OFF_NS as u64 / 2
         };
@@ -255,7 +270,7 @@ impl Clocks {
     /// Whether it contradicts its hosts' anchors, and by those is not of just now. A long request's early call can come
     /// minutes after a leap that this seat has never heard of.
     pub(crate) fn is_stale(&self, sample: &ClockSample, sides: [&Span; 2], now_ns: i64) -> bool {
-        let [Some(caller), Some(callee)] = sample.hosts.map(|host| self.clocks.get(&host)?.anchor) else {
+        let [Some(caller), Some(callee)] = sample.hosts.map(|host| self.clocks.get(host)?.anchor) else {
             return false;
         };
         let allowed_ns = [caller.uncertainty_ns, callee.uncertainty_ns, sample.uncertainty_ns];
@@ -277,7 +292,7 @@ impl Clocks {
             *best = sample;
         }
         self.has_new_host |=
-            sample.hosts.iter().any(|host| self.clocks.get(host).is_none_or(|clock| clock.group.is_none()));
+            sample.hosts.iter().any(|&host| self.clocks.get(host).is_none_or(|clock| clock.group.is_none()));
     }
 
     /// Takes in the samples observed so far, unless it did so only a moment ago.
@@ -299,7 +314,7 @@ impl Clocks {
         for (number, group) in clock_tree::solve(&mut self.forest).iter().enumerate() {
             let shift_ns = self.shift_to_cluster_time(group);
             for member in group {
-                let clock = self.clocks.entry(member.host).or_default();
+                let clock = self.clocks.get_or_default(member.host);
                 clock.set(member.offset_ns.saturating_add(shift_ns), member.uncertainty_ns, now_ns);
                 clock.group = Some(number);
                 clock.measure_drift();
@@ -308,7 +323,7 @@ impl Clocks {
     }
 
     fn contradicts(&self, sample: &ClockSample) -> bool {
-        let [Some(caller), Some(callee)] = sample.hosts.map(|host| self.clocks.get(&host)) else { return false };
+        let [Some(caller), Some(callee)] = sample.hosts.map(|host| self.clocks.get(host)) else { return false };
         let allowed = [caller.uncertainty_ns, callee.uncertainty_ns, sample.uncertainty_ns];
         let error_ns = callee.offset_ns.saturating_sub(caller.offset_ns).saturating_sub(sample.offset_ns);
         let is_comparable = caller.group.is_some() && caller.group == callee.group;
@@ -332,7 +347,7 @@ impl Clocks {
         for (host, other) in self.fresh.keys().copied().flat_map(both_ways) {
             suspects.get_mut(&host).into_iter().for_each(|[_, agreeing]| agreeing.push(other));
         }
-        self.clocks.iter_mut().for_each(|(host, clock)| clock.was_doubted &= suspects.contains_key(host));
+        self.clocks.iter_mut().for_each(|(host, clock)| clock.was_doubted &= suspects.contains_key(&host));
         let mut suspects = Vec::from_iter(suspects);
         suspects.sort_by_cached_key(|(host, [contradicting, _])| {
             (Reverse(contradicting.len()), !self.has_stepped(*host), *host)
@@ -340,9 +355,10 @@ impl Clocks {
         for (host, others) in suspects {
             let [contradicting, agreeing] =
                 others.map(|it| it.iter().filter(|&&it| !self.is_unsettled(it, now_ns)).count());
-            let clock = self.clocks.entry(host).or_default();
+            let clock = self.clocks.get_or_default(host);
             if contradicting > agreeing && (std::mem::replace(&mut clock.was_doubted, true) || contradicting > 1) {
-                self.note_step(host, now_ns);
+                clock.note_step(now_ns);
+                self.outdated.insert(host);
             }
         }
         let shows_a_jump = |it: &ClockSample| it.hosts.iter().filter(|host| self.outdated.contains(host)).count() == 1;
@@ -354,7 +370,7 @@ impl Clocks {
     /// By the group's anchors or, without any, by where its clocks were thought to be. Hosts that never jumped come first.
     fn shift_to_cluster_time(&self, group: &[Relative]) -> i64 {
         let witness = |member: &Relative| {
-            let clock = self.clocks.get(&member.host);
+            let clock = self.clocks.get(member.host);
             let anchor = clock.and_then(|clock| clock.anchor).map(|anchor| anchor.offset_ns);
             let believed_ns = anchor.or(clock.map(|clock| clock.offset_ns)).unwrap_or(0);
             ((anchor.is_none(), self.has_stepped(member.host)), believed_ns.saturating_sub(member.offset_ns))
@@ -368,7 +384,7 @@ impl Clocks {
     }
 
     pub fn reports(&self) -> Vec<ClockReport> {
-        let report = |(&host, clock): (&Name, &Clock)| ClockReport {
+        let report = |(host, clock): (Name, &Clock)| ClockReport {
             host,
             offset_ns: clock.offset_ns,
             uncertainty_ns: clock.uncertainty_ns,

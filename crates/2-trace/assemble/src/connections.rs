@@ -3,7 +3,10 @@
 use std::hash::BuildHasher;
 
 use reqpath_records::Span;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
+
+use crate::dense_map::DenseMap;
+use crate::warm::Depth;
 
 /// Of each of two generations. What is forgotten is learned again from the next calls.
 const CONNECTIONS_MAX: usize = 1 << 17;
@@ -31,7 +34,7 @@ impl Connection {
 
 /// The newer generation first. Each value is with the sequence number of its latest call.
 #[derive(Clone)]
-pub(crate) struct Connections<T>([FxHashMap<u64, (T, u32)>; 2]);
+pub(crate) struct Connections<T>([DenseMap<u64, (T, u32)>; 2]);
 
 impl<T> Default for Connections<T> {
     fn default() -> Self {
@@ -51,13 +54,12 @@ impl<T: Copy> Connections<T> {
     }
 
     pub fn forget(&mut self, connection: Connection) {
-        self.0.iter_mut().for_each(|generation| _ = generation.remove(&connection.ends));
+        self.0.iter_mut().for_each(|generation| _ = generation.remove(connection.ends));
     }
 
     /// Forgets those that have not been learned since it was last called.
     pub fn age(&mut self) {
-        self.0.swap(0, 1);
-        self.0[0].clear();
+        self.0[1] = std::mem::take(&mut self.0[0]);
     }
 
     /// Whether it would outlast the next [`age`](Self::age).
@@ -69,8 +71,13 @@ impl<T: Copy> Connections<T> {
         Self::find(&self.0, Connection::of(span))
     }
 
-    fn find(generations: &[FxHashMap<u64, (T, u32)>], connection: Connection) -> Option<T> {
-        let &(value, seq) = generations.iter().find_map(|generation| generation.get(&connection.ends))?;
+    #[inline(always)]
+    pub fn warm(&self, span: &Span, depth: Depth) {
+        self.0.iter().for_each(|generation| generation.warm(Connection::of(span).ends, depth));
+    }
+
+    fn find(generations: &[DenseMap<u64, (T, u32)>], connection: Connection) -> Option<T> {
+        let &(value, seq) = generations.iter().find_map(|generation| generation.get(connection.ends))?;
         Connection { seq, ..connection }.goes_on_in(connection).then_some(value)
     }
 }

@@ -14,9 +14,11 @@ pub(crate) use self::cohorts::Watermarks;
 pub(crate) use self::holes::{Hole, Hosts, Why};
 use self::lapses::Lapses;
 use self::survey::Survey;
+use crate::dense_map::DenseMap;
 use crate::progress::Progress;
 use crate::reasons::Gap;
 use crate::roles::Roles;
+use crate::warm::{CHUNK, Depth, warm_in_depth};
 use crate::{Clocks, WAIT_NS};
 
 /// A host that is silent this long is taken to be dead, and an agent that has stopped not to be restarting.
@@ -46,9 +48,9 @@ pub enum Holder {
 #[derive(Clone)]
 pub(crate) struct Coverage {
     /// This seat's own, and those in no cohort. Only these are ever scanned.
-    hosts: FxHashMap<Name, Host>,
+    hosts: DenseMap<Name, Host>,
     /// The rest, each with its seat and as it was last told.
-    in_cohorts: FxHashMap<Name, (Seat, Host)>,
+    in_cohorts: DenseMap<Name, (Seat, Host)>,
     watermarks: FxHashMap<Seat, Heard>,
     pub lapses: Lapses,
     pub news: News,
@@ -215,13 +217,13 @@ impl Coverage {
     fn host(&self, name: Name) -> Option<Host> {
         let carried =
             |(seat, host): &(Seat, Host)| self.watermarks.get(seat).and_then(|it| host.carried(it)).unwrap_or(*host);
-        self.in_cohorts.get(&name).map(carried).or_else(|| self.hosts.get(&name).copied())
+        self.in_cohorts.get(name).map(carried).or_else(|| self.hosts.get(name).copied())
     }
 
     fn host_mut(&mut self, name: Name) -> &mut Host {
-        match self.in_cohorts.get_mut(&name) {
+        match self.in_cohorts.get_mut(name) {
             Some((_, host)) => host,
-            None => self.hosts.entry(name).or_insert(Host::UNHEARD),
+            None => self.hosts.get_or_insert_with(name, || Host::UNHEARD),
         }
     }
 
@@ -242,26 +244,38 @@ impl Coverage {
 
     /// Progress says that stubs have been sent, and in a new view some must be sent again.
     pub fn forget_progress(&mut self) {
-        let carried = Vec::from_iter(self.in_cohorts.keys().filter_map(|&name| Some((name, self.host(name)?))));
-        self.hosts.extend(carried);
+        let carried = Vec::from_iter(self.in_cohorts.keys().filter_map(|name| Some((name, self.host(name)?))));
+        carried.into_iter().for_each(|(name, host)| self.hosts.insert(name, host));
         self.hosts.values_mut().for_each(|host| (host.told, host.cohort) = (None, None));
         (self.in_cohorts, self.watermarks, self.news, self.survey.watermarks) = Default::default();
         self.survey.outdate();
     }
 
-    pub fn hear_own(&mut self, mut progress: Progress, clocks: &mut Clocks) {
-        let name = progress.host;
-        let taken_over = || self.in_cohorts.remove(&name).map_or(Host::UNHEARD, |(_, it)| Host { cohort: None, ..it });
-        let host = self.hosts.entry(name).or_insert_with(taken_over);
-        let is_news = !host.expects(&progress);
-        if host.told.is_none() {
-            // A seat may be new in this view.
-            progress.uncovered = self.lapses.of(name).to_vec();
+    /// For a look-up of any seat's host.
+    #[inline(always)]
+    pub fn warm(&self, name: Name, depth: Depth) {
+        self.in_cohorts.warm(name, depth);
+        self.hosts.warm(name, depth);
+    }
+
+    pub fn hear_own(&mut self, progress: &[Progress], clocks: &mut Clocks) {
+        for chunk in progress.chunks(CHUNK) {
+            warm_in_depth!([0, 1], chunk, |it, depth| (self.hosts.warm(it.host, depth), clocks.warm(it.host, depth)));
+            chunk.iter().for_each(|progress| self.hear_own_host(progress, clocks));
         }
-        host.hear(&progress, [self.now_ns, self.uptime_ns], clocks);
+    }
+
+    fn hear_own_host(&mut self, progress: &Progress, clocks: &mut Clocks) {
+        let name = progress.host;
+        let taken_over = || self.in_cohorts.remove(name).map_or(Host::UNHEARD, |(_, it)| Host { cohort: None, ..it });
+        let host = self.hosts.get_or_insert_with(name, taken_over);
+        let (is_news, is_first) = (!host.expects(progress), host.told.is_none());
+        host.hear(progress, [self.now_ns, self.uptime_ns], clocks);
         if is_news {
             (host.is_own, host.cohort, host.anchor) = (true, None, progress.anchor);
-            self.news.hosts.push(progress);
+            // A seat may be new in this view.
+            let uncovered = if is_first { self.lapses.of(name) } else { &progress.uncovered }.to_vec();
+            self.news.hosts.push(Progress { uncovered, ..*progress });
         }
     }
 
@@ -270,7 +284,7 @@ impl Coverage {
         for progress @ Progress { host: name, cohort, .. } in &hosts {
             self.lapses.note(*name, &progress.uncovered);
             // As a host changes hands, only the seat that has put it in a cohort takes it out.
-            if cohort.is_none() && self.in_cohorts.get(name).is_some_and(|&(seat, _)| seat != from) {
+            if cohort.is_none() && self.in_cohorts.get(*name).is_some_and(|&(seat, _)| seat != from) {
                 continue;
             }
             let mut host = self.host(*name).unwrap_or(Host::UNHEARD);
@@ -280,16 +294,14 @@ impl Coverage {
             host.hear(progress, [time_ns, uptime_ns], clocks);
             (host.is_own, host.cohort) = (false, *cohort);
             if cohort.is_some() {
-                self.hosts.remove(name);
+                self.hosts.remove(*name);
                 self.in_cohorts.insert(*name, (from, host));
             } else {
-                self.in_cohorts.remove(name);
+                self.in_cohorts.remove(*name);
                 self.hosts.insert(*name, host);
             }
         }
         self.watermarks.extend(watermarks.map(|watermarks| (from, Heard { watermarks, time_ns, uptime_ns })));
-        // A scan takes as long as the map is wide.
-        self.hosts.shrink_to(2 * self.hosts.len());
     }
 
     fn record(&self, name: Name, host: &Host, roles: &Roles) -> Option<HostRecord> {
@@ -302,13 +314,13 @@ impl Coverage {
     /// Of this seat's hosts and of all silent ones, each with whether it is silent.
     pub fn records(&self, roles: &Roles) -> impl Iterator<Item = (HostRecord, bool)> {
         let kept = self.hosts.iter().filter(|(_, host)| host.is_own || self.is_quiet(host));
-        kept.filter_map(|(&name, host)| Some((self.record(name, host, roles)?, self.is_quiet(host))))
+        kept.filter_map(|(name, host)| Some((self.record(name, host, roles)?, self.is_quiet(host))))
     }
 
     /// Of this seat's hosts that the other seats would otherwise know less of.
     pub fn records_to_tell(&self, roles: &Roles) -> Vec<HostRecord> {
         let untold = self.hosts.iter().filter(|(_, it)| it.is_own && (it.told.is_none() || self.is_quiet(it)));
-        untold.filter_map(|(&name, host)| self.record(name, host, roles)).collect()
+        untold.filter_map(|(name, host)| self.record(name, host, roles)).collect()
     }
 
     pub fn recall(&mut self, record: HostRecord, is_own: bool, roles: &mut Roles) {
@@ -337,7 +349,9 @@ impl Coverage {
             (Some((_, seen_ns)), _) => seen_ns < stale_ns,
             (None, listing) => listing.is_some_and(|it| it.uptime_ns < stale_ns && it.since_ns < self.now_ns),
         };
-        self.hosts.extract_if(|_, host| is_stale(host)).map(|(name, _)| name).collect()
+        let stale = self.hosts.iter().filter(|(_, host)| is_stale(host)).map(|(name, _)| name).collect();
+        self.hosts.retain(|_, host| !is_stale(host));
+        stale
     }
 
     pub fn has_heard(&self, name: Name) -> bool {

@@ -64,6 +64,17 @@ pub(crate) struct LoneSpan<'a> {
 }
 
 impl<'a> LoneSpan<'a> {
+    /// How long to wait, if the host at its peer's address has not reported that far. Most spans that are alone are so
+    /// only for that, and nothing that is known of their routes could decide them sooner.
+    pub fn wait_for_owner_ns(span: &'a Span, fragment_end_ns: i64, fleet: &'a Fleet) -> Option<i64> {
+        let host = fleet.peer_owner(span).filter(|_| fleet.is_repaired)?;
+        let (key, peer, owner) = (RouteKey::of(span), Peer::Host(host), Some(host));
+        let lone = LoneSpan { span, fleet, key, route: None, peer, owner, is_connected: false, fragment_end_ns };
+        let (behind_ns, _) = lone.named_behind().next()?;
+        let is_plain = !(fleet.routes.is_front(peer_of(span)) || span.is_one_sided() || lone.is_before_its_fork());
+        is_plain.then_some(behind_ns.min(RECHECK_NS_MAX))
+    }
+
     pub fn new(span: &'a Span, fragment_end_ns: i64, fleet: &'a Fleet) -> Self {
         let (key, routes) = (RouteKey::of(span), &fleet.routes);
         let route = routes.get(&key);

@@ -11,6 +11,7 @@ use crate::roles::Roles;
 use crate::routes::{RouteKey, RouteLesson, Routes};
 use crate::services::Services;
 use crate::unreported::Unreported;
+use crate::warm::{Depth, warm_interned};
 use crate::{ClockSample, Clocks, WAIT_NS};
 
 /// Added to the clocks' uncertainty wherever a time decides that something will not come. It covers a clock step
@@ -211,8 +212,21 @@ impl Fleet {
         self.coverage.survey.all_reported_ns
     }
 
+    /// For judging a span that has met nobody, at depths 0 to 3.
+    #[inline(always)]
+    pub fn warm(&self, span: &Span, depth: Depth) {
+        if depth == 0 {
+            warm_interned(span.instance.as_ptr());
+        }
+        self.clocks.warm(span.instance.host(), depth - 1);
+        match self.addresses.warm(peer_of(span), depth) {
+            Some(owner) => self.coverage.warm(owner, depth - 2),
+            None => _ = (self.routes.warm(span, depth - 2), self.routes.proven.warm(span, depth - 2)),
+        }
+    }
+
     pub fn may_be_monitored(&self, span: &Span) -> bool {
-        self.addresses.may_be_known(peer_of(span)) || self.routes.is_front(peer_of(span))
+        self.addresses.is_known(peer_of(span)) || self.routes.is_front(peer_of(span))
     }
 
     /// An agent's word for an address outweighs an operator's.
@@ -225,7 +239,7 @@ impl Fleet {
         match self.routes.get(&RouteKey::of(call)) {
             Some(route) => Some(route.has_joined() && !route.often_misses() && !route.hides_callers),
             None if self.is_unmonitored(call) => Some(false),
-            None => self.addresses.may_be_known(peer_of(call)).then_some(true),
+            None => self.addresses.is_known(peer_of(call)).then_some(true),
         }
     }
 
@@ -238,13 +252,13 @@ impl Fleet {
             let until_ns = span.last_ns().saturating_sub(offset_ns).saturating_add(MARGIN_NS);
             self.addresses.owner(peer, from_ns, until_ns, |host| !self.coverage.has_stalled(host))
         };
-        let owner = self.addresses.may_be_known(peer).then(owner).flatten();
+        let owner = self.addresses.is_known(peer).then(owner).flatten();
         owner.or_else(|| (peer.octets == span.local.octets).then_some(host))
     }
 
     pub fn is_peer_contested(&self, span: &Span) -> bool {
         let (host, peer) = (span.instance.host(), peer_of(span));
-        self.addresses.may_be_known(peer)
+        self.addresses.is_known(peer)
             && self.addresses.is_contested(peer, self.clocks.correct(host, span.start_ns), host)
     }
 

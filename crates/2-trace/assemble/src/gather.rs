@@ -1,17 +1,20 @@
 //! Holds fragments at their home, and moves each to the root of its tree.
 
+mod kept;
 mod repair;
 
 use reqpath_failure::Sharing;
 use reqpath_records::wire::{Reader, Writer};
 use reqpath_records::{
     Callee, Cause, Fragment, HostProgress, Inference, Kind, Linked, Name, Parentless, REQUEST_NS_MAX, Reason,
-    SECOND_NS, SpanId,
+    SECOND_NS, Span, SpanId,
 };
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use self::kept::Kept;
 use self::repair::Repairs;
+use crate::addresses::peer_of;
 use crate::fleet::Fleet;
 use crate::habits::{Conduct, Habits};
 use crate::hush::Hushes;
@@ -22,7 +25,7 @@ use crate::post::Post;
 use crate::reasons::Gap;
 use crate::shelf::{Answer, Held, Label, Marks, Shelf};
 use crate::tree::PackedTree;
-use crate::warm::warm;
+use crate::warm::{CHUNK, Depth, warm, warm_first, warm_in_depth};
 use crate::wire::{Core, Glossary, PieceParts, read_delivery, write_details};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
@@ -32,7 +35,6 @@ const LABEL_AND_ANSWERS_BYTES_TYPICAL: usize = 48;
 const FRAGMENT_BYTES_TYPICAL: usize = 160;
 /// Of each step of each host, this many teach the habits.
 const SAMPLED_FRAGMENTS: usize = 16;
-const ORDINALS_PER_KEPT: u64 = 64;
 const SWEEP_EVERY_NS: i64 = 30 * SECOND_NS;
 
 #[derive(Default)]
@@ -51,8 +53,10 @@ pub(crate) struct Gatherer {
     parentless: ParentlessCalls,
     sharing: Sharing,
     sweep_ns: Option<i64>,
-    /// In a cluster, fragments stay until a receipt covers them: by host, their heads' ordinals and serial numbers.
-    pub kept: Option<FxHashMap<Name, Vec<(u64, u32)>>>,
+    /// Only in a cluster.
+    pub kept: Option<Kept>,
+    /// Of the step that is being accepted.
+    serials: Vec<u32>,
     repairs: Repairs,
 }
 
@@ -100,35 +104,61 @@ fn disown(verdict: &Verdict, claimed: Option<Home>, post: &mut Post) {
     }
 }
 
-/// Takes the serial numbers of the fragments whose heads have these ordinals.
-fn take_sealed(kept: &mut Vec<(u64, u32)>, ordinals: impl Iterator<Item = u64>) -> impl Iterator<Item = u32> {
-    // Ordinals lie close together, but for those of a few long requests.
-    let first = kept.iter().map(|it| it.0).max().unwrap_or(0).saturating_sub(ORDINALS_PER_KEPT * kept.len() as u64);
-    let (mut near, mut far) = (vec![0u64; ORDINALS_PER_KEPT as usize * kept.len() / 64 + 1], Vec::new());
-    for ordinal in ordinals {
-        match ordinal.checked_sub(first).and_then(|at| Some((near.get_mut((at / 64) as usize)?, at % 64))) {
-            Some((word, bit)) => *word |= 1 << bit,
-            None => far.push(ordinal),
+impl Gatherer {
+    pub fn accept(&mut self, linked: &[&Linked], fleet: &Fleet, post: &mut Post) {
+        let (mut hosts, mut spans) = (Vec::new(), Vec::new());
+        for chunk in linked.chunks(CHUNK) {
+            self.warm_steps(chunk, (&mut hosts, &mut spans), fleet, post);
+            chunk.iter().for_each(|linked| self.accept_step(linked, fleet, post));
         }
     }
-    far.sort_unstable();
-    // Which are sealed cannot be predicted, so each is written to both lists, and one of them grows.
-    let (mut sealed, mut counts) = (vec![0; kept.len()], [0, 0]);
-    for index in 0..kept.len() {
-        let (ordinal, serial) = kept[index];
-        let is_sealed = match ordinal.checked_sub(first) {
-            Some(at) => near[(at / 64) as usize] >> (at % 64) & 1 == 1,
-            None => far.binary_search(&ordinal).is_ok(),
-        };
-        (kept[counts[0]], sealed[counts[1]]) = ((ordinal, serial), serial);
-        counts = [counts[0] + usize::from(!is_sealed), counts[1] + usize::from(is_sealed)];
-    }
-    kept.truncate(counts[0]);
-    sealed.into_iter().take(counts[1])
-}
 
-impl Gatherer {
-    pub fn accept(&mut self, linked: &Linked, fleet: &Fleet, post: &mut Post) {
+    /// Only the first spans of a step are warmed, since the rest mostly need the same entries.
+    fn warm_steps<'a>(
+        &self,
+        steps: &[&'a Linked],
+        (hosts, spans): (&mut Vec<Name>, &mut Vec<&'a Span>),
+        fleet: &Fleet,
+        post: &Post,
+    ) {
+        hosts.clear();
+        spans.clear();
+        for Linked { fragments, unfinished, still_unfinished, progress, .. } in steps {
+            warm_first(&progress.lulls, FRAGMENTS_AHEAD);
+            warm_first(fragments, 2 * FRAGMENTS_AHEAD);
+            spans.extend(unfinished.iter().chain(still_unfinished).take(FRAGMENTS_AHEAD).inspect(|&span| warm(span)));
+            hosts.extend(fragments.first().map(|_| progress.host));
+        }
+        warm_in_depth!([0], &*hosts, |&host, depth| self.warm_host(host, depth));
+        for fragment in steps.iter().flat_map(|linked| linked.fragments.iter().take(FRAGMENTS_AHEAD)) {
+            spans.push(fragment.head());
+            if let Fragment::Request { calls, .. } = fragment {
+                warm_first(calls, 2 * FRAGMENTS_AHEAD);
+                spans.extend(calls.iter().take(2 * FRAGMENTS_AHEAD).map(|call| &call.span));
+            }
+        }
+        warm_in_depth!([1], &*hosts, |&host, depth| self.warm_host(host, depth));
+        warm_in_depth!([0, 1, 2], &*spans, |span, depth| {
+            post.encoder.warm(span, depth);
+            match span.kind {
+                Kind::Server => self.habits.warm(span, depth - 1),
+                Kind::Client => {
+                    _ = (fleet.routes.warm(span, depth - 1), fleet.addresses.warm(peer_of(span), depth - 1))
+                }
+            }
+        });
+        warm_in_depth!([2], &*hosts, |&host, depth| self.warm_host(host, depth));
+    }
+
+    #[inline(always)]
+    fn warm_host(&self, host: Name, depth: Depth) {
+        self.hushes.warm(host, depth);
+        if let Some(kept) = &self.kept {
+            kept.warm(host, depth);
+        }
+    }
+
+    fn accept_step(&mut self, linked: &Linked, fleet: &Fleet, post: &mut Post) {
         // First, since a step that ends in a flush has some of them in its fragments too.
         post.stubs(linked.unfinished.iter().chain(&linked.still_unfinished), Standing::Open);
         self.sharing.hear(linked);
@@ -143,12 +173,11 @@ impl Gatherer {
         // A span ends before it arrives, whatever its clock says.
         let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
         let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
-        self.repairs.note_clock(linked, offset_ns);
-        let mut kept = self.kept.as_mut().map(|kept| kept.remove(&host).unwrap_or_default());
+        self.serials.clear();
         for (index, fragment) in linked.fragments.iter().enumerate() {
             linked.fragments.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(warm);
             if let Some(Fragment::Request { calls, .. }) = linked.fragments.get(index + FRAGMENTS_AHEAD) {
-                warm(&calls[..calls.len().min(FRAGMENTS_AHEAD)]);
+                warm_first(calls, FRAGMENTS_AHEAD);
             }
             let doubt = match fragment {
                 Fragment::Request { request, calls, .. } => Doubt::of(request, calls, uncovered, &self.habits),
@@ -157,7 +186,7 @@ impl Gatherer {
             let intact = if let Some(Doubt::Slight(probability)) = doubt { probability } else { 1.0 };
             let home = self.hold(fragment, intact, offset_ns, post);
             self.note(home, linked.is_undated.then(|| Gap::Late.into()), None);
-            kept.iter_mut().for_each(|kept| kept.push((fragment.head().ordinal, home.serial)));
+            self.serials.push(home.serial);
             if let Fragment::Lone { call, why: Parentless::Background | Parentless::Unproven } = fragment {
                 self.note(home, unseen_parent(call, uncovered).filter(|_| !call.is_blind_mark()).map(Into::into), None);
             }
@@ -182,23 +211,20 @@ impl Gatherer {
                 self.habits.learn(Conduct::of(request, calls, fleet));
             }
         }
-        self.kept.iter_mut().for_each(|all| all.extend(kept.take().map(|kept| (host, kept))));
+        self.kept.iter_mut().for_each(|kept| kept.add(linked, &self.serials, offset_ns));
     }
 
-    /// Lets go of the host's fragments whose spans are in committed traces.
-    pub fn release(&mut self, host: Name, sealed: &[Vec<u64>], glossary: &Glossary, post: &mut Post) {
-        let Some(mut kept) = self.kept.as_mut().and_then(|kept| kept.remove(&host)) else { return };
-        let (ordinals, place) = (sealed.iter().flatten().copied(), post.place);
-        let homes: Vec<Home> = take_sealed(&mut kept, ordinals).map(|serial| Home { place, serial }).collect();
-        for (index, &home) in homes.iter().enumerate() {
-            homes.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(|&later| self.shelf.warm(later, 1));
-            self.withdraw(home, glossary, post);
-            self.let_go(home);
-        }
-        if let Some(all) = self.kept.as_mut().filter(|_| !kept.is_empty()) {
-            all.insert(host, kept);
-        } else {
-            self.repairs.clocks.remove(&host);
+    /// Lets go of the fragments whose spans are in committed traces.
+    pub fn release(&mut self, sealed: &[&(Name, Vec<u64>)], glossary: &Glossary, post: &mut Post) {
+        let Some(serials) = self.kept.as_mut().map(|kept| kept.take(sealed)) else { return };
+        let place = post.place;
+        for (index, &serial) in serials.iter().enumerate() {
+            serials
+                .get(index + CHUNK)
+                .into_iter()
+                .for_each(|&serial| self.shelf.warm(Home { place, serial }, size_of::<Label>()));
+            self.withdraw(Home { place, serial }, glossary, post);
+            self.let_go(Home { place, serial });
         }
     }
 
@@ -422,6 +448,7 @@ impl Gatherer {
                 self.advance(home, post);
             }
         }
+        self.kept.iter_mut().for_each(Kept::sweep);
         self.parentless.sweep(fleet.now_ns);
         self.hushes.keep_only(|host| fleet.coverage.has_heard(host));
         let held_ns = self.shelf.first_swept_ns().unwrap_or(horizon_ns);

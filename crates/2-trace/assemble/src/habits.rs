@@ -1,9 +1,10 @@
 //! How many calls each kind of request makes and how long it waits for them, as far as one shard has seen.
 
 use reqpath_records::{Call, Name, Span};
-use rustc_hash::FxHashMap;
 
+use crate::dense_map::DenseMap;
 use crate::fleet::Fleet;
+use crate::warm::Depth;
 
 const OPERATIONS_MAX: usize = 1 << 14;
 const REQUESTS_TO_BELIEVE: u32 = 8;
@@ -15,9 +16,9 @@ const LENGTH_MEMORY_REQUESTS: f32 = 32.0;
 #[derive(Clone, Default)]
 pub(crate) struct Habits {
     /// By service and method.
-    operations: FxHashMap<[Name; 2], Operation>,
+    operations: DenseMap<[Name; 2], Operation>,
     /// For the operations of which too little is known.
-    services: FxHashMap<Name, Visibility>,
+    services: DenseMap<Name, Visibility>,
 }
 
 /// How many requests in a row made only calls that [would show](Fleet::would_show) if they were lost, and whether any did not.
@@ -96,14 +97,21 @@ impl Conduct {
 }
 
 impl Habits {
+    /// The request's instance must be warm.
+    #[inline(always)]
+    pub fn warm(&self, request: &Span, depth: Depth) {
+        self.operations.warm(operation(request), depth);
+        self.services.warm(request.instance.service(), depth);
+    }
+
     pub fn learn(&mut self, Conduct { operation, calls, log_lengths: seen, is_visible, is_sequential }: Conduct) {
         if self.operations.len() >= OPERATIONS_MAX {
             *self = Habits::default();
         }
-        let Operation { counts, log_lengths, visibility, sequential } = self.operations.entry(operation).or_default();
+        let Operation { counts, log_lengths, visibility, sequential } = self.operations.get_or_default(operation);
         *sequential = if is_sequential { sequential.saturating_add(u8::from(calls > 1)) } else { 0 };
         visibility.learn(is_visible);
-        self.services.entry(operation[0]).or_default().learn(is_visible);
+        self.services.get_or_default(operation[0]).learn(is_visible);
         if counts[calls] == u8::MAX {
             *counts = counts.map(|count| count / 2);
         }
@@ -117,24 +125,24 @@ impl Habits {
     /// `None` if too little is known.
     pub fn after(&self, request: &Span, calls: usize) -> Option<Habit> {
         let total = |counts: &[u8]| counts.iter().copied().map(u32::from).sum::<u32>();
-        let counts = &self.operations.get(&operation(request))?.counts;
+        let counts = &self.operations.get(operation(request))?.counts;
         (calls < CALLS_MAX && total(counts) >= REQUESTS_TO_BELIEVE)
             .then(|| Habit { stopped: counts[calls].into(), went_on: total(&counts[calls + 1..]) })
     }
 
     pub fn calls_one_at_a_time(&self, request: &Span) -> bool {
-        self.operations.get(&operation(request)).is_some_and(|it| it.sequential >= IN_A_ROW_TO_BELIEVE)
+        self.operations.get(operation(request)).is_some_and(|it| it.sequential >= IN_A_ROW_TO_BELIEVE)
     }
 
     /// Whether any call that a request like this one lost would leave a callee with no caller.
     pub fn has_only_visible_calls(&self, request: &Span) -> bool {
-        self.operations.get(&operation(request)).is_some_and(|it| it.visibility.is_sure())
-            || self.services.get(&request.instance.service()).is_some_and(|it| it.is_sure())
+        self.operations.get(operation(request)).is_some_and(|it| it.visibility.is_sure())
+            || self.services.get(request.instance.service()).is_some_and(|it| it.is_sure())
     }
 
     /// Whether a request lasted more like those of its kind that make calls than like their own work. `None` if the two are alike.
     pub fn lasts_as_if_calling(&self, request: &Span) -> Option<bool> {
-        let [whole, own] = self.operations.get(&operation(request))?.log_lengths?;
+        let [whole, own] = self.operations.get(operation(request))?.log_lengths?;
         (whole - own > 1.0).then(|| 2.0 * log_length(request.start_ns, request.last_ns()) > whole + own)
     }
 }

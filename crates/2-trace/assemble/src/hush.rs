@@ -6,14 +6,17 @@
 //! They are marked if a callee turns up, or if they go on lasting as long as their calls used to make them.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use reqpath_records::{Call, Fragment, Instance, Linked, Lull, Name, SECOND_NS, Span};
+use reqpath_records::{Call, Fragment, HostProgress, Instance, Linked, Lull, Name, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
 use crate::WAIT_NS;
+use crate::dense_map::DenseMap;
 use crate::fleet::{Fleet, NOTICE_NS};
 use crate::habits::{Conduct, Habit, Habits};
 use crate::mail::Home;
+use crate::warm::{Depth, warm_first};
 
 /// A lull is a hush once its requests' stopping short is this unlikely, in nats: about one in 3,000.
 const SURPRISE_MIN: f32 = 8.0;
@@ -27,13 +30,51 @@ const WAITING_NS_MAX: i64 = 60 * SECOND_NS;
 const PROBATION_NS: i64 = 10 * SECOND_NS;
 /// Requests that were open during a hush are looked for this long after it.
 const KEPT_NS: i64 = 20 * SECOND_NS;
+const WARMED_PROCESSES_MAX: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Hushes {
-    /// By host and process. A host may have had tens of thousands of those lately.
-    watches: FxHashMap<Name, FxHashMap<Instance, Vec<Watch>>>,
+    watches: DenseMap<Name, Watches>,
     /// By host, in order of arrival.
     held: FxHashMap<Name, VecDeque<HeldRequest>>,
+}
+
+/// One host's, sorted by process, since it may have had tens of thousands lately.
+#[derive(Default)]
+struct Watches(Vec<Watch>);
+
+fn places_of(instance: Instance, sorted: &[Watch]) -> Range<usize> {
+    let start = sorted.partition_point(|watch| watch.lull.instance.as_ptr() < instance.as_ptr());
+    start..start + sorted[start..].iter().take_while(|watch| watch.lull.instance == instance).count()
+}
+
+impl Watches {
+    fn of(&self, instance: Instance) -> &[Watch] {
+        &self.0[places_of(instance, &self.0)]
+    }
+
+    fn of_mut(&mut self, instance: Instance) -> &mut [Watch] {
+        let places = places_of(instance, &self.0);
+        &mut self.0[places]
+    }
+
+    fn follow(&mut self, progress: &HostProgress, fleet: &Fleet) {
+        let (known, watches) = (self.0.len(), &mut self.0);
+        for watch in &mut *watches {
+            (watch.lull.has_ended, watch.is_on_probation, watch.is_current) = (true, false, false);
+        }
+        for &lull in &progress.lulls {
+            let watch = match places_of(lull.instance, &watches[..known]).find(|&place| watches[place].is_of(lull)) {
+                Some(place) => &mut watches[place],
+                None => watches.push_mut(Watch::new(lull)),
+            };
+            (watch.lull, watch.is_current) = (lull, true);
+            watch.is_on_probation = watch.is_new() && !fleet.services.is_leaf(lull.instance.service());
+        }
+        let kept_ns = progress.watermark_ns.saturating_sub(KEPT_NS);
+        watches.retain(|watch| watch.is_current || watch.is_hush() && watch.lull.until_ns > kept_ns);
+        watches.sort_by_key(|watch| watch.lull.instance.as_ptr());
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -95,7 +136,7 @@ impl Watch {
         quiet_ns <= request.last_ns() && (from_ns <= until_ns || !has_ended) && instance == request.instance
     }
 
-    fn weigh(&mut self, request: &Span, calls: &[Call], habits: &Habits, is_leaf: bool) {
+    fn weigh(&mut self, request: &Span, calls: &[Call], habits: &Habits, fleet: &Fleet) {
         if !self.overlaps(request, request.start_ns) || request.failed() {
             return;
         }
@@ -104,6 +145,7 @@ impl Watch {
             let surprise = habits.after(request, calls.len()).map_or(0.0, surprise);
             let is_long = (surprise > 0.0 && calls.is_empty()).then(|| habits.lasts_as_if_calling(request)).flatten();
             self.waiting_surprise += surprise * is_long.map_or(0.0, |is_long| if is_long { 1.0 } else { -2.0 });
+            let is_leaf = surprise > 0.0 && fleet.services.is_leaf(request.instance.service());
             // With no callee to wait for, only lengths can tell.
             self.surprise += if is_leaf && is_long != Some(true) { 0.0 } else { surprise };
         }
@@ -120,51 +162,38 @@ impl Watch {
 }
 
 impl Hushes {
+    #[inline(always)]
+    pub fn warm(&self, host: Name, depth: Depth) {
+        self.watches.warm_through(host, depth).into_iter().for_each(|it| warm_first(&it.0, WARMED_PROCESSES_MAX));
+    }
+
     /// Returns whether any of this step's requests may be held.
     pub fn hear(&mut self, Linked { fragments, progress, .. }: &Linked, habits: &Habits, fleet: &Fleet) -> bool {
-        let watches = self.watches.entry(progress.host).or_default();
-        for watch in watches.values_mut().flatten() {
-            (watch.lull.has_ended, watch.is_on_probation, watch.is_current) = (true, false, false);
-        }
-        for &lull in &progress.lulls {
-            let watches = watches.entry(lull.instance).or_insert_with(|| Vec::with_capacity(1));
-            let place = watches.iter().position(|watch| watch.is_of(lull)).unwrap_or_else(|| {
-                watches.push(Watch::new(lull));
-                watches.len() - 1
-            });
-            let watch = &mut watches[place];
-            (watch.lull, watch.is_current) = (lull, true);
-            watch.is_on_probation = watch.is_new() && !fleet.services.is_leaf(lull.instance.service());
-        }
-        let kept_ns = progress.watermark_ns.saturating_sub(KEPT_NS);
-        watches.retain(|_, watches| {
-            watches.retain(|watch| watch.is_current || watch.is_hush() && watch.lull.until_ns > kept_ns);
-            !watches.is_empty()
-        });
+        let watches = self.watches.get_or_default(progress.host);
+        watches.follow(progress, fleet);
         // A linker gives each process's fragments together.
         for run in fragments.chunk_by(|one, next| one.head().instance == next.head().instance) {
             let instance = run[0].head().instance;
             // Most requests are served by processes that never make a call.
             let is_weighed = |watch: &&mut Watch| watch.is_current && (watch.is_new() || !watch.lull.is_first);
-            for watch in watches.get_mut(&instance).into_iter().flatten().filter(is_weighed) {
-                let is_leaf = fleet.services.is_leaf(instance.service());
+            for watch in watches.of_mut(instance).iter_mut().filter(is_weighed) {
                 for fragment in run {
                     if let Fragment::Request { request, calls, .. } = fragment {
-                        watch.weigh(request, calls, habits, is_leaf);
+                        watch.weigh(request, calls, habits, fleet);
                     }
                 }
             }
         }
-        watches.values().flatten().any(|watch| watch.is_hush() || watch.is_on_probation)
+        watches.0.iter().any(|watch| watch.is_hush() || watch.is_on_probation)
     }
 
     pub fn keep_only(&mut self, is_known: impl Fn(Name) -> bool) {
-        self.watches.retain(|&host, _| is_known(host));
+        self.watches.retain(|host, _| is_known(host));
     }
 
     /// The lull in which a request may have made calls that it does not show, and the surprise at its making no more.
     fn doubt(&self, request: &Span, calls: usize, habits: &Habits) -> Option<(Lull, f32)> {
-        let watches = self.watches.get(&request.instance.host())?.get(&request.instance)?.iter();
+        let watches = self.watches.get(request.instance.host())?.of(request.instance).iter();
         let mut around = watches.filter(|watch| watch.overlaps(request, request.start_ns));
         around.find_map(|watch| match habits.after(request, calls).map(surprise) {
             Some(surprise) => (watch.is_hush() && surprise > HELD_SURPRISE_MIN).then_some((watch.lull, surprise)),
@@ -193,10 +222,9 @@ impl Hushes {
         let mut released = Vec::new();
         let noticed_ns = fleet.all_reported_ns().saturating_sub(NOTICE_NS);
         self.held.retain(|&host, queue| {
-            let watches = self.watches.entry(host).or_default();
+            let watches = self.watches.get_or_default(host);
             while let Some(held) = queue.front() {
-                let watch =
-                    watches.get_mut(&held.lull.instance).into_iter().flatten().find(|watch| watch.is_of(held.lull));
+                let watch = watches.of_mut(held.lull.instance).iter_mut().find(|watch| watch.is_of(held.lull));
                 let lacks_calls = watch.as_ref().is_some_and(|watch| watch.shows_waiting())
                     || fleet.unreported.touches(host, held.from_ns, held.until_ns);
                 if !lacks_calls
@@ -221,8 +249,6 @@ impl Hushes {
 #[cfg(test)]
 mod tests {
     use std::time::{Duration, Instant};
-
-    use reqpath_records::HostProgress;
 
     use super::*;
 

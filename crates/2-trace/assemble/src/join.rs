@@ -5,16 +5,18 @@ mod search;
 mod table;
 
 use reqpath_records::{Callee, Cause, Kind, Linked, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
+use smallvec::SmallVec;
 
 use self::search::{Search, search};
 use self::table::{Slot, Table, Waiting};
+use crate::addresses::peer_of;
 use crate::edge::{Edge, GAP_KEPT_NS, LoneSpan, RECHECK_NS, RECHECK_NS_MAX};
 use crate::fleet::{Fleet, Lessons};
 use crate::mail::{Beyond, CalleeNote, SeqHash, Stub, Verdict, seat_at};
 use crate::pairing::{Pair, route_lesson};
 use crate::post::Post;
 use crate::reasons::Gap;
-use crate::warm::CHUNK;
+use crate::warm::{CHUNK, warm_in_depth};
 use crate::{ClockSample, WAIT_NS};
 
 /// Chance puts two or three stubs on one number. Many more mean that the numbers are not real, and would make the
@@ -80,12 +82,18 @@ impl Joiner {
         self.table.alarms.due_count(alarm_ns)
     }
 
-    pub fn warm_buckets(&self, stubs: &[Stub]) {
-        stubs.iter().for_each(|stub| self.table.warm_bucket(stub.span.seq));
+    pub fn warm_buckets(&self, stubs: &[Stub], fleet: &Fleet) {
+        for Stub { span, .. } in stubs {
+            self.table.warm_bucket(span.seq);
+            fleet.addresses.warm(peer_of(span), 0);
+        }
     }
 
-    pub fn warm_partners(&self, stubs: &[Stub]) {
-        stubs.iter().for_each(|stub| self.table.warm_newest(stub.span.seq));
+    pub fn warm_partners(&self, stubs: &[Stub], fleet: &Fleet) {
+        for Stub { span, .. } in stubs {
+            self.table.warm_newest(span.seq);
+            fleet.addresses.warm(peer_of(span), 1);
+        }
     }
 
     fn is_sampled(&self, span: &Span) -> bool {
@@ -141,12 +149,17 @@ impl Joining<'_> {
         }
         self.joiner.table.alarms.take_due(self.fleet.alarm_ns, &mut due);
         due.iter().take(CHUNK).for_each(|&slot| self.joiner.table.warm(slot));
-        for (index, &slot) in due.iter().enumerate() {
-            if let Some(&later) = due.get(index + CHUNK) {
-                self.joiner.table.warm(later);
-            }
-            if self.joiner.table.holds(slot) {
-                self.examine(slot);
+        for (index, chunk) in due.chunks(CHUNK).enumerate() {
+            let table = &self.joiner.table;
+            let is_lone = |it: &&Waiting| it.stub.spot.is_some() && !it.answered;
+            let lone = SmallVec::<[_; CHUNK]>::from_iter(chunk.iter().map(|&slot| &table[slot]).filter(is_lone));
+            warm_in_depth!([0, 1, 2, 3], &lone, |it, depth| self.fleet.warm(&it.stub.span, depth));
+            drop(lone);
+            due.iter().skip((index + 1) * CHUNK).take(CHUNK).for_each(|&later| table.warm(later));
+            for &slot in chunk {
+                if self.joiner.table.holds(slot) {
+                    self.examine(slot);
+                }
             }
         }
     }
@@ -254,6 +267,9 @@ impl Joining<'_> {
 
     fn examine_alone(&mut self, slot: Slot, is_past_deadline: bool) {
         let Waiting { stub: Stub { span, fragment_end_ns, .. }, has_taught, .. } = &self.joiner.table[slot];
+        if !is_past_deadline && let Some(wait_ns) = LoneSpan::wait_for_owner_ns(span, *fragment_end_ns, self.fleet) {
+            return self.wait(slot, wait_ns);
+        }
         let lone = LoneSpan::new(span, *fragment_end_ns, self.fleet);
         let Some(edge) = lone.judge(is_past_deadline) else { return self.joiner.unsettled.push(slot) };
         self.joiner.lessons.missing_calls.extend(lone.missing_call());

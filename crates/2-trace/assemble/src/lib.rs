@@ -15,6 +15,7 @@ mod clock_tree;
 mod clocks;
 mod connections;
 mod coverage;
+mod dense_map;
 mod edge;
 mod fleet;
 mod gather;

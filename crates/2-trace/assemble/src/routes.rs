@@ -1,12 +1,16 @@
 //! What has been met behind each address that spans talk to: which hosts, and how often nobody.
 
+use std::hash::Hash;
+
 use reqpath_records::{Endpoint, Instance, Kind, Name, SECOND_NS, Span};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::WAIT_NS;
-use crate::addresses::{digest, peer_of};
+use crate::addresses::peer_of;
 use crate::connections::{Connection, Connections};
+use crate::dense_map::{DenseMap, Key};
+use crate::warm::Depth;
 
 /// A route that is not learned costs time but no answer: its spans wait for every host.
 const ROUTES_MAX: usize = 1 << 20;
@@ -46,6 +50,16 @@ pub(crate) enum RouteKey {
     },
 }
 
+impl Key for RouteKey {
+    fn identity(self) -> impl Hash {
+        let rest = match self {
+            RouteKey::Callee { peer, loopback_of } => (peer.port, loopback_of.map(Name::as_ptr)),
+            RouteKey::Caller { service, .. } => (0, Some(service.as_ptr())),
+        };
+        (self.address().identity(), rest)
+    }
+}
+
 impl RouteKey {
     fn callee_address(&self) -> Option<[u8; 16]> {
         if let RouteKey::Callee { peer, .. } = self { Some(peer.octets) } else { None }
@@ -56,6 +70,7 @@ impl RouteKey {
         *octets
     }
 
+    #[inline]
     pub fn of(span: &Span) -> Self {
         let peer = peer_of(span);
         match span.kind {
@@ -208,14 +223,14 @@ pub(crate) struct Strangers {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Routes {
-    routes: FxHashMap<RouteKey, Route>,
-    strangers: FxHashMap<Name, Strangers>,
+    routes: DenseMap<RouteKey, Route>,
+    strangers: DenseMap<Name, Strangers>,
     /// The addresses of the callees' routes.
     #[serde(skip)]
-    called: FxHashSet<[u8; 16]>,
-    /// Digests of the addresses that have led to another host's agent.
+    called: DenseMap<[u8; 16], ()>,
+    /// The addresses that have led to another host's agent.
     #[serde(skip)]
-    fronts: FxHashSet<u32>,
+    fronts: DenseMap<[u8; 16], ()>,
     /// Those through a virtual IP or a NAT, with the host at the far end.
     #[serde(skip)]
     pub connected: Connections<Name>,
@@ -225,40 +240,46 @@ pub(crate) struct Routes {
 }
 
 impl Routes {
-    pub fn of(routes: FxHashMap<RouteKey, Route>, strangers: FxHashMap<Name, Strangers>) -> Self {
+    pub fn of(routes: DenseMap<RouteKey, Route>, strangers: DenseMap<Name, Strangers>) -> Self {
         Routes { routes, strangers, ..Routes::default() }
     }
 
     pub fn get(&self, key: &RouteKey) -> Option<&Sightings> {
-        self.routes.get(key).map(|route| &route.seen)
+        self.routes.get(*key).map(|route| &route.seen)
+    }
+
+    /// The span's instance must be warm.
+    #[inline(always)]
+    pub fn warm(&self, span: &Span, depth: Depth) {
+        self.routes.warm(RouteKey::of(span), depth);
     }
 
     /// Whether many connections like this one have led to no agent.
     pub fn is_proven(&self, key: &RouteKey) -> bool {
-        let of_address = self.routes.get(key).map(|route| route.proven);
+        let of_address = self.routes.get(*key).map(|route| route.proven);
         of_address.or_else(|| Some(self.strangers(key)?.proven)) >= Some(CONNECTIONS_TO_PROVE)
     }
 
     pub fn strangers(&self, key: &RouteKey) -> Option<&Strangers> {
-        if let RouteKey::Caller { service, .. } = key { self.strangers.get(service) } else { None }
+        if let RouteKey::Caller { service, .. } = key { self.strangers.get(*service) } else { None }
     }
 
     /// A caller's address that the fleet calls too is no user's. A proxy there may pass on calls from any host.
     pub fn is_proxy(&self, key: &RouteKey) -> bool {
-        matches!(key, RouteKey::Caller { address, .. } if self.called.contains(address))
+        matches!(key, RouteKey::Caller { address, .. } if self.called.get(*address).is_some())
     }
 
     #[inline]
     pub fn is_front(&self, at: Endpoint) -> bool {
-        self.fronts.contains(&digest(at.octets))
+        self.fronts.get(at.octets).is_some()
     }
 
     fn route_mut(&mut self, key: RouteKey, time_ns: i64) -> Option<&mut Route> {
-        if self.routes.len() >= ROUTES_MAX && !self.routes.contains_key(&key) {
+        if self.routes.len() >= ROUTES_MAX && self.routes.get(key).is_none() {
             return None;
         }
-        self.called.extend(key.callee_address());
-        let route = self.routes.entry(key).or_default();
+        key.callee_address().into_iter().for_each(|address| self.called.insert(address, ()));
+        let route = self.routes.get_or_default(key);
         route.taught_ns = time_ns;
         Some(route)
     }
@@ -266,21 +287,21 @@ impl Routes {
     /// What the hosts' own addresses do not tell, for a seat that starts with nothing.
     pub fn lore(&self) -> Routes {
         let indirect = self.routes.iter().filter(|(_, route)| route.seen.translated || route.seen.often_misses());
-        let routes = indirect.take(LORE_ROUTES_MAX).map(|(&key, route)| (key, route.clone())).collect();
+        let routes = indirect.take(LORE_ROUTES_MAX).map(|(key, route)| (key, route.clone())).collect();
         Routes::of(routes, self.strangers.clone())
     }
 
     pub fn take_lore(&mut self, lore: Routes) {
-        for (service, told) in lore.strangers {
-            let strangers = self.strangers.entry(service).or_default();
+        for (service, told) in lore.strangers.iter() {
+            let strangers = self.strangers.get_or_default(service);
             strangers.proven = strangers.proven.max(told.proven);
-            told.behind_nat.into_iter().for_each(|caller| note_service(&mut strangers.behind_nat, caller));
+            told.behind_nat.iter().for_each(|&caller| note_service(&mut strangers.behind_nat, caller));
         }
-        for (key, told) in lore.routes {
-            self.called.extend(key.callee_address());
-            let route = self.routes.entry(key).or_insert_with(|| told.clone());
+        for (key, told) in lore.routes.iter() {
+            key.callee_address().into_iter().for_each(|address| self.called.insert(address, ()));
+            let route = self.routes.get_or_insert_with(key, || told.clone());
             route.proven = route.proven.max(told.proven);
-            route.seen.merge(told.seen);
+            route.seen.merge(told.seen.clone());
         }
     }
 
@@ -292,10 +313,10 @@ impl Routes {
                 }
                 if translated {
                     self.connected.learn(connection, other.host());
-                    self.fronts.insert(digest(key.address()));
+                    self.fronts.insert(key.address(), ());
                 }
                 if let (RouteKey::Caller { service, .. }, true) = (key, translated) {
-                    note_service(&mut self.strangers.entry(service).or_default().behind_nat, other.service());
+                    note_service(&mut self.strangers.get_or_default(service).behind_nat, other.service());
                 }
                 if let Some(Route { seen, .. }) = self.route_mut(key, time_ns) {
                     (seen.translated, seen.hides_callers) = (seen.translated | translated, seen.hides_callers | hidden);
@@ -306,9 +327,9 @@ impl Routes {
                 let is_new = proven_ns.is_some_and(|proven_ns| self.proven.learn(connection, proven_ns));
                 let count = |proven: &mut u32| *proven = CONNECTIONS_TO_PROVE.min(*proven + u32::from(is_new));
                 if let RouteKey::Caller { service, .. } = key
-                    && !(is_claimed || self.is_proxy(&key) || self.routes.contains_key(&key))
+                    && !(is_claimed || self.is_proxy(&key) || self.routes.get(key).is_some())
                 {
-                    count(&mut self.strangers.entry(service).or_default().proven);
+                    count(&mut self.strangers.get_or_default(service).proven);
                 } else if let Some(route) = self.route_mut(key, time_ns) {
                     count(&mut route.proven);
                     if is_counted {
@@ -337,7 +358,7 @@ impl Routes {
         self.connected.age();
         self.proven.age();
         let translated = self.routes.iter().filter(|(_, route)| route.seen.translated);
-        self.fronts = translated.map(|(key, _)| digest(key.address())).collect();
-        self.called = self.routes.keys().filter_map(RouteKey::callee_address).collect();
+        self.fronts = translated.map(|(key, _)| (key.address(), ())).collect();
+        self.called = self.routes.keys().filter_map(|key| Some((key.callee_address()?, ()))).collect();
     }
 }

@@ -111,8 +111,8 @@ impl<'a> Layout<'a> {
     #[inline(always)]
     fn enter(&mut self, mut calls: Piece<'a>, beyond_head: Beyond, parent: Option<usize>) {
         let head = self.spans.len() - 1;
-        let span = &self.spans[head].span;
-        let by_clock = Placement::free(span, self.fleet.clocks.offset_of(span));
+        let (span, host) = (&self.spans[head].span, calls.host().expect("it has given a span"));
+        let by_clock = Placement::free(span, self.fleet.clocks.offset_of(host, span));
         let placement = match parent.map(|parent| (by_clock.inside(span, &self.spans[parent]), parent)) {
             None => by_clock,
             Some((Some(placement), _)) => placement,

@@ -69,9 +69,9 @@ impl Shard {
             if view < present_view {
                 gatherer.mend(mail, view, glossaries.at(place), post);
             }
-            joiner.warm_buckets(&mail.stubs);
+            joiner.warm_buckets(&mail.stubs, fleet);
             gatherer.warm(mail);
-            joiner.warm_partners(&mail.stubs);
+            joiner.warm_partners(&mail.stubs, fleet);
             gatherer.take_mail(mail, post);
             let mut joining = Joining { joiner, fleet, post };
             joining.take_stubs(&mail.stubs);

@@ -1,15 +1,13 @@
 //! All the fragments of one trace, as the bytes that were delivered to its root.
 
-use std::hint::black_box;
-
 use bytes::Buf;
 use reqpath_records::{Callee, Cause, Seats, SpanId};
 use rustc_hash::FxHashMap;
 
 use crate::Clocks;
 use crate::mail::{Delivery, Home, seat_at};
-use crate::warm::{warm, warm_from, warm_room};
-use crate::wire::{Glossaries, Piece, Site, partners_in};
+use crate::warm::{warm, warm_in_depth, warm_room};
+use crate::wire::{Glossaries, Piece, partners_in};
 
 const TREE_BYTES_TYPICAL: usize = 2 << 10;
 
@@ -115,12 +113,10 @@ impl PackedTree {
     pub fn open<'a>(&'a self, glossaries: &'a Glossaries, clocks: &Clocks) -> Tree<'a> {
         let capacity = self.spans / 2 + 2;
         let mut by_home = FxHashMap::with_capacity_and_hasher(capacity, Default::default());
-        let (mut pieces, mut sites) = (Vec::with_capacity(capacity), Vec::<&Site>::with_capacity(capacity));
+        let mut pieces = Vec::with_capacity(capacity);
         for (home, _, onward) in self.pieces() {
             let piece =
                 Piece::open(onward, glossaries.at((home >> 32) as u32)).expect("its message's checksum was right");
-            // The site of its calls was mostly numbered next.
-            sites.extend(piece.head_site().inspect(|&site| warm_from(site, 2 * size_of_val(site))));
             // A fragment that is claimed twice answers once with an empty piece, which may come first or second.
             let index = by_home.entry(home).or_insert(pieces.len());
             if !piece.is_empty() {
@@ -128,8 +124,8 @@ impl PackedTree {
             }
             pieces.push(Some(piece));
         }
-        black_box(sites.iter().fold(0, |all, site| all ^ site.instance.host().stable_hash()));
-        sites.iter().for_each(|site| clocks.warm(site.instance.host()));
+        let hosts = || pieces.iter().flatten().filter_map(Piece::host);
+        warm_in_depth!([0, 1], hosts(), |host, depth| clocks.warm_offset(host, depth));
         Tree { by_home, pieces }
     }
 }
@@ -145,20 +141,27 @@ impl<'a> Tree<'a> {
 #[cfg(test)]
 mod tests {
     use reqpath_records::wire::{Reader, Writer};
+    use reqpath_records::{Instance, Kind, Span};
 
     use super::*;
     use crate::shelf::Marks;
-    use crate::wire::{PieceParts, read_delivery};
+    use crate::wire::{Encoder, PieceParts, read_delivery};
 
     #[test]
     fn a_fragment_that_is_claimed_twice_gives_its_spans_whichever_answer_comes_first() {
         let (home, mut glossaries) = (Home { place: 0, serial: 1 }, Glossaries::default());
-        glossaries.of_seat(seat_at(0), 1);
+        let (mut encoder, mut core) = (Encoder::default(), Writer::default());
+        encoder.write_core(
+            &Span::new(SpanId(1), Instance::named("a", "a", "a"), Kind::Server, "GET".into(), 0),
+            &mut core,
+        );
+        glossaries.of_seat(seat_at(0), 1)[0].extend(encoder.news_for(seat_at(0)), &mut Default::default());
         for answers in [[Marks::empty(), Marks::HAS_REQUEST], [Marks::HAS_REQUEST, Marks::empty()]] {
             let mut tree = PackedTree::new(Home { place: 0, serial: 0 }, 0, None);
             for marks in answers {
+                let spans = if marks.is_empty() { &[][..] } else { &core.0 };
                 let mut out = Writer::default();
-                PieceParts { home, marks, gaps: &[], answers: &[], spans: &[] }.write(&mut out);
+                PieceParts { home, marks, gaps: &[], answers: &[], spans }.write(&mut out);
                 tree.add(&read_delivery(0, &mut Reader(&out.0)).unwrap());
             }
             assert!(!tree.open(&glossaries, &Clocks::default()).take(home).unwrap().is_empty());

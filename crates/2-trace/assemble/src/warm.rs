@@ -9,6 +9,34 @@ const CACHE_LINE_BYTES: usize = 64;
 const ROOM_BYTES: usize = 192;
 const NEAREST_CACHE: i32 = 0;
 
+/// How many pointers lie between an item and the memory that is asked for. Those nearer must have been warmed before.
+pub(crate) type Depth = i32;
+
+/// Warms all the items at each depth in turn. The depth is a constant in each loop, so only its own work is left there.
+macro_rules! warm_in_depth {
+    ([$($each:literal),+], $items:expr, |$item:pat_param, $depth:ident| $warm:expr) => {$(
+        for $item in $items {
+            let $depth = $each;
+            $warm;
+        }
+    )+};
+}
+pub(crate) use warm_in_depth;
+
+/// For the entry of a name or an instance.
+#[inline(always)]
+pub(crate) fn warm_interned(entry: *const u8) {
+    prefetch_read_data::<_, NEAREST_CACHE>(entry);
+}
+
+/// A fresh list points nowhere, and asking for that takes a walk through the page tables.
+#[inline(always)]
+pub(crate) fn warm_first<T>(list: &[T], count: usize) {
+    if !list.is_empty() {
+        warm(&list[..list.len().min(count)]);
+    }
+}
+
 /// Asks for all of a value, and does not wait for it.
 #[inline(always)]
 pub(crate) fn warm<T: ?Sized>(value: &T) {

@@ -16,7 +16,7 @@ use reqpath_records::wire::{Reader, Writer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::glossary::{Encoder, Entry, Glossaries, Glossary, Site};
+pub(crate) use self::glossary::{Encoder, Entry, Glossaries, Glossary};
 pub(crate) use self::piece::{Piece, PieceParts, partners_in, read_delivery};
 pub(crate) use self::span::{Core, read_spans, write_details};
 use crate::mail::{Beyond, Home, PARTNER};

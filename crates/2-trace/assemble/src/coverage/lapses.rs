@@ -1,10 +1,10 @@
 //! The periods that each host has left uncovered.
 
 use reqpath_records::{ClockAnchor, Lapse, Name, Uncovered};
-use rustc_hash::FxHashMap;
 
 use super::{Hole, Why};
 use crate::Clocks;
+use crate::dense_map::DenseMap;
 
 /// For each host. Older ones are merged.
 const PERIODS_MAX: usize = 64;
@@ -12,7 +12,7 @@ const PERIODS_MAX: usize = 64;
 #[derive(Clone, Default)]
 pub(crate) struct Lapses {
     /// Oldest first.
-    by_host: FxHashMap<Name, Vec<Uncovered>>,
+    by_host: DenseMap<Name, Vec<Uncovered>>,
     /// The hosts with periods that the survey does not have yet.
     pub(super) changed: Vec<Name>,
 }
@@ -20,12 +20,12 @@ pub(crate) struct Lapses {
 impl Lapses {
     /// A period may be told many times.
     pub fn note(&mut self, host: Name, periods: &[Uncovered]) {
-        periods.iter().for_each(|&period| add(self.by_host.entry(host).or_default(), period));
+        periods.iter().for_each(|&period| add(self.by_host.get_or_default(host), period));
         self.changed.extend(periods.first().map(|_| host));
     }
 
     pub fn of(&self, host: Name) -> &[Uncovered] {
-        self.by_host.get(&host).map_or(&[], Vec::as_slice)
+        self.by_host.get(host).map_or(&[], Vec::as_slice)
     }
 
     pub(super) fn holes(&self, host: Name, clocks: &Clocks) -> impl Iterator<Item = Hole> {
@@ -42,12 +42,12 @@ impl Lapses {
     pub(super) fn hosts_since(&self, time_ns: i64) -> impl Iterator<Item = Name> {
         let is_recent =
             move |it: &Uncovered| it.anchor.is_none_or(|at| it.until_ns.saturating_sub(at.offset_ns) >= time_ns);
-        self.by_host.iter().filter(move |(_, periods)| periods.iter().any(is_recent)).map(|(&host, _)| host)
+        self.by_host.iter().filter(move |(_, periods)| periods.iter().any(is_recent)).map(|(host, _)| host)
     }
 
     /// Forgets each host's periods from before a cluster time.
     pub(super) fn tidy(&mut self, clocks: &Clocks, stale_ns: impl Fn(Name) -> i64) {
-        self.by_host.retain(|&host, periods| {
+        self.by_host.retain(|host, periods| {
             let stale_ns = stale_ns(host);
             periods.retain(|period| hole_of(host, period, clocks).until_ns > stale_ns);
             !periods.is_empty()

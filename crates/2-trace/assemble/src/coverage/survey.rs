@@ -85,7 +85,7 @@ impl Coverage {
         let horizon_ns = horizon_ns.max(self.horizon_ns);
         let foremost_ns = self.hosts.values().filter(|host| host.is_own).map(|host| host.reached_ns).max();
         let mut watermarks = Watermarks::default();
-        for (&name, host) in self.hosts.iter_mut().filter(|(_, host)| host.is_own) {
+        for (name, host) in self.hosts.iter_mut().filter(|(_, host)| host.is_own) {
             let is_plain =
                 host.contact_ns() <= self.horizon_ns.saturating_sub(NEWCOMERS_NS) && !self.backlogs.contains_key(&name);
             let cohort = foremost_ns.filter(|_| is_plain).and_then(|ns| host.fitting_cohort(ns, horizon_ns));
@@ -113,7 +113,7 @@ impl Coverage {
             all_reported_ns = heard.watermarks.cohorts_ns.into_iter().flatten().fold(all_reported_ns, i64::min);
             newcomers.merge(&heard.watermarks.newcomers);
         }
-        for (&name, host) in &self.hosts {
+        for (name, host) in self.hosts.iter() {
             if let Some(stopped_ns) = self.stop_ns(host) {
                 holes.push(restart(name, stopped_ns));
                 continue;

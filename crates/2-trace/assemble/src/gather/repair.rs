@@ -8,9 +8,10 @@
 //!
 //! Letters that were written in an earlier view keep arriving, and are put through the same rules.
 
-use reqpath_records::{ClockAnchor, FormerClock, Linked, Name, Span};
+use reqpath_records::Span;
 use rustc_hash::FxHashMap;
 
+use super::kept::Kept;
 use super::{Gatherer, UNCLAIMED_NS_MAX};
 use crate::mail::{Home, Mail, Spot, Standing};
 use crate::post::Post;
@@ -21,8 +22,6 @@ use crate::wire::{Glossary, partners_in, read_spans};
 pub(super) struct Repairs {
     /// By serial number and span, the view in which a stub was last sent again. Kept while old letters may come.
     resent: FxHashMap<(u32, u32), u64>,
-    /// By host, the offsets that dated the kept fragments. Its present clock may differ, after a step or a leap of cluster time.
-    pub clocks: FxHashMap<Name, Vec<FormerClock>>,
     /// The slots of abandoned trees, each with the horizon when a sweep first saw it.
     abandoned: Vec<(u32, Option<i64>)>,
 }
@@ -30,8 +29,8 @@ pub(super) struct Repairs {
 impl Gatherer {
     /// `post` is in the new view, and `since_view` is the one before.
     pub fn repair(&mut self, since_view: u64, glossary: &Glossary, post: &mut Post) {
-        let serials = self.kept.iter().flat_map(|kept| kept.values()).flatten().map(|&(_, serial)| serial);
-        for serial in Vec::from_iter(serials) {
+        let serials = Vec::from_iter(self.kept.iter().flat_map(Kept::serials));
+        for serial in serials {
             self.repair_fragment(Home { place: post.place, serial }, since_view, glossary, post);
         }
         let broken = self.trees.iter().filter(|(_, tree)| tree.claims_any(|callee| post.is_lost(callee.place)));
@@ -73,7 +72,7 @@ impl Gatherer {
             self.unsend(home, post);
         }
         for (spot, span, has_no_partner) in again {
-            let standing = if has_no_partner { Standing::Sealed } else { self.repairs.held(spot, &spans[0]) };
+            let standing = if has_no_partner { Standing::Sealed } else { self.standing(spot, &spans[0]) };
             self.send_again(spot, span, standing, post);
         }
     }
@@ -149,7 +148,7 @@ impl Gatherer {
             if waits {
                 let index = spot.span as usize - usize::from(!label.marks.contains(Marks::HAS_REQUEST));
                 let spans = read_spans(spans, glossary).expect("it was written here");
-                self.send_again(spot, &spans[index], self.repairs.held(spot, &spans[0]), post);
+                self.send_again(spot, &spans[index], self.standing(spot, &spans[0]), post);
             }
         }
     }
@@ -165,24 +164,9 @@ impl Gatherer {
             |(_, seen_ns): &mut (u32, Option<i64>)| horizon_ns - *seen_ns.get_or_insert(horizon_ns) > UNCLAIMED_NS_MAX;
         self.repairs.abandoned.extract_if(.., is_old).for_each(|(slot, _)| drop(self.trees.remove(slot as usize)));
     }
-}
 
-impl Repairs {
-    pub fn note_clock(&mut self, linked: &Linked, offset_ns: i64) {
-        let Some(mut until_ordinal) = linked.fragments.iter().map(|it| it.head().ordinal.saturating_add(1)).max()
-        else {
-            return;
-        };
-        let clocks = self.clocks.entry(linked.progress.host).or_default();
-        let is_same = |last: &mut FormerClock| last.offset_ns.abs_diff(offset_ns) < ClockAnchor::STEP_NS_MIN as u64;
-        until_ordinal = clocks.pop_if(is_same).map_or(until_ordinal, |last| last.until_ordinal.max(until_ordinal));
-        clocks.drain(..clocks.len().saturating_sub(FormerClock::KEPT_MAX));
-        clocks.push(FormerClock { until_ordinal, offset_ns });
-    }
-
-    fn held(&self, spot: Spot, head: &Span) -> Standing {
-        let mut clocks = self.clocks.get(&head.instance.host()).into_iter().flatten();
-        let offset_ns = clocks.find(|clock| head.ordinal < clock.until_ordinal).map_or(0, |clock| clock.offset_ns);
+    fn standing(&self, spot: Spot, head: &Span) -> Standing {
+        let offset_ns = self.kept.as_ref().and_then(|kept| kept.offset_ns(head)).unwrap_or(0);
         Standing::Held(spot, head.last_ns().saturating_sub(offset_ns))
     }
 }

@@ -1,26 +1,36 @@
 //! What spans have in common, as numbers. Each shard numbers its own, and tells every seat once.
 
-use reqpath_records::{DecodeError, Facts, Instance, Kind, Labels, Name, Seat, Seats, Span};
+use std::hash::Hash;
+
+use reqpath_records::{DecodeError, Instance, Kind, Labels, Name, Seat, Seats, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use super::Result;
 use super::span::{Base, ports};
+use crate::dense_map::{DenseMap, Key};
 use crate::mail::{seat_at, shard_at};
 use crate::roles::Roles;
+use crate::warm::{Depth, warm_interned};
 
 const UNDEFINED: DecodeError = DecodeError::Malformed("a span uses a number that was not defined");
 
-/// The requests or the calls of one instance, with the values of its first, which the others mostly share.
+/// The values of a site's first span, which its others mostly share.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Site {
-    pub instance: Instance,
-    pub kind: Kind,
+pub(crate) struct Usual {
     pub address: [u8; 16],
     pub server_port: u16,
     pub status: u16,
     pub base: Base,
+}
+
+/// The requests or the calls of one instance.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Site {
+    pub instance: Instance,
+    pub kind: Kind,
+    pub usual: Usual,
     /// They follow in an entry of their own, which the previous release is never sent.
     #[serde(skip)]
     pub labels: Option<Labels>,
@@ -36,11 +46,33 @@ pub(crate) enum Entry {
 
 /// A service, its side and a method.
 type Use = (Name, Kind, Name);
+type SiteKey = (Instance, Kind, Option<Labels>);
+
+impl Key for Use {
+    fn identity(self) -> impl Hash {
+        (self.0.as_ptr(), self.1, self.2.as_ptr())
+    }
+}
+
+impl Key for SiteKey {
+    fn identity(self) -> impl Hash {
+        (self.0.as_ptr(), self.1, self.2.map(|labels| labels.name().as_ptr()))
+    }
+}
+
+fn use_of(span: &Span) -> Use {
+    (span.instance.service(), span.kind, span.method)
+}
+
+fn site_key_of(span: &Span) -> SiteKey {
+    (span.instance, span.kind, span.facts.labels)
+}
 
 /// One shard's entries, by number. A number is given again once its entry has long been out of use.
 #[derive(Default)]
 pub(crate) struct Glossary {
-    sites: Vec<Site>,
+    /// Each with its host, which saves a wait for its instance.
+    sites: Vec<(Name, Site)>,
     methods: Vec<Name>,
 }
 
@@ -54,11 +86,11 @@ impl Glossary {
         for entry in news {
             match entry {
                 Entry::Site(number, site) => {
-                    define(&mut self.sites, number, site);
+                    define(&mut self.sites, number, (site.instance.host(), site));
                     roles.note_service(site.instance.host(), site.instance.service());
                 }
                 Entry::Labels(number, labels) => {
-                    self.sites.get_mut(number as usize).into_iter().for_each(|site| site.labels = Some(labels));
+                    self.sites.get_mut(number as usize).into_iter().for_each(|(_, site)| site.labels = Some(labels));
                 }
                 Entry::Method(number, (service, kind, method), is_read) => {
                     define(&mut self.methods, number, method);
@@ -69,7 +101,7 @@ impl Glossary {
     }
 
     #[inline]
-    pub(super) fn site(&self, number: u64) -> Result<&Site> {
+    pub(super) fn site(&self, number: u64) -> Result<&(Name, Site)> {
         self.sites.get(number as usize).ok_or(UNDEFINED)
     }
 
@@ -111,14 +143,45 @@ const JUST_USED: i64 = i64::MAX;
 
 #[derive(Default)]
 pub(crate) struct Encoder {
-    sites: Slab<Site>,
-    methods: Slab<()>,
-    /// Each number is with the first sweep after its last use.
-    site_numbers: FxHashMap<(Instance, Kind, Option<Labels>), (u32, i64)>,
-    method_numbers: FxHashMap<Use, (u32, i64)>,
+    sites: Numbers<SiteKey, Usual>,
+    methods: Numbers<Use, ()>,
     log: Log,
     /// How many entries had been made when each seat was last told.
     told: FxHashMap<Seat, u64>,
+}
+
+struct Numbers<K, V> {
+    /// Each number is with the first sweep after its last use.
+    by_key: DenseMap<K, (u32, i64, V)>,
+    taken: Slab<()>,
+}
+
+impl<K, V> Default for Numbers<K, V> {
+    fn default() -> Self {
+        Numbers { by_key: DenseMap::default(), taken: Slab::new() }
+    }
+}
+
+impl<K: Key, V> Numbers<K, V> {
+    #[inline]
+    fn get_or_define(&mut self, key: K, define: impl FnOnce(u32) -> V) -> (u32, &V) {
+        let (number, used_ns, value) = self.by_key.get_or_insert_with(key, || {
+            let number = self.taken.insert(()) as u32;
+            (number, JUST_USED, define(number))
+        });
+        *used_ns = JUST_USED;
+        (*number, value)
+    }
+
+    fn sweep(&mut self, now_ns: i64, stale_ns: i64) {
+        self.by_key.retain(|_, (number, used_ns, _)| {
+            *used_ns = now_ns.min(*used_ns);
+            if *used_ns < stale_ns {
+                self.taken.remove(*number as usize);
+            }
+            *used_ns >= stale_ns
+        });
+    }
 }
 
 #[derive(Default)]
@@ -141,31 +204,32 @@ impl Encoder {
         self.told.retain(|&seat, _| seats.contains(seat));
     }
 
-    #[inline]
-    pub(super) fn method_number(&mut self, span: &Span) -> u32 {
-        let key = (span.instance.service(), span.kind, span.method);
-        let (number, used_ns) = self.method_numbers.entry(key).or_insert_with(|| {
-            let number = self.methods.insert(()) as u32;
-            self.log.add(Entry::Method(number, key, !span.opaque));
-            (number, JUST_USED)
-        });
-        *used_ns = JUST_USED;
-        *number
+    /// For writing the span, at depths 0 to 2.
+    #[inline(always)]
+    pub fn warm(&self, span: &Span, depth: Depth) {
+        if depth == 0 {
+            warm_interned(span.instance.as_ptr());
+        }
+        self.sites.by_key.warm(site_key_of(span), depth);
+        self.methods.by_key.warm(use_of(span), depth - 1);
     }
 
     #[inline]
-    pub(super) fn site_of(&mut self, span: &Span) -> (u32, &Site) {
-        let &Span { instance, kind, local, status, facts: Facts { labels, .. }, .. } = span;
-        let (number, used_ns) = self.site_numbers.entry((instance, kind, labels)).or_insert_with(|| {
-            let (address, server_port, base) = (local.octets, ports(span)[1], Base::of(span));
-            let site = Site { instance, kind, address, server_port, status, base, labels };
-            let number = self.sites.insert(site) as u32;
-            self.log.add(Entry::Site(number, site));
+    pub(super) fn method_number(&mut self, span: &Span) -> u32 {
+        let key = use_of(span);
+        self.methods.get_or_define(key, |number| self.log.add(Entry::Method(number, key, !span.opaque))).0
+    }
+
+    #[inline]
+    pub(super) fn site_of(&mut self, span: &Span) -> (u32, &Usual) {
+        let key @ (instance, kind, labels) = site_key_of(span);
+        self.sites.get_or_define(key, |number| {
+            let (address, server_port) = (span.local.octets, ports(span)[1]);
+            let usual = Usual { address, server_port, status: span.status, base: Base::of(span) };
+            self.log.add(Entry::Site(number, Site { instance, kind, usual, labels }));
             labels.into_iter().for_each(|labels| self.log.add(Entry::Labels(number, labels)));
-            (number, JUST_USED)
-        });
-        *used_ns = JUST_USED;
-        (*number, &self.sites[*number as usize])
+            usual
+        })
     }
 
     /// The entries that the seat has not been told yet.
@@ -176,15 +240,11 @@ impl Encoder {
 
     /// Frees the numbers that no sweep has found used since `stale_ns`.
     pub fn sweep(&mut self, now_ns: i64, stale_ns: i64) {
-        let is_stale = |(_, used_ns): &mut (u32, i64)| {
-            *used_ns = now_ns.min(*used_ns);
-            *used_ns < stale_ns
-        };
-        self.site_numbers.extract_if(|_, it| is_stale(it)).for_each(|(_, it)| _ = self.sites.remove(it.0 as usize));
-        self.method_numbers.extract_if(|_, it| is_stale(it)).for_each(|(_, it)| self.methods.remove(it.0 as usize));
+        self.sites.sweep(now_ns, stale_ns);
+        self.methods.sweep(now_ns, stale_ns);
         self.log.entries.retain(|&(_, entry)| match entry {
-            Entry::Site(number, _) | Entry::Labels(number, _) => self.sites.contains(number as usize),
-            Entry::Method(number, ..) => self.methods.contains(number as usize),
+            Entry::Site(number, _) | Entry::Labels(number, _) => self.sites.taken.contains(number as usize),
+            Entry::Method(number, ..) => self.methods.taken.contains(number as usize),
         });
     }
 }

@@ -1,13 +1,14 @@
 //! A fragment on its way to its root. Its spans are copied as they were encoded at its home.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{PlacedSpan, Reason, Span};
+use reqpath_records::{Name, PlacedSpan, Reason, Span};
 
 use super::glossary::Site;
 use super::span::{Base, peek_site, read_core, read_details};
 use super::{Glossary, Result, read_beyond, read_rare, read_serial, write_beyond, write_rare, write_serial};
 use crate::mail::{Beyond, Delivery, Home};
 use crate::shelf::{Answer, Marks};
+use crate::warm::warm_from;
 
 const HAS_REQUEST: u64 = 1;
 const HAS_GAPS: u64 = 2;
@@ -98,6 +99,7 @@ pub(crate) struct Piece<'a> {
     beyonds: Reader<'a>,
     glossary: &'a Glossary,
     previous: Option<Base>,
+    head_site: Option<&'a (Name, Site)>,
 }
 
 impl<'a> Piece<'a> {
@@ -106,7 +108,12 @@ impl<'a> Piece<'a> {
         let mut input = Reader(bytes);
         let Outline { flags, calls, gaps, spans } = Outline::read(&mut input)?;
         let unread_spans = usize::from(flags & HAS_REQUEST != 0) + calls;
-        Ok(Piece { gaps, flags, unread_spans, spans: Reader(spans), beyonds: input, glossary, previous: None })
+        let head_site =
+            (unread_spans > 0).then(|| peek_site(Reader(spans), glossary, flags & IS_TWIN != 0)).transpose()?;
+        // The site of its calls was mostly numbered next.
+        head_site.into_iter().for_each(|site| warm_from(site, 2 * size_of_val(site)));
+        let spans = Reader(spans);
+        Ok(Piece { gaps, flags, unread_spans, spans, beyonds: input, glossary, previous: None, head_site })
     }
 
     /// The answer to a claim that came too late is empty from the start.
@@ -114,10 +121,10 @@ impl<'a> Piece<'a> {
         self.unread_spans == 0
     }
 
-    /// `None` if it is empty.
+    /// `None` if it came empty.
     #[inline]
-    pub fn head_site(&self) -> Option<&'a Site> {
-        peek_site(Reader(self.spans.0), self.glossary, self.flags & IS_TWIN != 0).ok().filter(|_| !self.is_empty())
+    pub fn host(&self) -> Option<Name> {
+        self.head_site.map(|&(host, _)| host)
     }
 
     /// One with no spans.

@@ -3,9 +3,9 @@
 //! A core opens with what both sides of a call usually agree on, so a callee can be sent to its root without that part.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{Endpoint, Facts, Inference, Kind, RunnerUp, Span, SpanId};
+use reqpath_records::{Endpoint, Facts, Inference, Kind, Name, RunnerUp, Span, SpanId};
 
-use super::glossary::Site;
+use super::glossary::{Site, Usual};
 use super::{Encoder, Glossary, Result, read_change, skip_unknown, write_change};
 
 /// Two IPv4 addresses, or two neighbours in IPv6, differ only after this many bytes.
@@ -92,7 +92,7 @@ fn read_peer(input: &mut Reader) -> Result<[u128; 2]> {
 
 /// The site of the core that opens the input.
 #[inline]
-pub(super) fn peek_site<'a>(mut input: Reader, glossary: &'a Glossary, is_twin: bool) -> Result<&'a Site> {
+pub(super) fn peek_site<'a>(mut input: Reader, glossary: &'a Glossary, is_twin: bool) -> Result<&'a (Name, Site)> {
     if !is_twin {
         _ = (input.number()?, input.fixed(6)?, read_peer(&mut input)?);
     }
@@ -110,7 +110,8 @@ pub(super) fn read_core(input: &mut Reader, glossary: &Glossary, twin: Option<&S
         None => (glossary.method(input.number()?)?, input.fixed(6)?, read_peer(input)?),
     };
     let [has_ended, has_outcome, failed, opaque, has_own_address, has_own_status, has_own_port] = input.flags()?;
-    let &Site { instance, kind, address, server_port, status, base, labels } = glossary.site(input.number()?)?;
+    let &(_, Site { instance, kind, usual, labels }) = glossary.site(input.number()?)?;
+    let Usual { address, server_port, status, base } = usual;
     let end_ns = if has_ended { Some(input.number()? as i64) } else { None };
     let local = if has_own_address { input.address()? } else { address };
     let peer = (u128::from_be_bytes(address) & kept ^ flipped).to_be_bytes();
