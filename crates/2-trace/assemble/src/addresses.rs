@@ -62,6 +62,12 @@ impl Addresses {
         }
     }
 
+    /// Very seldom wrong.
+    #[inline]
+    pub fn may_be_known(&self, endpoint: Endpoint) -> bool {
+        self.tenures.may_contain(endpoint.octets)
+    }
+
     #[inline]
     pub fn is_known(&self, endpoint: Endpoint) -> bool {
         self.tenures.get(endpoint.octets).is_some()

@@ -110,6 +110,12 @@ impl<K: Key, V> DenseMap<K, V> {
         self.probe(hash_of(key), |place| self.entries[place].key == key).ok()
     }
 
+    /// Reads no entry, and so is wrong for an absent key that shares 32 bits of hash with a present one.
+    #[inline]
+    pub fn may_contain(&self, key: K) -> bool {
+        self.probe(hash_of(key), |_| true).is_ok()
+    }
+
     /// It holds until an entry is removed.
     #[inline]
     pub fn place_of(&self, key: K) -> Option<usize> {

@@ -35,6 +35,7 @@ const LABEL_AND_ANSWERS_BYTES_TYPICAL: usize = 48;
 const FRAGMENT_BYTES_TYPICAL: usize = 160;
 /// Of each step of each host, this many teach the habits.
 const SAMPLED_FRAGMENTS: usize = 16;
+const SPARE_BUFFERS_MAX: usize = 1024;
 const SWEEP_EVERY_NS: i64 = 30 * SECOND_NS;
 
 #[derive(Default)]
@@ -47,6 +48,10 @@ pub(crate) struct Gatherer {
     /// Those on the shelf that have not been sent, and those in `trees`.
     pub spans: usize,
     pub gathered: Vec<PackedTree>,
+    /// Emptied buffers of trees. The latest are still in the cache.
+    spare_buffers: Vec<Vec<u8>>,
+    /// Room to write a root's piece in.
+    own_piece: Writer,
     pub habits: Habits,
     pub losses: Losses,
     pub hushes: Hushes,
@@ -160,7 +165,9 @@ impl Gatherer {
 
     fn accept_step(&mut self, linked: &Linked, fleet: &Fleet, post: &mut Post) {
         // First, since a step that ends in a flush has some of them in its fragments too.
-        post.stubs(linked.unfinished.iter().chain(&linked.still_unfinished), Standing::Open);
+        for open in [&linked.unfinished, &linked.still_unfinished].into_iter().filter(|open| !open.is_empty()) {
+            post.stubs(open, Standing::Open);
+        }
         self.sharing.hear(linked);
         if linked.fragments.is_empty() && !linked.progress.lulls.iter().any(|lull| lull.has_ended) {
             return;
@@ -391,6 +398,11 @@ impl Gatherer {
         }
     }
 
+    pub fn recycle_gathered(&mut self) {
+        self.spare_buffers.truncate(SPARE_BUFFERS_MAX);
+        self.spare_buffers.extend(self.gathered.drain(..).filter_map(PackedTree::into_spare_buffer));
+    }
+
     /// Claims a fragment's callees and sends it on its way, once it has a role and all its verdicts.
     fn advance(&mut self, home: Home, post: &mut Post) {
         let Some(Held { label, answers, spans }) = self.shelf.get(home).filter(|held| held.label.is_ready_to_leave())
@@ -402,7 +414,15 @@ impl Gatherer {
         let notes = marks.contains(Marks::HAS_NOTES).then(|| self.notes.get(&home.serial).cloned()).flatten();
         let Notes { gaps, cause, callees } = notes.unwrap_or_default();
         let root = match marks.contains(Marks::ROOT) {
-            true => Root { place: post.place, slot: self.trees.insert(PackedTree::new(home, round, cause)) as u32 },
+            true => Root {
+                place: post.place,
+                slot: self.trees.insert(PackedTree::new(
+                    home,
+                    round,
+                    cause,
+                    self.spare_buffers.pop().unwrap_or_default(),
+                )) as u32,
+            },
             false => Root { place, slot },
         };
         for (call, callee) in callees {
@@ -421,10 +441,12 @@ impl Gatherer {
         self.spans -= piece.span_count();
         if marks.contains(Marks::ROOT) {
             // Not by post, since it must come before all that it has claimed.
-            let mut own = Writer(Vec::with_capacity(2 * spans.len()));
+            let mut own = std::mem::take(&mut self.own_piece);
+            own.0.clear();
             piece.write(&mut own);
             let delivery = read_delivery(home.place, &mut Reader(&own.0));
             self.take_delivery(root.slot, &delivery.expect("it was just written"));
+            self.own_piece = own;
         } else {
             post.deliver(root, &piece);
         }

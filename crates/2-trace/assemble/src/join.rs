@@ -1,22 +1,23 @@
 //! Where the two sides of a call meet. Every stub of a held span gets its verdict here, by its deadline at the latest.
 
 mod alarms;
+mod plain;
 mod search;
 mod table;
 
 use reqpath_records::{Callee, Cause, Kind, Linked, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
-use smallvec::SmallVec;
 
 use self::search::{Search, search};
-use self::table::{Slot, Table, Waiting};
+use self::table::{Row, Slot, Table, Waiting};
 use crate::addresses::peer_of;
 use crate::edge::{Edge, GAP_KEPT_NS, LoneSpan, RECHECK_NS, RECHECK_NS_MAX};
 use crate::fleet::{Fleet, Lessons};
-use crate::mail::{Beyond, CalleeNote, SeqHash, Stub, Verdict, seat_at};
+use crate::mail::{Beyond, CalleeNote, Mail, SeqHash, Spot, Stub, Verdict, seat_at};
 use crate::pairing::{Pair, route_lesson};
 use crate::post::Post;
 use crate::reasons::Gap;
 use crate::warm::{CHUNK, warm_in_depth};
+use crate::wire::{Ends, Glossaries};
 use crate::{ClockSample, WAIT_NS};
 
 /// Chance puts two or three stubs on one number. Many more mean that the numbers are not real, and would make the
@@ -45,12 +46,15 @@ pub(crate) struct Joiner {
     /// They came up while a view was unsettled, when they or their partners may yet be sent again.
     unsettled: Vec<Slot>,
     sample_one_in: usize,
+    /// Of the plain stubs in the present mail.
+    ends: Vec<Ends>,
 }
 
 /// A joiner with what it needs for one pass.
 pub(crate) struct Joining<'a> {
     pub joiner: &'a mut Joiner,
     pub fleet: &'a Fleet,
+    pub glossaries: &'a Glossaries,
     pub post: &'a mut Post,
 }
 
@@ -82,35 +86,50 @@ impl Joiner {
         self.table.alarms.due_count(alarm_ns)
     }
 
-    pub fn warm_buckets(&self, stubs: &[Stub], fleet: &Fleet) {
-        for Stub { span, .. } in stubs {
+    pub fn warm_buckets(&self, mail: &Mail, fleet: &Fleet) {
+        mail.plain_stubs.iter().for_each(|stub| self.table.warm_bucket(stub.core.seq));
+        for Stub { span, .. } in &mail.stubs {
             self.table.warm_bucket(span.seq);
             fleet.addresses.warm(peer_of(span), 0);
         }
     }
 
-    pub fn warm_partners(&self, stubs: &[Stub], fleet: &Fleet) {
-        for Stub { span, .. } in stubs {
+    /// Must come before the mail's stubs are taken.
+    pub fn prepare(&mut self, mail: &Mail, glossaries: &Glossaries, fleet: &Fleet) {
+        self.find_ends(&mail.plain_stubs, glossaries, fleet);
+        for Stub { span, .. } in &mail.stubs {
             self.table.warm_newest(span.seq);
             fleet.addresses.warm(peer_of(span), 1);
         }
     }
 
-    fn is_sampled(&self, span: &Span) -> bool {
-        SeqHash::of(span.seq).is_one_in(self.sample_one_in)
+    fn is_sampled(&self, seq: u32) -> bool {
+        SeqHash::of(seq).is_one_in(self.sample_one_in)
     }
 }
 
 impl Joining<'_> {
-    pub fn take_stubs(&mut self, stubs: &[Stub]) {
-        for stub in stubs {
+    pub fn take_stubs(&mut self, mail: &Mail) {
+        for stub in &mail.stubs {
+            self.joiner.table.slots_with(stub.span.seq).for_each(|other| self.warm_details(other));
+        }
+        for stub in &mail.stubs {
             let undecided = self.take(stub);
             self.joiner.to_examine.extend(undecided);
         }
+        self.take_plain_stubs(&mail.plain_stubs);
+        mail.sealed_calls.iter().for_each(|stub| self.take_sealed(stub));
+    }
+
+    /// A plain stub is alone with its sequence number.
+    fn unpack_with(&mut self, seq: u32) {
+        let slot = self.joiner.table.slots_with(seq).next();
+        slot.into_iter().for_each(|slot| self.joiner.table.unpack(slot, |stub| stub.unpack(self.glossaries)));
     }
 
     /// Keeps a span that has had its verdict, so that its partner can still name it. One that still waits is withdrawn.
-    pub fn take_sealed(&mut self, stub: &Stub) {
+    fn take_sealed(&mut self, stub: &Stub) {
+        self.unpack_with(stub.span.seq);
         let table = &mut self.joiner.table;
         let sharing: Vec<Slot> = table.with_seq(stub.span.seq).map(|(slot, _)| slot).collect();
         if let Some(&known) = sharing.iter().find(|&&other| identity(&table[other].stub.span) == identity(&stub.span)) {
@@ -130,9 +149,16 @@ impl Joining<'_> {
     pub fn repair(&mut self, since_view: u64) {
         let table = &mut self.joiner.table;
         for slot in table.slots() {
+            if let Row::Plain(plain) = table.row(slot) {
+                if self.post.has_moved(plain.stub.core.seq, since_view) || self.post.is_lost(plain.stub.spot.home.place)
+                {
+                    table.remove(slot);
+                }
+                continue;
+            }
             let waiting = &mut table[slot];
             let is_lost = waiting.stub.spot.is_some_and(|spot| self.post.is_lost(spot.home.place));
-            if self.post.has_moved(&waiting.stub.span, since_view) || is_lost && !waiting.answered {
+            if self.post.has_moved(waiting.stub.span.seq, since_view) || is_lost && !waiting.answered {
                 self.joiner.to_examine.extend(waiting.partner);
                 table.remove(slot);
             } else if is_lost {
@@ -149,23 +175,40 @@ impl Joining<'_> {
         }
         self.joiner.table.alarms.take_due(self.fleet.alarm_ns, &mut due);
         due.iter().take(CHUNK).for_each(|&slot| self.joiner.table.warm(slot));
+        let mut unpacked = Vec::new();
         for (index, chunk) in due.chunks(CHUNK).enumerate() {
-            let table = &self.joiner.table;
-            let is_lone = |it: &&Waiting| it.stub.spot.is_some() && !it.answered;
-            let lone = SmallVec::<[_; CHUNK]>::from_iter(chunk.iter().map(|&slot| &table[slot]).filter(is_lone));
-            warm_in_depth!([0, 1, 2, 3], &lone, |it, depth| self.fleet.warm(&it.stub.span, depth));
-            drop(lone);
-            due.iter().skip((index + 1) * CHUNK).take(CHUNK).for_each(|&later| table.warm(later));
+            self.warm_due(chunk, &mut unpacked);
+            due.iter().skip((index + 1) * CHUNK).take(CHUNK).for_each(|&later| self.joiner.table.warm(later));
+            let mut unpacked = unpacked.iter().peekable();
             for &slot in chunk {
-                if self.joiner.table.holds(slot) {
-                    self.examine(slot);
+                match unpacked.next_if(|it| it.0 == slot) {
+                    _ if !self.joiner.table.holds(slot) => {}
+                    Some((_, stub)) => self.examine_plain(slot, stub),
+                    None => self.examine(slot),
                 }
             }
         }
     }
 
+    /// Leaves the full forms of the plain stubs in `unpacked`.
+    fn warm_due(&self, slots: &[Slot], unpacked: &mut Vec<(Slot, Stub)>) {
+        slots.iter().for_each(|&slot| self.warm_details(slot));
+        unpacked.clear();
+        let mut lone = Vec::with_capacity(slots.len());
+        for &slot in slots {
+            match self.joiner.table.row(slot) {
+                Row::Plain(plain) => unpacked.push((slot, plain.stub.unpack(self.glossaries))),
+                Row::Full(it) if it.stub.spot.is_some() && !it.answered && !it.has_company => lone.push(&it.stub.span),
+                _ => {}
+            }
+        }
+        lone.extend(unpacked.iter().map(|(_, stub)| &stub.span));
+        warm_in_depth!([0, 1, 2, 3], &lone, |span, depth| self.fleet.warm(span, depth));
+    }
+
     /// Returns the stub's slot, unless it could be dealt with at once.
     fn take(&mut self, stub: &Stub) -> Option<Slot> {
+        self.unpack_with(stub.span.seq);
         let (mut sharing, mut last, mut announced) = (0, None, None);
         for (slot, other) in self.joiner.table.with_seq(stub.span.seq) {
             if other.stub.spot.is_none_or(|spot| stub.spot == Some(spot))
@@ -220,22 +263,14 @@ impl Joining<'_> {
     }
 
     fn set_deadline(&mut self, slot: Slot) {
-        let (&Fleet { now_ns, horizon_ns, .. }, waiting) = (self.fleet, &mut self.joiner.table[slot]);
-        if waiting.stub.spot.is_none() {
-            waiting.deadline_ns = now_ns.saturating_add(OPEN_KEPT_NS);
-            return;
+        let waiting = &mut self.joiner.table[slot];
+        match waiting.stub.spot {
+            None => waiting.deadline_ns = self.fleet.now_ns.saturating_add(OPEN_KEPT_NS),
+            Some(_) => {
+                [waiting.deadline_ns, waiting.grace_ns] =
+                    deadline_and_grace_ns(waiting.stub.fragment_end_ns, self.fleet)
+            }
         }
-        // A span ends before it arrives, whatever its clock says.
-        let ended_ns = waiting.stub.fragment_end_ns.min(now_ns);
-        waiting.deadline_ns = ended_ns.saturating_add(WAIT_NS).max(horizon_ns.saturating_add(WAIT_NS_MIN));
-        // A new seat has no horizon yet, and the first that it hears may be anything up to now.
-        let age_ns = if horizon_ns == i64::MIN { now_ns } else { horizon_ns }.saturating_sub(ended_ns);
-        // What was held up together is still assembled together.
-        waiting.grace_ns = match (age_ns >= WAIT_NS, horizon_ns) {
-            (true, _) => now_ns.saturating_add(WAIT_NS),
-            (false, i64::MIN) => now_ns.saturating_add(WAIT_NS_MIN),
-            (false, _) => i64::MIN,
-        };
     }
 
     fn is_past_deadline(&self, slot: Slot) -> bool {
@@ -277,7 +312,7 @@ impl Joining<'_> {
         if let Edge::Pending(wait_ns) = edge {
             return self.wait(slot, wait_ns);
         }
-        let lesson = lone.lesson(edge, self.joiner.is_sampled(span)).filter(|_| !has_taught);
+        let lesson = lone.lesson(edge, self.joiner.is_sampled(span.seq)).filter(|_| !has_taught);
         self.joiner.lessons.routes.extend(lesson);
         if !is_past_deadline && lone.is_first_miss(edge) {
             self.joiner.table[slot].has_taught = true;
@@ -369,18 +404,7 @@ impl Joining<'_> {
         let fits = pair.fits(self.fleet);
         match (client.stub.spot, server.stub.spot) {
             (Some(to), Some(callee)) if fits && !client.answered && !server.answered => {
-                let is_twin = pair.is_twin();
-                let (gap, cause) = (None, None);
-                self.post.verdict(Verdict { to, beyond: Beyond::Partner(callee.home), is_twin, gap, cause });
-                if seat_at(to.home.place) != seat_at(callee.home.place) {
-                    self.post.verdict(Verdict {
-                        to: callee,
-                        beyond: Beyond::Partner(to.home),
-                        is_twin: false,
-                        gap,
-                        cause,
-                    });
-                }
+                introduce(to, callee, pair.is_twin(), self.post);
             }
             _ => {
                 let gap = fits.then(|| Gap::SealedApart.into());
@@ -394,7 +418,7 @@ impl Joining<'_> {
                 }
             }
         }
-        let sampled = self.joiner.is_sampled(pair.client);
+        let sampled = self.joiner.is_sampled(pair.client.seq);
         let lessons = &mut self.joiner.lessons;
         lessons.routes.extend(route_lesson(pair.client, pair.server, client.unobserved && fits, sampled, self.fleet));
         lessons.routes.extend(route_lesson(pair.server, pair.client, server.unobserved && fits, sampled, self.fleet));
@@ -450,9 +474,13 @@ impl Joining<'_> {
     }
 
     fn wait(&mut self, slot: Slot, wait_ns: i64) {
-        let (waiting, fleet) = (&self.joiner.table[slot], self.fleet);
-        let left_ns =
-            waiting.deadline_ns.saturating_sub(fleet.horizon_ns).max(waiting.grace_ns.saturating_sub(fleet.now_ns));
+        let waiting = &self.joiner.table[slot];
+        self.wait_within(slot, wait_ns, [waiting.deadline_ns, waiting.grace_ns]);
+    }
+
+    #[inline]
+    fn wait_within(&mut self, slot: Slot, wait_ns: i64, [deadline_ns, grace_ns]: [i64; 2]) {
+        let left_ns = deadline_ns.saturating_sub(self.fleet.horizon_ns).max(grace_ns.saturating_sub(self.fleet.now_ns));
         self.ring_after(slot, if left_ns > 0 { wait_ns.min(left_ns) } else { wait_ns });
     }
 
@@ -470,9 +498,34 @@ impl Joining<'_> {
     }
 }
 
+/// For a stub that comes now.
+#[inline]
+fn deadline_and_grace_ns(fragment_end_ns: i64, &Fleet { now_ns, horizon_ns, .. }: &Fleet) -> [i64; 2] {
+    // A span ends before it arrives, whatever its clock says.
+    let ended_ns = fragment_end_ns.min(now_ns);
+    // A new seat has no horizon yet, and the first that it hears may be anything up to now.
+    let age_ns = if horizon_ns == i64::MIN { now_ns } else { horizon_ns }.saturating_sub(ended_ns);
+    // What was held up together is still assembled together.
+    let grace_ns = match (age_ns >= WAIT_NS, horizon_ns) {
+        (true, _) => now_ns.saturating_add(WAIT_NS),
+        (false, i64::MIN) => now_ns.saturating_add(WAIT_NS_MIN),
+        (false, _) => i64::MIN,
+    };
+    [ended_ns.saturating_add(WAIT_NS).max(horizon_ns.saturating_add(WAIT_NS_MIN)), grace_ns]
+}
+
 /// What tells a span from the others with its sequence number.
 fn identity(span: &Span) -> impl PartialEq + use<> {
     (span.instance, span.kind, span.start_ns, span.local.port, span.peer.port)
+}
+
+#[inline]
+fn introduce(call: Spot, callee: Spot, is_twin: bool, post: &mut Post) {
+    let (gap, cause) = (None, None);
+    post.verdict(Verdict { to: call, beyond: Beyond::Partner(callee.home), is_twin, gap, cause });
+    if seat_at(call.home.place) != seat_at(callee.home.place) {
+        post.verdict(Verdict { to: callee, beyond: Beyond::Partner(call.home), is_twin: false, gap, cause });
+    }
 }
 
 fn name_callee(call: &Stub, request: &Span, post: &mut Post) {

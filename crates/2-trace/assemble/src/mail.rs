@@ -4,6 +4,8 @@ use reqpath_records::{Callee, Cause, Reason, SECTORS, Seat, Span, SpanId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::wire::PlainStub;
+
 /// A seat's letters are sorted into lanes by their sender, who does not know how many shards the recipient has.
 /// Lane `n` is read by shard `n % shards`, so a seat has no use for more shards than this.
 pub(crate) const LANES: usize = 16;
@@ -165,6 +167,8 @@ pub(crate) struct Delivery<'a> {
 #[derive(Default)]
 pub(crate) struct Mail<'a> {
     pub stubs: Vec<Stub>,
+    /// They are taken after the others, among which may be their spans' announcements.
+    pub plain_stubs: Vec<PlainStub>,
     /// Those that have had their verdicts. They have no spot.
     pub sealed_calls: Vec<Stub>,
     pub callees: Vec<CalleeNote>,
@@ -176,12 +180,13 @@ pub(crate) struct Mail<'a> {
 
 impl Mail<'_> {
     pub fn is_full(&self) -> bool {
-        let stubs = self.stubs.len() + self.sealed_calls.len();
+        let stubs = self.stubs.len() + self.plain_stubs.len() + self.sealed_calls.len();
         stubs + self.verdicts.len() + self.claims.len() + self.deliveries.len() >= MAIL_LETTERS
     }
 
     pub fn clear(&mut self) {
         self.stubs.clear();
+        self.plain_stubs.clear();
         self.sealed_calls.clear();
         self.callees.clear();
         self.verdicts.clear();

@@ -97,8 +97,7 @@ impl<'a> Pair<'a> {
         if self.client.end_ns.is_none() {
             return true;
         }
-        let room_ns = duration_ns(self.client);
-        if duration_ns(self.server) > room_ns.saturating_add(room_ns / RATE_PARTS) {
+        if !has_room_for(duration_ns(self.client), duration_ns(self.server)) {
             return false;
         }
         // An answer proves the order of events. A caller that gave up may have done so before the callee even began.
@@ -133,6 +132,12 @@ impl<'a> Pair<'a> {
             [self.client, self.server].map(|span| fleet.clocks.uncertainty_ns(span.instance.host()));
         client_ns.saturating_add(server_ns)
     }
+}
+
+/// Each duration is by its own host's clock.
+#[inline]
+pub(crate) fn has_room_for(call_ns: i64, request_ns: i64) -> bool {
+    request_ns <= call_ns.saturating_add(call_ns / RATE_PARTS)
 }
 
 fn talks_to(span: &Span, other: &Span) -> bool {

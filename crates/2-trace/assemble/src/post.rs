@@ -50,6 +50,8 @@ pub(crate) struct Post {
     outboxes: Vec<Outbox>,
     /// For letters to seats that are lost.
     void: Lane,
+    /// Room to write one in.
+    core: Writer,
     pub encoder: Encoder,
     /// The stubs and fragments that it has sent again, since this was last taken.
     pub resent: u64,
@@ -57,8 +59,8 @@ pub(crate) struct Post {
 
 impl Post {
     pub fn new(place: u32, view: Arc<View>) -> Self {
-        let (outboxes, void, encoder) = Default::default();
-        let mut post = Post { place, view: view.clone(), outboxes, void, encoder, resent: 0 };
+        let (outboxes, void, core, encoder) = Default::default();
+        let mut post = Post { place, view: view.clone(), outboxes, void, core, encoder, resent: 0 };
         post.enter_view(view);
         post
     }
@@ -86,9 +88,9 @@ impl Post {
         !self.view.seats.contains(seat_at(place))
     }
 
-    /// Whether the span's sector has changed hands after that view.
-    pub fn has_moved(&self, span: &Span, since_view: u64) -> bool {
-        self.view.joins_since[SeqHash::of(span.seq).sector()] > since_view
+    /// Whether the sequence number's sector has changed hands after that view.
+    pub fn has_moved(&self, seq: u32, since_view: u64) -> bool {
+        self.view.joins_since[SeqHash::of(seq).sector()] > since_view
     }
 
     #[inline]
@@ -98,12 +100,13 @@ impl Post {
 
     /// For a span whose core is not at hand.
     pub fn stubs<'a>(&mut self, spans: impl IntoIterator<Item = &'a Span>, standing: Standing) {
-        let mut core = Writer::default();
+        let mut core = std::mem::take(&mut self.core);
         for span in spans {
             core.0.clear();
             self.encoder.write_core(span, &mut core);
             self.lane_to_join(span).stub(Core { span, bytes: &core.0 }, standing);
         }
+        self.core = core;
     }
 
     #[inline]

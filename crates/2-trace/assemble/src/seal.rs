@@ -8,43 +8,45 @@ use crate::fleet::Fleet;
 use crate::mail::Beyond;
 use crate::placement::Placement;
 use crate::reasons::{Gap, chance_of_wholeness};
-use crate::tree::{PackedTree, Tree};
+use crate::tree::{PackedTree, Pieces};
 use crate::unread::name_unread_ends;
-use crate::wire::{Glossaries, Piece};
+use crate::wire::Glossaries;
 
 /// Having to move a fragment this far means that some clock is not where it was thought to be.
 const SUSPICIOUS_MOVE_NS: i64 = 20 * MILLISECOND_NS;
-const DEPTH_TYPICAL: usize = 8;
 
-/// Gives more than one trace only if a part turns out not to fit in its parent.
+/// A tree gives more than one trace only if a part turns out not to fit in its parent.
 pub(crate) fn seal(
-    packed: &PackedTree,
+    trees: &[PackedTree],
     glossaries: &Glossaries,
     fleet: &Fleet,
     tag: u16,
     walker: &mut Walker,
-    sealed: &mut Vec<Trace>,
+    mut take: impl FnMut(Trace, &PackedTree),
 ) {
-    let (spans, open) = (Vec::with_capacity(packed.spans), Vec::with_capacity(DEPTH_TYPICAL));
-    let (split_off, reasons, moves) = Default::default();
-    let callees = packed.callees.iter().copied().collect();
-    let mut layout =
-        Layout { fleet, tree: packed.open(glossaries, &fleet.clocks), split_off, spans, reasons, moves, open, callees };
-    layout.descend(Beyond::Partner(packed.root), None);
-    layout.lay_out();
-    sealed.push(layout.finish(packed.cause, tag, walker));
-    while let Some(SplitOff { head, beyond, rest, cause }) = layout.split_off.pop() {
-        layout.spans.push(PlacedSpan { parent: None, ..head });
-        layout.enter(rest, beyond, None);
+    let (spans, open, split_off, reasons, moves, callees) = Default::default();
+    let pieces = Pieces::open(trees, glossaries, &fleet.clocks);
+    let mut layout = Layout { fleet, pieces, tree: 0, split_off, spans, reasons, moves, open, callees };
+    for (number, tree) in (0..).zip(trees) {
+        (layout.tree, layout.callees) = (number, tree.callees.iter().copied().collect());
+        layout.spans.reserve_exact(tree.spans);
+        layout.descend(Beyond::Partner(tree.root), None);
         layout.lay_out();
-        sealed.push(layout.finish(Some(cause), tag, walker));
+        take(layout.finish(tree.cause, tag, walker), tree);
+        while let Some(SplitOff { head, beyond, rest, cause }) = layout.split_off.pop() {
+            layout.spans.push(PlacedSpan { parent: None, ..head });
+            layout.enter(rest, beyond, None);
+            layout.lay_out();
+            take(layout.finish(Some(cause), tag, walker), tree);
+        }
     }
 }
 
 struct Layout<'a> {
     fleet: &'a Fleet,
-    tree: Tree<'a>,
-    split_off: Vec<SplitOff<'a>>,
+    pieces: Pieces<'a>,
+    tree: u32,
+    split_off: Vec<SplitOff>,
     /// A span is decoded into its place here, and taken out again if it does not fit.
     spans: Vec<PlacedSpan>,
     reasons: Vec<Reason>,
@@ -52,11 +54,12 @@ struct Layout<'a> {
     /// For each fragment that had to be moved suspiciously far: its head's index, and how far.
     moves: Vec<(usize, i64)>,
     /// The path from the root, as a stack, since a tree may be deeper than the call stack.
-    open: Vec<OpenFragment<'a>>,
+    open: Vec<OpenFragment>,
 }
 
-struct OpenFragment<'a> {
-    calls: Piece<'a>,
+struct OpenFragment {
+    /// An index into the pieces, as is a split's `rest`.
+    piece: usize,
     head: usize,
     placement: Placement,
     /// The callee of a head that is itself a call.
@@ -64,10 +67,10 @@ struct OpenFragment<'a> {
 }
 
 /// The root of a further trace.
-struct SplitOff<'a> {
+struct SplitOff {
     head: PlacedSpan,
     beyond: Beyond,
-    rest: Piece<'a>,
+    rest: usize,
     cause: Cause,
 }
 
@@ -76,22 +79,23 @@ const WAS_CHECKED: &str = "its message's checksum was right";
 impl<'a> Layout<'a> {
     fn lay_out(&mut self) {
         while let Some(fragment) = self.open.last_mut() {
-            let head = fragment.head;
+            let (head, calls) = (fragment.head, &mut self.pieces.all[fragment.piece]);
             if let Beyond::Partner(_) = fragment.beyond_head {
                 let beyond = std::mem::replace(&mut fragment.beyond_head, Beyond::Nothing);
                 self.descend(beyond, Some(head));
-            } else if fragment.calls.is_empty() {
+            } else if calls.is_empty() {
                 self.open.truncate(self.open.len() - 1);
             } else {
                 let call = self.spans.len();
-                let beyond = fragment.calls.read_into(&mut self.spans, Some(head)).expect(WAS_CHECKED);
+                let beyond = calls.read_into(&mut self.spans, Some(head)).expect(WAS_CHECKED);
                 let times = fragment.placement.times(&self.spans[call].span);
                 if let Some(times) = times.filter(|&times| is_inside(times, &self.spans[head])) {
                     (self.spans[call].start_ns, self.spans[call].end_ns) = times;
                     self.descend(beyond, Some(call));
                 } else {
-                    let rest = fragment.calls.emptied();
-                    self.split(rest, beyond, head);
+                    let rest = calls.emptied();
+                    self.pieces.all.push(rest);
+                    self.split(self.pieces.all.len() - 1, beyond, head);
                 }
             }
         }
@@ -99,24 +103,25 @@ impl<'a> Layout<'a> {
 
     #[inline(always)]
     fn descend(&mut self, beyond: Beyond, call: Option<usize>) {
-        let Some(mut piece) = beyond.partner().and_then(|home| self.tree.take(home)) else { return };
+        let Some(index) = beyond.partner().and_then(|home| self.pieces.take(self.tree, home)) else { return };
+        let piece = &mut self.pieces.all[index];
         if piece.is_empty() {
             return self.reasons.append(&mut piece.gaps);
         }
         let beyond_head = piece.read_into(&mut self.spans, call).expect(WAS_CHECKED);
-        self.enter(piece, beyond_head, call);
+        self.enter(index, beyond_head, call);
     }
 
     /// Places the fragment whose head is the last span.
     #[inline(always)]
-    fn enter(&mut self, mut calls: Piece<'a>, beyond_head: Beyond, parent: Option<usize>) {
-        let head = self.spans.len() - 1;
+    fn enter(&mut self, piece: usize, beyond_head: Beyond, parent: Option<usize>) {
+        let (head, calls) = (self.spans.len() - 1, &mut self.pieces.all[piece]);
         let (span, host) = (&self.spans[head].span, calls.host().expect("it has given a span"));
         let by_clock = Placement::free(span, self.fleet.clocks.offset_of(host, span));
         let placement = match parent.map(|parent| (by_clock.inside(span, &self.spans[parent]), parent)) {
             None => by_clock,
             Some((Some(placement), _)) => placement,
-            Some((None, parent)) => return self.split(calls, beyond_head, parent),
+            Some((None, parent)) => return self.split(piece, beyond_head, parent),
         };
         let moved_ns = placement.moved_from_ns(by_clock);
         if moved_ns.saturating_abs() > SUSPICIOUS_MOVE_NS {
@@ -128,16 +133,16 @@ impl<'a> Layout<'a> {
             self.reasons.append(&mut calls.gaps);
         }
         if !calls.is_empty() || beyond_head.partner().is_some() {
-            self.open.push(OpenFragment { calls, head, placement, beyond_head });
+            self.open.push(OpenFragment { piece, head, placement, beyond_head });
         }
     }
 
     /// Takes the last span out of this trace.
     #[cold]
-    fn split(&mut self, mut rest: Piece<'a>, beyond: Beyond, parent: usize) {
+    fn split(&mut self, rest: usize, beyond: Beyond, parent: usize) {
         let (head, cause) = (self.spans.pop().expect("it was just read"), &self.spans[parent].span);
         self.callees.extend((head.span.kind == Kind::Server).then(|| (cause.id, Callee::new(head.span.member()))));
-        rest.gaps.push(Gap::SealedApart.into());
+        self.pieces.all[rest].gaps.push(Gap::SealedApart.into());
         self.reasons.push(Gap::SealedApart.into());
         self.split_off.push(SplitOff { head, beyond, rest, cause: Cause { span: cause.id, instance: cause.instance } });
     }

@@ -16,6 +16,8 @@ use crate::wire::Glossaries;
 use crate::wire::letters::Parcel;
 
 const LETTER_BYTES_TYPICAL: usize = 24;
+/// Small trees are sealed together, so that they wait for memory together.
+const SEALED_AT_ONCE_SPANS: usize = 256;
 
 pub(crate) struct Shard {
     pub joiner: Joiner,
@@ -52,7 +54,7 @@ impl Shard {
     pub fn enter_view(&mut self, view: Arc<View>, since_view: u64, glossaries: &Glossaries, fleet: &Fleet) {
         let Shard { joiner, gatherer, post, .. } = self;
         post.enter_view(view);
-        Joining { joiner, fleet, post }.repair(since_view);
+        Joining { joiner, fleet, glossaries, post }.repair(since_view);
         gatherer.repair(since_view, glossaries.at(post.place), post);
     }
 
@@ -69,25 +71,24 @@ impl Shard {
             if view < present_view {
                 gatherer.mend(mail, view, glossaries.at(place), post);
             }
-            joiner.warm_buckets(&mail.stubs, fleet);
+            joiner.warm_buckets(mail, fleet);
             gatherer.warm(mail);
-            joiner.warm_partners(&mail.stubs, fleet);
+            joiner.prepare(mail, glossaries, fleet);
             gatherer.take_mail(mail, post);
-            let mut joining = Joining { joiner, fleet, post };
-            joining.take_stubs(&mail.stubs);
-            mail.sealed_calls.iter().for_each(|stub| joining.take_sealed(stub));
+            let mut joining = Joining { joiner, fleet, glossaries, post };
+            joining.take_stubs(mail);
             // The hosts' progress already counts all these stubs, so none is judged to be alone until all are in.
             if is_last {
                 joining.examine_due();
                 gatherer.release_held(fleet, post);
                 gatherer.sweep(fleet, post);
             }
-            for tree in gatherer.gathered.drain(..) {
-                let first = sealed.len();
-                seal(&tree, glossaries, fleet, tag, walker, sealed);
-                if gatherer.kept.is_some() {
-                    origins.extend(std::iter::repeat_n(tree.origin(), sealed.len() - first));
-                }
+            if is_last || gatherer.gathered.iter().map(|tree| tree.spans).sum::<usize>() >= SEALED_AT_ONCE_SPANS {
+                seal(&gatherer.gathered, glossaries, fleet, tag, walker, |trace, tree| {
+                    sealed.push(trace);
+                    origins.extend(gatherer.kept.as_ref().map(|_| tree.origin()));
+                });
+                gatherer.recycle_gathered();
             }
             mail.clear();
         };

@@ -37,15 +37,15 @@ pub(crate) struct PackedTree {
     awaited: u64,
 }
 
-/// A whole tree's pieces. Their spans stay encoded until they are taken.
-pub(crate) struct Tree<'a> {
-    /// Indexes into `pieces`.
-    by_home: FxHashMap<u64, usize>,
-    pieces: Vec<Option<Piece<'a>>>,
+/// The pieces of some whole trees. Their spans stay encoded until they are read.
+pub(crate) struct Pieces<'a> {
+    /// By tree and home: indexes into `all`, until they are taken.
+    places: FxHashMap<(u32, u64), Option<u32>>,
+    pub all: Vec<Piece<'a>>,
 }
 
 impl PackedTree {
-    pub fn new(root: Home, round: u8, cause: Option<Cause>) -> Self {
+    pub fn new(root: Home, round: u8, cause: Option<Cause>, empty_buffer: Vec<u8>) -> Self {
         let awaited = root.fingerprint();
         PackedTree {
             root,
@@ -54,9 +54,15 @@ impl PackedTree {
             cause,
             callees: Vec::new(),
             spans: 0,
-            pieces: Vec::new(),
+            pieces: empty_buffer,
             awaited,
         }
+    }
+
+    /// A large one is not kept, since a small tree might hold it for long.
+    pub fn into_spare_buffer(mut self) -> Option<Vec<u8>> {
+        self.pieces.clear();
+        Some(self.pieces).filter(|buffer| buffer.capacity() <= TREE_BYTES_TYPICAL)
     }
 
     pub fn abandon(&mut self) {
@@ -108,33 +114,34 @@ impl PackedTree {
     pub fn is_whole(&self) -> bool {
         self.awaited == 0
     }
-
-    /// Also warms the pieces' sites and their hosts' clocks, which laying out would wait for one at a time.
-    pub fn open<'a>(&'a self, glossaries: &'a Glossaries, clocks: &Clocks) -> Tree<'a> {
-        let capacity = self.spans / 2 + 2;
-        let mut by_home = FxHashMap::with_capacity_and_hasher(capacity, Default::default());
-        let mut pieces = Vec::with_capacity(capacity);
-        for (home, _, onward) in self.pieces() {
-            let piece =
-                Piece::open(onward, glossaries.at((home >> 32) as u32)).expect("its message's checksum was right");
-            // A fragment that is claimed twice answers once with an empty piece, which may come first or second.
-            let index = by_home.entry(home).or_insert(pieces.len());
-            if !piece.is_empty() {
-                *index = pieces.len();
-            }
-            pieces.push(Some(piece));
-        }
-        let hosts = || pieces.iter().flatten().filter_map(Piece::host);
-        warm_in_depth!([0, 1], hosts(), |host, depth| clocks.warm_offset(host, depth));
-        Tree { by_home, pieces }
-    }
 }
 
-impl<'a> Tree<'a> {
-    /// Gives each piece at most once.
+impl<'a> Pieces<'a> {
+    /// Also warms their sites and their hosts' clocks, which laying out would wait for one at a time.
+    pub fn open(trees: &'a [PackedTree], glossaries: &'a Glossaries, clocks: &Clocks) -> Self {
+        let capacity = trees.iter().map(|tree| tree.spans / 2 + 2).sum();
+        let mut places = FxHashMap::with_capacity_and_hasher(capacity, Default::default());
+        let mut all = Vec::with_capacity(capacity);
+        for (number, tree) in (0..).zip(trees) {
+            for (home, _, onward) in tree.pieces() {
+                let index = Some(all.len() as u32);
+                let piece =
+                    Piece::open(onward, glossaries.at((home >> 32) as u32)).expect("its message's checksum was right");
+                // A fragment that is claimed twice answers once with an empty piece, which may come first or second.
+                let place = places.entry((number, home)).or_insert(index);
+                if !all.push_mut(piece).is_empty() {
+                    *place = index;
+                }
+            }
+        }
+        warm_in_depth!([0, 1], all.iter().filter_map(Piece::host), |host, depth| clocks.warm_offset(host, depth));
+        Pieces { places, all }
+    }
+
+    /// Gives each piece's index at most once.
     #[inline]
-    pub fn take(&mut self, home: Home) -> Option<Piece<'a>> {
-        self.pieces[*self.by_home.get(&home.number())?].take()
+    pub fn take(&mut self, tree: u32, home: Home) -> Option<usize> {
+        self.places.get_mut(&(tree, home.number()))?.take().map(|index| index as usize)
     }
 }
 
@@ -157,14 +164,17 @@ mod tests {
         );
         glossaries.of_seat(seat_at(0), 1)[0].extend(encoder.news_for(seat_at(0)), &mut Default::default());
         for answers in [[Marks::empty(), Marks::HAS_REQUEST], [Marks::HAS_REQUEST, Marks::empty()]] {
-            let mut tree = PackedTree::new(Home { place: 0, serial: 0 }, 0, None);
+            let mut tree = PackedTree::new(Home { place: 0, serial: 0 }, 0, None, Vec::new());
             for marks in answers {
                 let spans = if marks.is_empty() { &[][..] } else { &core.0 };
                 let mut out = Writer::default();
                 PieceParts { home, marks, gaps: &[], answers: &[], spans }.write(&mut out);
                 tree.add(&read_delivery(0, &mut Reader(&out.0)).unwrap());
             }
-            assert!(!tree.open(&glossaries, &Clocks::default()).take(home).unwrap().is_empty());
+            let trees = [tree];
+            let mut pieces = Pieces::open(&trees, &glossaries, &Clocks::default());
+            let index = pieces.take(0, home).unwrap();
+            assert!(!pieces.all[index].is_empty());
         }
     }
 }

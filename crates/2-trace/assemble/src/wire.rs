@@ -7,6 +7,7 @@ pub(crate) mod envelope;
 mod glossary;
 pub(crate) mod letters;
 mod piece;
+mod plain;
 mod span;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::glossary::{Encoder, Entry, Glossaries, Glossary};
 pub(crate) use self::piece::{Piece, PieceParts, partners_in, read_delivery};
+pub(crate) use self::plain::{Ends, PlainStub};
 pub(crate) use self::span::{Core, read_spans, write_details};
 use crate::mail::{Beyond, Home, PARTNER};
 

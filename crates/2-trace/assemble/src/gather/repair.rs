@@ -62,7 +62,7 @@ impl Gatherer {
                 }
             };
             has_changed |= partner_is_lost;
-            if partner_is_lost || post.has_moved(span, since_view) {
+            if partner_is_lost || post.has_moved(span.seq, since_view) {
                 again.push((Spot { home, span: number }, span, has_no_partner));
             }
         }
@@ -128,8 +128,9 @@ impl Gatherer {
     /// Takes out of letters from an earlier view whatever no longer holds.
     pub fn mend(&mut self, mail: &mut Mail, view: u64, glossary: &Glossary, post: &mut Post) {
         for stubs in [&mut mail.stubs, &mut mail.sealed_calls] {
-            stubs.retain(|stub| !post.has_moved(&stub.span, view));
+            stubs.retain(|stub| !post.has_moved(stub.span.seq, view));
         }
+        mail.plain_stubs.retain(|stub| !post.has_moved(stub.core.seq, view));
         // A span that has asked again goes by the new answer, as its other side will.
         let was_resent =
             |to: Spot| self.repairs.resent.get(&(to.home.serial, to.span)).is_some_and(|&then| then > view);

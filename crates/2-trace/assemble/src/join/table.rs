@@ -7,6 +7,7 @@ use std::ops::{Index, IndexMut};
 use super::alarms::Alarms;
 use crate::mail::{SeqHash, Stub};
 use crate::warm::warm;
+use crate::wire::PlainStub;
 
 const BUCKETS_PER_STUB_MIN: usize = 4;
 const FREE_SLOTS_AHEAD: usize = 3;
@@ -14,6 +15,7 @@ const BUCKETS_MIN: usize = 64;
 /// In place of a slot: the end of a chain, and the mark of a slot that is in none.
 const END: Slot = Slot::MAX;
 const FREE: Slot = Slot::MAX - 1;
+const NOT_FULL: &str = "a stub is unpacked before it is examined or has company";
 
 pub(super) type Slot = u32;
 
@@ -36,7 +38,36 @@ pub(super) struct Waiting {
     pub has_company: bool,
 }
 
+/// One that no other stub has shared a sequence number with, and that has no grace.
+#[derive(Clone, Copy)]
+pub(super) struct PlainWaiting {
+    pub stub: PlainStub,
+    pub ends_hash: u64,
+    pub deadline_ns: i64,
+}
+
+pub(super) enum Row {
+    Plain(PlainWaiting),
+    /// Only these can be indexed.
+    Full(Box<Waiting>),
+    Free,
+}
+
 impl Waiting {
+    pub fn new(stub: Stub, deadline_ns: i64, has_company: bool) -> Box<Self> {
+        let (partner, answered, unobserved, has_taught) = Default::default();
+        Box::new(Waiting {
+            stub,
+            deadline_ns,
+            grace_ns: i64::MIN,
+            partner,
+            answered,
+            unobserved,
+            has_taught,
+            has_company,
+        })
+    }
+
     pub fn is_open(&self) -> bool {
         self.stub.spot.is_none() && !self.answered
     }
@@ -49,13 +80,13 @@ struct Link {
     next: Slot,
 }
 
-/// A slab that never reads a free slot, which would be a wait for memory at each insertion.
+/// A slab that knows its next free slots, and so need not wait for memory at each insertion.
 pub(super) struct Table {
     /// The newest stub of each. The length is a power of two.
     buckets: Vec<Slot>,
     /// By slot, like `stubs`.
     links: Vec<Link>,
-    stubs: Vec<Waiting>,
+    stubs: Vec<Row>,
     free: Vec<Slot>,
     pub alarms: Alarms,
 }
@@ -72,32 +103,26 @@ impl Table {
         self.stubs.len() - self.free.len()
     }
 
-    #[inline]
     pub fn insert(&mut self, stub: &Stub, deadline_ns: i64, has_company: bool) -> Slot {
-        let (seq, bucket) = (stub.span.seq, self.bucket(stub.span.seq));
+        self.insert_row(stub.span.seq, Row::Full(Waiting::new(*stub, deadline_ns, has_company)))
+    }
+
+    #[inline]
+    pub fn insert_row(&mut self, seq: u32, row: Row) -> Slot {
+        let bucket = self.bucket(seq);
         let slot = self.free.pop().unwrap_or(self.stubs.len() as Slot);
         if let Some(&soon) = self.free.iter().nth_back(FREE_SLOTS_AHEAD) {
             self.warm(soon);
         }
         let link = Link { seq, next: std::mem::replace(&mut self.buckets[bucket], slot) };
-        let waiting = Waiting {
-            stub: *stub,
-            deadline_ns,
-            grace_ns: i64::MIN,
-            partner: None,
-            answered: false,
-            unobserved: false,
-            has_taught: false,
-            has_company,
-        };
         if slot as usize == self.stubs.len() {
-            self.stubs.push(waiting);
+            self.stubs.push(row);
             self.links.push(link);
             if self.stubs.len() * BUCKETS_PER_STUB_MIN > self.buckets.len() {
                 self.grow();
             }
         } else {
-            (self[slot], self.links[slot as usize]) = (waiting, link);
+            (self.stubs[slot as usize], self.links[slot as usize]) = (row, link);
         }
         slot
     }
@@ -124,7 +149,9 @@ impl Table {
             let newer = self.chain(self.buckets[bucket]).find(|&newer| self.links[newer as usize].next == slot);
             self.links[newer.expect("a stub is in its bucket's chain") as usize].next = next;
         }
-        if let Some(partner) = self[slot].partner {
+        if let Row::Full(waiting) = std::mem::replace(&mut self.stubs[slot as usize], Row::Free)
+            && let Some(partner) = waiting.partner
+        {
             self[partner].partner = None;
         }
         self.links[slot as usize].next = FREE;
@@ -134,9 +161,27 @@ impl Table {
 
     /// Newest first.
     #[inline]
+    pub fn slots_with(&self, seq: u32) -> impl Iterator<Item = Slot> {
+        self.chain(self.buckets[self.bucket(seq)]).filter(move |&slot| self.links[slot as usize].seq == seq)
+    }
+
+    /// None may be plain.
+    #[inline]
     pub fn with_seq(&self, seq: u32) -> impl Iterator<Item = (Slot, &Waiting)> {
-        let slots = self.chain(self.buckets[self.bucket(seq)]);
-        slots.filter(move |&slot| self.links[slot as usize].seq == seq).map(|slot| (slot, &self[slot]))
+        self.slots_with(seq).map(|slot| (slot, &self[slot]))
+    }
+
+    #[inline]
+    pub fn row(&self, slot: Slot) -> &Row {
+        &self.stubs[slot as usize]
+    }
+
+    /// Gives a plain stub its full form.
+    #[inline]
+    pub fn unpack(&mut self, slot: Slot, unpack: impl FnOnce(&PlainStub) -> Stub) {
+        if let Row::Plain(plain) = self.row(slot) {
+            self.stubs[slot as usize] = Row::Full(Waiting::new(unpack(&plain.stub), plain.deadline_ns, false));
+        }
     }
 
     #[inline]
@@ -169,6 +214,14 @@ impl Table {
         self.warm(self.buckets[self.bucket(seq)]);
     }
 
+    /// The third.
+    #[inline]
+    pub fn warm_full(&self, slot: Slot) {
+        if let Row::Full(waiting) = self.row(slot) {
+            warm(&**waiting);
+        }
+    }
+
     /// An empty bucket warms the last slot, since a branch here could not be predicted.
     #[inline]
     pub fn warm(&self, slot: Slot) {
@@ -183,12 +236,14 @@ impl Index<Slot> for Table {
     type Output = Waiting;
 
     fn index(&self, slot: Slot) -> &Waiting {
-        &self.stubs[slot as usize]
+        let Row::Full(waiting) = self.row(slot) else { unreachable!("{NOT_FULL}") };
+        waiting
     }
 }
 
 impl IndexMut<Slot> for Table {
     fn index_mut(&mut self, slot: Slot) -> &mut Waiting {
-        &mut self.stubs[slot as usize]
+        let Row::Full(waiting) = &mut self.stubs[slot as usize] else { unreachable!("{NOT_FULL}") };
+        waiting
     }
 }

@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use reqpath_records::{DecodeError, Instance, Kind, Labels, Name, Seat, Seats, Span};
+use reqpath_records::{DecodeError, Endpoint, Instance, Kind, Labels, Name, Seat, Seats, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
@@ -73,6 +73,8 @@ fn site_key_of(span: &Span) -> SiteKey {
 pub(crate) struct Glossary {
     /// Each with its host, which saves a wait for its instance.
     sites: Vec<(Name, Site)>,
+    /// Each site's address and server's port once more, close together.
+    usual_ends: Vec<Endpoint>,
     methods: Vec<Name>,
 }
 
@@ -87,6 +89,11 @@ impl Glossary {
             match entry {
                 Entry::Site(number, site) => {
                     define(&mut self.sites, number, (site.instance.host(), site));
+                    define(
+                        &mut self.usual_ends,
+                        number,
+                        Endpoint { octets: site.usual.address, port: site.usual.server_port },
+                    );
                     roles.note_service(site.instance.host(), site.instance.service());
                 }
                 Entry::Labels(number, labels) => {
@@ -103,6 +110,11 @@ impl Glossary {
     #[inline]
     pub(super) fn site(&self, number: u64) -> Result<&(Name, Site)> {
         self.sites.get(number as usize).ok_or(UNDEFINED)
+    }
+
+    #[inline]
+    pub(super) fn usual_end(&self, site: u32) -> Result<&Endpoint> {
+        self.usual_ends.get(site as usize).ok_or(UNDEFINED)
     }
 
     #[inline]

@@ -6,8 +6,8 @@ use reqpath_records::{DecodeError, Exchange, Facts, Form, Kind, SEATS, Span, Spa
 use super::piece::read_delivery;
 use super::span::{begin_at, read_core};
 use super::{
-    Core, Glossary, PieceParts, Result, read_beyond, read_change, read_rare, read_serial, skip_unknown, write_beyond,
-    write_change, write_rare, write_serial,
+    Core, Glossary, PieceParts, PlainStub, Result, read_beyond, read_change, read_rare, read_serial, skip_unknown,
+    write_beyond, write_change, write_rare, write_serial,
 };
 use crate::mail::{Beyond, CalleeNote, Claim, Home, LANES, Mail, Root, Spot, Standing, Stub, Verdict};
 use crate::warm::warm_room;
@@ -171,6 +171,13 @@ impl<'a> Parcel<'a> {
                 OTHER if field > FACTS => skip_unknown(input)?,
                 OTHER if field == FACTS => self.facts = Some(Form::read(input)?.fill(SpanId(0), |_| input.signed())?),
                 OTHER if field == SEALED_STUB => mail.sealed_calls.push(self.read_stub(input, None)?),
+                STUB if self.facts.is_none()
+                    && let Some((method, core)) = PlainStub::read_core(input, self.glossary)? =>
+                {
+                    let (start_ns, id) = self.latest.read_start_and_id(input, field > 0)?;
+                    let (spot, fragment_end_ns) = self.latest.read_standing(input, self.from, field)?;
+                    mail.plain_stubs.push(PlainStub { core, method, spot, fragment_end_ns, start_ns, id });
+                }
                 STUB | OTHER => mail.stubs.push(self.read_stub(input, (kind == STUB).then_some(field))?),
                 VERDICT | VERDICT_OF_TWIN | VERDICT_WITH_NOTES => {
                     let to = Spot { home: read_serial(to, input)?, span: field };
@@ -198,17 +205,29 @@ impl<'a> Parcel<'a> {
     #[inline(always)]
     fn read_stub(&mut self, input: &mut Reader, held_as: Option<u32>) -> Result<Stub> {
         let Parcel { latest, facts, from, glossary, .. } = self;
-        let (mut span, _) = read_core(input, glossary, None)?;
+        let mut span = read_core(input, glossary, None)?.span();
         if let Some(facts) = facts.take() {
             span.facts = Facts { labels: span.facts.labels, ..facts };
         }
-        begin_at(&mut span, read_change(&mut latest.start, input)?.wrapping_mul(START_UNIT_NS));
-        if span.kind == Kind::Client {
-            span.id = SpanId(read_change(&mut latest.call_id, input)? as u64);
-        }
+        let (start_ns, id) = latest.read_start_and_id(input, span.kind == Kind::Client)?;
+        span.id = id;
+        begin_at(&mut span, start_ns);
         let Some(number) = held_as else { return Ok(Stub { span, spot: None, fragment_end_ns: 0 }) };
-        let home = Home { place: *from, serial: read_change(&mut latest.serial, input)? as u32 };
-        let fragment_end_ns = read_change(&mut latest.fragment_end, input)? << FRAGMENT_END_SHIFT;
-        Ok(Stub { span, spot: Some(Spot { home, span: number }), fragment_end_ns })
+        let (spot, fragment_end_ns) = latest.read_standing(input, *from, number)?;
+        Ok(Stub { span, spot: Some(spot), fragment_end_ns })
+    }
+}
+
+impl Latest {
+    #[inline(always)]
+    fn read_start_and_id(&mut self, input: &mut Reader, is_call: bool) -> Result<(i64, SpanId)> {
+        let start_ns = read_change(&mut self.start, input)?.wrapping_mul(START_UNIT_NS);
+        Ok((start_ns, SpanId(if is_call { read_change(&mut self.call_id, input)? as u64 } else { 0 })))
+    }
+
+    #[inline(always)]
+    fn read_standing(&mut self, input: &mut Reader, place: u32, span: u32) -> Result<(Spot, i64)> {
+        let home = Home { place, serial: read_change(&mut self.serial, input)? as u32 };
+        Ok((Spot { home, span }, read_change(&mut self.fragment_end, input)? << FRAGMENT_END_SHIFT))
     }
 }

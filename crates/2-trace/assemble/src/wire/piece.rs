@@ -136,12 +136,23 @@ impl<'a> Piece<'a> {
     pub fn read_into(&mut self, trace: &mut Vec<PlacedSpan>, parent: Option<usize>) -> Result<Beyond> {
         let (flags, mut input) = (std::mem::take(&mut self.flags), Reader(self.spans.0));
         let twin: Option<&Span> = parent.filter(|_| flags & IS_TWIN != 0).map(|caller| &trace[caller].span);
-        let (mut span, base) = read_core(&mut input, self.glossary, twin)?;
-        let inference = read_details(&mut input, self.previous.get_or_insert(base), &mut span)?;
-        (self.spans, self.unread_spans) = (input, self.unread_spans - 1);
+        let core = read_core(&mut input, self.glossary, twin)?;
         let beyond = if flags & HAS_REQUEST != 0 { Beyond::Nothing } else { read_beyond(&mut self.beyonds)? };
         let (parent, unobserved_beyond) = (parent.map(|parent| parent as u32), beyond == Beyond::Unobserved);
-        trace.push(PlacedSpan { span, parent, start_ns: 0, end_ns: None, inference, unobserved_beyond, callee: None });
+        // Unlike `push`, this makes room first, so the span is built where it stays.
+        trace.extend(std::iter::once_with(|| PlacedSpan {
+            span: core.span(),
+            parent,
+            start_ns: 0,
+            end_ns: None,
+            inference: None,
+            unobserved_beyond,
+            callee: None,
+        }));
+        let placed = trace.last_mut().expect("it was just added");
+        placed.inference =
+            read_details(&mut input, self.previous.get_or_insert(core.site.usual.base), &mut placed.span)?;
+        (self.spans, self.unread_spans) = (input, self.unread_spans - 1);
         Ok(beyond)
     }
 }

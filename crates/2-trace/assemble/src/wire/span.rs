@@ -3,7 +3,7 @@
 //! A core opens with what both sides of a call usually agree on, so a callee can be sent to its root without that part.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{Endpoint, Facts, Inference, Kind, Name, RunnerUp, Span, SpanId};
+use reqpath_records::{DecodeError, Endpoint, Facts, Inference, Kind, Name, RunnerUp, Span, SpanId};
 
 use super::glossary::{Site, Usual};
 use super::{Encoder, Glossary, Result, read_change, skip_unknown, write_change};
@@ -81,67 +81,142 @@ impl Encoder {
     }
 }
 
-/// A peer's address is the bits that it keeps of its site's, with others flipped.
-#[inline(always)]
-fn read_peer(input: &mut Reader) -> Result<[u128; 2]> {
-    Ok(match input.number()? {
-        FAR_PEER => [0, u128::from_be_bytes(input.address()?)],
-        near => [u128::MAX, u128::from(near - 1)],
-    })
+/// A core's numbers, apart from its method and any address that is written in full.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RawCore {
+    pub duration_ns: i64,
+    pub seq: u32,
+    pub(super) site: u32,
+    /// The bits in which its peer's address differs from its site's.
+    pub(super) peer_flips: u32,
+    pub(super) client_port: u16,
+    own_status: u16,
+    own_port: u16,
+    flags: CoreFlags,
+}
+
+bitflags::bitflags! {
+    /// In the order in which they are written.
+    #[derive(Clone, Copy, Default, PartialEq)]
+    struct CoreFlags: u8 {
+        const ENDED = 1;
+        const HAS_OUTCOME = 1 << 1;
+        const FAILED = 1 << 2;
+        const OPAQUE = 1 << 3;
+        const OWN_ADDRESS = 1 << 4;
+        const OWN_STATUS = 1 << 5;
+        const OWN_PORT = 1 << 6;
+    }
+}
+
+impl RawCore {
+    /// What follows the method, up to the end of what a twin shares. Also gives a far peer's address.
+    #[inline(always)]
+    fn read_shared(input: &mut Reader) -> Result<(Self, Option<[u8; 16]>)> {
+        let (port_and_seq, peer) = (input.fixed(6)?, input.number()?);
+        let (seq, client_port, peer_flips) =
+            (port_and_seq as u32, (port_and_seq >> 32) as u16, peer.wrapping_sub(1) as u32);
+        let far_peer = if peer == FAR_PEER { Some(input.address()?) } else { None };
+        Ok((RawCore { seq, client_port, peer_flips, ..RawCore::default() }, far_peer))
+    }
+
+    /// Gives its address, unless that is its site's.
+    #[inline(always)]
+    fn read_rest(&mut self, input: &mut Reader) -> Result<Option<[u8; 16]>> {
+        let flags = CoreFlags::from_bits(input.narrow()?).ok_or(DecodeError::Malformed("an unknown flag is set"))?;
+        (self.flags, self.site) = (flags, input.number()? as u32);
+        if flags.contains(CoreFlags::ENDED) {
+            self.duration_ns = input.number()? as i64;
+        }
+        let address = if flags.contains(CoreFlags::OWN_ADDRESS) { Some(input.address()?) } else { None };
+        self.own_status = input.fixed(2 * usize::from(flags.contains(CoreFlags::OWN_STATUS)))? as u16;
+        self.own_port = input.fixed(2 * usize::from(flags.contains(CoreFlags::OWN_PORT)))? as u16;
+        Ok(address)
+    }
+
+    /// What follows the method, if it suits a [plain stub](super::PlainStub).
+    #[inline(always)]
+    pub(super) fn read_plain(input: &mut Reader) -> Result<Option<Self>> {
+        let (mut core, far_peer) = Self::read_shared(input)?;
+        let is_near = core.read_rest(input)?.is_none() && far_peer.is_none();
+        Ok((is_near && core.flags & (CoreFlags::ENDED | CoreFlags::FAILED) == CoreFlags::ENDED).then_some(core))
+    }
+
+    #[inline(always)]
+    pub(super) fn server_port(&self, usual: u16) -> u16 {
+        if self.flags.contains(CoreFlags::OWN_PORT) { self.own_port } else { usual }
+    }
+
+    /// It begins at zero and has no details.
+    #[inline(always)]
+    pub(super) fn span(&self, method: Name, site: &Site, [own_address, far_peer]: [Option<[u8; 16]>; 2]) -> Span {
+        let &Site { instance, kind, usual: Usual { address, server_port, status, .. }, labels } = site;
+        let has = |flag| self.flags.contains(flag);
+        let peer = far_peer.unwrap_or((u128::from_be_bytes(address) ^ u128::from(self.peer_flips)).to_be_bytes());
+        let (client_port, server_port) = (self.client_port, self.server_port(server_port));
+        let (local_port, peer_port) =
+            if kind == Kind::Client { (client_port, server_port) } else { (server_port, client_port) };
+        Span {
+            id: SpanId(0),
+            ordinal: 0,
+            instance,
+            kind,
+            method,
+            start_ns: 0,
+            end_ns: has(CoreFlags::ENDED).then_some(self.duration_ns),
+            local: Endpoint { octets: own_address.unwrap_or(address), port: local_port },
+            peer: Endpoint { octets: peer, port: peer_port },
+            seq: self.seq,
+            status: if has(CoreFlags::OWN_STATUS) { self.own_status } else { status },
+            error: has(CoreFlags::HAS_OUTCOME).then_some(has(CoreFlags::FAILED)),
+            opaque: has(CoreFlags::OPAQUE),
+            req_bytes: 0,
+            resp_bytes: 0,
+            thread: 0,
+            end_thread: 0,
+            shares: None,
+            facts: Facts { labels, ..Facts::default() },
+        }
+    }
 }
 
 /// The site of the core that opens the input.
 #[inline]
 pub(super) fn peek_site<'a>(mut input: Reader, glossary: &'a Glossary, is_twin: bool) -> Result<&'a (Name, Site)> {
     if !is_twin {
-        _ = (input.number()?, input.fixed(6)?, read_peer(&mut input)?);
+        _ = (input.number()?, RawCore::read_shared(&mut input)?);
     }
     let (_flags, site) = (input.number()?, input.number()?);
     glossary.site(site)
 }
 
-/// The span begins at zero and has no details. With a `twin`, the input lacks the part that they share.
+/// A core that has been read. Making its span cannot fail, so that can be done in the span's final place.
+pub(super) struct ReadCore<'a> {
+    raw: RawCore,
+    method: Name,
+    pub site: &'a Site,
+    addresses: [Option<[u8; 16]>; 2],
+}
+
+impl ReadCore<'_> {
+    /// It begins at zero and has no details.
+    #[inline(always)]
+    pub fn span(&self) -> Span {
+        self.raw.span(self.method, self.site, self.addresses)
+    }
+}
+
+/// With a `twin`, the input lacks the part that they share.
 #[inline(always)]
-pub(super) fn read_core(input: &mut Reader, glossary: &Glossary, twin: Option<&Span>) -> Result<(Span, Base)> {
-    let (method, port_and_seq, [kept, flipped]) = match twin {
+pub(super) fn read_core<'a>(input: &mut Reader, glossary: &'a Glossary, twin: Option<&Span>) -> Result<ReadCore<'a>> {
+    let (method, (mut raw, far_peer)) = match twin {
         Some(&Span { method, local, seq, .. }) => {
-            (method, u64::from(local.port) << 32 | u64::from(seq), [0, u128::from_be_bytes(local.octets)])
+            (method, (RawCore { seq, client_port: local.port, ..RawCore::default() }, Some(local.octets)))
         }
-        None => (glossary.method(input.number()?)?, input.fixed(6)?, read_peer(input)?),
+        None => (glossary.method(input.number()?)?, RawCore::read_shared(input)?),
     };
-    let [has_ended, has_outcome, failed, opaque, has_own_address, has_own_status, has_own_port] = input.flags()?;
-    let &(_, Site { instance, kind, usual, labels }) = glossary.site(input.number()?)?;
-    let Usual { address, server_port, status, base } = usual;
-    let end_ns = if has_ended { Some(input.number()? as i64) } else { None };
-    let local = if has_own_address { input.address()? } else { address };
-    let peer = (u128::from_be_bytes(address) & kept ^ flipped).to_be_bytes();
-    let status = if has_own_status { input.fixed(2)? as u16 } else { status };
-    let server_port = if has_own_port { input.fixed(2)? as u16 } else { server_port };
-    let client_port = (port_and_seq >> 32) as u16;
-    let (local_port, peer_port) =
-        if kind == Kind::Client { (client_port, server_port) } else { (server_port, client_port) };
-    let span = Span {
-        id: SpanId(0),
-        ordinal: 0,
-        instance,
-        kind,
-        method,
-        start_ns: 0,
-        end_ns,
-        local: Endpoint { octets: local, port: local_port },
-        peer: Endpoint { octets: peer, port: peer_port },
-        seq: port_and_seq as u32,
-        status,
-        error: has_outcome.then_some(failed),
-        opaque,
-        req_bytes: 0,
-        resp_bytes: 0,
-        thread: 0,
-        end_thread: 0,
-        shares: None,
-        facts: Facts { labels, ..Facts::default() },
-    };
-    Ok((span, base))
+    let addresses = [raw.read_rest(input)?, far_peer];
+    Ok(ReadCore { raw, method, site: &glossary.site(raw.site.into())?.1, addresses })
 }
 
 /// Moves a span that was read from its core to its start.
@@ -238,9 +313,8 @@ pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut S
 pub(crate) fn read_spans(bytes: &[u8], glossary: &Glossary) -> Result<Vec<Span>> {
     let (input, mut previous, mut spans) = (&mut Reader(bytes), None, Vec::new());
     while !input.0.is_empty() {
-        let (mut span, base) = read_core(input, glossary, None)?;
-        read_details(input, previous.get_or_insert(base), &mut span)?;
-        spans.push(span);
+        let core = read_core(input, glossary, None)?;
+        read_details(input, previous.get_or_insert(core.site.usual.base), spans.push_mut(core.span()))?;
     }
     Ok(spans)
 }
