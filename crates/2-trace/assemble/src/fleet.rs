@@ -64,7 +64,8 @@ pub(crate) struct Fleet {
     pub unreported: Unreported,
     pub lost_calls: LostCalls,
     pub renumbering: Renumbering,
-    tidy_ns: i64,
+    /// The horizon at which it will next forget what is out of use.
+    pub tidy_ns: i64,
 }
 
 #[derive(Default)]

@@ -7,6 +7,7 @@ mod table;
 
 use reqpath_records::{Callee, Cause, Kind, Linked, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
 
+use self::plain::KnownBackends;
 use self::search::{Search, search};
 use self::table::{Row, Slot, Table, Waiting};
 use crate::addresses::peer_of;
@@ -48,6 +49,7 @@ pub(crate) struct Joiner {
     sample_one_in: usize,
     /// Of the plain stubs in the present mail.
     ends: Vec<Ends>,
+    backends: KnownBackends,
 }
 
 /// A joiner with what it needs for one pass.

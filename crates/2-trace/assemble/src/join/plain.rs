@@ -1,18 +1,44 @@
-//! The usual course of a call: both sides come within moments, and agree on their connection. It ends here as it would
+//! The usual course of a call: both sides come within moments, and agree on the client's end. It ends here as it would
 //! by the general rules, without a look at either side's site, route or clock. Anything else is unpacked for those rules.
 
 use reqpath_records::Endpoint;
+use rustc_hash::FxHashSet;
 
 use super::table::{PlainWaiting, Row, Slot};
 use super::{FIRST_CHECK_NS, Joiner, Joining, deadline_and_grace_ns, introduce};
 use crate::edge::LoneSpan;
 use crate::fleet::Fleet;
 use crate::mail::Stub;
-use crate::pairing::has_room_for;
+use crate::pairing::{has_room_for, route_lesson};
 use crate::wire::{Ends, Glossaries, PlainStub};
 
 fn peer(ends: Ends) -> Endpoint {
     Endpoint { octets: ends.peer, port: 0 }
+}
+
+/// The servers behind virtual addresses of which routes have nothing more to learn, until they next forget any.
+#[derive(Default)]
+pub(super) struct KnownBackends {
+    /// The hash of the address that was called, and the server's site.
+    pairs: FxHashSet<[u64; 2]>,
+    until_ns: i64,
+}
+
+impl KnownBackends {
+    #[inline]
+    fn knows(&mut self, called: u64, sides: [&PlainStub; 2], glossaries: &Glossaries, fleet: &Fleet) -> bool {
+        if std::mem::replace(&mut self.until_ns, fleet.tidy_ns) != fleet.tidy_ns {
+            self.pairs.clear();
+        }
+        let pair = [called, sides[1].site_number()];
+        self.pairs.contains(&pair) || teaches_nothing(sides, glossaries, fleet) && self.pairs.insert(pair)
+    }
+}
+
+#[cold]
+fn teaches_nothing(sides: [&PlainStub; 2], glossaries: &Glossaries, fleet: &Fleet) -> bool {
+    let [client, server] = sides.map(|side| side.unpack(glossaries).span);
+    route_lesson(&client, &server, false, false, fleet).is_none()
 }
 
 impl Joiner {
@@ -65,7 +91,7 @@ impl Joining<'_> {
         let is_kept =
             grace_ns == i64::MIN && (fleet.addresses.may_be_known(peer(ends)) || fleet.routes.is_front(peer(ends)));
         if is_kept {
-            let row = Row::Plain(PlainWaiting { stub: *stub, ends_hash: ends.hash, deadline_ns });
+            let row = Row::Plain(PlainWaiting { stub: *stub, end_hashes: ends.hashes, deadline_ns });
             let slot = self.joiner.table.insert_row(stub.core.seq, row);
             self.wait_within(slot, FIRST_CHECK_NS, [deadline_ns, grace_ns]);
         }
@@ -74,13 +100,18 @@ impl Joining<'_> {
 
     #[inline(always)]
     fn join_plain(&mut self, stub: &PlainStub, ends: Ends, slot: Slot) -> bool {
-        let Row::Plain(PlainWaiting { stub: other, ends_hash, .. }) = self.joiner.table.row(slot) else { return false };
+        let Row::Plain(PlainWaiting { stub: other, end_hashes, .. }) = self.joiner.table.row(slot) else {
+            return false;
+        };
         let [client, server] = if stub.is_call() { [stub, other] } else { [other, stub] };
-        let is_joined = *ends_hash == ends.hash
+        let called = if stub.is_call() { ends.hashes[1] } else { end_hashes[1] };
+        let is_joined = end_hashes[0] == ends.hashes[0]
             && stub.is_call() != other.is_call()
             && has_room_for(client.core.duration_ns.max(0), server.core.duration_ns)
             && self.fleet.was_settled
-            && !self.joiner.is_sampled(stub.core.seq);
+            && !self.joiner.is_sampled(stub.core.seq)
+            && (end_hashes[1] == ends.hashes[1]
+                || self.joiner.backends.knows(called, [client, server], self.glossaries, self.fleet));
         if is_joined {
             introduce(client.spot, server.spot, client.method == server.method, self.post);
             self.joiner.table.remove(slot);

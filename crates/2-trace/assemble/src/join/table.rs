@@ -42,7 +42,7 @@ pub(super) struct Waiting {
 #[derive(Clone, Copy)]
 pub(super) struct PlainWaiting {
     pub stub: PlainStub,
-    pub ends_hash: u64,
+    pub end_hashes: [u64; 2],
     pub deadline_ns: i64,
 }
 

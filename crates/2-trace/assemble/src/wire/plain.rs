@@ -3,7 +3,7 @@
 
 use reqpath_records::wire::Reader;
 use reqpath_records::{Name, SpanId};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::span::{RawCore, begin_at};
 use super::{Glossaries, Glossary, Result};
@@ -27,8 +27,8 @@ pub(crate) struct PlainStub {
 #[derive(Clone, Copy)]
 pub(crate) struct Ends {
     pub peer: [u8; 16],
-    /// Of both addresses and ports. The sides of a call agree on it if nothing was translated.
-    pub hash: u64,
+    /// Of the client's address and port, and of the server's.
+    pub hashes: [u64; 2],
 }
 
 impl PlainStub {
@@ -52,10 +52,14 @@ impl PlainStub {
         let usual = glossaries.at(self.spot.home.place).usual_end(self.core.site).expect(WAS_CHECKED);
         let (flips, local) = (self.core.peer_flips, usual.octets);
         let peer = (u128::from_be_bytes(local) ^ u128::from(flips)).to_be_bytes();
-        let ports = u64::from(self.core.client_port) << 16 | u64::from(self.core.server_port(usual.port));
-        let client = u128::from_ne_bytes(if self.is_call() { local } else { peer });
-        let words = [client as u64, (client >> 64) as u64, ports << 32 | u64::from(flips)];
-        Ends { peer, hash: xxh3_64(bytemuck::bytes_of(&words)) }
+        let [client, server] = if self.is_call() { [local, peer] } else { [peer, local] };
+        let hash = |address: [u8; 16], port: u16| xxh3_64_with_seed(&address, port.into());
+        Ends { peer, hashes: [hash(client, self.core.client_port), hash(server, self.core.server_port(usual.port))] }
+    }
+
+    /// Among those of all seats.
+    pub fn site_number(&self) -> u64 {
+        u64::from(self.spot.home.place) << 32 | u64::from(self.core.site)
     }
 
     #[inline]
