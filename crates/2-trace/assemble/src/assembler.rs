@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::coverage::News;
 use crate::fleet::Fleet;
+use crate::heartbeats::Heartbeats;
 use crate::mail::{LANES, SeqHash, Standing, place, seat_at, shard_at};
 use crate::post::{Outbox, Post};
 use crate::progress::Progress;
@@ -71,6 +72,7 @@ struct Stay {
     /// What the other seats have yet to hear.
     former_clocks: Vec<(Name, FormerClock)>,
     has_records_to_tell: bool,
+    heartbeats: Heartbeats,
     /// For the next step to return.
     done: Step,
 }
@@ -101,6 +103,7 @@ impl Stay {
             linked_ns: FxHashMap::default(),
             former_clocks: Vec::new(),
             has_records_to_tell: false,
+            heartbeats: Heartbeats::default(),
             done,
         }
     }
@@ -177,6 +180,7 @@ impl Assembler {
         stay.horizons_ns.clear();
         stay.settled.clear();
         stay.linked_ns.clear();
+        stay.heartbeats = Heartbeats::default();
         stay.has_records_to_tell = true;
         stay.glossaries.keep_only(&view.seats);
         fleet.forget_progress();
@@ -388,7 +392,13 @@ impl Assembler {
         }
         self.fleet.clocks.solve(now_ns);
         self.fleet.tidy();
-        done.outgoing.extend(self.messages(before_ns != Some(horizon_ns) || has_just_settled));
+        let watermarks = self.fleet.coverage.news.take_watermarks().map(|news| encode_unless(false, &news));
+        if watermarks.is_some() || before_ns != Some(horizon_ns) {
+            self.stay.heartbeats.note_progress(&Vec::from_iter(self.peers()), watermarks, now_ns);
+        }
+        // A first horizon ends a wait, and one that falls must hold the others' deadlines back.
+        let is_urgent = before_ns.is_none_or(|ns| horizon_ns < ns || ns == i64::MIN && horizon_ns > ns);
+        done.outgoing.extend(self.messages(is_urgent || has_just_settled));
         Step { has_more: has_just_settled || self.bytes_for(self.stay.me) > 0, ..done }
     }
 
@@ -425,7 +435,7 @@ impl Assembler {
         stay.clear_own_letters();
     }
 
-    fn messages(&mut self, has_new_header: bool) -> Vec<(Seat, Bytes)> {
+    fn messages(&mut self, is_urgent: bool) -> Vec<(Seat, Bytes)> {
         let (view, horizon_ns) = (self.stay.view.number, self.stay.horizons_ns[&self.stay.me]);
         let hosts = std::mem::take(&mut self.fleet.coverage.news);
         let hosts = encode_unless(hosts.is_empty(), &hosts);
@@ -445,13 +455,16 @@ impl Assembler {
             Part::of(LOST_CALLS, &lost_calls),
             Part::of(FORMER_CLOCKS, &former_clocks),
         ];
-        let is_for_all = has_new_header || for_all.iter().any(|part| !part.bytes.is_empty());
-        let has_news = |&seat: &Seat| is_for_all || self.bytes_for(seat) > 0;
+        let is_for_all = is_urgent || for_all.iter().any(|part| !part.bytes.is_empty());
+        let has_news = |&seat: &Seat| {
+            is_for_all || self.bytes_for(seat) > 0 || self.stay.heartbeats.is_due(seat, self.fleet.now_ns)
+        };
         let peers: Vec<Seat> = self.peers().filter(has_news).collect();
         let message_for = |peer| {
             let news = self.shards.iter_mut().map(|shard| shard.post.encoder.news_for(peer));
             let news = Vec::from_iter(news.map(|news| encode_unless(news.is_empty(), &news)));
             let mut parts = for_all.to_vec();
+            parts.push(Part::of(PROGRESS, self.stay.heartbeats.tell(peer)));
             for (shard, (it, news)) in self.shards.iter().zip(&news).enumerate() {
                 parts.push(Part { shard, ..Part::of(NEWS, news) });
                 parts.extend(it.post.outbox(peer).lanes().map(|(lane, bytes)| Part {

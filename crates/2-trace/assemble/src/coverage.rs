@@ -75,6 +75,11 @@ impl News {
     pub fn is_empty(&self) -> bool {
         self.hosts.is_empty() && self.watermarks.is_none()
     }
+
+    /// They must be told no sooner than the rest.
+    pub fn take_watermarks(&mut self) -> Option<News> {
+        Some(News { hosts: Vec::new(), watermarks: Some(self.watermarks.take()?) })
+    }
 }
 
 /// Times are cluster time, unless said.

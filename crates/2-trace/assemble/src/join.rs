@@ -222,9 +222,13 @@ impl Joining<'_> {
         }
         if let Some(slot) = announced {
             let waiting = &mut self.joiner.table[slot];
+            // Its partner has an alarm of its own, and a span with no end has nothing to decide.
+            let needs_no_look = waiting.is_open()
+                && (waiting.partner.is_some() || !waiting.has_company && stub.span.end_ns.is_none())
+                && (stub.spot, stub.span.end_ns) == (None, waiting.stub.span.end_ns);
             (waiting.stub, waiting.answered, waiting.unobserved) = (*stub, false, false);
             self.set_deadline(slot);
-            return Some(slot);
+            return Some(slot).filter(|_| !needs_no_look);
         }
         match last {
             Some(only) if sharing == 1 && self.fleet.was_settled && self.is_plain_partner(only, stub) => {

@@ -20,6 +20,7 @@ mod edge;
 mod fleet;
 mod gather;
 mod habits;
+mod heartbeats;
 mod hush;
 mod join;
 mod lore;

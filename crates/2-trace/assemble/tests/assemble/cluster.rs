@@ -27,6 +27,7 @@ pub struct Cluster {
     pub message_delay_ns_max: i64,
     pub sealed: Vec<Trace>,
     pub cpu: Duration,
+    pub messages: usize,
     pub message_bytes: usize,
     /// Stubs and fragments.
     pub resent: u64,
@@ -68,6 +69,7 @@ impl Cluster {
             message_delay_ns_max,
             sealed,
             cpu,
+            messages: 0,
             message_bytes,
             resent,
             view,
@@ -238,6 +240,7 @@ impl Cluster {
             self.resent += step.resent;
             member.accepted.append(&mut inputs);
             for (to, message) in step.outgoing {
+                self.messages += 1;
                 self.message_bytes += message.len();
                 let arrives_ns = now_ns + self.random.random_range(1..=self.message_delay_ns_max);
                 self.links.entry((member.seat, to)).or_default().push_back((arrives_ns, message));

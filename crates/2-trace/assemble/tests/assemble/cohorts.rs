@@ -57,3 +57,18 @@ fn a_host_that_falls_silent_is_not_carried_on_by_its_cohort() {
         assert_eq!(outline(&cluster.sealed), expected);
     }
 }
+
+#[test]
+fn among_many_seats_progress_alone_goes_five_times_a_second_and_still_proves_a_side_missing() {
+    const SEATS: usize = 50;
+    let mut inputs = [shipped(vec![lone(call(1, 1, 2, 20_000, 20_005)[0])], |_| true), bystanders(200)].concat();
+    inputs.sort_by_key(|input| input.0);
+    let mut cluster = Cluster::new(&[1; SEATS], 0);
+    cluster.start(inputs);
+    cluster.run_until(START_NS + 10 * SECOND_NS);
+    let before = cluster.messages;
+    cluster.run_until(START_NS + 20 * SECOND_NS);
+    assert!(cluster.messages - before <= 10 * 5 * SEATS * (SEATS - 1));
+    cluster.run_until(START_NS + 29 * SECOND_NS);
+    assert_eq!(outline(&cluster.sealed), ["2 callee_missing:h2"]);
+}
