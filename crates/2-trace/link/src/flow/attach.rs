@@ -4,6 +4,7 @@ use super::Flow;
 use super::gaps::bin;
 use super::graph::{Arc, Edge, FUTURE, Gate, GateId, Message, NEVER_NS, Node, NodeId, PAST, RequestId, Stance};
 use super::labels::{Labels, STANCES_MAX, Sum};
+use super::lag::answered_input;
 use super::learn::Forecast;
 use super::plans::{BACKGROUND, Place, START, StateId, Trigger};
 use super::ring::NONE;
@@ -141,8 +142,7 @@ impl Flow {
         graph.clock.outputs = graph.clock.outputs.wrapping_add(1);
         let is_named = node.clues.request != NONE || node.clues.kin != NONE;
         node.turn = self.pools.note_output(&node, graph);
-        node.follows_name = std::mem::replace(&mut self.was_named, is_named);
-        (node.sent, node.newest, node.last_trigger) = (graph.clock, self.newest_request, self.last_trigger);
+        (node.sent, node.newest) = (graph.clock, self.newest_request);
         node.guess = (self.open_requests.max(1) as f32).recip();
         (node.standing.total, node.standing.is_spent) = (1.0, node.message == Message::Response);
         classes.note_sent(node.class, node.at_ns);
@@ -193,7 +193,7 @@ impl Flow {
                     let stance = graph.stance(&graph.nodes[source.node], step.arc.stances[PAST]);
                     // The earlier gate stands for the later of itself and this call's.
                     let is_last = graph.gates[stance.gate].at_ns < graph.gates[to.gate].at_ns;
-                    let state = self.model.plans.next(stance.state, &target.output);
+                    let state = self.model.plans.next(stance.state, &target.output, step.arc.trigger);
                     drafts.add(state, if is_last { to.gate } else { stance.gate }, mass * source.count, mass * unkept)
                 });
             }
@@ -281,10 +281,20 @@ impl Flow {
                 from.standing.turn = 0;
             }
             if is_kept {
-                let (ends, messages, input) = ([source.node, id], [source.offer, demand], source.best.input());
-                graph.add_edge(Edge { ends, messages, first_arc, belief, flow, input, ..Edge::default() });
+                let (ends, messages, input) = ([source.node, id], [source.offer, demand], source.best.served_input());
+                graph.add_edge(Edge {
+                    ends,
+                    messages,
+                    first_arc,
+                    belief,
+                    flow,
+                    input,
+                    lag: source.by_lag,
+                    ..Edge::default()
+                });
             }
-            let is_likely = || source.timed * self.model.order.foresight.of(source.context) > 0.003 * sources.timed;
+            let is_likely =
+                || source.timed * source.by_lag * self.model.order.of(source.context) > 0.003 * sources.timed;
             if teaches && turn.is_none() && sources.all.len() > 1 && (is_kept || is_likely()) {
                 self.forecasts.push_back(Forecast::new(id, source));
             }
@@ -295,7 +305,6 @@ impl Flow {
     fn note_likeliest(&mut self, id: NodeId, sources: &Sources, total: f32) {
         let served = sources.all.iter().filter(|it| it.bid > 0.2 * total && it.best.arc.trigger != Trigger::Sent);
         if let Some(source) = served.max_by(|a, b| a.bid.total_cmp(&b.bid)) {
-            self.last_trigger = source.best.input();
             self.frontier.served_turn = if source.turn == 0 { self.frontier.served_turn } else { source.turn };
         }
         let likeliest = sources.all.iter().max_by(|a, b| a.bid.total_cmp(&b.bid));
@@ -305,6 +314,8 @@ impl Flow {
         let contested = rivals.map(|source| source.timed).sum::<f32>() / timed;
         let node = &mut self.graph.nodes[id];
         node.chain = if node.clues.is_sure() { node.clues.request } else { chain };
+        let inputs = sources.all.iter().map(|it| (it.best.served_input(), it.bid / total));
+        node.input = answered_input(inputs);
         let sharpness: f32 = sources.all.iter().map(|source| (source.bid / total).powi(2)).sum();
         (node.ambiguity, node.contested) = (1.0 - sharpness, contested);
         node.clarity = sharpness / (1.0 + BLUR * self.frontier.awake.len() as f32);

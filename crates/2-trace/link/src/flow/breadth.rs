@@ -9,7 +9,7 @@ use super::labels::LABELS_MAX;
 const EVENTS_PER_S: f32 = 50_000.0;
 const ROUND_NS_MIN: i64 = 250 * MILLISECOND_NS;
 const SCANNED: usize = 112;
-const EDGES: usize = 12;
+const EDGES: usize = 24;
 const STANCES: usize = 5;
 const SWEEPS: usize = 2;
 

@@ -30,8 +30,15 @@ impl Flow {
             if let Some((from, reaction)) = self.best_bridge(id, request, BID_SHARE_MIN * total) {
                 let (first_arc, offer) =
                     (self.graph.arcs.push(reaction.arc), self.graph.nodes[from].standing.total.recip());
-                let (ends, input) = ([from, id], reaction.input());
-                self.graph.add_edge(Edge { ends, messages: [offer, 0.0], first_arc, input, ..Edge::default() });
+                let (ends, input) = ([from, id], reaction.served_input());
+                self.graph.add_edge(Edge {
+                    ends,
+                    messages: [offer, 0.0],
+                    first_arc,
+                    input,
+                    lag: 1.0,
+                    ..Edge::default()
+                });
                 self.graph.stale[from][FUTURE] = true;
             }
         }
@@ -50,6 +57,7 @@ impl Flow {
         let (graph, model, mut best) = (&self.graph, &mut self.model, None);
         let to = &graph.nodes[id];
         let output = model.classes.output(to.class, to.clues.naming);
+        let around = model.lag.around(graph, id, to.class, to.sent.inputs);
         let is_new = |from: &NodeId| {
             *from < id && graph.nodes.has(*from) && graph.edges_of(to, PAST).all(|it| it.1.ends[PAST] != *from)
         };
@@ -59,16 +67,18 @@ impl Flow {
                 let (stance, worth) = (graph.stance(source, label.stance), label.weight / source.standing.total);
                 let reaction = Reaction::of(graph, &mut model.plans, from, stance, to.at_ns, &output);
                 let reaction = reaction.in_queue(to, &[], &model.plans);
+                let worth = worth * model.lag.factor(model.lag.evidence(&around, reaction.served_input()));
                 if worth * reaction.arc.weight * FACTOR_MAX <= best_bid {
                     continue;
                 }
-                let next = (to.message == Message::Call).then(|| model.plans.next(stance.state, &output));
+                let next = (to.message == Message::Call)
+                    .then(|| model.plans.next(stance.state, &output, reaction.arc.trigger));
                 let fit = |it: &Label| {
                     if next.is_none_or(|next| graph.stance(to, it.stance).state == next) { 1.0 } else { MISFIT }
                 };
                 let ends = graph.labels[id][FUTURE].iter().filter(|it| it.request == request);
                 let end = ends.max_by(|a, b| (a.weight * fit(a)).total_cmp(&(b.weight * fit(b))))?;
-                let by_order = model.order.foresight.of(context(graph, source, &reaction, id, to));
+                let by_order = model.order.of(context(graph, source, &reaction, id, to));
                 let weight = reaction.arc.weight * by_order * self.evidence.factor(graph, from, to) * fit(&end);
                 if worth * weight * end.weight > best_bid {
                     let arc = Arc { stances: [label.stance as u8, end.stance as u8], weight, ..reaction.arc };

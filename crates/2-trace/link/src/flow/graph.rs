@@ -133,7 +133,7 @@ pub struct Node {
     pub is_unprompted: bool,
     /// The request that its likeliest predecessors lead back to.
     pub chain: RequestId,
-    /// The input that triggered it, once an anchor has confirmed that; or zero.
+    /// The input that it likely answers, or zero.
     pub input: u32,
     /// A bit for each request, modulo 32, to which a bridge has been tried.
     pub bridged: u32,
@@ -149,9 +149,6 @@ pub struct Node {
     pub newest: RequestId,
     /// One over the number of open requests.
     pub guess: f32,
-    /// The input that triggered the output before it, and whether that is more than a guess.
-    pub last_trigger: u32,
-    pub follows_name: bool,
     /// Its request keeps the connection afterwards.
     pub is_in_transaction: bool,
     /// If it left a full pool's queue.
@@ -313,7 +310,7 @@ impl Graph {
     pub fn add_edge(&mut self, edge: Edge) {
         let (id, arcs) = (self.edges.next_id(), (self.arcs.next_id() - edge.first_arc) as u8);
         let next = [PAST, FUTURE].map(|side| std::mem::replace(&mut self.nodes[edge.ends[1 - side]].edges[side], id));
-        self.edges.push(Edge { next, arcs, lag: 1.0, ..edge });
+        self.edges.push(Edge { next, arcs, ..edge });
     }
 
     pub fn list(&self, head: ListId) -> impl Iterator<Item = Id> {

@@ -6,8 +6,8 @@ use super::Flow;
 use super::classes::{MEMORY_OUTPUTS, RARE_INTERVAL_US};
 use super::gaps::bin;
 use super::graph::{Arc, Edge, FUTURE, Graph, Message, Node, NodeId, PAST};
-use super::order::{Context, lag_context, neighbours};
-use super::plans::{BACKGROUND, Class, Lesson, Output, StateId, Trigger, WAIT_BIN};
+use super::order::Context;
+use super::plans::{BACKGROUND, Class, Lesson, Output, Plans, StateId, Trigger, WAIT_BIN};
 use super::ring::NONE;
 use super::sources::Source;
 
@@ -15,6 +15,8 @@ const BELIEF_MIN: f32 = 0.03;
 /// A wait explains anything. So a step after a longer gap than this teaches the plan only so much.
 const SLOW_NS: i64 = 11 * MILLISECOND_NS;
 const SLOW_WEIGHT: f32 = 0.066;
+/// Two parallel calls teach their other order this much.
+const SWAPPED_WEIGHT: f32 = 0.3;
 /// A wait after a call is believed if that call so likely followed an input promptly, and was so likely the request's own.
 const PROMPT_MIN: f32 = 0.5;
 const OWNED_MIN: f32 = 0.3;
@@ -40,7 +42,7 @@ const MEMORY_LOOSE_CALLS: f32 = 1000.0;
 #[derive(Clone, Copy)]
 pub struct Forecast {
     ends: [NodeId; 2],
-    input: u32,
+    lag: f32,
     state: StateId,
     trigger: Trigger,
     bin: u8,
@@ -51,16 +53,8 @@ pub struct Forecast {
 
 impl Forecast {
     pub fn new(node: NodeId, source: &Source) -> Self {
-        let (Arc { trigger, bin, .. }, state, input) = (source.best.arc, source.best.state, source.best.input());
-        Forecast {
-            ends: [source.node, node],
-            input,
-            state,
-            trigger,
-            bin,
-            context: source.context,
-            weight: source.timed,
-        }
+        let (Arc { trigger, bin, .. }, state, lag) = (source.best.arc, source.best.state, source.lag);
+        Forecast { ends: [source.node, node], lag, state, trigger, bin, context: source.context, weight: source.timed }
     }
 }
 
@@ -82,6 +76,36 @@ fn draw<T>(mut items: impl Iterator<Item = (T, f32)> + Clone, dice: f32) -> Opti
 fn draw_arc(graph: &Graph, edge: &Edge) -> Arc {
     let arcs = edge.arc_ids().map(|arc| graph.arcs[arc]).map(|arc| (arc, graph.flow(edge, arc)));
     (edge.arcs > 1).then(|| draw(arcs, dice(edge.ends[FUTURE]))).flatten().unwrap_or(graph.arcs[edge.first_arc])
+}
+
+/// The belief that no sibling follows a call, if it is in this stance.
+fn rest_share(graph: &Graph, node: &Node, place: u8) -> f32 {
+    let (mut sent, mut all) = (0.0, 0.0);
+    for (side, sum) in [(FUTURE, &mut sent), (PAST, &mut all)] {
+        for (_, edge) in graph.edges_of(node, side).filter(|it| it.1.belief > 0.1 * BELIEF_MIN) {
+            let (mut own, mut total) = (0.0, 1e-30);
+            for arc in edge.arc_ids().map(|arc| graph.arcs[arc]) {
+                let flow = if edge.arcs == 1 { 1.0 } else { graph.flow(edge, arc) };
+                let counts = arc.stances[1 - side] == place && (side == PAST || arc.trigger == Trigger::Sent);
+                (own, total) = (own + flow * f32::from(counts), total + flow);
+            }
+            *sum += edge.belief * own / total;
+        }
+    }
+    1.0 - (sent / all.max(BELIEF_MIN)).min(1.0)
+}
+
+/// Parallel calls may come to leave in another order, as when a pool has stopped growing. A burst that is read in the old
+/// one pairs each request's last call with the next one's first, and would teach the old order again.
+fn learn_swapped(graph: &Graph, plans: &mut Plans, from: &Node, [first, second]: [&Output; 2], lesson: Lesson) {
+    let Some((_, edge)) = graph.edges_of(from, PAST).max_by(|a, b| a.1.belief.total_cmp(&b.1.belief)) else { return };
+    let Arc { stances, trigger, bin, .. } = draw_arc(graph, edge);
+    let (state, belief) =
+        (graph.stance(&graph.nodes[edge.ends[PAST]], stances[PAST]).state, SWAPPED_WEIGHT * lesson.belief);
+    if plans.next(state, first, trigger) == lesson.state {
+        let (state, _) = plans.learn(second, Lesson { state, trigger, bin, belief, weight: belief * from.clarity });
+        plans.learn(first, Lesson { state, belief, weight: SWAPPED_WEIGHT * lesson.weight, ..lesson });
+    }
 }
 
 impl Flow {
@@ -201,11 +225,26 @@ impl Flow {
             }
             let state = graph.stance(from, stances[PAST]).state;
             let state = if follows_failure { plans.after_failure(state) } else { state };
+            let is_retry = follows_failure && from.class == node.class;
+            let is_slow = gap >= bin(SLOW_NS) && !self.waits.are_fixed(node.class) && !is_retry;
             let weight = belief
                 * node.clarity
-                * f32::from(looseness == 0.0)
-                * if gap >= bin(SLOW_NS) && !self.waits.are_fixed(node.class) { SLOW_WEIGHT } else { 1.0 };
+                * f32::from(looseness == 0.0 || is_retry)
+                * if is_slow { SLOW_WEIGHT } else { 1.0 };
             let (next, count) = plans.learn(output, Lesson { state, trigger, bin: gap, belief: gap_belief, weight });
+            if node.message == Message::Call {
+                plans.learn_rest(next, weight * rest_share(graph, node, stances[FUTURE]));
+            }
+            if trigger == Trigger::Sent && node.message == Message::Call && from.class != node.class {
+                let first = self.model.classes.output(from.class, from.clues.naming);
+                learn_swapped(
+                    graph,
+                    plans,
+                    from,
+                    [&first, output],
+                    Lesson { state, trigger, bin: gap, belief, weight },
+                );
+            }
             if plans[state].place.method != BACKGROUND {
                 self.model.classes[node.class].note_state(next, count, weight);
             }
@@ -242,7 +281,7 @@ impl Flow {
 
     fn learn_order(&mut self, id: NodeId, output: &Output, linked: f32, forecasts: &mut [Forecast]) {
         let (graph, order, node) = (&self.graph, &mut self.model.order, &self.graph.nodes[id]);
-        forecasts.iter_mut().for_each(|it| it.weight *= order.foresight.of(it.context));
+        forecasts.iter_mut().for_each(|it| it.weight *= order.of(it.context) * self.model.lag.factor(it.lag));
         let foreseen = 1e-30 + forecasts.iter().map(|it| it.weight).sum::<f32>();
         forecasts.iter_mut().for_each(|it| it.weight /= foreseen);
         let belief =
@@ -254,17 +293,18 @@ impl Flow {
         let spare = ((1.0 - kept) / (left + 1e-3)).min(10.0);
         let believed = kept + spare * left;
         if believed > 0.5 {
-            let neighbours = neighbours(graph, id);
-            let lagged = |it: &Forecast| it.weight * order.hindsight.of(lag_context(neighbours, it.input));
-            let all_lagged = 1e-30 + forecasts.iter().map(lagged).sum::<f32>();
+            let mut surprise = 0.0;
             for it in forecasts.iter() {
-                let (belief, lag) =
-                    (belief(it).unwrap_or(spare * it.weight) / believed, lag_context(neighbours, it.input));
-                order.foresight.note(it.context, belief, it.weight);
-                order.hindsight.note(lag, belief, it.weight * order.hindsight.of(lag) / all_lagged);
+                let belief = belief(it).unwrap_or(spare * it.weight) / believed;
+                order.note(it.context, belief, it.weight);
+                surprise += (belief - it.weight) * it.lag;
             }
-            order.foresight.fit();
-            order.hindsight.fit();
+            self.model.lag.learn_trust(surprise);
+            order.fit();
+        }
+        let around = self.model.lag.around(graph, id, node.class, node.sent.inputs);
+        for (_, edge) in graph.edges_of(node, PAST).filter(|(_, it)| it.input != 0 && it.belief > BELIEF_MIN) {
+            self.model.lag.learn(&around, edge.input, edge.belief);
         }
         // Without those, the gaps of a crowd would seem shorter than they are.
         let belief = left.min(1.0 - linked);

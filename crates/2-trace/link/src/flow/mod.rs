@@ -5,7 +5,7 @@
 //!
 //! 1. `intake` orders the messages by when the process read or wrote them.
 //! 2. One pass (`attach`) gives each output edges from its few likeliest `sources` on the `frontier`. An edge's weight is the
-//!    product of what the `plans`, the `gaps`, fixed `waits`, full `pools`, the process's `order` and the `evidence` say. A call whose parent was
+//!    product of what the `plans`, the `gaps`, fixed `waits`, full `pools`, the process's `order` and `lag`, and the `evidence` say. A call whose parent was
 //!    `observed` needs no search.
 //! 3. `propagate` passes requests along the edges as `labels`, forward from arrivals and back from responses. Where a label
 //!    from the future meets none from the past, a `bridge` adds the missing edge.
@@ -26,6 +26,7 @@ mod gaps;
 mod graph;
 mod intake;
 mod labels;
+mod lag;
 mod learn;
 mod measure;
 mod names;
@@ -61,7 +62,7 @@ pub use signs::SIGN_NAMES;
 
 /// Edges are made this far behind the records, so that a connection's next use is known.
 const LOOKAHEAD_NS: i64 = 12 * MILLISECOND_NS;
-/// A step teaches best once its request has ended. It waits at least the first for that, and as the model ages up to the second.
+/// A step teaches best once its request has ended. It waits at least the first for that, and once the model has settled up to the second.
 const HINDSIGHT_NS_MIN: i64 = 250 * MILLISECOND_NS;
 const HINDSIGHT_NS_MAX: i64 = 3 * SECOND_NS;
 /// Until it has learned from this many nodes, a model learns in small steps within a round.
@@ -76,6 +77,7 @@ pub struct Model {
     plans: plans::Plans,
     classes: classes::Classes,
     order: order::Order,
+    lag: lag::Lag,
     /// How many nodes it has learned from, and at how many its plans next fade.
     nodes: usize,
     fades_at: usize,
@@ -126,8 +128,6 @@ pub struct Flow {
     last_event_ns: i64,
     typical_gap_ns: i64,
     newest_request: RequestId,
-    last_trigger: u32,
-    was_named: bool,
 }
 
 impl Engine for Flow {
@@ -163,7 +163,7 @@ impl Engine for Flow {
         self.decide(window, horizon);
         let recent_ns = self.graph.now_ns - HINDSIGHT_NS_MIN;
         self.learn(self.oldest_arrival(), recent_ns);
-        self.learn(NodeId::MAX, recent_ns - HINDSIGHT_NS_MAX.min(self.model.age_ns / 3));
+        self.learn(NodeId::MAX, recent_ns - HINDSIGHT_NS_MAX.min((self.model.age_ns - YOUNG_NS).max(0) / 5));
         self.forget();
     }
 

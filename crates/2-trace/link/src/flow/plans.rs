@@ -77,24 +77,31 @@ static PRIORS: LazyLock<[Table; ROWS]> = LazyLock::new(|| {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Place {
     pub method: Method,
-    /// The class of the last output, how often it came in a row, and the class before that.
+    /// The classes that were last sent side by side. They leave in any order, so they are a set.
+    group: ClassSet,
+    /// The one that was last repeated, or else the highest; and how often it came.
     pub class: Class,
     repeats: u8,
-    before: Class,
+    /// The group before.
+    before: ClassSet,
     /// The call that it waited for has failed.
     failed: bool,
 }
 
 impl Place {
     pub fn after(method: Method, class: Class) -> Self {
-        Place { method, class, repeats: 1, before: START, failed: false }
+        let group = if class == START { 0 } else { set_of(class) };
+        Place { method, group, class, repeats: 1, before: 0, failed: false }
     }
 
-    fn then(self, class: Class) -> Self {
-        if class == self.class {
-            Place { repeats: REPEATS_MAX.min(self.repeats + 1), failed: false, ..self }
+    fn then(self, class: Class, trigger: Trigger) -> Self {
+        let (group, repeats) = (self.group | set_of(class), REPEATS_MAX.min(self.repeats + 1));
+        if trigger == Trigger::Sent && group != self.group {
+            Place { group, class: class.max(self.class), repeats: 1, failed: false, ..self }
+        } else if trigger == Trigger::Sent || self.group == set_of(class) {
+            Place { class, repeats, failed: false, ..self }
         } else {
-            Place { before: self.class, ..Place::after(self.method, class) }
+            Place { before: self.group, ..Place::after(self.method, class) }
         }
     }
 
@@ -127,8 +134,10 @@ pub struct State {
     /// How often each trigger has led on from it, and how often background work has ended in it.
     by_trigger: [f32; 3],
     stops: f32,
-    /// One over all its counts, with those of the priors.
-    per_count: f32,
+    /// How often no sibling has followed. That is known at once, and the step after the replies perhaps seconds later.
+    rests: f32,
+    /// By trigger: the chance that one count stands for.
+    per_count: [f32; 3],
     priors: [f32; 3],
     /// By trigger: the gaps of all its steps.
     curves: [CurveId; 3],
@@ -151,24 +160,28 @@ impl State {
     /// That it sends no more. Only background work may end without a response.
     #[inline]
     pub fn stop_chance(&self) -> f32 {
-        if self.place.method == BACKGROUND { (self.stops + 0.88 * NOVELTY) * self.per_count } else { 0.0 }
+        if self.place.method == BACKGROUND { (self.stops + 0.88 * NOVELTY) * self.per_count[1] } else { 0.0 }
     }
 
     /// A state that is hardly known may send anything.
     #[inline]
     pub fn likely_classes(&self, after_input: bool) -> ClassSet {
-        if self.per_count * KNOWN_STEPS_MIN > 1.0 { ClassSet::MAX } else { self.likely[usize::from(after_input)] }
+        let way = usize::from(after_input);
+        if self.per_count[way] * KNOWN_STEPS_MIN > 1.0 { ClassSet::MAX } else { self.likely[way] }
     }
 
     fn note_if_likely(&mut self, class: Class, step: &Step) {
         let [sent, joined, returned] = step.by_trigger;
-        for (likely, count) in self.likely.iter_mut().zip([sent, joined + returned]) {
-            *likely |= if count * self.per_count > LIKELY_MIN { set_of(class) } else { 0 };
+        for (way, count) in [sent, joined + returned].into_iter().enumerate() {
+            self.likely[way] |= if count * self.per_count[way] > LIKELY_MIN { set_of(class) } else { 0 };
         }
     }
 
     fn recount(&mut self) {
-        self.per_count = (self.by_trigger.iter().sum::<f32>() + self.stops + NOVELTY).recip();
+        let ([sent, joined, returned], prior) = (self.by_trigger, NOVELTY - self.priors[0]);
+        let per_send = (sent + self.rests + NOVELTY).recip();
+        let per_other = per_send * (self.rests + prior) / (joined + returned + self.stops + prior);
+        self.per_count = [per_send, per_other, per_other];
     }
 }
 
@@ -176,7 +189,8 @@ impl State {
 #[derive(Clone, Default)]
 struct Outlook {
     serial: u64,
-    next: Option<StateId>,
+    /// Where a send leads, and an input.
+    next: [Option<StateId>; 2],
     /// By trigger. The pairs are for a step that is new, and for the known one.
     chances: [f32; 3],
     weights: [[f32; 2]; 3],
@@ -185,7 +199,7 @@ struct Outlook {
 
 #[derive(Clone, Copy, Default)]
 pub struct Step {
-    next: StateId,
+    next: [Option<StateId>; 2],
     pub by_trigger: [f32; 3],
     curves: [CurveId; 3],
     /// By `Output::naming`.
@@ -254,7 +268,8 @@ impl Plans {
                 place,
                 by_trigger: [0.0; 3],
                 stops: 0.0,
-                per_count: NOVELTY.recip(),
+                rests: 0.0,
+                per_count: [NOVELTY.recip(); 3],
                 priors: place.priors().map(|chance| NOVELTY * chance),
                 curves: TRIGGERS.map(|trigger| (COLUMNS * place.row(trigger) + EITHER) as CurveId),
                 after_failure: None,
@@ -278,9 +293,11 @@ impl Plans {
     }
 
     #[inline]
-    pub fn next(&mut self, id: StateId, output: &Output) -> StateId {
-        let next = self.outlook(id, output).next.unwrap_or_else(|| self.state_at(self[id].place.then(output.class)));
-        *self.states[id as usize].outlook.next.insert(next)
+    pub fn next(&mut self, id: StateId, output: &Output, trigger: Trigger) -> StateId {
+        let way = usize::from(trigger != Trigger::Sent);
+        let known = self.outlook(id, output).next[way];
+        let next = known.unwrap_or_else(|| self.state_at(self[id].place.then(output.class, trigger)));
+        *self.states[id as usize].outlook.next[way].insert(next)
     }
 
     /// The chance that the next output has this trigger, and has not come by this bin.
@@ -288,7 +305,7 @@ impl Plans {
     pub fn waits(&self, id: StateId, trigger: Trigger, bin: u8) -> f32 {
         let (state, trigger) = (&self[id], trigger as usize);
         let survival = self.curves[state.curves[trigger] as usize].survival[usize::from(bin)];
-        (state.by_trigger[trigger] + state.priors[trigger]) * state.per_count * survival
+        (state.by_trigger[trigger] + state.priors[trigger]) * state.per_count[trigger] * survival
     }
 
     /// The chance of a step, and that times the density of its gap and the odds of what it names.
@@ -313,7 +330,7 @@ impl Plans {
         let (step, place) = (known.copied().unwrap_or_default(), state.place);
         let [habit, all] = [output.class, START].map(|class| *self.habits.get(&(place.method, class)).unwrap_or(&0.0));
         // A failure is expected to be passed on or retried before one has been seen.
-        let is_reaction = place.failed && [FAILED_RESPONSE, place.class].contains(&output.class);
+        let is_reaction = place.failed && (set_of(FAILED_RESPONSE) | place.group) & set_of(output.class) != 0;
         let novel = if is_reaction || place.is_in_run() && output.class == place.class {
             0.5
         } else {
@@ -321,11 +338,12 @@ impl Plans {
         };
         let naming =
             (step.namings[output.naming] * output.naming_rarity + 1.0) / (step.namings.iter().sum::<f32>() + 1.0);
-        let parts = [0, 1, 2].map(|at| [novel * state.priors[at], step.by_trigger[at]].map(|it| it * state.per_count));
+        let parts =
+            [0, 1, 2].map(|at| [novel * state.priors[at], step.by_trigger[at]].map(|it| it * state.per_count[at]));
         let column = usize::from(output.class < FIRST_CALL);
         Outlook {
             serial: output.serial,
-            next: known.map(|step| step.next),
+            next: step.next,
             chances: parts.map(|[novel, known]| novel + known),
             weights: parts.map(|parts| parts.map(|part| part * naming)),
             curves: TRIGGERS.map(|it| [(COLUMNS * place.row(it) + column) as CurveId, step.curves[it as usize]]),
@@ -335,8 +353,9 @@ impl Plans {
     /// Returns the state that the step leads to, and how often it has.
     pub fn learn(&mut self, output: &Output, lesson: Lesson) -> (StateId, f32) {
         let Lesson { state: id, trigger, bin, belief, weight } = lesson;
-        let (class, next) = (output.class, if output.class < FIRST_CALL { id } else { self.next(id, output) });
-        let step = self.steps.entry((id, class)).or_insert(Step { next, ..Step::default() });
+        let (class, next) = (output.class, if output.class < FIRST_CALL { id } else { self.next(id, output, trigger) });
+        let step = self.steps.entry((id, class)).or_default();
+        step.next[usize::from(trigger != Trigger::Sent)] = Some(next);
         let state = &mut self.states[id as usize];
         let (row, trigger) = (state.place.row(trigger), trigger as usize);
         for class in [class, START] {
@@ -389,6 +408,11 @@ impl Plans {
         [1, 2].map(|row| self.curves[COLUMNS * row + EITHER].quantile_ns(0.5)).into_iter().fold(i64::MAX, i64::min)
     }
 
+    pub fn learn_rest(&mut self, id: StateId, weight: f32) {
+        self.states[id as usize].rests += weight;
+        self.states[id as usize].recount();
+    }
+
     pub fn learn_stop(&mut self, id: StateId, weight: f32) {
         self.states[id as usize].stops += weight;
         self.states[id as usize].recount();
@@ -400,7 +424,7 @@ impl Plans {
         self.steps.values_mut().flat_map(|step| step.by_trigger.iter_mut().chain(&mut step.namings)).for_each(fade);
         self.habits.values_mut().for_each(fade);
         for state in &mut self.states {
-            state.by_trigger.iter_mut().chain([&mut state.stops]).for_each(fade);
+            state.by_trigger.iter_mut().chain([&mut state.stops, &mut state.rests]).for_each(fade);
             state.recount();
             state.likely = [0; 2];
         }

@@ -7,7 +7,7 @@ use super::Flow;
 use super::gaps::bin;
 use super::graph::{Arc, Edge, FUTURE, Graph, Message, Node, NodeId, PAST, RequestId, Stance, Verdict};
 use super::labels::{Label, Labels, STANCES_MAX, Sum, Summand, TINY};
-use super::order::{lag_context, neighbours};
+use super::lag::answered_input;
 use super::plans::{BACKGROUND, Plans, Trigger};
 use super::ring::NONE;
 
@@ -26,6 +26,9 @@ pub const HOLDER_MIN: f32 = 0.03;
 const OUTDATED: f32 = 0.003;
 /// With at most this many open requests, an unknown one is simply each of them.
 const FEW_REQUESTS: f32 = 4.0;
+/// A node that turns to another input has so many on each side weighed again, if they are in that much doubt.
+const STIRRED_NODES: usize = 3;
+const STIRRED_AMBIGUITY_MIN: f32 = 0.1;
 
 /// By stance.
 type Weights = [f32; STANCES_MAX];
@@ -217,11 +220,14 @@ impl Flow {
             self.graph.stale[id][PAST] = true;
         }
         let (graph, node) = (&self.graph, &self.graph.nodes[id]);
-        let (owner, belief) = node.owner();
-        let is_confirmed = node.clues.request != NONE || belief > 0.7 && graph.labels[id][FUTURE].of(owner) > 0.3;
-        let sure =
-            graph.edges_of(node, PAST).find(|(_, edge)| is_confirmed && node.turn.is_none() && edge.belief > 0.7);
-        self.graph.nodes[id].input = sure.map_or(0, |(_, edge)| edge.input);
+        let input = answered_input(graph.edges_of(node, PAST).map(|(_, edge)| (edge.input, edge.belief)));
+        if input != std::mem::replace(&mut self.graph.nodes[id].input, input) {
+            let held = self.graph.attached();
+            for near in id.saturating_sub(STIRRED_NODES).max(held.start)..held.end.min(id + 1 + STIRRED_NODES) {
+                self.graph.stale[near][FUTURE] |=
+                    near != id && self.graph.nodes[near].ambiguity > STIRRED_AMBIGUITY_MIN;
+            }
+        }
     }
 
     /// Weighs a node's edges again by the inputs that its neighbours answer.
@@ -230,10 +236,10 @@ impl Flow {
         if node.turn.is_some() || self.graph.edges_of(node, PAST).nth(1).is_none() {
             return;
         }
-        let neighbours = neighbours(&self.graph, id);
+        let around = self.model.lag.around(&self.graph, id, node.class, node.sent.inputs);
         self.graph.change_edges(id, PAST, |graph, edge| {
             let edge = &mut graph.edges[edge];
-            let lag = self.model.order.hindsight.of(lag_context(neighbours, edge.input));
+            let lag = self.model.lag.factor(self.model.lag.evidence(&around, edge.input));
             if lag != edge.lag {
                 edge.arc_ids().for_each(|arc| graph.arcs[arc].weight *= lag / edge.lag);
                 edge.lag = lag;

@@ -20,6 +20,8 @@ pub struct Reaction {
     pub arc: Arc,
     pub state: StateId,
     pub chance: f32,
+    /// It may have waited for a back-off or a connection, and so is not served in turn with other inputs.
+    pub is_out_of_turn: bool,
     /// When it was triggered, and by which arrival or call.
     pub since: Clock,
     pub cause: NodeId,
@@ -51,6 +53,7 @@ impl Reaction {
             let (chance, weight) = plans.weigh(state, output, trigger, bin);
             if weight > it.arc.weight {
                 it.arc = Arc { trigger, follows_failure: cause.failed, bin, ..it.arc };
+                it.is_out_of_turn = cause.failed && output.class == node.class;
                 (it.state, it.chance, it.since, it.cause) = (state, chance, cause.opened, cause.node);
             }
             it.arc.weight += weight;
@@ -68,12 +71,17 @@ impl Reaction {
         let share = self.chance * weight_in_queue(self.input(), turn, near);
         let (queued, prompt) = (HANDOVER_DENSITY * share, JUMPING * self.arc.weight);
         (self.arc.weight, self.arc.has_queued) = (queued + prompt, queued > prompt);
-        self.soon = plans.waits(self.state, self.arc.trigger, 0);
+        (self.soon, self.is_out_of_turn) = (plans.waits(self.state, self.arc.trigger, 0), true);
         self
     }
 
     /// The input that triggers it, or zero.
     pub fn input(&self) -> u32 {
         if self.arc.trigger == Trigger::Sent { 0 } else { self.since.inputs }
+    }
+
+    /// The same, if that is served in turn.
+    pub fn served_input(&self) -> u32 {
+        if self.is_out_of_turn { 0 } else { self.input() }
     }
 }

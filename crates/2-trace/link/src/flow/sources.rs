@@ -4,7 +4,7 @@ use super::Flow;
 use super::frontier::{Entry, enter, sample};
 use super::gaps::bin;
 use super::graph::{Arc, Node, NodeId, PAST};
-use super::order::{Context, context, place_in_queue};
+use super::order::{Context, context};
 use super::plans::{FIRST_CALL, Output, Trigger, set_of};
 use super::propagate::STOP;
 use super::reaction::Reaction;
@@ -39,12 +39,13 @@ pub struct Source {
     pub timed: f32,
     pub bid: f32,
     pub rank: f32,
-    /// The chance that it is about to send an output of this class.
-    wants: f32,
     /// Of its likeliest stance.
     pub best: Reaction,
     pub context: Context,
     pub factor: f32,
+    /// What the neighbouring outputs say of its input, and the part of the factor that is for that.
+    pub lag: f32,
+    pub by_lag: f32,
 }
 
 /// From one stance of a source.
@@ -79,15 +80,12 @@ impl Flow {
     pub(super) fn find_sources(&mut self, target: &Target, scanned: usize, sources: &mut Sources) {
         sources.all.clear();
         sources.moves.clear();
-        let mut ends = [0; 2];
         if scanned > 0 {
             let class = target.node.class;
             let dozing = std::mem::take(self.frontier.dozing(class));
             *self.frontier.dozing(class) = self.scan(dozing, false, scanned / 2, target, sources);
-            ends[0] = sources.all.len();
             let awake = std::mem::take(&mut self.frontier.awake);
             self.frontier.awake = self.scan(awake, true, scanned, target, sources);
-            ends[1] = sources.all.len();
             self.add_freed(target, sources);
             self.waits.due(&target.node).into_iter().for_each(|input| self.add_source(input, target, sources));
         }
@@ -95,7 +93,7 @@ impl Flow {
             self.add_source(self.pools.near[place].node, target, sources);
         }
         self.add_named(target, sources);
-        self.appraise(target, ends, sources);
+        self.appraise(target, sources);
     }
 
     /// Returns the entries that stay.
@@ -204,7 +202,6 @@ impl Flow {
             waiting += live * (reaction.soon + reaction.later);
             stopping += live * plans[stance.state].stop_chance();
             alert += live * reaction.soon;
-            source.wants += live * reaction.soon * reaction.chance;
             source.timed += timed;
             if timed > best {
                 (best, source.best) = (timed, reaction);
@@ -229,8 +226,7 @@ impl Flow {
         let standing = &mut self.graph.nodes[id].standing;
         let offer = (waiting + standing.used + stopping).recip();
         if source.timed > 0.0 {
-            let (moves, wants) = (first_move..sources.moves.len(), source.wants * offer * count);
-            sources.all.push(Source { moves, offer, wants, ..source });
+            sources.all.push(Source { moves: first_move..sources.moves.len(), offer, ..source });
         }
         standing.is_spent = waiting * offer < 0.3 * AWAKE_MIN && standing.used > STOP;
         let stays = alert * offer > awake_min;
@@ -241,22 +237,17 @@ impl Flow {
     }
 
     /// Weighs each source's circumstances and evidence.
-    fn appraise(&self, target: &Target, [dozing, awake]: [usize; 2], sources: &mut Sources) {
-        let wanting: f32 = sources.all[dozing..awake].iter().map(|source| source.wants).sum();
-        let (mut older, by_wait) =
-            (0.0, self.waits.densities(&target.node, self.model.classes[target.node.class].interval_us));
+    fn appraise(&mut self, target: &Target, sources: &mut Sources) {
+        let around = self.model.lag.around(&self.graph, target.id, target.node.class, target.node.sent.inputs);
+        let by_wait = self.waits.densities(&target.node, self.model.classes[target.node.class].interval_us);
         (sources.timed, sources.bids) = (0.0, 0.0);
-        for (place, source) in sources.all.iter_mut().enumerate() {
+        for source in &mut sources.all {
             source.context =
                 context(&self.graph, &self.graph.nodes[source.node], &source.best, target.id, &target.node);
-            if place < awake && target.node.turn.is_none() {
-                older = if place == dozing { 0.0 } else { older };
-                let younger = (place >= dozing).then_some(wanting - older - source.wants);
-                source.context[0] = place_in_queue(source.best.arc.trigger, older, source.wants, younger);
-                older += source.wants;
-            }
-            let by_order = self.model.order.foresight.of(source.context);
-            source.factor = by_order * self.evidence.factor(&self.graph, source.node, &target.node);
+            let by_order = self.model.order.of(source.context);
+            source.lag = self.model.lag.evidence(&around, source.best.served_input());
+            source.by_lag = self.model.lag.factor(source.lag);
+            source.factor = by_order * source.by_lag * self.evidence.factor(&self.graph, source.node, &target.node);
             if let (Some(by_wait), Some(input)) = (&by_wait, self.graph.nodes.get(source.best.cause))
                 && source.best.arc.trigger != Trigger::Sent
             {
@@ -266,7 +257,7 @@ impl Flow {
             source.timed *= source.offer * source.count;
             source.bid *= source.factor * source.offer;
             source.rank *= source.factor * source.offer;
-            sources.timed += source.timed * by_order;
+            sources.timed += source.timed * by_order * source.by_lag;
             sources.bids += source.bid * source.count;
         }
     }
