@@ -81,19 +81,22 @@ None could be deleted. Capture files, hosts without uprobes and Java still need 
 ## A mark on a hello
 
 In one of seven runs of the check, Go's server had a stray `unreadable` mark on a connection from grpcio. With 150 new connections it showed once more: 1,643 bytes and 3 ms before the first request, so on the hello.
-grpcio offers only `h2`, which made the connection unreadable at once. The guess is that the server's socket was not yet known to be a probed process's. A hello holds no call, so it no longer gives a mark.
-Another 600 connections had none, but nor had 600 on the old build, so that proves nothing.
+grpcio offers only `h2`, which made the connection unreadable at once. The server had not read the hello yet, so its socket was not known to be a probed process's. A hello holds no call, so it no longer gives a mark.
+Plain repetition could not show that: 600 connections had no mark on either build. Stopping both programs at random for up to 120 ms did. A build before the change gave 18 marks in 123 connections, and one after it none in 139.
+
+## A mark on Java's upload
+
+The same stops gave an unread Java client 6 marks in 76 uploads. Java cuts each 16 KiB of a body into a full record and one of 55 bytes, and a pause of 50 ms after a short record may end a message that gets no answer.
+It offers no ALPN, so nothing on its connection rules that out. Other connections to the same server do. With that knowledge 88 uploads had no mark. Allowing the mark in the check was the other option.
 
 ## Not solved
 
 - **Stripped rustls,** and its versions other than 0.23. A compiler that orders `OutboundPlainMessage` otherwise would leave its writes unread, though the status says that it is read.
-- **An unread Java client** once had an `unreadable` mark beside its 57 right spans, which fails the check. That was one of five runs, at a load average of 90, and its records were not kept.
-  By the code, a pause of over 50 ms inside a request gives just that, on purpose, and Java writes an upload's head and body apart.
+- **A server of HTTP/2 that is kept from reading for 250 ms** gives a mark, as a frozen one must. A machine that starved it so would fail the check.
 - **HTTP/2 with one end unread** has one span. The unread end would have to take spans from its peer.
 - **Old HTTP/2 connections** lack their table of headers, as they do in the clear. A gRPC call that succeeds there has no outcome.
 - **A login** is one call where it is read, and one for each turn where it is not, so its later turns join nothing.
 - **A server of TLS 1.3 that refuses its client's certificate** after a read client has sent its request gives that named call, failed as `closed`, and no `handshake`.
 - **A library that is loaded after a process was probed** is not read, though the status says that the process is.
 - **`reqpath score`** calls a span that has taken the other end's name altered.
-- **The mixed stack's share of named calls** has not been taken with TLS read.
 - Arm64, kernels before 6.10 and the kernel's own TLS are untested.

@@ -41,6 +41,8 @@ pub(crate) struct Part {
     pub plain_bytes: u64,
     pub may_be_last_word: bool,
     pub likeness: Likeness,
+    /// Its server is known to speak HTTP, in some version.
+    pub is_to_web_server: bool,
 }
 
 /// What a message of its size most often is.
@@ -54,7 +56,7 @@ pub(crate) enum Likeness {
 impl Part {
     pub fn plain(at: Position, bytes: u64) -> Self {
         let may_be_last_word = bytes <= LAST_WORD_BYTES_MAX as u64;
-        Part { at, bytes, plain_bytes: bytes, may_be_last_word, likeness: Likeness::Request }
+        Part { at, bytes, plain_bytes: bytes, may_be_last_word, likeness: Likeness::Request, is_to_web_server: false }
     }
 }
 
@@ -120,6 +122,10 @@ impl Turns {
         let Some(call) = calls.open.front().filter(|call| !call.is_settling() && !self.always_answers) else { return };
         if matches!(call.lapse, Some((_, Lapse::Forgotten))) {
             return calls.take_back(|_| true);
+        }
+        // In HTTP only short frames go unanswered, so this is the body of an upload, however long it was in coming.
+        if next.is_to_web_server && next.bytes >= FULL_PACKET_BYTES && self.plain_bytes > SHORT_BYTES_MAX {
+            return;
         }
         let (bytes, pause_ns) =
             (call.req_bytes.into(), self.paused_ns.map_or(0, |since_ns| next.at.time_ns - since_ns));

@@ -124,6 +124,17 @@ fn a_hello_that_offers_only_http2_is_not_marked_as_an_unread_call() {
 }
 
 #[test]
+fn an_upload_that_pauses_after_its_head_is_one_call_if_its_server_is_known_to_speak_http() {
+    for (offer, marks) in [("http/1.1", 0), ("other", 2)] {
+        let mut recording = tls13(&[offer]);
+        recording.on = Connection::new("198.18.0.1:40001", "198.18.0.2:8080");
+        recording.ask(data(150)).answer(data(200)).wait_ms(3000);
+        let found = recording.ask(data(170)).wait_ms(120).ask(data(16_400)).answer(data(200)).read();
+        assert_eq!((found.calls().len(), found.select(|span| span.is_blind_mark()).len()), (2, marks));
+    }
+}
+
+#[test]
 fn a_handshake_can_show_http2_without_any_control_frame() {
     for mut recording in [tls13(&["h2", "h2-16"]), tls13(&["grpc-exp", "h2"]), tls13_sized(BOTH, 32, 69), tls12("h2")] {
         assert_multiplexed(recording.ask(data(200)).answer(data(300)).ask(data(90)).answer(data(300)));

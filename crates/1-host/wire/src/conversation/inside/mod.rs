@@ -14,6 +14,7 @@ use reqpath_records::{Exchange, Protocol};
 use self::overlay::{Overlay, Placed};
 use super::{Conversation, Ending, State, calls_at};
 use crate::calls::QUIET_NS;
+use crate::protocols::tls::WebServers;
 use crate::{Call, Chunk, Findings, Position, Side};
 
 /// Of one direction's records that wait for their plain text, before any has been found and afterwards.
@@ -187,7 +188,11 @@ impl Conversation {
             None => {}
         }
         let (finished, newest) = (findings.finished.len(), self.open.back().map(|call| call.number));
+        let was_recognised = self.is_recognised();
         self.feed(from, &chunk, findings);
+        if !was_recognised && matches!(self.protocol, Protocol::Http1 | Protocol::Http2) {
+            findings.shared::<WebServers>().note(self.server_end());
+        }
         match findings.heir.take() {
             Some(call) if self.is_amid_request() && self.open.is_empty() => self.open.push_back(call),
             unclaimed => findings.finished.extend(unclaimed),

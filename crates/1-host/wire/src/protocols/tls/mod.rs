@@ -4,12 +4,14 @@ mod alpn;
 mod handshake;
 mod overlap;
 mod tickets;
+mod web_servers;
 
 use reqpath_records::{Breakdown, Protocol};
 
 use self::alpn::{Alpn, Http2, PADDING_BYTES};
 use self::overlap::Overlap;
 use self::tickets::Tickets;
+pub(crate) use self::web_servers::WebServers;
 use crate::call::Stage;
 use crate::calls::{Calls, QUIET_NS};
 use crate::parser::{Head, Match, Parser, Recognise, Sample, Step};
@@ -191,7 +193,7 @@ impl Tls {
         }
     }
 
-    fn part(&self, length: usize, at: Position) -> Part {
+    fn part(&self, length: usize, at: Position, is_to_web_server: bool) -> Part {
         let body_bytes = length - HEADER_BYTES;
         let hides = |plain_bytes| self.hides(body_bytes, plain_bytes);
         let likeness = match () {
@@ -200,7 +202,14 @@ impl Tls {
             _ => Likeness::Request,
         };
         let plain_bytes = body_bytes.saturating_sub(OVERHEAD_BYTES) as u64;
-        Part { at, bytes: length as u64, plain_bytes, may_be_last_word: self.may_be_last_word(body_bytes), likeness }
+        Part {
+            at,
+            bytes: length as u64,
+            plain_bytes,
+            may_be_last_word: self.may_be_last_word(body_bytes),
+            likeness,
+            is_to_web_server,
+        }
     }
 
     fn request(&mut self, length: usize, head: &Head, calls: &mut Calls) {
@@ -217,7 +226,8 @@ impl Tls {
             Some(call) if is_second_request(call, length, head) => self.turns.note_overlap(),
             _ => {}
         }
-        self.turns.request("TLS".into(), self.part(length, head.at), calls);
+        let is_to_web_server = calls.findings.shared::<WebServers>().holds(calls.ends[Role::Server as usize]);
+        self.turns.request("TLS".into(), self.part(length, head.at, is_to_web_server), calls);
     }
 
     fn may_be_last_word(&self, body_bytes: usize) -> bool {
@@ -322,6 +332,9 @@ impl Parser for Tls {
             HANDSHAKE if self.phase == Phase::Hello || is_client_hello(record) => {
                 self.alpn.read_handshake(role, &record[HEADER_BYTES..]);
                 self.turns.always_answers = self.alpn.offers_http1;
+                if self.alpn.offers_http1 {
+                    calls.findings.shared::<WebServers>().note(calls.ends[Role::Server as usize]);
+                }
             }
             APPLICATION_DATA => self.alpn.read_hidden(role, body_bytes.saturating_sub(OVERHEAD_BYTES)),
             _ => {}
