@@ -129,7 +129,8 @@ Replacing the file by hand gives the same failure. That it happened in those two
 For 10 s after such a response, each call now begins a chain of its own. One run then had no wrong link in 5,951. The price is that only a request's last call is observed there.
 
 **A starved agent** took 293 MiB under deep pipelines. I was asked whether the search for TLS libraries did it, but no TLS was in use. With the shipping thread starved on purpose it was 297 MiB, as three full reports
-were held at once. With two at most, of half the size, it is 218 to 251 MiB in the `dev` build. That is little room under 256, and the peak still grew through the 15 s.
+were held at once. With two at most, of half the size, it was 218 to 251 MiB in the `dev` build. The rest was huge pages: the allocator asks for them, and up to 50 MiB were resident and partly used.
+With them off, the same build peaked at 187 and 193 MiB in place of 231.
 
 ## What no observer can tell
 

@@ -85,6 +85,8 @@ pub struct Tap {
 
 impl Tap {
     pub fn open(scope: &Scope, clock: SteadyClock) -> Result<Tap> {
+        // Under a flood, huge pages that are partly in use would add 40 MiB to the agent's peak.
+        _ = nix::sys::prctl::set_thp_disable(true);
         let open = || {
             scope.enter()?;
             let interfaces = Interfaces::open(&scope.interfaces)?;
