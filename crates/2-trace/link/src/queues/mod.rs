@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use reqpath_records::{Call, Exchange, Fragment, Inference, Kind, Parentless, Protocol, SECOND_NS, Span, SpanId};
 use rustc_hash::FxHashMap;
 
-use self::stamps::{Stamps, made_ns, share_within};
+use self::stamps::{Handling, Stamps, made_ns};
 use crate::window::Tally;
 
 /// A send comes within 2 s of its request's end, and a call that nobody wants can be held for 6 s.
@@ -28,6 +28,7 @@ const CONFIDENCE: f32 = 0.999;
 struct Owner {
     request: SpanId,
     times_ns: [i64; 2],
+    handling: Handling,
     /// That it is the span's.
     confidence: f32,
 }
@@ -49,7 +50,8 @@ fn shared_by(call: &Span) -> Option<SpanId> {
 
 impl Owner {
     fn of(request: &Span, confidence: f32) -> Self {
-        Owner { request: request.id, times_ns: [request.start_ns, request.end_ns.unwrap_or(i64::MAX)], confidence }
+        let times_ns = [request.start_ns, request.end_ns.unwrap_or(i64::MAX)];
+        Owner { request: request.id, times_ns, handling: Handling::of(request, i64::MAX), confidence }
     }
 
     fn holds(&self, call: &Span) -> bool {
@@ -165,8 +167,8 @@ impl Queues {
         let owner_of = |id| self.owners.get(&id).map(|(owner, _)| *owner);
         let by_stamp = || {
             let times_ns = made_ns(call)?;
-            let fits = chosen.and_then(owner_of).is_some_and(|it| share_within(it.times_ns, times_ns) > 0.0);
-            owner_of(call.id).filter(|_| !fits)
+            let fits = |it: Owner| it.handling.is_in_process_of(call) && it.handling.chance_within(times_ns) > 0.0;
+            owner_of(call.id).filter(|_| !chosen.and_then(owner_of).is_some_and(fits))
         };
         shared_by(call).and_then(owner_of).or_else(by_stamp).filter(|owner| Some(owner.request) != chosen)
     }

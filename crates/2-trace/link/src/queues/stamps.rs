@@ -12,14 +12,16 @@ const KEPT_NS: i64 = 5 * SECOND_NS;
 /// No more requests are tried for one message.
 const TRIED_MAX: usize = 1024;
 /// How much less likely a request is to make a message for each that it has made.
-const REPEAT_ODDS: f32 = 0.1;
+const REPEAT_ODDS: f32 = 0.01;
+/// Each worker has its own producer, but a connection may be passed from one to another.
+const OTHER_WORKER_ODDS: f32 = 0.001;
 const MEMORY_REQUESTS: f32 = 500.0;
 const METHODS_MAX: usize = 4096;
 
 struct Request {
     owner: Owner,
     method: Name,
-    /// How many messages it has probably made.
+    /// How many messages it has been given.
     made: f32,
 }
 
@@ -37,20 +39,38 @@ pub fn made_ns(send: &Span) -> Option<[i64; 2]> {
     Some([from_ns, from_ns.saturating_add(MILLISECOND_NS)])
 }
 
-/// What share of a request's time lies within these times.
-pub fn share_within([start_ns, end_ns]: [i64; 2], [from_ns, until_ns]: [i64; 2]) -> f32 {
-    end_ns.min(until_ns).saturating_sub(start_ns.max(from_ns)).max(0) as f32
-        / end_ns.saturating_sub(start_ns).max(1) as f32
+/// When and where a request was in hand.
+#[derive(Clone, Copy)]
+pub struct Handling {
+    /// From its read to its response's write. A busy process may leave it unread for far longer.
+    times_ns: [i64; 2],
+    worker: u32,
+}
+
+impl Handling {
+    pub fn of(request: &Span, now_ns: i64) -> Self {
+        let after = |at_ns: i64, lag_us: Option<i32>| at_ns.saturating_add(1000 * i64::from(lag_us.unwrap_or(0)));
+        let end_ns = request.end_ns.map_or(now_ns, |end_ns| after(end_ns, request.facts.end_lag_us));
+        Handling { times_ns: [after(request.start_ns, request.facts.start_lag_us), end_ns], worker: request.thread }
+    }
+
+    /// An agent names a span's worker as the thread that read its message.
+    pub fn is_in_process_of(self, send: &Span) -> bool {
+        self.worker == send.end_thread || self.worker.min(send.end_thread) == 0
+    }
+
+    /// That it made a message within these times, if it had not before and did at some time.
+    pub fn chance_within(self, [from_ns, until_ns]: [i64; 2]) -> f32 {
+        let (start_ns, end_ns) = (self.times_ns[0].max(from_ns), self.times_ns[1]);
+        end_ns.min(until_ns).saturating_sub(start_ns).max(0) as f32 / end_ns.saturating_sub(start_ns).max(1) as f32
+    }
 }
 
 /// A consumer may pass on the stamp of the message that it was given.
 fn requests<'a>(spans: &'a [&Span], now_ns: i64) -> impl Iterator<Item = Request> + 'a {
     spans.iter().filter(|span| span.kind == Kind::Server && span.exchange() == Exchange::Call).map(move |span| {
-        Request {
-            owner: Owner { times_ns: [span.start_ns, span.end_ns.unwrap_or(now_ns)], ..Owner::of(span, 1.0) },
-            method: span.method,
-            made: 0.0,
-        }
+        let (times_ns, handling) = ([span.start_ns, span.end_ns.unwrap_or(now_ns)], Handling::of(span, now_ns));
+        Request { owner: Owner { times_ns, handling, ..Owner::of(span, 1.0) }, method: span.method, made: 0.0 }
     })
 }
 
@@ -77,16 +97,20 @@ impl Stamps {
             let first = self.ended.partition_point(|request| request.owner.times_ns[1] < times_ns[0]);
             let weight = |request: &Request| {
                 let [requests, messages] = self.rates.get(&request.method).copied().unwrap_or_default();
-                share_within(request.owner.times_ns, times_ns) * (messages + 0.1) / (requests + 1.0)
-                    * REPEAT_ODDS.powf(request.made)
+                let handling = request.owner.handling;
+                let odds = if handling.is_in_process_of(send) { 1.0 } else { OTHER_WORKER_ODDS };
+                odds * handling.chance_within(times_ns) * (messages + 0.1) / (requests + 1.0)
+                    * REPEAT_ODDS.max(messages / (requests + 1.0) - 1.0).min(1.0).powf(request.made)
             };
             let rivals = self.ended.range_mut(first..).take(TRIED_MAX).chain(&mut open);
             let rivals = rivals.filter(|request| request.owner.times_ns[0] < times_ns[1]);
             let weighed = Vec::from_iter(rivals.map(|request| (weight(request), request)));
             let sum: f32 = weighed.iter().map(|(weight, _)| weight).sum();
-            let (weight, best) = weighed.into_iter().filter(|it| it.0 > 0.0).max_by(|a, b| a.0.total_cmp(&b.0))?;
+            // Of equals, the one that ends first.
+            let (weight, best) =
+                weighed.into_iter().rev().filter(|it| it.0 > 0.0).max_by(|a, b| a.0.total_cmp(&b.0))?;
             let confidence = weight / sum;
-            best.made += confidence;
+            best.made += 1.0;
             self.rates.entry(best.method).or_default()[1] += confidence;
             Some((send, Owner { confidence, ..best.owner }))
         };

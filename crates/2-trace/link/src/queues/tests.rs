@@ -50,7 +50,17 @@ fn one_that_names_none_goes_to_a_request_that_was_open_when_it_was_made() {
     let requests = times_ms.map(|[start_ms, end_ms]| span(Kind::Server, start_ms * MS, end_ms * MS));
     let found = follow(&requests, &[send(40, None, Some(11)), send(41, None, Some(16)), send(42, None, Some(25))]);
     assert_eq!((found[0], found[2]), (Some((requests[0].id, CONFIDENCE)), None));
-    assert!(found[1].is_some_and(|(id, sure)| [requests[1].id, requests[2].id].contains(&id) && sure < 0.51));
+    assert!(found[1].is_some_and(|(id, sure)| [requests[1].id, requests[2].id].contains(&id) && sure < 0.61));
     // The matcher's own choice stands if it is possible.
     assert_eq!(follow(&requests, &[send(40, None, Some(35))]), [Some((requests[3].id, 0.5))]);
+}
+
+#[test]
+fn a_request_makes_no_message_before_it_is_read_or_in_another_worker() {
+    let mut requests =
+        [[10, 17], [10, 17], [10, 30]].map(|[start_ms, end_ms]| span(Kind::Server, start_ms * MS, end_ms * MS));
+    [requests[0].thread, requests[1].thread, requests[2].thread] = [7, 8, 7];
+    requests[0].facts.start_lag_us = Some(6500);
+    let found = follow(&requests, &[send(40, None, None), Span { end_thread: 7, ..send(41, None, Some(15)) }]);
+    assert!(found[1].is_some_and(|(id, sure)| id == requests[2].id && sure > 0.95), "{found:?}");
 }
