@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use reqpath_blame::topic;
 use reqpath_records::{Exchange, Fingerprint, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId};
 use reqpath_store::{KeyQuery, QueryError};
@@ -17,6 +17,8 @@ const TRACES_MAX: usize = 200;
 const CROWDED_KEYS_MAX: usize = 16;
 /// No call joins a consumer's clock to its producer's, so a message may seem to arrive this long before it is sent.
 const CLOCK_ERROR_NS: i64 = 100 * MILLISECOND_NS;
+/// So many like messages must keep one rhythm at both ends, for that to say which is which.
+const RHYTHM_MIN: usize = 16;
 
 /// How a `process` span came about.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,7 +45,9 @@ pub(super) async fn follow(
     unread: &Unread,
 ) -> Result<(Vec<Trace>, bool), QueryError> {
     let own = Vec::from_iter(traces.iter().flat_map(keyed));
-    let times_ns = BTreeMap::from_iter(own.iter().map(|&(key, placed)| (key, placed.start_ns)));
+    // Traces are found by their start, so the sends beside one lie around that of its own trace.
+    let dated = |trace| keyed(trace).map(move |(key, placed)| (key, [placed.start_ns, trace.root().start_ns]));
+    let times_ns = BTreeMap::from_iter(traces.iter().flat_map(dated));
     if times_ns.is_empty() {
         return Ok((Vec::new(), false));
     }
@@ -53,13 +57,28 @@ pub(super) async fn follow(
     };
     let mut found = ask(times_ns.keys().copied().take(TRACES_MAX).collect(), [None; 2]).await?;
     let is_crowded = found.len() >= TRACES_MAX;
+    // By key, where earlier ones were not read. A send from before then may have been processed unseen.
+    let mut read_from_ns = BTreeMap::new();
     if is_crowded {
-        let sides = times_ns.iter().take(CROWDED_KEYS_MAX).flat_map(|(&key, &at_ns)| {
-            [[None, Some(at_ns)], [Some(at_ns), None]].map(|times_ns| ask(vec![key], times_ns))
-        });
+        let around = async |key, [at_ns, begun_ns]: [i64; 2]| {
+            let sides = |at_ns| try_join(ask(vec![key], [None, Some(at_ns)]), ask(vec![key], [Some(at_ns), None]));
+            let (mut near, later) = sides(at_ns).await?;
+            let from_ns = near.iter().map(|it| it.root().start_ns).min().filter(|_| near.len() >= TRACES_MAX);
+            near.extend(later);
+            if from_ns > Some(begun_ns) {
+                let (earlier, later) = sides(begun_ns).await?;
+                near.extend(earlier.into_iter().chain(later));
+            }
+            Ok::<_, QueryError>((near, from_ns.map(|from_ns| (key, from_ns))))
+        };
+        let asks =
+            Vec::from_iter(times_ns.iter().take(CROWDED_KEYS_MAX).map(|(&key, &times_ns)| around(key, times_ns)));
         let asked = BTreeSet::from_iter(times_ns.keys().take(CROWDED_KEYS_MAX).copied());
         found.retain(|trace| keyed(trace).all(|(key, _)| !asked.contains(&key)));
-        found.extend(try_join_all(sides).await?.into_iter().flatten());
+        for (near, from_ns) in try_join_all(asks).await? {
+            found.extend(near);
+            read_from_ns.extend(from_ns);
+        }
     }
     let mut found = BTreeMap::from_iter(found.into_iter().map(|trace| (trace.id, trace)));
     traces.iter().for_each(|trace| _ = found.remove(&trace.id));
@@ -69,12 +88,13 @@ pub(super) async fn follow(
     for trace in traces.iter().chain(found.values()) {
         for (key, placed) in keyed(trace) {
             holders.insert(placed.span.id, trace.id);
-            times_ns.contains_key(&key).then(|| by_key.entry(key).or_default().push(placed));
+            let is_in_view = times_ns.contains_key(&key) && read_from_ns.get(&key) <= Some(&placed.start_ns);
+            is_in_view.then(|| by_key.entry(key).or_default().push(placed));
         }
     }
     let own = FxHashSet::from_iter(own.iter().map(|(_, placed)| placed.span.id));
     let mut wanted = Vec::new();
-    for (process, delivery) in by_key.into_values().flat_map(pair) {
+    for (process, delivery) in by_key.into_values().flat_map(|spans| pair(spans, is_crowded)) {
         // The first pairing stands, so that a tree never has two places for one trace.
         if (own.contains(&process) || own.contains(&delivery.send)) && !deliveries.contains_key(&process) {
             deliveries.insert(process, delivery);
@@ -86,7 +106,7 @@ pub(super) async fn follow(
 }
 
 /// For the spans that have one key.
-fn pair(mut spans: Vec<&PlacedSpan>) -> Vec<(SpanId, Delivery)> {
+fn pair(mut spans: Vec<&PlacedSpan>, may_lack_sends: bool) -> Vec<(SpanId, Delivery)> {
     spans.sort_by_key(|placed| (placed.start_ns, placed.span.id));
     let (processes, sends): (Vec<_>, Vec<_>) =
         spans.into_iter().partition(|it| it.span.exchange() == Exchange::Process);
@@ -103,19 +123,40 @@ fn pair(mut spans: Vec<&PlacedSpan>) -> Vec<(SpanId, Delivery)> {
         let sends = Vec::from_iter(sends.iter().copied().filter(fits));
         let sent_by = |time_ns: i64| sends.partition_point(|send| send.start_ns <= time_ns);
         let (mut waiting, mut last) = (VecDeque::from(sends.clone()), None);
+        let lag_ns = clock_lag_ns(&sends, &processes);
         for process in processes {
             let latest_ns = process.start_ns.saturating_add(CLOCK_ERROR_NS);
             let taken = sends.len() - waiting.len();
             // Among many, the next send is always that near. This one's was then before the first that was read.
             let is_alone = sent_by(latest_ns) == taken + 1;
-            let fresh = waiting.pop_front_if(|send| send.start_ns <= process.start_ns || is_alone);
+            let fresh = waiting.pop_front_if(|send| send.start_ns <= process.start_ns + lag_ns || is_alone);
             let Some(send) = fresh.or(last) else { continue };
             let rivals = sent_by(latest_ns) - taken.min(sent_by(send.start_ns.saturating_sub(CLOCK_ERROR_NS) - 1));
             let delivery =
                 Delivery { send: send.span.id, confidence: 1.0 / rivals.max(1) as f32, is_repeat: fresh.is_none() };
             deliveries.push((process.span.id, delivery));
-            last = Some(send);
+            // Among like messages, one with no send in view is more likely another than a repeat.
+            last = Some(send).filter(|_| !may_lack_sends || sends.len() == 1);
         }
     }
     deliveries
+}
+
+/// How far the consumer's clock is behind, if the rhythm of like messages shows that. Each would else go to the send before its own.
+fn clock_lag_ns(sends: &[&PlacedSpan], processes: &[&PlacedSpan]) -> i64 {
+    let Some(first) = processes.first() else { return 0 };
+    let near = sends.partition_point(|send| send.start_ns <= first.start_ns + CLOCK_ERROR_NS);
+    let shifts = (0..near).map(|skipped| (skipped, 0)).chain((1..RHYTHM_MIN).map(|skipped| (0, skipped)));
+    let mut fits = Vec::from_iter(shifts.filter_map(|(of_sends, of_processes)| {
+        let pairs = sends[of_sends..].iter().zip(processes.get(of_processes..)?);
+        let waits_ns = Vec::from_iter(pairs.map(|(send, process)| process.start_ns - send.start_ns));
+        let mut changes_ns = Vec::from_iter(waits_ns.windows(2).map(|pair| pair[0].abs_diff(pair[1])));
+        let middle = Some(changes_ns.len() / 2).filter(|_| waits_ns.len() >= RHYTHM_MIN)?;
+        Some((*changes_ns.select_nth_unstable(middle).1, waits_ns.into_iter().min()?))
+    }));
+    fits.sort_unstable();
+    match fits[..] {
+        [(best_ns, wait_ns), (next_ns, _), ..] if 2 * best_ns < next_ns => (-wait_ns).clamp(0, CLOCK_ERROR_NS),
+        _ => 0,
+    }
 }

@@ -83,3 +83,23 @@ async fn like_messages_are_paired_in_turn_and_in_doubt_only_while_several_wait()
         Vec::from_iter(trees(&traces, [0, 800, 801, 1000, 1003]).await.iter().map(|tree| deliveries(tree).join(",")));
     assert_eq!(found, ["mailer 20", "mailer 20", "mailer 20", "mailer 2999?", "mailer 2000?"]);
 }
+
+#[tokio::test]
+async fn among_a_great_many_like_messages_the_send_of_a_slow_request_has_only_its_own() {
+    let mut traces = Vec::new();
+    for number in 0..800 {
+        let mut slow = producer(2 * number + 1, 5000 + 10 * number as i64, 7);
+        slow.spans[0].start_ns -= 3000 * MILLISECOND_NS;
+        traces.extend([slow, consumer(2 * number + 2, 5006 + 10 * number as i64, 7, "mailer")]);
+    }
+    assert_eq!(deliveries(&trees(&traces, [800]).await[0]), ["mailer 5?"]);
+}
+
+#[tokio::test]
+async fn like_messages_are_paired_by_their_rhythm_though_the_consumers_clock_is_behind() {
+    let times_ms = (0..40).map(|number: u64| (number, (100 + 12 * number + number.pow(3) % 47 % 9) as i64));
+    let pair = |(number, at_ms)| [producer(2 * number + 1, at_ms, 7), consumer(2 * number + 2, at_ms - 1, 7, "mailer")];
+    let traces = Vec::from_iter(times_ms.flat_map(pair));
+    let tree = &trees(&traces, [40]).await[0];
+    assert!(tree.spans.iter().any(|span| span.id == traces[41].root().span.id));
+}
