@@ -78,9 +78,10 @@ def main() -> None:
     if options.stage:
         sys.exit(10 + stage(options))
     from rig.faults import FAULTS, FURTHER_FAULTS
-    from rig.stack import ANONYMOUS, BROKERS
+    from rig.stack import ANONYMOUS, BROKERS, VARIANTS
 
-    known = {"calls": ["calls"], "messages": list(BROKERS), "faults": list(FAULTS), "install": []}[options.board]
+    boards = {"calls": ["calls"], "messages": [*BROKERS, *VARIANTS], "faults": list(FAULTS), "install": []}
+    known = boards[options.board]
     if unknown := set(options.names) - {*known, *(ANONYMOUS if options.board == "messages" else FURTHER_FAULTS)}:
         sys.exit(f"{', '.join(unknown)} is none of {', '.join(known)}")
 

@@ -4,8 +4,11 @@ import base64
 import contextlib
 import re
 from collections.abc import Iterable, Iterator
+from pathlib import Path
 
 import zstandard
+from harness.packets import read_streams
+from harness.sandbox import Process
 
 from .stack import SECRET
 
@@ -35,3 +38,24 @@ def search(what: str, sources: Iterable[bytes], control: str) -> list[str]:
         for at in (data.find(spelling) for spelling in SPELLINGS if spelling in data):
             problems.append(f"the secret is in {what}: {data[max(0, at - 40) : at + 40]!r}")
     return problems[:3] + ([] if has_control else [f"{control!r} is not in {what}, so they were not read"])
+
+
+def start_tap(folder: Path) -> Process:
+    """On the sandbox's own loopback, where the nodes are."""
+    command = ("tcpdump", "-Z", "root", "-B", 65536, "-Ui", "lo", "-w", folder / "lo.pcap", "tcp")
+    return Process(folder / "tap.log", *command).wait_to_say("listening on")
+
+
+def search_everywhere(folder: Path, spools: list[bytes], answers: list[bytes]) -> list[str]:
+    """Once the tap has stopped, and the traces have been exported."""
+    streams = [bytes(it.data) for streams in read_streams([folder / "lo.pcap"]).values() for it in streams]
+    stored = (file.read_bytes() for file in (folder / "cluster").rglob("*") if file.is_file() and file.suffix != ".log")
+    logs = [*folder.glob("reqpath-*.log"), *(folder / "cluster").rglob("*.log")]
+    return [
+        *search("spools", spools, "insert shipments"),
+        *search("shipments", (it for it in streams if it.startswith(b"POST ")), "insert shipments"),
+        *search("the nodes' traffic", streams, "insert shipments"),
+        *search("the nodes' files", stored, "insert shipments"),
+        *search("logs", map(Path.read_bytes, logs), "capturing"),
+        *search("answers", [*answers, (folder / "traces.jsonl").read_bytes()], "insert shipments"),
+    ]

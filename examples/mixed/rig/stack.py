@@ -22,8 +22,12 @@ HOSTS = ["edge", "track", *APPS, "rates", "stock", *CONSUMERS, *STORES]
 UNWATCHED = ["nats"]
 # The host of each kind of queue that `events.py` knows.
 BROKERS = {"kafka": "kafka", "amqp": "rabbitmq", "nats": "nats", "list": "redis", "stream": "redis"}
-# Their messages hold no value of their requests.
-ANONYMOUS = {f"{queue}-anonymous": broker for queue, broker in BROKERS.items()}
+# `events.py` says what these are.
+VARIANTS = [f"{queue}-groups" for queue in ("kafka", "amqp", "nats", "stream")]
+VARIANTS += [f"{queue}-redelivered" for queue in ("kafka", "amqp", "stream")]
+VARIANTS += [f"{queue}-alike" for queue in ("amqp", "list", "stream")]
+# These are staged only by name.
+ANONYMOUS = [f"{queue}-anonymous" for queue in BROKERS]
 
 ORDERS = f"""
 CREATE TABLE orders (id serial PRIMARY KEY, reference integer, note text, is_mailed boolean);
@@ -40,6 +44,10 @@ SHIPMENTS = f"""
 shop.shipments.insert_many({{"order": number, "note": "{SECRET} x"}} for number in range(100_000))
 shop.shipments.create_index("order")
 """
+
+
+def consumers_of(queue: str) -> list[str]:
+    return ["audit", "sender"] if queue.endswith("-groups") else ["audit"]
 
 
 class Stack:
@@ -182,7 +190,8 @@ class Stack:
                 list(pool.map(lambda start: start(), [start for host, start in programs.items() if host in self.hosts]))
 
     def start_events(self, queue: str) -> None:
-        self.start("audit", "ready", sys.executable, "events.py", OTEL_SERVICE_NAME="counter", QUEUE=queue)
+        for host in consumers_of(queue):
+            self.start(host, "ready", sys.executable, "events.py", OTEL_SERVICE_NAME=host, QUEUE=queue)
         self.flask("app-1", "events", 8081, 4, QUEUE=queue)
 
     def start_users(self, kind: str, per_second: float, seed: int) -> None:

@@ -8,16 +8,17 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from harness import verdict
-from harness.packets import read_streams
 from harness.records import read_lines
 from harness.sandbox import Process, run, wait_for
 
 from . import leaks, trees
 from .faults import FAULTS, FURTHER_FAULTS, judge
-from .stack import ANONYMOUS, BROKERS, HOSTS, UNWATCHED, Stack
+from .stack import BROKERS, HOSTS, UNWATCHED, Stack, consumers_of
 
 CLUSTER = "http://127.0.0.1:7700"
 REQUESTS_PER_SECOND, MESSAGES_PER_SECOND = 20, 1000
+# Their truth needs a lock around each send.
+LIKE_PER_SECOND = 300
 # Probes' rules and the matcher prove themselves on a process's first requests.
 WARM_UP_S = 15
 CALLS_MIN, MESSAGES_MIN = 0.97, 0.95
@@ -79,10 +80,7 @@ class Staging:
 
 
 def stage_calls(program: Path, folder: Path, options: list[str], seed: int, seconds: float) -> bool:
-    tap = Process(
-        folder / "tap.log", "tcpdump", "-Z", "root", "-B", 65536, "-Ui", "lo", "-w", folder / "lo.pcap", "tcp"
-    )
-    tap.wait_to_say("listening on")
+    tap = leaks.start_tap(folder)
     staging = Staging(program, folder, HOSTS, options)
     staging.stack.start_users("shop", REQUESTS_PER_SECOND, seed)
     time.sleep(3)
@@ -98,31 +96,22 @@ def stage_calls(program: Path, folder: Path, options: list[str], seed: int, seco
         staging.get(f"api/v1/{path}")
     staging.get("metrics")
     tap.stop()
-    streams = [bytes(it.data) for streams in read_streams([folder / "lo.pcap"]).values() for it in streams]
-    stored = (file.read_bytes() for file in (folder / "cluster").rglob("*") if file.is_file() and file.suffix != ".log")
-    logs = [*folder.glob("reqpath-*.log"), *(folder / "cluster").rglob("*.log")]
-    problems = [
-        *leaks.search("spools", spools, "insert shipments"),
-        *leaks.search("shipments", (it for it in streams if it.startswith(b"POST ")), "insert shipments"),
-        *leaks.search("the nodes' traffic", streams, "insert shipments"),
-        *leaks.search("the nodes' files", stored, "insert shipments"),
-        *leaks.search("logs", map(Path.read_bytes, logs), "capturing"),
-        *leaks.search("answers", [*staging.answers, (folder / "traces.jsonl").read_bytes()], "insert shipments"),
-    ]
+    problems = leaks.search_everywhere(folder, spools, staging.answers)
     print("\n".join(problems) or "calls: the secret is in no spool, shipment, file, log or answer")
     return share >= CALLS_MIN and not problems
 
 
 def stage_messages(program: Path, folder: Path, options: list[str], seed: int, seconds: float, queue: str) -> bool:
-    staging = Staging(program, folder, ["app-1", "audit", "memcached", (BROKERS | ANONYMOUS)[queue]], options)
+    hosts = ["app-1", *consumers_of(queue), "memcached", BROKERS[queue.partition("-")[0]]]
+    staging = Staging(program, folder, hosts, options)
     staging.stack.start_events(queue)
-    staging.stack.start_users("events", MESSAGES_PER_SECOND, seed)
+    staging.stack.start_users("events", LIKE_PER_SECOND if queue.endswith("-alike") else MESSAGES_PER_SECOND, seed)
     result = staging.score(seconds)
     result.show()
     requests, _ = trees.read_logs(folder, 0, 2**63)
     per_second = len(requests) / (max(it.until_ns for it in requests) - min(it.from_ns for it in requests)) * 1e9
     # A message that was never processed is not right either.
-    sent = result.made["app-1 send events"]
+    sent = max(result.made["app-1 send events"] * len(consumers_of(queue)), result.messages)
     share = result.right_messages / sent
     print(f"{queue}: {share:.2%} of {sent} sampled messages are right, at {per_second:.0f} a second")
     return share >= MESSAGES_MIN

@@ -39,7 +39,7 @@ class Score:
     named: Counter[str] = field(default_factory=Counter)
     nameless: Counter[str] = field(default_factory=Counter)
     foreign: Counter[str] = field(default_factory=Counter)
-    # A message is right if its consumer and all of that one's calls are in the tree.
+    # A message is right if its consumer and all of that one's calls are in the tree, and none for another message.
     messages: int = 0
     right_messages: int = 0
 
@@ -82,12 +82,14 @@ def score(folder: Path, times_ns: tuple[int, int], traces: list[Json], tree: Cal
             made = calls[request.reference] + [Call(host, *request[2:]) for host in proxies]
             left = [span for span in spans if span["kind"] == "client" or span.get("exchange") == "process"]
             missed = [call for call in made if not take(call, left, result)]
-            result.foreign.update(f"{it['host']} {it['method']}" for it in left if (it["host"], it["method"]) in scored)
+            foreign = [it for it in left if (it["host"], it["method"]) in scored]
+            result.foreign.update(f"{it['host']} {it['method']}" for it in foreign)
             # The user's own call has only its server's side.
             take(Call(spans[0]["host"] if spans else "", *request[2:]), spans[:1], result, "users")
             for host in (call.host for call in made if call.name.startswith("process ")):
                 result.messages += 1
-                result.right_messages += all(call.host != host for call in missed)
+                has_foreign = any(it["host"] == host and it["kind"] == "client" for it in foreign)
+                result.right_messages += all(call.host != host for call in missed) and not has_foreign
     return result
 
 

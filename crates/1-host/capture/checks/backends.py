@@ -28,7 +28,7 @@ def start_servers(host: Host) -> int:
     (folder / "mongodb").mkdir()
     host.serve("mongodb", MONGODB, "mongod", "--dbpath", folder / "mongodb", "--nounixsocket")
     host.serve("memcached", MEMCACHED, "memcached", "-u", "nobody")
-    host.serve("nats", NATS, "nats-server", "--jetstream", "--store_dir", folder)
+    host.serve("nats", NATS, "nats-server", "--trace", "--jetstream", "--store_dir", folder)
     records = ("--local=/shop.internal/", "--host-record=rates.shop.internal,10.0.0.7")
     host.serve("dns", DNS, "dnsmasq", "--no-daemon", "--no-resolv", "--conf-file=/dev/null", *records)
     (folder / "index.php").write_text(PAGE)
@@ -107,6 +107,10 @@ class Comparison:
     def memcached(self) -> str:
         wanted = {"set 0 ok": 3, "get 0 ok": 3, "get 1 ok": 1, "incr 0 rejected": 1, "incr 6 rejected": 1}
         self.calls(MEMCACHED, "memcached", wanted)
+        in_text = {at for at, _ in self.tshark(MEMCACHED, "memcache", "memcache.response", f"tcp.srcport=={MEMCACHED}")}
+        # tshark does not follow a value of the text protocol across packets, or read its errors.
+        short = [span for span in self.at(MEMCACHED)[:-4] if 0 < span.get("resp_bytes", 0) < 10]
+        expect((len(short), {span["end_ns"] for span in short} - in_text), (2, set()), "end times")
         replies = self.tshark(MEMCACHED, "memcache", "memcache.status", "memcache.magic==0x81")
         return self.ends(self.at(MEMCACHED)[-4:], [at for at, _ in replies])
 
@@ -123,14 +127,22 @@ class Comparison:
         self.messages(port)
         replies = self.tshark(port, "kafka", "kafka.partition_id", "kafka.response_key==0")
         sends = [span for span in self.at(port) if span["method"] == "send orders"]
-        # The first four are librdkafka's, whose version may be too new for tshark.
+        # The first four are librdkafka's, of whose version tshark may read only the headers.
+        answered = {at for at, _ in self.tshark(port, "kafka", "kafka.correlation_id", f"tcp.srcport=={port}")}
+        expect({span["end_ns"] for span in sends} - answered, set(), "end times")
         return self.ends(sends[4:], [at for at, _ in replies[-4:]])
 
     def nats(self) -> str:
         wanted = {"send orders 0 ok": 4, "process orders 0 ok": 2, "process orders 0 None": 2}
         self.calls(NATS, "nats", wanted | {"send user.{id} 503 error": 2, "send jobs 0 ok": 2})
         self.messages(NATS)
-        return "tshark does not read it"
+        # tshark 4.0 does not read it, so the server's own trace stands in.
+        traced = re.findall(r"(?:<<-|->>) \[H?(PUB|MSG) (orders|jobs) ", self.pcap.with_name("nats.log").read_text())
+        names = Counter(f"{'send' if verb == 'PUB' else 'process'} {subject}" for verb, subject in traced)
+        expect(
+            Counter(it["method"] for it in self.at(NATS) if it["method"].endswith(("orders", "jobs"))), names, "names"
+        )
+        return f"{names.total()} messages agree with the server's trace"
 
     def dns(self) -> str:
         wanted = {"rates.shop.internal 0 ok": 4, "{id}.shop.internal 3 rejected": 4, "example.com 5 rejected": 4}

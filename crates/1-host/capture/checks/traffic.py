@@ -9,6 +9,7 @@ from harness.sandbox import Host, Process, run
 from harness.servers import make_certificate, psql, start_postgres, start_redis
 
 HTTP1, HTTP2, GRPC, REDIS, POSTGRES, MYSQL, TLS = 8001, 8002, 50051, 6379, 5432, 3306, 8443
+GRPC_PEERS = Path(__file__).with_name("grpc_peers.py")
 TLS_CALLS = 2 * (20 + 3)
 
 
@@ -59,7 +60,10 @@ def talk_http(host: Host) -> None:
             "h2load", "-n", 300, "-c", 3, "-m", 10, *options, *(f"http://127.0.0.1:{port}{path}" for path in paths)
         )
     host.run("nghttp", "--null-out", "--continuation", "--padding=30", f"http://127.0.0.1:{HTTP2}/ok")
-    host.run(sys.executable, Path(__file__).with_name("grpc_peers.py"))
+
+
+def talk_grpc(host: Host) -> None:
+    host.run(sys.executable, GRPC_PEERS)
 
 
 def talk_tls(host: Host) -> None:
@@ -106,5 +110,5 @@ def talk_mysql(host: Host) -> None:
 
 
 def talk(host: Host) -> None:
-    for conversation in [talk_http, talk_tls, talk_redis, talk_postgres, talk_mysql]:
+    for conversation in [talk_http, talk_grpc, talk_tls, talk_redis, talk_postgres, talk_mysql]:
         conversation(host)
