@@ -54,9 +54,48 @@ That case was not measured without timestamps, or at a lower rate. Nor was anyth
 
 With a real NATS server and 20 messages a second, a stopped subscriber was named with a hedge when asked after 26 s, and not yet after 12 s (one run). The other two are tested only on made-up records.
 
+## A receiver that has stopped reading
+
+A frozen broker that confirms nothing kept the all-clear unless a consumer was watched, and so did a frozen consumer in a file. I recorded real sockets whose reader stopped, at 2 to 1,000 messages a second.
+
+| Sign | Result |
+| --- | --- |
+| The socket's unread bytes | Works at any rate, but needs a live agent there. It is now asked of brokers too |
+| The window | With messages of 1,300 bytes it shut in 4 s. With 100 bytes it stayed at 63 KiB, as the kernel rounds it up to its scale. It even grew, so growth is no sign of life |
+| Acknowledgements | A reader's come as it reads. A frozen one's come after 40 ms, or for each 536 bytes. At 2 and 7 a second all were prompt either way: the kernel hurries the 16 after each pause. That is two truths with one evidence |
+| Heartbeats | NATS's come every 2 minutes. Not built |
+
+My first rule ended the suspicion at any prompt acknowledgement that the kernel's source did not explain. It passed its made-up tests, and missed 2 of 3 real runs at 20 and 50 a second and both real files:
+a frozen receiver gave 21 such at 200 a second, and at 20 a burst of them followed 7 of 38 late ones. I did not find out why. With weights in place of proof, real NATS was named in 5 of 5 runs at 20 to 1,000 a second,
+with only its producer watched, and at 3 a second with its own agent. A subscriber in a file was named at 200 a second, and missed at 20. No healthy half-minute before those runs gave a finding.
+
+A broker's stall is a mark. Keeping its sends open would have needed no new word, but only the producer's agent has those spans, and a false alarm would have changed its traces.
+
+## Groups, redelivery and like bodies on real brokers
+
+Groups and redelivery were right at once. Like bodies were not, in three ways that made-up traces had not shown.
+
+| Fault | Cause | Change |
+| --- | --- | --- |
+| 38,141 foreign `process` spans in 242 trees, which the board did not count | Traces are found by their start. Slow requests' sends were then not among the 200 that were read, and their messages passed for repeats | The sends are sought around the request's own start too, and a repeat needs all sends in view. The board now counts a foreign call as wrong |
+| In 3 of 6 runs, every call of the consumer under a message some 100 earlier, surely | Its calls held no value. While habits were learned in a backlog, messages were passed over, and order never caught up | A consumer whose work, after a pause, keeps beginning just after a delivery has no backlog |
+| None seen. It was my first guess for that | The consumer's corrected clock was off by up to 3 ms, and a delivery takes 0.1. A test showed that this shifts the pairing too | The shift at which both ends keep one rhythm gives the clock's lag |
+
+## A Kafka record with no value of its request
+
+On one recording of four workers at 1,000 a second and a load average of 130, replayed by a script:
+
+| Evidence | Right |
+| --- | --- |
+| A request that is open in the stamp's millisecond | 40% |
+| In the same worker, and between its read and its response's write. **Chosen** | 76%, and 76% live |
+| Only after its last call's reply, which would have to be learned for each method | 84% |
+| With the best shape of delay that I found, too | 87% |
+
+So no use of the stamp reaches 95%: a worker's threads overtake each other within one millisecond. A uprobe on librdkafka's `rd_kafka_produceva` would, for that client alone. It is not built.
+
 ## Not solved
 
-- The twelve faults have each been right once, on two builds, and never all in one run. Several groups, redelivery and like bodies are tested on made-up traces only.
 - A handler that pauses for over 250 ms between calls, with no acknowledgement to come, is cut there. Longer would hold the host's watermark. A span that may be extended after it is reported would mend it.
 - A broker that confirms nothing has no span on an old connection, so the map calls it a peer with no agent. Its agent could declare what listens where.
 - Roll-ups hold no time in the queue, since no one trace has both ends. A growing wait is inferred from counts and from the `process` span's length.

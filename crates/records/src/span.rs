@@ -85,6 +85,7 @@ impl Span {
             "connect" => Exchange::Connect,
             "handshake" if self.opaque => Exchange::Handshake,
             "unreadable" if self.opaque => Exchange::Unread,
+            "stalled" if self.opaque => Exchange::Stall,
             _ => Exchange::Call,
         })
     }
@@ -114,16 +115,19 @@ impl Span {
         self.error == Some(true)
     }
 
-    /// Whether it is no call, but an agent's sign that a connection is in use whose calls it cannot read, or that a
-    /// server's handshakes fail. A client's failed handshake is a call.
+    /// Whether it is no call, but an agent's sign that a connection is in use whose calls it cannot read, that a
+    /// broker has stalled, or that a server's handshakes fail. A client's failed handshake is a call.
     pub fn is_blind_mark(&self) -> bool {
-        matches!((self.exchange(), self.kind), (Exchange::Unread, _) | (Exchange::Handshake, Kind::Server))
+        matches!(
+            (self.exchange(), self.kind),
+            (Exchange::Unread | Exchange::Stall, _) | (Exchange::Handshake, Kind::Server)
+        )
     }
 
     /// Whether the other end has no span for it, even with an agent.
     pub fn is_one_sided(&self) -> bool {
         match self.exchange() {
-            Exchange::Unread | Exchange::Handshake | Exchange::Process | Exchange::OneWay => true,
+            Exchange::Unread | Exchange::Stall | Exchange::Handshake | Exchange::Process | Exchange::OneWay => true,
             Exchange::Send => self.error == Some(false) && self.resp_bytes == 0,
             _ => false,
         }

@@ -114,6 +114,8 @@ vocabulary! {
         Unread = 7 "unread",
         /// A request that asks for no response.
         OneWay = 8 "one_way",
+        /// No call, but a sign that a broker has stopped reading the messages that it is sent.
+        Stall = 9 "stall",
     }
 }
 

@@ -1,12 +1,13 @@
 //! One TCP connection, from its opening or from wherever the capture joined it, to its close.
 
-use reqpath_records::{Breakdown, Endpoint, Instance, MILLISECOND_NS, SECOND_NS, Span};
+use reqpath_records::{Breakdown, Endpoint, Instance, Kind, MILLISECOND_NS, SECOND_NS, Span};
 use reqpath_wire::{Call, Chunk, Conversation, Ending, Findings, SLOW_CONNECT_NS, Side, UNDECIDED_NS_MAX};
 
 use crate::backlog::Backlog;
 use crate::closed::Numbers;
 use crate::copies::Copies;
 use crate::identity::{Actor, End, Identity, Owners, Pair};
+use crate::inbox::Inbox;
 use crate::late_answer::LateAnswer;
 use crate::marks::Exchange;
 use crate::observed::{SocketId, Sought};
@@ -70,6 +71,8 @@ pub(crate) struct Connection {
     /// While the client has sent data and the server nothing since, when the client is last known to have waited.
     unheard_ns: Option<i64>,
     backlog: Backlog,
+    /// By side, of those that have been sent a message which awaits nothing.
+    inboxes: [Option<Box<Inbox>>; 2],
     /// It is known only from its socket, and `syn_seq` is made up.
     is_unsent: bool,
     phase: Phase,
@@ -117,6 +120,7 @@ impl Connection {
             abandoned_ns: None,
             unheard_ns: None,
             backlog: Backlog::default(),
+            inboxes: [None, None],
             is_unsent: false,
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
@@ -208,7 +212,8 @@ impl Connection {
 
     pub fn memory_bytes(&self) -> usize {
         let table_slot = 2 * size_of::<(Ends, Box<Self>)>();
-        let held: usize = self.directions.iter().map(Reassembly::heap_bytes).sum();
+        let inboxes = self.inboxes.iter().flatten().map(|_| size_of::<Inbox>());
+        let held: usize = self.directions.iter().map(Reassembly::heap_bytes).chain(inboxes).sum();
         // Each batch lists every open call, and a few batches may be waiting.
         let listed = self.conversation.open_calls().len() * 4 * size_of::<Span>();
         size_of::<Self>() + table_slot + held + listed + self.copies.heap_bytes() + self.conversation.heap_bytes()
@@ -369,6 +374,8 @@ impl Connection {
         if has_data {
             self.backlog.handle_data(sender == self.conversation.client(), segment.wire_bytes());
         }
+        self.inboxes[from].iter_mut().for_each(|inbox| inbox.see_sent(segment));
+        self.inboxes[to].iter_mut().for_each(|inbox| inbox.see_received(segment));
         let proves_loss = has_data || segment.fin || segment.reset || self.directions[to].waiting_since_ns().is_some();
         if proves_loss && (self.owners.is_some() || has_data) && self.is_watched(identity) {
             if let Some(ack) = segment.ack {
@@ -519,6 +526,25 @@ impl Connection {
         {
             self.conversation.end(Ending::Closed(self.conversation.client()), waited_ns, findings);
         }
+    }
+
+    /// For a call that has ended.
+    pub fn see_message(&mut self, call: &Call) {
+        let client = self.conversation.client();
+        if let Some(end) = call.unanswering_receiver() {
+            let side = if end == Kind::Client { client } else { client.other() };
+            self.inboxes[side as usize].get_or_insert_default();
+        }
+    }
+
+    /// For how long its client, and its server, have left such messages unread.
+    pub fn watch_inboxes(&mut self, now_ns: i64, identity: &mut dyn Identity) -> [i64; 2] {
+        let (client, owners) = (self.conversation.client(), self.owners.map(|it| it.0).unwrap_or_default());
+        [(client, owners.client), (client.other(), owners.server)].map(|(side, owner)| {
+            let Some(mut inbox) = self.inboxes[side as usize].take() else { return 0 };
+            inbox.look(owner.and_then(|_| identity.unread_bytes(self.view(side))), now_ns);
+            self.inboxes[side as usize].insert(inbox).stalled_ns(now_ns)
+        })
     }
 
     /// The client of a channel whose path is cut. It goes on making calls, which no packet shows until the path is back.

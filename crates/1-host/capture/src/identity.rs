@@ -94,8 +94,8 @@ pub(crate) trait Identity {
         None
     }
 
-    /// What it has received that its process has not read, likewise.
-    fn unread_bytes(&mut self, _pair: Pair) -> Option<u32> {
+    /// What a socket has received that its process has not read, likewise. Its own endpoint comes first.
+    fn unread_bytes(&mut self, _ends: [Endpoint; 2]) -> Option<u32> {
         None
     }
 

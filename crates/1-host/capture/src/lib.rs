@@ -12,6 +12,7 @@ mod cutter;
 mod doubts;
 pub mod file;
 mod identity;
+mod inbox;
 mod labels;
 mod late_answer;
 #[cfg(target_os = "linux")]

@@ -33,6 +33,8 @@ const MEMORY_BYTES_MAX: usize = 40 << 20;
 const WARNED_SERVERS_MAX: usize = 100;
 /// A look at a socket is up to about this far ahead of the packets.
 const RING_LAG_NS: i64 = 100 * MILLISECOND_NS;
+/// A busy broker may be found with more unread bytes at a few looks in a row, but not at a dozen.
+const BROKER_STALLED_NS_MIN: i64 = 3000 * MILLISECOND_NS;
 
 pub(crate) struct Tracker<I> {
     pub identity: I,
@@ -292,7 +294,7 @@ impl<I: Identity> Tracker<I> {
         self.follow_signals(now_ns + FORESIGHT_NS);
         // It can be tens of megabytes, and growing it would leave as much again behind.
         let mut open = Vec::with_capacity(self.load.open_spans);
-        let (mut undecided_ns, mut ended) = (now_ns, Vec::new());
+        let (mut undecided_ns, mut ended, mut stalls) = (now_ns, Vec::new(), Vec::new());
         let renamed = self.identity.take_renamed();
         for connection in self.connections.values_mut() {
             let back_since_ns = connection.unsent_to().and_then(|server| self.unsent.back_since_ns(server));
@@ -309,6 +311,18 @@ impl<I: Identity> Tracker<I> {
             if !is_kept || connection.is_closed() {
                 ended.push(connection.ends);
                 continue;
+            }
+            let [consumer_ns, broker_ns] = connection.watch_inboxes(now_ns, &mut self.identity);
+            if consumer_ns > 0
+                && let Some(consumer) = connection.owners(&mut self.identity).client
+            {
+                stalls.push((consumer, consumer_ns));
+            }
+            if broker_ns >= BROKER_STALLED_NS_MIN {
+                let owners = connection.owners(&mut self.identity);
+                let marks = [Kind::Client, Kind::Server].map(|end| self.harvest.findings.stall_mark(end, now_ns));
+                let spans = marks.iter().flat_map(|mark| spans_of(mark, connection, owners, self.first_id));
+                self.cutter.extend(spans.filter(|span| self.marks.admit(span)));
             }
             connection.doubt_owners(&renamed);
             connection.review_owners(now_ns);
@@ -338,7 +352,7 @@ impl<I: Identity> Tracker<I> {
         self.count_losses(now_ns);
         self.annotate(now_ns + FORESIGHT_NS, &mut open);
         let signal_ns = self.observer.as_ref().and_then(Observer::undecided_since_ns);
-        self.consumers.look_at_sockets(|pair| self.identity.unread_bytes(pair));
+        self.consumers.note_stalls(&stalls);
         let settled_ns = self.follow_consumers(undecided_ns.min(signal_ns.unwrap_or(now_ns)), &mut open);
         let report = self.cutter.cut(now_ns, settled_ns, open);
         if let Some(observer) = &mut self.observer {
@@ -419,6 +433,7 @@ impl Collector<'_> {
         }
         let owners = connection.owners_with_workers(self.identity, true);
         for call in self.findings.take_finished() {
+            connection.see_message(&call);
             for span in spans_of(&call, connection, owners, self.first_id) {
                 events::place(&call, &span, connection, self.observer);
                 if span.kind == Kind::Client {

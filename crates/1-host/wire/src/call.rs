@@ -108,6 +108,15 @@ impl Call {
         if self.exchange == Exchange::Process { Kind::Server } else { end }
     }
 
+    /// The end of the connection that was sent this message, if it has ended with no word from there.
+    pub fn unanswering_receiver(&self) -> Option<Kind> {
+        match (self.exchange, self.resp_bytes) {
+            (Exchange::Process, 0) => Some(Kind::Client),
+            (Exchange::Send, 0) if self.error == Some(false) && !self.for_server => Some(Kind::Server),
+            _ => None,
+        }
+    }
+
     /// Unless it has failed before.
     pub(crate) fn succeed(&mut self) {
         self.error.get_or_insert(false);

@@ -74,6 +74,13 @@ impl Findings {
         Call { end_ns: Some(time_ns), exchange: Exchange::Unread, opaque: true, ..call }
     }
 
+    /// One end's sign that the connection's broker has stopped reading. Its number is joined to nothing.
+    pub fn stall_mark(&mut self, end: Kind, time_ns: i64) -> Call {
+        let (for_client, for_server) = (end == Kind::Client, end == Kind::Server);
+        let call = self.new_call("stalled".into(), Position { seq: time_ns as u32 ^ u32::from(for_client), time_ns });
+        Call { end_ns: Some(time_ns), exchange: Exchange::Stall, opaque: true, for_client, for_server, ..call }
+    }
+
     /// The server's span of an attempt to connect that its host refused.
     pub fn refusal_mark(&mut self, seq: u32, time_ns: i64) -> Call {
         let (call, status) = (self.new_call("connect".into(), Position { seq, time_ns }), Breakdown::Refused.status());

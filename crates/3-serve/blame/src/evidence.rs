@@ -38,6 +38,8 @@ pub struct Evidence {
     pub(crate) refusals: BTreeMap<Name, Vec<f64>>,
     /// The same for connections that failed in their handshake. Those may be a scanner's, or a client's fault.
     pub(crate) handshakes: BTreeMap<Name, Vec<f64>>,
+    /// The signs that a broker has stopped reading, by the end that gave them.
+    pub(crate) stalled: BTreeMap<(Party, Kind), Vec<f64>>,
     /// The services that are sent requests which give no span.
     pub(crate) unread: BTreeSet<Name>,
     /// Whether it is known what is open now.
@@ -100,6 +102,9 @@ impl Evidence {
         for (site, steps) in &sheet.sites {
             let mut counts = steps.iter().map(|figures| figures.spans);
             match site.kind {
+                kind if site.is_stall() => {
+                    add(self.stalled.entry((self.directory.party(site), kind)).or_default(), &mut counts)
+                }
                 Kind::Server if site.is_unreadable() => _ = self.unread.insert(site.service),
                 Kind::Server if site.is_failed_connection() => {
                     let served = self.directory.failed_on_served_ports(sheet, site.service, steps.len());

@@ -6,7 +6,6 @@
 //! A call that shares a value with a message is that message's. Any other is placed by order: a thread goes on with its
 //! message, or opens the next. Which of the two a method does is learned while there is only one choice.
 
-mod inbox;
 #[cfg(test)]
 mod tests;
 
@@ -15,8 +14,6 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use reqpath_records::{Exchange, Instance, Kind, MILLISECOND_NS, Name, Protocol, Rule, SECOND_NS, Span, SpanId};
 
-use self::inbox::Inbox;
-use crate::identity::Pair;
 use crate::recent::Recent;
 
 /// Work that has paused for this long is over. The watermark waits meanwhile, so longer would delay every trace.
@@ -27,6 +24,8 @@ const IDLE_NS: i64 = 2 * MILLISECOND_NS;
 const TURN_NS: i64 = 10_000;
 /// A message that is still not taken up by then has no end.
 const WAIT_NS_MAX: i64 = 120 * SECOND_NS;
+/// Four looks. One that reads is seldom found with unread bytes, and hardly ever with more of them each time.
+const STALLED_NS_MIN: i64 = 700 * MILLISECOND_NS;
 /// Of one host. Further messages end as the wire has it.
 const HELD_MAX: usize = 20_000;
 const THREADS_KEPT: usize = 1024;
@@ -95,13 +94,18 @@ struct Consumer {
     methods: Recent<Name, Method, METHODS_KEPT>,
     /// Its messages are named by their calls, so one that is not has yet to be taken up.
     names: Habit,
+    /// After a pause, its work begins just after a delivery. One with a backlog pays those no heed.
+    wakes: Habit,
+    /// The last end of its messages' calls.
+    worked_ns: i64,
     acknowledges_first: bool,
     /// Until then a thread may be working on several messages at once.
     overlaps_until_ns: i64,
     /// When it was last given a message, and when it last began a call.
     active_ns: i64,
     called_ns: i64,
-    inbox: Inbox,
+    /// It has stopped reading its messages.
+    is_stalled: bool,
 }
 
 #[derive(Default)]
@@ -131,7 +135,7 @@ fn handled_ns(call: &Span) -> [i64; 2] {
 fn is_work(span: &Span) -> bool {
     let is_to_broker = matches!(span.facts.protocol, Some(Protocol::Kafka | Protocol::Amqp));
     span.kind == Kind::Client
-        && !matches!(span.exchange(), Exchange::Wait | Exchange::Unread)
+        && !matches!(span.exchange(), Exchange::Wait | Exchange::Unread | Exchange::Stall)
         && (!is_to_broker || span.exchange() == Exchange::Send)
 }
 
@@ -140,9 +144,12 @@ impl Consumers {
         self.consumers.values().map(|consumer| consumer.messages.len()).sum()
     }
 
-    /// To be called at each cut, with what finds out how many bytes a client's socket has that it has not read.
-    pub fn look_at_sockets(&mut self, mut unread_bytes: impl FnMut(Pair) -> Option<u32>) {
-        self.consumers.values_mut().for_each(|consumer| consumer.inbox.look(&mut unread_bytes));
+    /// To be called at each cut, with the times for which consumers' connections have gone unread.
+    pub fn note_stalls(&mut self, stalls: &[(Instance, i64)]) {
+        self.consumers.values_mut().for_each(|consumer| consumer.is_stalled = false);
+        for &(instance, stalled_ns) in stalls {
+            self.consumers.entry(instance).and_modify(|it| it.is_stalled |= stalled_ns >= STALLED_NS_MIN);
+        }
     }
 
     /// Takes the messages out of `ended` until their work is over, and lists them in `open` meanwhile. Both hold all
@@ -255,7 +262,6 @@ impl Consumer {
                 continue;
             }
             (*room, self.delivered) = (*room - 1, self.delivered + 1);
-            self.inbox.deliver(span);
             let (ready_ns, guessed) = (span.last_ns(), Vec::new());
             let (sure_ns, last_ns, is_busy, is_named) = (ready_ns, ready_ns, false, false);
             let message =
@@ -297,7 +303,7 @@ impl Consumer {
         let (next, is_in_order) = (next.map(|(place, _)| place), call.start_ns > self.overlaps_until_ns);
         let (place, is_sure) = match habit.or(opens) {
             _ if strays => return,
-            Some(true) => (next.or(current), next.is_some()),
+            Some(true) => (self.waker(call).or(next).or(current), next.is_some()),
             Some(false) => (current.or(next), current.is_some()),
             None => (current, false),
         };
@@ -305,6 +311,16 @@ impl Consumer {
         let claim = Claim { message: self.take_up(place, call).span.id, is_sure: is_sure && is_in_order };
         claims.insert(call.id, claim);
         self.messages.get_mut(&place).filter(|it| !it.is_named).into_iter().for_each(|it| it.guessed.push(call.id));
+    }
+
+    /// The message that an idle consumer was waiting for. All before it are done, so a slip in the order ends there.
+    fn waker(&mut self, call: &Span) -> Option<u64> {
+        let pause_ns = Some(call.start_ns - self.worked_ns).filter(|pause_ns| *pause_ns >= IDLE_NS)?;
+        let waiting = self.messages.range(self.frontier + 1..).rev();
+        let fresh = waiting.take_while(|(_, message)| message.ready_ns > self.worked_ns).last();
+        let waker = fresh.filter(|(_, message)| (0..pause_ns / 4).contains(&(call.start_ns - message.ready_ns)));
+        self.wakes.add(waker.is_some());
+        waker.map(|(place, _)| *place).filter(|_| self.wakes.cases >= HABIT_CASES && self.wakes.share > 0.6)
     }
 
     /// The calls that order gave to the thread's `current` message were the first of this one, unless one has named that.
@@ -353,6 +369,7 @@ impl Consumer {
         };
         message.last_ns = message.last_ns.max(handled_ns(call)[1] + TURN_NS);
         message.is_busy |= is_open;
+        self.worked_ns = self.worked_ns.max(call.last_ns());
         if claim.is_sure {
             message.sure_ns = message.sure_ns.max(call.last_ns());
         }
@@ -362,8 +379,9 @@ impl Consumer {
     fn release(&mut self, now_ns: i64, passed_ns: i64, ended: &mut Vec<Span>, open: &mut Vec<Span>) -> i64 {
         let taken =
             || self.messages.range(..=self.frontier).map(|(_, message)| message).filter(|it| it.begun_ns.is_some());
-        let (is_busy, worked_ns) = match self.inbox.is_stalled() && now_ns < i64::MAX {
-            true => (true, now_ns),
+        let (is_busy, worked_ns) = match self.is_stalled {
+            // At the end of the capture they are left with no end.
+            true => (true, if now_ns < i64::MAX { now_ns } else { passed_ns }),
             false => (taken().any(|it| it.is_busy), taken().map(|it| it.last_ns).max().unwrap_or(i64::MIN)),
         };
         let (awaits_names, mut held_ns) = (self.names.cases >= HABIT_CASES && self.names.holds() == Some(true), now_ns);

@@ -41,11 +41,13 @@ impl Script {
     fn play_with(&self, until_ms: i64, unread_bytes: impl Fn(i64) -> i64) -> Vec<Span> {
         let (mut consumers, mut waiting, mut done, mut watermark_ns) =
             (Consumers::default(), Vec::new(), Vec::new(), 0);
+        let mut inbox = crate::inbox::Inbox::default();
         for now_ns in (250..=until_ms).step_by(250).map(|ms| ms * MS) {
             waiting.extend(self.0.iter().filter(|span| (now_ns - 250 * MS..now_ns).contains(&span.last_ns())));
             let is_open = |span: &&Span| span.start_ns < now_ns && span.last_ns() >= now_ns;
             let mut open = Vec::from_iter(self.0.iter().filter(is_open).map(|span| span.reopened()));
-            consumers.look_at_sockets(|_| Some(unread_bytes(now_ns / MS) as u32));
+            inbox.look(Some(unread_bytes(now_ns / MS) as u32), now_ns);
+            consumers.note_stalls(&[(self.0[0].instance, inbox.stalled_ns(now_ns))]);
             let held_ns = consumers.follow(&mut waiting, &mut open, now_ns);
             assert!(waiting.iter().all(|span| span.end_ns.is_none_or(|end_ns| end_ns >= watermark_ns)));
             assert!(held_ns >= now_ns - QUIET_NS);
@@ -130,4 +132,28 @@ fn what_a_stuck_handler_was_given_stays_open() {
     (1..=25).for_each(|number| script.work(100 * number as i64, Some(number)));
     assert_eq!(ends_ms(&script.play(60_000)).len(), 25);
     assert_eq!(ends_ms(&script.play(130_000))[25..], [None; 5]);
+}
+
+#[test]
+fn a_slip_in_the_order_ends_once_the_consumer_is_seen_to_wait_for_messages() {
+    let mut script = Script::default();
+    for number in 1..=60 {
+        script.deliver(number, [50 * number as i64; 2]);
+        if number != 10 {
+            script.work(50 * number as i64, None);
+        }
+    }
+    let parents = parents(&script.play(4000));
+    assert_eq!(parents[3 * 29..], Vec::from_iter((31..=60).flat_map(|number| [number; 3])));
+}
+
+#[test]
+fn a_consumer_that_pauses_within_its_backlog_keeps_its_order() {
+    let mut script = Script::default();
+    for number in 1..=100 {
+        let index = number as i64;
+        script.deliver(number, [if index <= 5 { 100 * index } else { 500 + 23 * index }; 2]);
+        script.work(if index <= 5 { 100 * index } else { 500 + 31 * index }, None);
+    }
+    assert_eq!(parents(&script.play(5000)), Vec::from_iter((1..=100).flat_map(|number| [number; 3])));
 }

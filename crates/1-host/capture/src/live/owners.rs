@@ -348,8 +348,8 @@ impl Identity for HostOwners {
         self.state.lock().census.idle_look(pair.client)?.queue(pair.client, pair.server)
     }
 
-    fn unread_bytes(&mut self, pair: Pair) -> Option<u32> {
-        self.state.lock().census.idle_look(pair.client)?.unread_bytes(pair.client, pair.server)
+    fn unread_bytes(&mut self, [own, peer]: [Endpoint; 2]) -> Option<u32> {
+        self.state.lock().census.idle_look(own)?.unread_bytes(own, peer)
     }
 
     fn datagram_owners(&mut self, pair: Pair, asker: Option<Actor>) -> Owners {

@@ -15,6 +15,7 @@ mod privacy;
 mod queues;
 mod recording;
 mod routes;
+mod stalls;
 mod stores;
 mod tcp;
 mod unread;

@@ -59,13 +59,22 @@ pub struct Recording {
     pub step_ns: i64,
     pub on: Connection,
     pub snap_length: usize,
+    /// By sender.
+    pub windows: [u16; 2],
 }
 
 impl Recording {
     /// The connection was open before the capture began.
     pub fn midway() -> Self {
         let on = Connection::new("198.18.0.1:40000", "198.18.0.2:8080");
-        Recording { packets: Vec::new(), now_ns: START_NS, step_ns: MILLISECOND_NS, on, snap_length: usize::MAX }
+        Recording {
+            packets: Vec::new(),
+            now_ns: START_NS,
+            step_ns: MILLISECOND_NS,
+            on,
+            snap_length: usize::MAX,
+            windows: [u16::MAX; 2],
+        }
     }
 
     pub fn connected() -> Self {
@@ -104,7 +113,8 @@ impl Recording {
             (IpAddr::V6(from), IpAddr::V6(to)) => PacketBuilder::ipv6(from.octets(), to.octets(), 64),
             _ => unreachable!("both ends are of one family"),
         };
-        let (tcp, ack) = (ip.tcp(source.port(), destination.port(), self.on.next[from], 65535), self.on.next[1 - from]);
+        let (tcp, ack) =
+            (ip.tcp(source.port(), destination.port(), self.on.next[from], self.windows[from]), self.on.next[1 - from]);
         let (tcp, flag_bytes) = match flag {
             Flag::Syn => (tcp.syn(), 1),
             Flag::SynAck => (tcp.syn().ack(ack), 1),

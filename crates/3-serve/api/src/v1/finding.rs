@@ -212,7 +212,7 @@ impl Grounds<'_> {
                     if sure { "is" } else { "may be" },
                     counted(harm.amount as u64, "message") + " have"
                 ),
-                Some("They are still sent, but their consumer has all but stopped.".into()),
+                Some("They are still sent, but are hardly taken up any more.".into()),
             ),
             Symptom::Lag => (
                 format!(

@@ -123,6 +123,23 @@ async fn a_broker_that_holds_a_send_and_answers_no_more_is_named() {
 }
 
 #[tokio::test]
+async fn a_broker_that_confirms_nothing_is_named_by_its_marks_with_or_without_a_consumer() {
+    for has_consumer in [false, true] {
+        let scene = |mark: Hop| {
+            move |broken: bool, tick: i64| {
+                let done = (has_consumer && !broken).then(|| hop("worker", "process labels", 5).exchange("process"));
+                done.into_iter().chain((broken && tick % 10 == 0).then(|| mark.clone())).chain([web([send()])])
+            }
+        };
+        let own = hop("broker", "stalled", 0).exchange("stall");
+        let of_producer = own.clone().without_callee().called_by("web");
+        assert_eq!(verdict(scene(own)).await, "broker hangs");
+        let hedged = verdict(scene(of_producer)).await;
+        assert!(hedged.starts_with(&format!("{} hangs?", address_of("broker"))), "{hedged}");
+    }
+}
+
+#[tokio::test]
 async fn steady_work_outside_requests_that_stops_gets_no_all_clear_and_a_short_job_does() {
     let scene = async |since: i64| {
         let work = move |tick| (since..ONSET).contains(&tick).then(|| database(1).called_by("worker"));

@@ -1,9 +1,9 @@
-//! Messages that are still sent to a queue, while its consumer has stopped or falls behind.
+//! Messages that are still sent to a queue, while its broker or its consumer has stopped, or that falls behind.
 
-use reqpath_records::{Exchange, Name, SECOND_NS};
+use reqpath_records::{Exchange, Kind, Name, SECOND_NS};
 use reqpath_store::figures::Figures;
 
-use crate::change::{Contrast, largest};
+use crate::change::{Contrast, Measure, largest};
 use crate::flow::{Flow, Series, Track};
 use crate::inquiry::Complaint;
 use crate::purpose::topic;
@@ -18,11 +18,42 @@ impl Case<'_> {
         flow.series.iter().filter_map(move |series| self.backlog(service, flow, series))
     }
 
+    /// Those that confirm nothing, so that only agents' marks show them.
+    pub(super) fn stalled_brokers(&self) -> impl Iterator<Item = Harm> {
+        let (timeline, stalled) = (&self.fleet.timeline, &self.fleet.stalled);
+        stalled.iter().filter_map(move |(&(broker, end), marks)| {
+            let marked = timeline.all().filter(|step| marks[step] > 0.0);
+            let lasting = Contrast { hot: marked & timeline.period, calm: timeline.all() - marked };
+            let spell = Measure::of(marks, &timeline.seconds).spell(timeline, DOUBLED).unwrap_or(lasting);
+            let calls = self.requests.edges_to(broker).flat_map(|edge| &edge.flow.series);
+            let sends = calls.filter(|it| topic(it.method, Exchange::Send).is_some());
+            let method = largest(sends.clone(), |it| it.total(|it| it.spans))?.method;
+            let mut culprit = Culprit::new(broker, Fault::Hangs, method);
+            if end == Kind::Client {
+                culprit.doubt(if broker.service().is_some() { Doubt::Indirect } else { Doubt::Unobserved });
+            }
+            // Once its window has shut, sends wait in their producers, unseen.
+            let usual = |it: &Series| it.per(|it| it.spans, &timeline.seconds).change(spell).expected();
+            let amount = sends.map(|it| it.over(spell.hot).spans.max(usual(it))).sum();
+            let is_best_view = end == Kind::Server || !stalled.contains_key(&(broker, Kind::Server));
+            (is_best_view && lasting.hot.sum(marks) >= FEW).then_some(Harm {
+                symptom: Symptom::Backlog,
+                culprit,
+                amount,
+                spell: Some(spell),
+            })
+        })
+    }
+
     fn backlog(&self, service: Name, flow: &Flow, series: &Series) -> Option<Harm> {
         let (timeline, queue) = (&self.fleet.timeline, Some(topic(series.method, Exchange::Process)?));
         let is_send = |it: &Series| topic(it.method, Exchange::Send) == queue;
         let calls = self.fleet.edges.iter().flat_map(|edge| &edge.flow.series);
         let sends = Track::sum(calls.filter(|it| is_send(it)).map(|it| &**it));
+        let is_its_broker = |broker| self.fleet.edges_to(broker).any(|edge| edge.flow.series.iter().any(is_send));
+        if self.stalled_brokers().any(|harm| is_its_broker(harm.culprit.party)) && flow.held() == 0.0 {
+            return None;
+        }
         let sent = Vec::from_iter(sends.steps().iter().map(Figures::well));
         let consumers =
             Track::sum(self.fleet.served.values().filter_map(|it| it.method(series.method)).map(|it| &**it));

@@ -149,9 +149,13 @@ impl Site {
         }
     }
 
-    /// Whether its spans are no calls, but an agent's signs of an unreadable connection, a failed handshake or a port that refuses.
+    /// Whether its spans are no calls, but an agent's signs of an unreadable connection, a stalled broker, a failed handshake or a port that refuses.
     pub fn is_mark(&self) -> bool {
-        self.is_unreadable() || self.is_failed_connection()
+        self.is_unreadable() || self.is_stall() || self.is_failed_connection()
+    }
+
+    pub fn is_stall(&self) -> bool {
+        self.method.as_str() == "stalled"
     }
 
     pub fn is_failed_connection(&self) -> bool {
