@@ -59,6 +59,15 @@ const MEMORY_CALLS: f32 = 500.0;
 /// Chance repeats about one interval in ten, and in a short run more.
 const IRREGULAR_BY_CHANCE: f32 = 0.85;
 
+/// What is said of a lone call that a request made with this probability.
+pub fn parentless(of_request: f32) -> Parentless {
+    match of_request {
+        LOST_MIN.. => Parentless::NotFound,
+        UNPROVEN_MIN.. => Parentless::Unproven,
+        _ => Parentless::Background,
+    }
+}
+
 fn times_ns(span: &Span) -> Range<i64> {
     clamp_time(span.start_ns)..clamp_time(span.last_ns())
 }
@@ -345,12 +354,8 @@ impl Holders {
             for calls in calls.chunks_mut(calls.len().div_ceil(SAMPLES_MAX)) {
                 let call = calls[0].0;
                 let prior = if is_observed && call.facts.start_lag_us.is_some() { UNLIKELY } else { 1.0 };
-                let why = match class.weigh(clamp_time(call.start_ns), calls.len() as f32, &self.methods, prior, now_ns)
-                {
-                    LOST_MIN.. => Parentless::NotFound,
-                    UNPROVEN_MIN.. => Parentless::Unproven,
-                    _ => Parentless::Background,
-                };
+                let at_ns = clamp_time(call.start_ns);
+                let why = parentless(class.weigh(at_ns, calls.len() as f32, &self.methods, prior, now_ns));
                 for call in calls.iter_mut().filter(|call| *call.1 == Parentless::Background) {
                     *call.1 = why;
                     self.lost.add(0.0, f32::from(why == Parentless::NotFound));

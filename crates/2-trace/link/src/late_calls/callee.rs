@@ -5,6 +5,7 @@ use std::ops::Range;
 use reqpath_records::{Kind, SECOND_NS, Span};
 use rustc_hash::FxHashSet;
 
+use super::echo::{Echo, Source};
 use super::responses::{Beat, Response, ResponseKind, Responses, Spacing, kind_of};
 use super::sequels::JOB_GAP_NS;
 use super::waiters::{Busy, Waiters};
@@ -13,10 +14,11 @@ use crate::share::Share;
 use crate::ties::{Prior, Ties};
 use crate::window::clamp_time;
 
-pub const LAG_NS_MAX: i64 = 32 * SECOND_NS;
+/// A busy process keeps its responses for longer only once their `echo` has been heard.
+pub const NEAR_NS: i64 = 32 * SECOND_NS;
 /// Few classes of lone calls are late calls.
 const PRIOR: Prior = Prior {
-    lags_ns: &[(TRAILING_NS..LAG_NS_MAX, 1.0)],
+    lags_ns: &[(TRAILING_NS..NEAR_NS, 1.0), (NEAR_NS..86_400 * SECOND_NS, 0.5)],
     sharp_chance_max: 0.1,
     background: 0.8,
     odds: 0.01,
@@ -35,6 +37,8 @@ const JOB_LONE_SHARE: f32 = 0.15;
 const LONE_CALLS_HALF: f32 = 20.0;
 /// A call follows a response clearly with this belief.
 const CLEAR_MIN: f32 = 0.6;
+/// Ties may have found only some of the calls that echo the responses.
+const ECHOED_SHARE_MIN: f32 = 0.5;
 
 /// A lone call that does not go on with a job.
 struct Onset {
@@ -52,6 +56,8 @@ pub struct Callee {
     trailed_ns: Vec<i64>,
     trailed_kinds: FxHashSet<ResponseKind>,
     ties: Ties<ResponseKind>,
+    pub echo: Echo,
+    pub source: Option<Source>,
     /// Of its calls that lie in no request's tree: those that the matcher left alone.
     lone: Share,
     /// Of its lone calls: those that follow another lone call's return, beyond chance.
@@ -64,6 +70,18 @@ pub struct Callee {
 impl Callee {
     pub fn has_late_calls(&self) -> bool {
         self.ties.is_any_believed()
+    }
+
+    /// Where the ties look.
+    pub fn lag_ns(&self) -> i64 {
+        self.source.filter(|it| it.belief > 0.5).and_then(|it| it.lag_ns).unwrap_or(0)
+    }
+
+    /// The kind of request that may have sent a call for which no response was found, and the probability that one did.
+    pub fn far_cause(&self) -> Option<(ResponseKind, f32)> {
+        let own_share = 1.0 - self.waiters.chance_of_idle_timer();
+        let tied = || own_share * (1.0 - self.ties.background_share()).max(ECHOED_SHARE_MIN);
+        self.source.map(|it| (it.kind, it.belief * if self.has_late_calls() { tied() } else { 1.0 }))
     }
 
     pub fn note_sequel(&mut self, excess: f32) {
@@ -109,7 +127,7 @@ impl Callee {
         }
         let lessons = &onsets[..onsets.len().min(LESSONS_PER_ROUND_MAX)];
         for &Onset { start_ns, beat } in lessons.iter().filter(|it| !it.beat.is_in_burst) {
-            self.ties.learn(&responses.before(start_ns, Some(beat)).1, beat.mean_ns, &PRIOR);
+            self.ties.learn(&responses.before(start_ns, self.lag_ns(), Some(beat)).1, beat.mean_ns, &PRIOR);
         }
         let from_ns = std::mem::replace(&mut self.counted_ns, known_ns.end).max(known_ns.start).min(known_ns.end);
         if self.has_late_calls() || !self.trailed_kinds.is_empty() {
@@ -158,7 +176,7 @@ impl Callee {
 
     /// The responses that a call may follow by more than chance, the likeliest first, each with the belief in that.
     fn followed<'a>(&self, responses: &'a Responses, start_ns: i64) -> Vec<(&'a Response, f32)> {
-        let (earlier, anchors) = responses.before(start_ns, None);
+        let (earlier, anchors) = responses.before(start_ns, self.lag_ns(), None);
         let mut followed = Vec::from_iter(earlier.into_iter().zip(self.ties.explain(&anchors, &PRIOR)));
         followed.retain(|it| it.1 > 0.0);
         followed.sort_by(|a, b| b.1.total_cmp(&a.1));

@@ -3,20 +3,24 @@
 //! A request leaves soon after its response, so neither matcher sees that such a call is its own, and the class passes for
 //! background work. But its calls have `ties` to the responses. Each goes to the candidate that best explains it, and later requests
 //! of that kind are only as sure as those links are. Background work that only waited for a request to end follows responses too, and
-//! is told apart by `waiters`.
+//! is told apart by `waiters`. Responses that lie far back are found by their `echo`.
 
 mod callee;
+mod echo;
+mod history;
 mod responses;
 mod sequels;
 mod waiters;
 
-use reqpath_records::{Call, Fragment, Inference, Kind, Name, Parentless, RunnerUp, SECOND_NS, Span, SpanId};
+use reqpath_records::{Call, Exchange, Fragment, Inference, Kind, Name, Parentless, RunnerUp, SECOND_NS, Span, SpanId};
 use rustc_hash::FxHashMap;
 
 use crate::health::kept_over;
+use crate::holders::parentless;
 use crate::share::Share;
 use crate::window::{Tally, clamp_time};
-use callee::{Callee, LAG_NS_MAX};
+use callee::{Callee, NEAR_NS};
+use history::{HELD_NS, History};
 pub use responses::Spacing;
 use responses::{ResponseKind, Responses, kind_of};
 use sequels::Returns;
@@ -26,8 +30,8 @@ const WATCH_NS: i64 = 120 * SECOND_NS;
 /// They are also noted for a while after a round with at most this many spans, which costs little.
 const QUIET_SPANS_MAX: usize = 128;
 const QUIET_NS: i64 = 10 * SECOND_NS;
-/// A call that nobody wants can be held for 6 s.
-const KEPT_NS: i64 = LAG_NS_MAX + 8 * SECOND_NS;
+/// Ties find a lag of up to this many responses, however much it varies.
+const NEAR_RESPONSES: i64 = 6;
 /// Of classes, and of kinds of response.
 const NAMES_MAX: usize = 256;
 /// Shares remember about a second, or this many if that is longer.
@@ -37,6 +41,7 @@ const RUNNER_UP_MIN: f32 = 0.02;
 #[derive(Default)]
 struct Responder {
     spacing: Spacing,
+    history: History,
     /// For each response: the late calls that its request is expected to lack, or to be given wrongly.
     errors: Share,
 }
@@ -90,6 +95,9 @@ impl LateCalls {
         if self.callees.values().any(Callee::has_late_calls) {
             fragments.iter_mut().for_each(|fragment| self.link(fragment, tally));
         }
+        if self.callees.values().any(|callee| callee.source.is_some()) {
+            fragments.iter_mut().for_each(|fragment| self.doubt_lone(fragment));
+        }
         if self.responders.values().any(|responder| responder.errors.part > 0.0) {
             fragments.iter_mut().for_each(|fragment| self.rate(fragment));
         }
@@ -108,10 +116,12 @@ impl LateCalls {
         for request in requests {
             let responder = self.responders.entry(kind_of(request)).or_default();
             responder.errors.add(1.0, 0.0);
+            responder.history.add(clamp_time(request.last_ns()));
             self.responses.add(request, &mut responder.spacing);
         }
         self.responses.watermark_ns = self.watermark_ns;
-        self.responses.forget_before(self.watermark_ns - KEPT_NS);
+        let lag_ns = self.callees.values().map(|callee| callee.lag_ns() / 4 * 5).fold(NEAR_NS, i64::max);
+        self.responses.forget_before(self.watermark_ns - lag_ns - HELD_NS);
     }
 
     fn note_lone_calls(&mut self, fragments: &[Fragment]) {
@@ -133,6 +143,9 @@ impl LateCalls {
             callee.note_sequel(self.returns.excess(call));
             let goes_on = callee.has_sequels() && self.returns.followed_by(call).is_some();
             self.returns.note(call, None);
+            if !goes_on && call.facts.exchange != Some(Exchange::Wait) {
+                callee.echo.note(clamp_time(call.start_ns));
+            }
             if !goes_on && callee.note_lone(call) {
                 self.watched_until_ns = self.watermark_ns + WATCH_NS;
             }
@@ -141,7 +154,11 @@ impl LateCalls {
 
     fn learn(&mut self, open: &[&Span]) {
         let known_ns = self.responses.known_from_ns..self.watermark_ns;
-        self.callees.values_mut().for_each(|callee| callee.learn(&self.responses, open, known_ns.clone()));
+        let near_ns = self.responses.interval_ns().saturating_mul(NEAR_RESPONSES).min(NEAR_NS / 2);
+        for callee in self.callees.values_mut() {
+            callee.source = callee.echo.learn(&self.responders, near_ns, self.watermark_ns);
+            callee.learn(&self.responses, open, known_ns.clone());
+        }
         if self.callees.len() > NAMES_MAX {
             self.callees.retain(|_, callee| callee.has_late_calls());
         }
@@ -193,6 +210,17 @@ impl LateCalls {
             let runners_up = rivals.map(|&(it, confidence)| RunnerUp { parent: it.request, confidence }).collect();
             let inference = Inference { confidence: *confidence, runners_up };
             self.detach(fragment, cause.request, inference, tally);
+        }
+    }
+
+    fn doubt_lone(&mut self, fragment: &mut Fragment) {
+        if let Fragment::Lone { call, why: why @ Parentless::Background } = fragment
+            && let Some((kind, belief)) = self.callees.get(&call.method).and_then(Callee::far_cause)
+            && parentless(belief) != Parentless::Background
+        {
+            *why = parentless(belief);
+            self.responders.entry(kind).or_default().errors.add(0.0, belief);
+            self.errors.add(0.0, belief);
         }
     }
 

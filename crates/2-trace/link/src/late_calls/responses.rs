@@ -1,6 +1,7 @@
 //! A process's recent responses, and whether they keep a rhythm.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use reqpath_records::{Name, Span, SpanId};
 use rustc_hash::FxHashMap;
@@ -10,9 +11,10 @@ use crate::share::Share;
 use crate::ties::Anchor;
 use crate::window::clamp_time;
 
-/// How many responses before a call are looked at.
+/// How many responses are looked at for a call.
 const NEAR_MAX: usize = 64;
-const RESPONSES_MAX: usize = 8192;
+/// How many are kept, however old or young.
+const RESPONSES: Range<usize> = 256..8192;
 /// No timer is more exact than this.
 const JITTER_NS_MIN: f32 = 1e5;
 /// The nearest of four intervals is missed by much less than the events vary.
@@ -25,6 +27,8 @@ const MEMORY_INTERVALS: f32 = 500.0;
 const BURST_SHARE: f32 = 0.03;
 /// An interval that is this near to a recent one may be a timer's.
 const REPEATED_SHARE: f32 = 0.03;
+/// The mean square of the intervals over their squared mean is one for a timer, and two for independent events.
+const RANDOM_SPREAD_MIN: f32 = 1.3;
 
 /// A request's method, and whether it failed.
 pub type ResponseKind = (Name, bool);
@@ -56,9 +60,16 @@ pub struct Spacing {
     repeats: Share,
     /// The intervals, each weighted by its length.
     lull_ns: Share,
+    /// Their number, fading alike.
+    intervals: f32,
 }
 
 impl Spacing {
+    pub fn is_random(&self) -> bool {
+        self.lull_ns.part * self.intervals > RANDOM_SPREAD_MIN * self.lull_ns.all.powi(2)
+            && self.repeats.leaning_on(0.0, 1.0) < 0.5
+    }
+
     pub fn note(&mut self, at_ns: i64) -> Beat {
         let last_ns = std::mem::replace(&mut self.last_ns, at_ns);
         if last_ns == 0 {
@@ -83,6 +94,7 @@ impl Spacing {
             miss_ns.is_none() || repeated_ns.is_some() && self.repeats.leaning_on(1.0, 1.0) > TIMED_SHARE_MIN;
         let is_in_burst = interval_ns < BURST_SHARE * self.lull_ns.leaning_on(0.0, 1.0);
         self.lull_ns.fade(1.0 - 1.0 / MEMORY_INTERVALS);
+        self.intervals += 1.0 - self.intervals / MEMORY_INTERVALS;
         self.lull_ns.add(interval_ns.max(0.0), interval_ns * interval_ns);
         Beat { is_irregular: repeated_ns.is_none(), is_in_burst, jitter_ns: may_be_timed.then_some(jitter_ns), mean_ns }
     }
@@ -120,7 +132,8 @@ impl Responses {
     }
 
     pub fn forget_before(&mut self, at_ns: i64) {
-        for response in self.recent.drain(..self.place_of(at_ns).max(self.recent.len().saturating_sub(RESPONSES_MAX))) {
+        let [least, most] = [RESPONSES.end, RESPONSES.start].map(|kept| self.recent.len().saturating_sub(kept));
+        for response in self.recent.drain(..self.place_of(at_ns).clamp(least, most)) {
             self.known_from_ns = response.at_ns;
             self.counts.entry(response.kind).and_modify(|count| *count -= 1);
         }
@@ -139,13 +152,20 @@ impl Responses {
         self.recent.range(..self.place_of(at_ns)).rev().take(NEAR_MAX)
     }
 
-    /// The responses before a call, the nearest first, and the same as anchors. Rhythms count only if the call's `beat` is given.
-    pub fn before(&self, at_ns: i64, beat: Option<Beat>) -> (Vec<&Response>, Vec<Anchor<ResponseKind>>) {
-        let near = Vec::from_iter(self.latest_before(at_ns));
+    /// The mean time between two.
+    pub fn interval_ns(&self) -> i64 {
+        (self.watermark_ns - self.known_from_ns) / self.recent.len().max(1) as i64
+    }
+
+    /// The responses about `lag_ns` before a call, the latest first, and the same as anchors. Rhythms count only if the call's `beat` is given.
+    pub fn before(&self, at_ns: i64, lag_ns: i64, beat: Option<Beat>) -> (Vec<&Response>, Vec<Anchor<ResponseKind>>) {
+        let beyond = self.recent.get(self.place_of(at_ns - lag_ns) + NEAR_MAX / 2);
+        let until_ns = beyond.map_or(at_ns, |it| it.at_ns.min(at_ns));
+        let near = Vec::from_iter(self.latest_before(until_ns));
         let mut counts = FxHashMap::<ResponseKind, f32>::default();
         near.iter().for_each(|it| *counts.entry(it.kind).or_default() += 1.0);
         let [known_ns, near_ns] =
-            [self.watermark_ns - self.known_from_ns, near.last().map_or(0, |it| at_ns - it.at_ns)];
+            [self.watermark_ns - self.known_from_ns, near.last().map_or(0, |it| until_ns - it.at_ns)];
         let anchor = |it: &&Response| {
             // A swell of traffic brings responses and jobs alike.
             let lately = (counts[&it.kind] - 1.0 - counts[&it.kind].sqrt()) / near_ns.max(1) as f32;

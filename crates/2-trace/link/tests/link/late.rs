@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use rand::Rng;
-use reqpath_records::Span;
+use reqpath_records::{Fragment, Parentless, Span};
 
 use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, ms};
 
@@ -53,6 +53,76 @@ fn late_calls_are_linked_after_the_first_few() {
         assert_at_least(outcome.percent_right_during(learned_s..f64::MAX), 98.0);
         assert_at_least(outcome.percent_exact_if_sure_from(learned_s), 95.0);
         assert!(process.flagged_share_from(0.7 * seconds) < 0.05);
+    }
+}
+
+/// This share of the requests sends a call so many seconds after its response.
+fn with_far_calls(per_second: f64, seconds: f64, share: f64, lag_s: Range<f64>) -> Process {
+    let mut process = Process::new(7);
+    process.serve("POST /order", per_second, 0.0..seconds, |handler| {
+        handler.call("store", 10.0);
+        if handler.chance(share) {
+            let lag_ns = ms(1e3 * handler.process.rng.random_range(lag_s.clone()));
+            handler.send_at(handler.now_ns + lag_ns, "audit", 5.0);
+        }
+    });
+    process
+}
+
+/// Of these calls from this second on: the percentage that are sure background work.
+fn percent_disowned(process: &Process, outcome: &Outcome, method: &str, second: f64) -> f64 {
+    let is_counted = |call: &Span| call.method.as_str() == method && call.start_ns >= EPOCH_NS + ms(1e3 * second);
+    let is_disowned =
+        |it: &&Fragment| matches!(it, Fragment::Lone { call, why: Parentless::Background } if is_counted(call));
+    let calls = process.spans.iter().filter(|call| is_counted(call)).count();
+    100.0 * outcome.fragments.iter().filter(is_disowned).count() as f64 / calls as f64
+}
+
+#[test]
+fn calls_that_come_minutes_or_hundreds_of_responses_late_are_linked() {
+    for (per_second, seconds, lag_s) in
+        [(1.0, 400.0, 40.0), (1.0, 3000.0, 300.0), (10.0, 400.0, 60.0), (50.0, 60.0, 4.0)]
+    {
+        let process = with_far_calls(per_second, seconds, 1.0, lag_s..lag_s + 1e-3);
+        let is_counted =
+            |call: &Span| call.method.as_str() == "audit" && call.start_ns > EPOCH_NS + ms(500.0 * seconds);
+        assert_at_least(process.link().percent_right(is_counted), 85.0);
+    }
+}
+
+#[test]
+fn far_calls_that_cannot_be_linked_are_no_sure_background_work() {
+    for (per_second, seconds, share, lag_s) in [
+        (1000.0, 20.0, 1.0, 0.5..0.501),
+        (100.0, 60.0, 0.3, 2.0..2.05),
+        (100.0, 40.0, 1.0, 0.1..2.0),
+        (10.0, 300.0, 1.0, 40.0..60.0),
+        (5.0, 800.0, 0.5, 45.0..46.0),
+        (0.2, 10_000.0, 1.0, 3600.0..3660.0),
+    ] {
+        let process = with_far_calls(per_second, seconds, share, lag_s);
+        let outcome = process.link();
+        let disowned = percent_disowned(&process, &outcome, "audit", seconds / 2.0);
+        assert!(disowned < 1.0, "{disowned}% at {per_second} a second");
+        assert_at_least(outcome.percent_exact_if_sure_from(seconds / 2.0), 90.0);
+    }
+}
+
+#[test]
+fn a_job_that_only_swells_with_the_traffic_stays_sure_background_work() {
+    for seed in 0..6 {
+        let mut process = Process::new(seed);
+        for from_s in (0..20).map(|swell| 30.0 * f64::from(swell)) {
+            let load = process.rng.random_range(0.3..2.0);
+            for (method, per_second) in [("GET /page", 20.0), ("GET /cart", 6.0), ("POST /order", 0.7)] {
+                process.serve(method, load * per_second, from_s..from_s + 30.0, |it| _ = it.call("query", 3.0));
+            }
+            for _ in 0..(60.0 * load) as usize {
+                let at_s = from_s + process.rng.random_range(0.0..30.0);
+                process.background("job", EPOCH_NS + ms(1e3 * at_s));
+            }
+        }
+        assert_at_least(percent_disowned(&process, &process.link(), "job", 0.0), 97.0);
     }
 }
 
