@@ -23,8 +23,12 @@ const CONTENT_MIN: f32 = 0.97;
 const HURRIED_CONTENT_MIN: f32 = 0.8;
 /// With this many calls out at the start, a wrong leader would cost much before it knew.
 const CROWD_MIN: usize = 24;
+/// Likewise if requests that are this old have no call out.
+const WAITING_NS_MIN: i64 = SECOND_NS / 20;
 /// Fewer calls say nothing of an engine.
 const CALLS_MIN: u64 = 100;
+/// With no more spans in a round a score takes too long, so a flow that knows the waits of requests need show none.
+const QUIET_SPANS_MAX: usize = 128;
 /// A challenge lasts this long after the challenger was last ahead, and for this many calls.
 const CHALLENGE_NS: i64 = 4 * SECOND_NS;
 const CHALLENGE_CALLS: u64 = 1500;
@@ -162,8 +166,10 @@ impl Contest {
         let accuracy = self.expected_accuracy();
         self.best_accuracy = self.best_accuracy.max(accuracy);
         let is_crowded = || open.iter().filter(|span| span.kind == Kind::Client).nth(CROWD_MIN).is_some();
+        let is_old = |span: &&Span| span.kind == Kind::Server && span.start_ns < horizon.watermark_ns - WAITING_NS_MIN;
+        let waits = || window.open_surplus() > 0 && open.iter().any(is_old);
         let is_in_doubt = if window.tally.linked_calls + window.tally.lone_calls < CALLS_MIN {
-            !horizon.is_hurried() && !self.flow_leads && !self.search.is_routine() && is_crowded()
+            !horizon.is_hurried() && !self.flow_leads && !self.search.is_routine() && (is_crowded() || waits())
         } else {
             accuracy < if horizon.is_hurried() { HURRIED_CONTENT_MIN } else { CONTENT_MIN }
         };
@@ -196,7 +202,10 @@ impl Contest {
         let is_ahead = lead > if flow_led { 0.0 } else { DEVIATIONS } * it.score.squares.sqrt();
         // Behind a full pool the search stays sure after its count has slipped. The flow checks its own against the responses.
         let flow_wins = self.flow.as_ref().is_some_and(|flow| flow.has_proven_queue());
-        let has_won = is_ahead && it.score.compared >= CALLS_MIN && self.is_challenger_fit();
+        let knows_waits = self.flow.as_ref().is_some_and(|flow| flow.knows_waits());
+        let suits_flow = knows_waits && round.finished.len() <= QUIET_SPANS_MAX;
+        let has_won = if suits_flow { !flow_led } else { is_ahead && it.score.compared >= CALLS_MIN };
+        let has_won = has_won && self.is_challenger_fit();
         if flow_wins && !flow_led || !flow_wins && has_won {
             std::mem::swap(window, copy);
             window.succeed(before);

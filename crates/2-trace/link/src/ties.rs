@@ -166,6 +166,11 @@ impl<K: Copy + Ord + Hash> Ties<K> {
         ties.filter(|tie| tie.belief() >= BELIEVED_MIN).map(|tie| (tie.belief(), self.mass(tie)))
     }
 
+    /// Of the calls: those that follow its events by a lag which chance seldom gives.
+    pub fn sharp_share(&self, kind: K) -> f32 {
+        self.kinds.get(&(kind, false)).map_or(0.0, |tie| tie.belief() * self.mass(tie))
+    }
+
     pub fn is_any_believed(&self) -> bool {
         self.kinds.values().any(|tie| tie.belief() >= BELIEVED_MIN)
     }

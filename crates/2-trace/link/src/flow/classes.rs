@@ -15,6 +15,7 @@ const UNATTENDED_SHARE_MIN: f32 = 0.02;
 const FEW_UNATTENDED: f32 = 3.0;
 /// A lull or two show only what goes on after the last responses.
 const IDLE_CALLS_MIN: f32 = 20.0;
+const FEW_LOOSE: f32 = 1.5;
 const JOBS_MIN: u64 = 3;
 const RARE_SHARE_MAX: f32 = 0.05;
 pub const RARE_INTERVAL_US: f32 = 1e5;
@@ -57,6 +58,10 @@ pub struct Traits {
 impl Traits {
     pub fn is_only_background(&self) -> bool {
         self.jobs >= JOBS_MIN && self.observed.part == 0.0
+    }
+
+    pub fn has_some_loose_calls(&self) -> bool {
+        (FEW_LOOSE..0.4 * (self.loose.all - IDLE_CALLS_MIN)).contains(&self.loose.part)
     }
 
     pub fn is_unattended(&self) -> bool {

@@ -124,7 +124,7 @@ impl Flow {
             !is_placed
                 && call.ticket.is_undecided(window)
                 && call.owner().1 < CLAIMED_MAX
-                && !self.is_background_work(call)
+                && !(self.is_background_work(call) && (self.proves_background_work(call.class) || self.goes_on(call)))
         };
         let claimed = |call: &Node| call.verdict.owners.iter().map(|it| it.1).sum::<f32>().min(1.0);
         let unwanted =
@@ -190,10 +190,13 @@ impl Flow {
         false
     }
 
+    fn goes_on(&self, call: &Node) -> bool {
+        self.graph.edges_of(call, PAST).any(|(_, it)| it.belief > 0.5 && self.graph.nodes[it.ends[PAST]].is_job)
+    }
+
     fn is_background_work(&self, call: &Node) -> bool {
-        let (graph, classes) = (&self.graph, &self.model.classes);
-        let goes_on = || graph.edges_of(call, PAST).any(|(_, it)| it.belief > 0.5 && graph.nodes[it.ends[PAST]].is_job);
-        let is_shown = || self.shows_background_work(call.class) || goes_on();
+        let classes = &self.model.classes;
+        let is_shown = || self.shows_background_work(call.class) || self.goes_on(call);
         let is_missed = call.is_unprobed && classes[call.class].origins.leaning_on(0.0, 1.0) < 0.5;
         call.verdict.background > 0.5
             && !is_missed

@@ -133,11 +133,15 @@ impl Flow {
 
     /// A step that has not been learned looks like background work too, so that must show by more than the lack of a taker.
     pub(super) fn shows_background_work(&self, class: Class) -> bool {
+        self.proves_background_work(class) || self.model.classes[class].loose.leaning_on(0.0, 1.0) > LOOSE_SHARE_MIN
+    }
+
+    /// Loose calls alone do not, since a request may pause on both sides of a call.
+    pub(super) fn proves_background_work(&self, class: Class) -> bool {
         self.unobserved_share(class) < MISSED_MAX
             || self.model.classes.is_rare(class)
             || self.model.classes[class].is_unattended()
             || self.model.classes[class].free_share() > 0.0
-            || self.model.classes[class].loose.leaning_on(0.0, 1.0) > LOOSE_SHARE_MIN
     }
 
     /// Whether an edge has a request wait, and fits no better than chance.
@@ -226,7 +230,12 @@ impl Flow {
             let state = graph.stance(from, stances[PAST]).state;
             let state = if follows_failure { plans.after_failure(state) } else { state };
             let is_retry = follows_failure && from.class == node.class;
-            let is_slow = gap >= bin(SLOW_NS) && !self.waits.are_fixed(node.class) && !is_retry;
+            // Beside a last wait that counted for little, background work that fits by chance would seem a common step.
+            let is_last_wait = node.message == Message::Response
+                && gap >= WAIT_BIN
+                && self.model.classes[from.class].has_some_loose_calls()
+                && was_prompt();
+            let is_slow = gap >= bin(SLOW_NS) && !self.waits.are_fixed(node.class) && !is_retry && !is_last_wait;
             let weight = belief
                 * node.clarity
                 * f32::from(looseness == 0.0 || is_retry)

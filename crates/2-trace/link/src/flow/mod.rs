@@ -49,10 +49,10 @@ use std::collections::VecDeque;
 
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
-use crate::PlanReport;
 use crate::engine::{Engine, Round};
 use crate::share::Share;
 use crate::window::Window;
+use crate::{FLAGGED_BELOW, PlanReport};
 use attach::Buffers;
 use breadth::Breadth;
 use graph::{Graph, Message, NEVER_NS, NodeId, RequestId};
@@ -70,6 +70,9 @@ const YOUNG_NODES: usize = 4000;
 /// Until it is this old, the graph is made afresh now and then, since its edges were weighed by a worse model.
 const YOUNG_NS: i64 = 3 * SECOND_NS;
 const UNAUDITED_ACCURACY_MIN: f32 = 0.97;
+/// How many requests have no call out on average, if they wait, and if their waits overlap.
+const WAITING_MIN: f32 = 0.3;
+const OVERLAPPING_MIN: f32 = 1.2;
 const IDLE_MEMORY_NS: f32 = 10.0 * SECOND_NS as f32;
 
 #[derive(Clone, Default)]
@@ -201,6 +204,20 @@ impl Flow {
 
     pub fn has_proven_queue(&self) -> bool {
         self.has_queue() && self.pools.is_proven()
+    }
+
+    /// Whether it has found fixed waits before some calls, or the background work that falls into waits.
+    pub fn knows_waits(&self) -> bool {
+        let is_known = |&class| match self.waits.are_fixed(class) {
+            true => self.rater.backlog > OVERLAPPING_MIN,
+            false => {
+                self.rater.backlog > WAITING_MIN
+                    && self.expected_accuracy() > FLAGGED_BELOW
+                    && self.model.classes[class].has_some_loose_calls()
+            }
+        };
+        self.model.classes.calls.values().any(is_known)
+            && !self.staying.iter().any(|&request| self.graph.requests[request].is_renewed)
     }
 
     pub fn needs_audit(&self) -> bool {

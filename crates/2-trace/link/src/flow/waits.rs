@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::graph::{Node, NodeId};
 use super::plans::Class;
+use crate::share::Share;
 use crate::ties::{Anchor, Prior, Ties};
 
 pub const WAIT_NS_MIN: i64 = 20 * MILLISECOND_NS;
@@ -26,14 +27,25 @@ const LESSON_NS: u64 = 10 * MILLISECOND_NS as u64;
 const CLASSES_MAX: usize = 64;
 /// Some calls of the class may follow a wait that is not fixed.
 const REST_MIN: f32 = 0.03;
+const REDONE_NS_MAX: i64 = 30 * SECOND_NS;
+const MEMORY_CALLS: f32 = 30.0;
 const DUE_WEIGHT_MIN: f32 = 0.2;
+
+/// The calls of one class that followed a wait.
+#[derive(Default)]
+struct Waited {
+    ties: Ties<()>,
+    taught_ns: i64,
+    last_ns: Option<i64>,
+    /// They may be few of the class's calls, and must bid for no more.
+    interval_us: Share,
+}
 
 #[derive(Default)]
 pub struct Waits {
     /// The latest.
     inputs: VecDeque<(i64, NodeId)>,
-    /// Each with the time of its last lesson.
-    classes: FxHashMap<Class, (Ties<()>, i64)>,
+    classes: FxHashMap<Class, Waited>,
 }
 
 impl Waits {
@@ -59,25 +71,33 @@ impl Waits {
 
     /// From an output that most likely followed a wait.
     pub fn learn(&mut self, output: &Node, interval_us: f32) {
-        let is_due = match self.classes.get(&output.class) {
-            Some((_, taught_ns)) => taught_ns.abs_diff(output.at_ns) > LESSON_NS,
-            None => self.classes.len() < CLASSES_MAX,
-        };
+        if self.classes.len() >= CLASSES_MAX && !self.classes.contains_key(&output.class) {
+            return;
+        }
+        // A young graph is made afresh, and the same call would seem to repeat its lag exactly.
+        let last_ns = self.classes.get(&output.class).and_then(|it| it.last_ns);
+        if last_ns.is_some_and(|last_ns| (0..REDONE_NS_MAX).contains(&(last_ns - output.at_ns))) {
+            return;
+        }
+        let waited = self.classes.entry(output.class).or_default();
+        if let Some(last_ns) = waited.last_ns.replace(output.at_ns) {
+            waited.interval_us.add_fading(1.0, (output.at_ns - last_ns).clamp(0, SECOND_NS) as f32 / 1e3, MEMORY_CALLS);
+        }
+        let is_due = waited.taught_ns.abs_diff(output.at_ns) > LESSON_NS;
         if is_due && self.inputs.front().is_some_and(|first| output.at_ns - first.0 > 2 * WAIT_NS_MIN) {
+            waited.taught_ns = output.at_ns;
             let anchors = Vec::from_iter(self.inputs.iter().map(|input| self.anchor(output, input.0)));
-            let (ties, taught_ns) = self.classes.entry(output.class).or_default();
-            ties.learn(&anchors, 1e3 * interval_us, &PRIOR);
-            *taught_ns = output.at_ns;
+            self.classes.entry(output.class).or_default().ties.learn(&anchors, 1e3 * interval_us, &PRIOR);
         }
     }
 
     fn ties(&self, class: Class) -> Option<&Ties<()>> {
-        self.classes.get(&class).map(|it| &it.0).filter(|ties| ties.is_any_believed())
+        self.classes.get(&class).map(|it| &it.ties).filter(|ties| ties.is_any_believed())
     }
 
     /// Whether most of the waits before a class are fixed.
     pub fn are_fixed(&self, class: Class) -> bool {
-        self.ties(class).is_some_and(|ties| ties.background_share() < 0.5)
+        self.ties(class).is_some_and(|ties| ties.sharp_share(()) > 0.5)
     }
 
     /// The inputs whose wait ends about now.
@@ -90,6 +110,7 @@ impl Waits {
     /// Gives the density of an edge, from the time of the input that the output would answer and the plan's own density.
     pub fn densities(&self, output: &Node, interval_us: f32) -> Option<impl Fn(i64, f32) -> f32> {
         let ties = self.ties(output.class)?;
+        let interval_us = self.classes[&output.class].interval_us.leaning_on(0.0, 1.0).max(interval_us);
         let rest = ties.background_share().max(REST_MIN);
         Some(move |input_ns, planned| match self.anchor(output, input_ns) {
             anchor @ Anchor { lag_ns: WAIT_NS_MIN.., .. } => {

@@ -163,7 +163,7 @@ fn a_little_background_work_to_a_callee_of_the_requests_raises_no_lasting_flag()
 }
 
 /// Two minutes of requests, beside so many background calls to their callee. Such a call fits any request that is waiting.
-fn waiting_after_a_call(seed: u64, per_second: f64, jobs: usize) -> Process {
+pub fn waiting_after_a_call(seed: u64, per_second: f64, jobs: usize) -> Process {
     let mut process = Process::new(seed);
     process.serve("GET /page", per_second, 0.0..120.0, |handler| {
         handler.call("query", 10.0);
@@ -200,6 +200,16 @@ fn so_are_they_in_a_process_that_is_never_idle() {
         let outcome = process.link();
         assert_at_least(outcome.percent_right(|call| process.truth[&call.id].is_none()), 90.0);
         assert_at_least(outcome.percent_exact_if_sure_from(0.0), 97.0);
+    }
+}
+
+#[test]
+fn nineteen_in_twenty_of_them_are_left_alone_on_any_seed() {
+    for (seed, (per_second, jobs)) in (100..112).zip([(20.0, 300), (5.0, 140), (100.0, 300)].into_iter().cycle()) {
+        let process = waiting_after_a_call(seed, per_second, jobs);
+        let outcome = process.link();
+        assert_at_least(outcome.percent_right(|call| process.truth[&call.id].is_none()), 95.0);
+        assert_at_least(outcome.percent_right(|call| process.truth[&call.id].is_some()), 98.0);
     }
 }
 

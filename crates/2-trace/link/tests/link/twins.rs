@@ -198,3 +198,67 @@ fn two_loops_on_one_connection_are_beyond_the_oracle() {
         Kind::Server => step_of_loop(from, to, gap_ns),
     });
 }
+
+/// Sums over every truth that leaves the records of `rivals::loops`, by the forward-backward algorithm, with no approximation.
+/// Returns each call in order, with the probability that the first customer's request made it and whether it did.
+fn exact_odds_of_loops(process: &Process) -> Vec<(f64, bool)> {
+    /// By customer: the calls that its requests have made, and the time of its last input.
+    type State = [(usize, i64); 2];
+    let (requests, mut calls): (Vec<&Span>, Vec<&Span>) = process.spans.iter().partition(|it| it.kind == Kind::Server);
+    calls.sort_by_key(|call| call.start_ns);
+    let customers = Vec::from_iter(requests.chunks(requests.len() / 2));
+    let step = |mut state: State, customer: usize, call: &Span| {
+        let (made, input_ns) = state[customer];
+        let request = customers[customer].get(made / 100)?;
+        let mut weight = density((call.start_ns - input_ns - ms(1.0)).max(1), 0.15);
+        state[customer] = (made + 1, call.last_ns());
+        if made % 100 == 99 {
+            weight *= density((request.last_ns() - call.last_ns()).max(1), 0.15);
+            state[customer].1 = customers[customer].get(made / 100 + 1).map_or(i64::MAX, |next| next.start_ns);
+        }
+        // No gap is as long as 2 ms, so the other could not go on.
+        (weight > 0.0 && state[1 - customer].1 > call.start_ns - ms(2.0)).then_some((state, weight))
+    };
+    let scaled = |mut weights: BTreeMap<State, f64>| {
+        let total: f64 = weights.values().sum();
+        weights.values_mut().for_each(|weight| *weight /= total);
+        weights
+    };
+    let mut pasts = vec![BTreeMap::from([([0, 1].map(|it| (0, customers[it][0].start_ns)), 1.0)])];
+    for (place, call) in calls.iter().enumerate() {
+        let mut next = BTreeMap::new();
+        for (&state, past) in &pasts[place] {
+            for (state, weight) in (0..2).filter_map(|customer| step(state, customer, call)) {
+                *next.entry(state).or_default() += past * weight;
+            }
+        }
+        pasts.push(scaled(next));
+    }
+    let mut futures = BTreeMap::from_iter(pasts.pop().unwrap().into_keys().map(|state| (state, 1.0)));
+    let mut odds = Vec::from_iter(calls.iter().zip(pasts).rev().map(|(call, pasts)| {
+        let (mut earlier, mut sums) = (BTreeMap::new(), [0.0; 2]);
+        for ((&state, past), customer) in pasts.iter().flat_map(|it| [(it, 0), (it, 1)]) {
+            let future = step(state, customer, call).and_then(|(next, weight)| Some(weight * futures.get(&next)?));
+            *earlier.entry(state).or_default() += future.unwrap_or(0.0);
+            sums[customer] += past * future.unwrap_or(0.0);
+        }
+        futures = scaled(earlier);
+        (sums[0] / (sums[0] + sums[1]), call.ordinal < customers[1][0].ordinal)
+    }));
+    odds.reverse();
+    odds
+}
+
+/// Even a matcher that is told the gaps, and that each loop has exactly 100 calls, cannot expect 90%.
+#[test]
+fn two_loops_on_one_connection_fit_other_truths() {
+    let process = crate::rivals::loops(false);
+    let odds = exact_odds_of_loops(&process);
+    let percent = |of: fn(&(f64, bool)) -> f64| 100.0 * odds.iter().map(of).sum::<f64>() / odds.len() as f64;
+    let (bound, best) = (percent(|it| it.0.max(1.0 - it.0)), percent(|it| f64::from((it.0 > 0.5) == it.1)));
+    println!("at most {bound:.1}% can be expected to be right, and the likeliest owners give {best:.1}%");
+    assert!(bound < 90.0 && (bound - best).abs() < 2.0);
+    let outcome = process.link();
+    assert!(outcome.linker.reports()[0].below_floor);
+    assert_at_least(outcome.percent_exact_if_sure_from(0.0), 90.0);
+}

@@ -109,9 +109,8 @@ fn a_quiet_process_is_not_flagged_for_long_by_its_first_links() {
     }
 }
 
-#[test]
-fn overlapping_requests_that_poll_keep_their_calls() {
-    let mut process = Process::new(1);
+fn overlapping_polls(seed: u64) -> Process {
+    let mut process = Process::new(seed);
     process.serve("GET /report", 0.3, 0.0..300.0, |handler| {
         handler.call("submit", 10.0);
         for _ in 0..handler.process.rng.random_range(8..20) {
@@ -119,5 +118,21 @@ fn overlapping_requests_that_poll_keep_their_calls() {
             handler.call("poll", 10.0);
         }
     });
-    assert_at_least(process.link().percent_right_during(150.0..300.0), 90.0);
+    process
+}
+
+#[test]
+fn overlapping_requests_that_poll_keep_their_calls() {
+    assert_at_least(overlapping_polls(1).link().percent_right_during(150.0..300.0), 90.0);
+}
+
+#[test]
+fn they_keep_them_from_the_start() {
+    let mut first_minute = 0.0;
+    for process in (100..112).map(overlapping_polls) {
+        let outcome = process.link();
+        assert_at_least(outcome.percent(), 88.0);
+        first_minute += outcome.percent_right_during(0.0..60.0) / 12.0;
+    }
+    assert_at_least(first_minute, 90.0);
 }
