@@ -27,8 +27,9 @@ const CROWD_MIN: usize = 24;
 const WAITING_NS_MIN: i64 = SECOND_NS / 20;
 /// Fewer calls say nothing of an engine.
 const CALLS_MIN: u64 = 100;
-/// With no more spans in a round a score takes too long, so a flow that knows the waits of requests need show none.
-const QUIET_SPANS_MAX: usize = 128;
+/// If calls come more often and more are disputed, the search has probably learned a step that the flow lacks.
+const QUIET_INTERVAL_NS: i64 = SECOND_NS / 64;
+const DISPUTED_SHARE_MAX: f32 = 0.06;
 /// A challenge lasts this long after the challenger was last ahead, and for this many calls.
 const CHALLENGE_NS: i64 = 4 * SECOND_NS;
 const CHALLENGE_CALLS: u64 = 1500;
@@ -67,6 +68,8 @@ struct Score {
     calls: f32,
     lead: f32,
     squares: f32,
+    /// Of the recent calls: those on which the two differ.
+    disputed: Share,
 }
 
 impl Score {
@@ -79,6 +82,7 @@ impl Score {
                 };
                 (self.compared, self.calls) = (self.compared + 1, self.calls + 1.0);
                 let (flow, search) = if are_flows { (answer, other) } else { (other, answer) };
+                self.disputed.add_fading(1.0, (flow.0 != search.0).into(), MEMORY_CALLS);
                 f32::from(flow.0 != search.0) * (flow.1 - self.handicap - search.1)
             };
             // A request's links are right or wrong together, so they count as one draw.
@@ -202,8 +206,12 @@ impl Contest {
         let is_ahead = lead > if flow_led { 0.0 } else { DEVIATIONS } * it.score.squares.sqrt();
         // Behind a full pool the search stays sure after its count has slipped. The flow checks its own against the responses.
         let flow_wins = self.flow.as_ref().is_some_and(|flow| flow.has_proven_queue());
-        let knows_waits = self.flow.as_ref().is_some_and(|flow| flow.knows_waits());
-        let suits_flow = knows_waits && round.finished.len() <= QUIET_SPANS_MAX;
+        // The search adopts or loses the calls within waits, and a score would take minutes to show that.
+        let knower = self.flow.as_ref().filter(|flow| flow.knows_waits(flow_led));
+        let is_quiet = it.score.compared as i64 * QUIET_INTERVAL_NS <= now_ns - it.began_ns;
+        let is_safe = is_quiet || it.score.disputed.leaning_on(0.0, 1.0) < DISPUTED_SHARE_MAX;
+        let knows_waits = knower.is_some();
+        let suits_flow = is_safe && knower.is_some_and(|flow| !flow.is_young());
         let has_won = if suits_flow { !flow_led } else { is_ahead && it.score.compared >= CALLS_MIN };
         let has_won = has_won && self.is_challenger_fit();
         if flow_wins && !flow_led || !flow_wins && has_won {
@@ -222,7 +230,7 @@ impl Contest {
         let is_needless =
             !self.flow_leads && lead < 0.0 && it.score.compared >= CALLS_MIN && self.expected_accuracy() > CONTENT_MIN;
         let is_overdue = !(0..CHALLENGE_NS_MAX).contains(&(now_ns - it.began_ns));
-        if !(flow_wins || has_had_its_time || is_needless || is_overdue) {
+        if !(flow_wins || has_had_its_time || is_needless && !knows_waits || is_overdue) {
             return Some(it);
         }
         if !is_needless {

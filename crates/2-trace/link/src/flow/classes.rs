@@ -15,6 +15,9 @@ const UNATTENDED_SHARE_MIN: f32 = 0.02;
 const FEW_UNATTENDED: f32 = 3.0;
 /// A lull or two show only what goes on after the last responses.
 const IDLE_CALLS_MIN: f32 = 20.0;
+/// Fewer loose calls may be strays, and more may be a step that has not been learned.
+const LOOSE_SHARES: std::ops::Range<f32> = 0.005..0.4;
+const FIRST_CALLS: f32 = 10.0;
 const FEW_LOOSE: f32 = 1.5;
 const JOBS_MIN: u64 = 3;
 const RARE_SHARE_MAX: f32 = 0.05;
@@ -61,7 +64,9 @@ impl Traits {
     }
 
     pub fn has_some_loose_calls(&self) -> bool {
-        (FEW_LOOSE..0.4 * (self.loose.all - IDLE_CALLS_MIN)).contains(&self.loose.part)
+        let loose = self.loose.part.max(self.unattended.leaning_on(0.0, 1.0) * self.loose.all);
+        loose > FEW_LOOSE.max(LOOSE_SHARES.start * self.loose.all)
+            && loose < LOOSE_SHARES.end * (self.loose.all - FIRST_CALLS)
     }
 
     pub fn is_unattended(&self) -> bool {

@@ -207,17 +207,22 @@ impl Flow {
     }
 
     /// Whether it has found fixed waits before some calls, or the background work that falls into waits.
-    pub fn knows_waits(&self) -> bool {
-        let is_known = |&class| match self.waits.are_fixed(class) {
-            true => self.rater.backlog > OVERLAPPING_MIN,
-            false => {
-                self.rater.backlog > WAITING_MIN
-                    && self.expected_accuracy() > FLAGGED_BELOW
-                    && self.model.classes[class].has_some_loose_calls()
+    pub fn knows_waits(&self, leads: bool) -> bool {
+        let backlog = self.rater.backlog + if leads { WAITING_MIN } else { 0.0 };
+        let is_known = |&class| {
+            let traits: &classes::Traits = &self.model.classes[class];
+            let is_trusted = self.expected_accuracy() > FLAGGED_BELOW || traits.is_unattended();
+            match self.waits.are_fixed(class) {
+                true => backlog > OVERLAPPING_MIN,
+                false => backlog > WAITING_MIN && is_trusted && traits.has_some_loose_calls(),
             }
         };
         self.model.classes.calls.values().any(is_known)
             && !self.staying.iter().any(|&request| self.graph.requests[request].is_renewed)
+    }
+
+    pub fn is_young(&self) -> bool {
+        self.model.age_ns < YOUNG_NS
     }
 
     pub fn needs_audit(&self) -> bool {
