@@ -1,0 +1,76 @@
+# Far calls, adopted calls and polls
+
+Three entries were still open: 108, 111 and 118. All figures are of generated processes, from timing alone.
+
+## Calls at any lag (108)
+
+Ties try each of the last 64 responses, up to 32 s back. A wider window would cost more for every lone call, and would still have an end.
+But late calls *echo* the responses, and that shows in counts, whose cost does not depend on the rate.
+
+- **As many.** A class that comes at random, and as often as one kind of response does, is doubted from its twelfth call on.
+- **The same rises and falls.** Both are counted in bins of 4 ms to 5 hours, and cross-correlated over 256 lags of each width, as in a multi-tau correlator.
+  Each block of 16 bins multiplies a lag's odds by its fit over the mean fit of all lags. So a burst, a swell or a rhythm favours none.
+
+A lag that is believed moves the ties' window there. Calls that still find no response say `parent_not_found`, or are rated 0.7, and that kind of request is not sure.
+
+| requests a second; lag; share with a call | calls | sure background work, of which the last in second | linked rightly |
+| --- | --- | --- | --- |
+| 1; 40 s; all | 356 | 8, 45 | 98% |
+| 1; 300 s; all | 1,432 | 11, 310 | 62% |
+| 10; 60 s; all | 2,964 | 10, 60 | 79% |
+| 100; 2 s; all | 4,011 | 4, 2 | 80% |
+| 1,000; 0.5 s; all | 19,977 | 235, 0 | none |
+| 100; 0.1 to 2 s; all | 9,946 | 364, 5 | none |
+| 10; 40 to 60 s; all | 2,964 | 732, 127 | none |
+| 100; 2 s; 30% | 1,212 | 187, 8 | 62% |
+| 100; 2 s; 3% | 191 | 119, 39 | none |
+| 100; 1 to 1.5 s; 40% | 7,972 | 3,713, 100 | none |
+| 20; 45 to 46 s; half | 2,997 | 1,555, 200 | none |
+
+On another seed the 3% were not found in 60 s. A job whose rate only swells with the traffic stays sure. In `marrowgate`, `busy` and a recording of the shop no call was doubted.
+In `production` 145 were, of two classes. I looked up a few of the 129 of one, and they did have requests.
+
+**The twin that remains.** Requests at random times, of which a share *p* call after a lag that varies by *w*, give calls at random times, just as a job of that rate does.
+Either truth can leave any such records. Only the correlation favours one, by about *p*/2 nats in each *w*, at any rate; and thousands of lags must be outweighed.
+So the two stay twins for some 30 *w*/*p*, and the last two rows are found in about three times that. Requests that end before any such call has come have a twin too.
+
+| tried | outcome |
+| --- | --- |
+| Never be sure of a class that comes at random | Not built: a job with a random sleep would be rated 0.7 for good |
+| A z-score of the peak against the other lags | Not built: one coincidence among sparse events gives 16 deviations |
+| Discount far calls by the odds that they waited for a lock | A quarter of them became sure background work again, at 1,000 a second. No waiter is six responses behind |
+
+## Adopted background calls (111) and polls (118)
+
+The flow alone did well on both, so the fault was the contest's. A quiet process takes minutes to give it a score, and a search that adopts calls is content.
+
+| the flow leads | outcome |
+| --- | --- |
+| whenever it is ahead in a quiet process, with its background work counted as certain | Both rows mended, and ten tests broken. It takes the call of a lone request between two waits for background work |
+| once it has found fixed waits, or a class with some loose calls | The shop's Python services changed hands about 50 times each and lost up to 11 points. `marrowgate` lost 10 points of traces |
+| the same once it is 3 s old, if it expects 93% or the class also calls in idle times, and calls are few or under 6% are disputed | Kept. `marrowgate` has 98.83% of links against 98.87% |
+
+Twelve seeds showed nothing wrong. Twenty more had one with **22%** left alone, and so found two faults of the flow itself:
+
+- A young graph is made afresh several times, and each time taught the waits the same call. Its lag seemed to repeat exactly, and the class had a "fixed wait" for good.
+- A step after a wait teaches a fifteenth as much as a prompt one. So a background call that happened to come promptly outweighed the request's usual last step, and became part of its plan: 94 to 98%.
+
+| on 20 seeds that were not tuned on | before, on 12 others | after |
+| --- | --- | --- |
+| left alone, at 20 requests a second | 94 to 99% | 97 to 100% |
+| at 100 | 88 to 95% | 96 to 99% |
+| at 5 | 74 to 99% | 98 to 100% |
+| at 1, with 40 such calls | | 92% on one seed, and 95% or more on the rest; all after second 20 |
+| at 400, on 3 seeds | 74 to 78% | 94 to 96% |
+| links of overlapping polls, in the first minute | 31 to 78% | 80 to 96% |
+| in five minutes | 65 to 89% | 89 to 96%; the oracle gets 91 to 98% |
+
+One of the 30 seeds that were tuned on has 94% at 20 a second. Nearly all that is still adopted at 100 a second left within half a millisecond of an arrival.
+There the request's own call and the background call can trade places and leave the same records, and that share grows with the rate.
+
+## Two loops on one connection (118)
+
+The bound of 92% came from a chain that mixes slowly. But only two requests are ever open, so the forward-backward algorithm can sum over *every* truth, told the gaps
+and that each loop has exactly 100 calls. The best that any matcher can expect is **88.0%** on the test's seed, and 85.3 to 90.8% on twelve, with a mean of 87.9%.
+The likeliest owners were right 84.5 to 91.0% of the time, which bears the sums out. The matcher gets 72 to 83%, rates its links 4 to 11 points higher than that, and is flagged.
+No request that it rates sure is inexact.
