@@ -48,7 +48,7 @@ The flow alone did well on both, so the fault was the contest's. A quiet process
 | --- | --- |
 | whenever it is ahead in a quiet process, with its background work counted as certain | Both rows mended, and ten tests broken. It takes the call of a lone request between two waits for background work |
 | once it has found fixed waits, or a class with some loose calls | The shop's Python services changed hands about 50 times each and lost up to 11 points. `marrowgate` lost 10 points of traces |
-| the same once it is 3 s old, if it expects 93% or the class also calls in idle times, and calls are few or under 6% are disputed | Kept. `marrowgate` has 98.83% of links against 98.87% |
+| the same once it is 3 s old, if it expects 93% or the class also calls in idle times, and calls are few or under 6% are disputed | Kept, where most requests wait. `marrowgate` has 98.83% of links against 98.87% |
 
 Twelve seeds showed nothing wrong. Twenty more had one with **22%** left alone, and so found two faults of the flow itself:
 
@@ -59,10 +59,10 @@ Twelve seeds showed nothing wrong. Twenty more had one with **22%** left alone, 
 | --- | --- | --- |
 | left alone, at 20 requests a second | 94 to 99% | 97 to 100% |
 | at 100 | 88 to 95% | 96 to 99% |
-| at 5 | 74 to 99% | 98 to 100% |
+| at 5 | 74 to 99% | 96 to 100% |
 | at 1, with 40 such calls | | 92% on one seed, and 95% or more on the rest; all after second 20 |
-| at 400, on 3 seeds | 74 to 78% | 94 to 96% |
-| links of overlapping polls, in the first minute | 31 to 78% | 80 to 96% |
+| at 400, on 3 seeds | 74 to 78% | 93 to 96% |
+| links of overlapping polls, in the first minute | 31 to 78% | 78 to 99% |
 | in five minutes | 65 to 89% | 89 to 96%; the oracle gets 91 to 98% |
 
 One of the 30 seeds that were tuned on has 94% at 20 a second. Nearly all that is still adopted at 100 a second left within half a millisecond of an arrival.

@@ -23,7 +23,7 @@ const CONTENT_MIN: f32 = 0.97;
 const HURRIED_CONTENT_MIN: f32 = 0.8;
 /// With this many calls out at the start, a wrong leader would cost much before it knew.
 const CROWD_MIN: usize = 24;
-/// Likewise if requests that are this old have no call out.
+/// Likewise if most requests that are this old have no call out.
 const WAITING_NS_MIN: i64 = SECOND_NS / 20;
 /// Fewer calls say nothing of an engine.
 const CALLS_MIN: u64 = 100;
@@ -170,8 +170,9 @@ impl Contest {
         let accuracy = self.expected_accuracy();
         self.best_accuracy = self.best_accuracy.max(accuracy);
         let is_crowded = || open.iter().filter(|span| span.kind == Kind::Client).nth(CROWD_MIN).is_some();
-        let is_old = |span: &&Span| span.kind == Kind::Server && span.start_ns < horizon.watermark_ns - WAITING_NS_MIN;
-        let waits = || window.open_surplus() > 0 && open.iter().any(is_old);
+        let is_old = |span: &&&Span| span.kind == Kind::Server && span.start_ns < horizon.watermark_ns - WAITING_NS_MIN;
+        let waits =
+            || open.iter().filter(is_old).count() > 2 * open.iter().filter(|it| it.kind == Kind::Client).count();
         let is_in_doubt = if window.tally.linked_calls + window.tally.lone_calls < CALLS_MIN {
             !horizon.is_hurried() && !self.flow_leads && !self.search.is_routine() && (is_crowded() || waits())
         } else {

@@ -73,6 +73,8 @@ const UNAUDITED_ACCURACY_MIN: f32 = 0.97;
 /// How many requests have no call out on average, if they wait, and if their waits overlap.
 const WAITING_MIN: f32 = 0.3;
 const OVERLAPPING_MIN: f32 = 1.2;
+/// Beyond so many open requests, most must be waiting.
+const FEW_REQUESTS: usize = 8;
 const IDLE_MEMORY_NS: f32 = 10.0 * SECOND_NS as f32;
 
 #[derive(Clone, Default)]
@@ -217,7 +219,8 @@ impl Flow {
                 false => backlog > WAITING_MIN && is_trusted && traits.has_some_loose_calls(),
             }
         };
-        self.model.classes.calls.values().any(is_known)
+        2.0 * backlog > self.open_requests.saturating_sub(FEW_REQUESTS) as f32
+            && self.model.classes.calls.values().any(is_known)
             && !self.staying.iter().any(|&request| self.graph.requests[request].is_renewed)
     }
 
