@@ -74,3 +74,13 @@ The bound of 92% came from a chain that mixes slowly. But only two requests are 
 and that each loop has exactly 100 calls. The best that any matcher can expect is **88.0%** on the test's seed, and 85.3 to 90.8% on twelve, with a mean of 87.9%.
 The likeliest owners were right 84.5 to 91.0% of the time, which bears the sums out. The matcher gets 72 to 83%, rates its links 4 to 11 points higher than that, and is flagged.
 No request that it rates sure is inexact.
+
+## A last call that is still undecided
+
+Seed 401805 had a request at 0.991 without its only call, which followed a wait and returned 90 µs before the response. The engine was still holding that call, and did not count it as unwanted.
+
+| tried | outcome |
+| --- | --- |
+| Doubt every request that answers just after any undecided call's return | 3,490 requests of `marrowgate`, of which 3 lacked a call. That would only have hidden the one |
+| Give such a request a larger share of an unwanted call | No effect on the seed |
+| Doubt it only if nothing prompted that call's start either | Kept. About 116 requests of `marrowgate`, none of which lacked a call, so 0.95 is a precaution and no estimate |

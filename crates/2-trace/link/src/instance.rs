@@ -13,7 +13,7 @@ use crate::horizon::Horizon;
 use crate::late_calls::LateCalls;
 use crate::lost_calls::LostCalls;
 use crate::model::Model;
-use crate::orphans::Orphans;
+use crate::orphans::{self, Orphans};
 use crate::queues::Queues;
 use crate::tiers::Tiers;
 use crate::window::{Changes, Window};
@@ -177,6 +177,7 @@ impl InstanceLinker {
             self.lost_calls.follow(fragments, horizon.watermark_ns, open_requests);
             let reach_ns = || contest.search.belief.model.shapes.reaction.quantile_ns(0.99) as i64;
             self.orphans.follow(fragments, horizon.watermark_ns, reach_ns, &mut self.window.robbed);
+            orphans::doubt_beside_undecided(&mut self.window, earlier_fragments, reach_ns());
             // They follow their messages' ends just as late calls would.
             self.queues.free_polls(finished, &mut self.window.fragments, earlier_fragments);
         }

@@ -14,7 +14,7 @@ pub const CLAIMED_MAX: f32 = 0.5;
 /// Where there are more, the process is known to lose calls, and all its requests are rated by that.
 const CALLS_MAX: usize = 48;
 /// With more in hand, some call has nearly always yet to be bid for.
-const CROWD_SPANS_MIN: usize = 1024;
+pub const CROWD_SPANS_MIN: usize = 1024;
 /// A candidate's weight is the calls of that class which its method usually makes, from the first of these to one. It has the
 /// second part of that unless it shows a sign of lacking one.
 const WEIGHT_MIN: f32 = 0.01;

@@ -48,6 +48,31 @@ fn a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it() {
     assert!(outcome.requests_from(0.0).all(is_sound), "a sure request lacks its call");
 }
 
+/// Its call is still undecided when it leaves, since an open request may want it.
+#[test]
+fn a_request_that_answers_on_a_rare_call_after_a_wait_is_not_certain_without_it() {
+    for seed in 0..40 {
+        let mut process = Process::new(seed);
+        process.serve("GET /bill", 25.0, 0.0..30.0, |handler| {
+            if handler.chance(0.3) {
+                handler.wait(50.0);
+                handler.call("stock", 20.0);
+            }
+            handler.wait(100.0);
+            if handler.chance(0.01) {
+                handler.call("stock", 20.0);
+            }
+        });
+        let outcome = process.link();
+        let is_lost = |call: &&Span| process.truth.contains_key(&call.id) && !outcome.is_right(call.id);
+        let lost = Vec::from_iter(process.spans.iter().filter(is_lost));
+        for (request, _) in outcome.requests_from(0.0).filter(|it| it.1 > 0.95) {
+            let is_last = |call: &&Span| (0..ms(0.3)).contains(&(request.last_ns() - call.last_ns()));
+            assert!(!lost.iter().any(|it| process.truth[&it.id] == Some(request.id) && is_last(it)), "seed {seed}");
+        }
+    }
+}
+
 #[test]
 fn no_request_of_a_hurried_crowd_is_certain_without_its_call() {
     let mut process = Process::new(4);
