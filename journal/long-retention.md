@@ -55,3 +55,14 @@ once a second for the whole status, up to 0.3 s; it now takes the last one while
 
 That ended the stalls, but left a p99 of 400 to 700 ms on those machines, with the decoding of rows leading the profile. Long requests make every segment of the next
 seconds overlap a search's end. Rows are now passed over by their start, and a search begins with the segments that end nearest to it. Neither was measured by itself.
+
+## Manifests, designed and not built
+
+The catalog still grows by 55 bytes a segment: 40 in the segments' table and 15 in the blobs'. Moving the first into manifests leaves the law as it is, so both must go.
+
+| part | design | what stands in the way |
+| --- | --- | --- |
+| Segments | A full run that is over two hours old keeps its summary, its first and last segment, and the place of its rows in a manifest blob. A query reads those when it unpacks the run. Thinning first puts them back by a command | A write-off finds lost segments while its command is applied, when nothing can be read. A lost manifest loses 256 sound segments, and their blobs could never be released unless the run keeps their ids, at about 4 bytes each |
+| Blobs | A writer's closed generation keeps only its sums by set of holders, and a manifest | A holder deletes whatever the table does not list. Repair, draining, leases and backups walk single entries, and each repair would rewrite a manifest |
+
+With six hours kept, the limit of 8 million is reached only beyond about 60 busy nodes, and costs a merge, not an answer. That did not seem worth a new way to lose traces until both halves can be put through the ordeals together.

@@ -1,6 +1,6 @@
 //! What every node must know of each host whose agent has made contact. It changes only when the host does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 
 use reqpath_records::status::Ledger;
@@ -25,6 +25,7 @@ const SHARED_RENEWED_NS: i64 = 30 * SECOND_NS;
 const SHARED_KEPT_NS: i64 = 150 * SECOND_NS;
 /// How far agents can move cluster time past the end of an outage, which bounds the harm that a wrong one does.
 const HIDDEN_NS_MAX: i64 = 24 * 3600 * SECOND_NS;
+const CHANGED_MAX: usize = 1024;
 
 /// The map's order differs between nodes, so nothing that is applied may depend on it.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -32,6 +33,9 @@ pub struct Hosts {
     by_name: FxHashMap<Name, Host>,
     /// Counts changes of address.
     changes: u64,
+    /// The hosts of the latest changes, which spare their readers a look through the fleet.
+    #[serde(skip)]
+    changed: VecDeque<Name>,
     /// The end of the last outage that no monotonic clock measured.
     pub(crate) resumed_ns: i64,
     /// The intake of the hosts that the first release had forgotten.
@@ -172,11 +176,21 @@ impl Hosts {
                 host.addresses.iter().map(|&(address, from_ns, until_ns)| (address, from_ns, until_ns.min(end_ns)));
             KnownHost { name, since_ns: host.since_ns, gone_ns: host.gone_ns(), addresses: addresses.collect() }
         };
-        if seen == Some(self.changes) {
-            Vec::new()
-        } else {
-            self.iter().filter(|(_, it)| Some(it.change) > seen).map(known).collect()
+        let latest = (0..=self.changes).rev().zip(self.changed.iter().rev()).take_while(|it| Some(it.0) > seen);
+        let by_its_last = |(change, &name)| Some((name, self.get(name).filter(|host| host.change == change)?));
+        match seen {
+            Some(seen) if seen + self.changed.len() as u64 >= self.changes => {
+                latest.filter_map(by_its_last).map(known).collect()
+            }
+            _ => self.iter().filter(|(_, it)| Some(it.change) > seen).map(known).collect(),
         }
+    }
+
+    fn note_change(&mut self, name: Name) {
+        self.changes += 1;
+        self.add(name).change = self.changes;
+        self.changed.drain(..self.changed.len().saturating_sub(CHANGED_MAX - 1));
+        self.changed.push_back(name);
     }
 
     pub fn doubted(&self) -> Vec<Name> {
@@ -204,8 +218,7 @@ impl Hosts {
                 host.since_ns = if host.change == 0 { time_ns } else { host.since_ns };
                 host.change_addresses(time_ns, gained, lost, now_ns);
                 host.stopped_ns = if is_stopping { Some(time_ns) } else { host.stopped_ns.filter(|&it| it >= time_ns) };
-                self.changes += 1;
-                host.change = self.changes;
+                self.note_change(name);
             }
         }
     }
@@ -216,8 +229,7 @@ impl Hosts {
         host.addresses.iter_mut().for_each(|tenure| tenure.2 = tenure.2.min(now_ns));
         host.shared.clear();
         host.ended.retire();
-        self.changes += 1;
-        host.change = self.changes;
+        self.note_change(name);
         true
     }
 
@@ -228,5 +240,22 @@ impl Hosts {
     pub(crate) fn doubt_all(&mut self, resumed_ns: i64) {
         self.resumed_ns = resumed_ns;
         self.by_name.values_mut().for_each(|host| host.is_doubted = true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_changed_host_is_given_once_however_long_ago_its_reader_asked() {
+        let (mut hosts, mut seen) = (Hosts::default(), None);
+        for changes in [5, 0, 1, CHANGED_MAX, CHANGED_MAX + 1, 7] {
+            for number in 0..changes {
+                let news = HostNews::Addresses { time_ns: 0, gained: Vec::new(), lost: Vec::new(), is_stopping: false };
+                hosts.hear(Name::new(&format!("h{}", (changes - 1 - number) / 2)), news, 0);
+            }
+            assert_eq!(hosts.changed_since(&mut seen).len(), changes.div_ceil(2));
+        }
     }
 }
