@@ -49,7 +49,7 @@ pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::{Record, Recorder};
 pub use served::{Served, ServedByService};
 pub use shipment::{
-    AGENT_CRASHED, Ack, BatchId, CaptureGap, EncodedBatch, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId,
+    AGENT_CRASHED, Ack, BatchId, CaptureGap, EncodedBatch, Overtaken, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId,
     StreamReport, Unsent,
 };
 pub use span::{Endpoint, Kind, Span, SpanId};

@@ -61,6 +61,21 @@ pub struct Position {
     pub after: Option<BatchId>,
     /// Only with a backlog, whose cuts say little of when it left.
     pub unsent: Option<Unsent>,
+    pub overtaken: Option<Overtaken>,
+}
+
+/// The stream before a shipment's own, of which so many spans are yet to come.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overtaken {
+    pub stream: StreamId,
+    pub spans: u64,
+    /// Of its last batch.
+    pub last_number: u64,
+}
+
+impl Overtaken {
+    /// Its host's owner keeps a bit for each. A spool of the usual size holds fewer.
+    pub const SPANS_MAX: u64 = 1 << 24;
 }
 
 /// The batches from this number on had never been sent at this cluster time.

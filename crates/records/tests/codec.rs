@@ -104,7 +104,8 @@ prop_compose! {
         let cut_offset_ns = position.map_or(0, |(.., offset_ns)| offset_ns);
         let position = position.map(|(run, after, _)| {
             let unsent = run.is_multiple_of(2).then_some(reqpath_records::Unsent { first_number: run >> 20, at_ns: cut_offset_ns });
-            Position { run: StreamId(run), after: after.map(|(number, cut_ns)| BatchId { number, cut_ns }), unsent }
+            let overtaken = run.is_multiple_of(3).then_some(reqpath_records::Overtaken { stream: StreamId(!run), spans: run >> 20, last_number: run >> 30 });
+            Position { run: StreamId(run), after: after.map(|(number, cut_ns)| BatchId { number, cut_ns }), unsent, overtaken }
         });
         let batches = (first.into()..).zip(bodies).map(|(number, (spans, cut_ns, body))| {
             EncodedBatch { number, spans, cut_ns, cut_offset_ns, body: body.into() }

@@ -47,6 +47,8 @@ pub(crate) struct Sender {
     nodes: Nodes,
     random: SmallRng,
     size: RequestSize,
+    /// The present's while a backlog has its turn, and the other way round. Either may be pushed back alone.
+    other_size: RequestSize,
     /// The cluster's, by the latest answer.
     level: u32,
     answered_ns: Option<i64>,
@@ -55,15 +57,33 @@ pub(crate) struct Sender {
 impl Sender {
     pub fn new(shared: Arc<Shared>, transport: Arc<dyn Transport>, urls: &Urls, mut random: SmallRng) -> Self {
         let nodes = Nodes::new(urls, &mut random);
-        Sender { shared, transport, nodes, random, size: RequestSize::new(), level: 0, answered_ns: None }
+        Sender {
+            shared,
+            transport,
+            nodes,
+            random,
+            size: RequestSize::new(),
+            other_size: RequestSize::new(),
+            level: 0,
+            answered_ns: None,
+        }
     }
 
     pub async fn run(mut self) {
         while !self.shared.state.lock().finished {
-            self.shared.state.lock().spool.begin_turn();
+            self.begin_turn();
             self.wait_for_news().await;
             let (request, ack) = self.first_answer().await;
             self.handle_ack(request, &ack).await;
+        }
+    }
+
+    fn begin_turn(&mut self) {
+        let spool = &mut self.shared.state.lock().spool;
+        let was_present = spool.is_present_due();
+        spool.begin_turn(self.level >= Shipment::LEVEL_WITH_SECTIONS);
+        if spool.is_present_due() != was_present {
+            std::mem::swap(&mut self.size, &mut self.other_size);
         }
     }
 
@@ -156,9 +176,10 @@ impl Sender {
             let spool = &mut self.shared.state.lock().spool;
             spool.is_oldest_due() && spool.due().is_empty()
         };
+        let is_pushed_back = numbers.as_ref().is_some_and(|numbers| ack.next_number < numbers.end);
         let (order, spent_segments) = {
             let mut state = self.shared.state.lock();
-            state.error = None;
+            (state.error, state.may_overtake) = (None, !is_pushed_back && ack.level >= Shipment::LEVEL_WITH_SECTIONS);
             if state.cluster_time.is_none() {
                 state.spool.learn_time(sample, (self.shared.clock)());
             }
@@ -180,7 +201,7 @@ impl Sender {
         }
         self.shared.acknowledged.notify_waiters();
 
-        if numbers.is_some_and(|numbers| ack.next_number < numbers.end) {
+        if is_pushed_back {
             self.size.fall();
             sleep(self.pause()).await;
         } else {
@@ -206,7 +227,9 @@ impl Sender {
         if self.nodes.all_are_failing() && warning_is_due() {
             tracing::warn!(error, "no node takes shipments; still trying");
         }
-        self.shared.state.lock().error = Some(error);
+        let mut state = self.shared.state.lock();
+        (state.error, state.may_overtake) = (Some(error), false);
+        drop(state);
         if self.nodes.all_are_failing() && took < PAUSE { self.pause() } else { Duration::ZERO }
     }
 

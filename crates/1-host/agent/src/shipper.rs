@@ -23,8 +23,8 @@ use crate::coverage::Declarer;
 use crate::sender::Sender;
 use crate::split::{self, Piece};
 use crate::spool::{
-    CatchUp, Entry, Frame, Log, Place, Queued, Spool, Stream, Tally, WRITE_ERRORS, WRITE_LIMIT, Written, no_answer,
-    recover,
+    CatchUp, Entry, Frame, Log, Place, Queued, Spool, Stream, Tally, WRITE_ERRORS, WRITE_LIMIT, Written, add_counts,
+    no_answer, recover, since,
 };
 use crate::{Transport, Urls};
 
@@ -32,6 +32,8 @@ use crate::{Transport, Urls};
 const MEMORY_BYTES_MAX: u64 = 16 << 20;
 /// Of batches that a failing disk did not take. Their buffers may be twice as large, and `deploy/` allows 256 MiB.
 pub const UNWRITTEN_BYTES_MAX: u64 = 48 << 20;
+/// A smaller backlog is shipped in a few round trips.
+const OVERTAKEN_BYTES_MIN: u64 = 512 << 10;
 const SEGMENT_BYTES_MAX: u64 = 4 << 20;
 /// How often a stream that has ended looks whether a slow disk is ready for the rest.
 const LAST_WRITES_PAUSE: Duration = Duration::from_millis(50);
@@ -105,6 +107,10 @@ pub(crate) struct State {
     pub cluster_time: Option<ClusterTime>,
     /// The running stream begins with a greeting.
     pub has_greeted: bool,
+    /// The latest answer took all that was sent, from a cluster that lets a stream overtake another.
+    pub may_overtake: bool,
+    /// The counts of this start's ended streams.
+    pub rolled_over: StreamReport,
     pub error: Option<String>,
     pub finished: bool,
 }
@@ -175,9 +181,19 @@ impl Shipper {
         let (mut stream, declarer) = (Stream::new(order, host, run), Declarer::new(boot.id, run.0));
         let of_this_boot = earlier.streams.iter().map(|it| it.dating).rfind(|it| it.boot == Some(boot.id));
         stream.dating = of_this_boot.unwrap_or(Dating { boot: Some(boot.id), ..Dating::default() });
+        stream.first_unsent = Some(0);
         earlier.streams.push(stream);
         let spool = Spool::new(earlier.streams);
-        let state = State { spool, cluster_time: None, has_greeted: false, error: None, finished: false }.into();
+        let state = State {
+            spool,
+            cluster_time: None,
+            has_greeted: false,
+            may_overtake: false,
+            rolled_over: StreamReport::default(),
+            error: None,
+            finished: false,
+        }
+        .into();
         let shared = Arc::new(Shared { state, log, clock, boot, spooled: Notify::new(), acknowledged: Notify::new() });
 
         let mut sender = JoinSet::new();
@@ -243,7 +259,9 @@ impl Shipper {
 
     pub fn status(&self) -> ShipperStatus {
         let mut state = self.shared.state.lock();
-        let report = state.spool.running().report();
+        let mut report = state.spool.running().report();
+        report.in_flight += state.spool.overtaken().map_or(0, Stream::in_flight);
+        add_counts(&mut report, &state.rolled_over);
         let unwritten_spans = state.spool.running().unwritten_spans;
         ShipperStatus { report, spool_bytes: state.spool.bytes(), unwritten_spans, error: state.error.clone() }
     }
@@ -270,6 +288,7 @@ impl Shipper {
         assert!(!self.counts.lock().ended, "a batch was shipped after `finish`");
         tail.is_in_haste = patience == Patience::None;
         tail.disk_is_behind |= tail.is_in_haste;
+        self.overtake_backlog(tail);
         batch.host = self.host;
         batch.lossy |= self.has_dropped_more(tail);
         let (reasons, invalid): (Vec<_>, _) = split::remove_invalid(&mut batch).into_iter().unzip();
@@ -315,6 +334,25 @@ impl Shipper {
         }
         self.change_tally(|entry| entry.watermark_ns = watermark_ns);
         self.write_missed(tail).await;
+    }
+
+    /// Goes on in a new stream, which is shipped beside a large backlog instead of after it.
+    fn overtake_backlog(&self, tail: &mut Tail) {
+        let mut state = self.shared.state.lock();
+        // Only the running stream is ever written to.
+        let is_written = state.spool.unwritten_bytes() == 0 && !tail.disk_is_failing && !tail.catch_up.is_under_way();
+        if std::mem::take(&mut state.may_overtake)
+            && (is_written || self.shared.log.is_none())
+            && state.spool.has_large_backlog(OVERTAKEN_BYTES_MIN.min(self.spool_bytes_max / 256))
+        {
+            let (ended, order) = (state.spool.roll_over(), state.spool.running().order);
+            add_counts(&mut state.rolled_over, &ended);
+            drop(state);
+            tail.place = None;
+            self.change_tally(|it| {
+                *it = Entry { order, made: it.made.saturating_sub(ended.captured), accounted: 0, ..*it }
+            });
+        }
     }
 
     fn cut_now(&self) -> Cut {
@@ -387,6 +425,7 @@ impl Shipper {
             counts.captured += piece.as_ref().map_or(0, |(piece, _)| u64::from(piece.spans));
             counts.clone()
         };
+        let counts = since(counts, &self.shared.state.lock().rolled_over);
         tail.serial += 1;
         let cut_uptime_ns = piece.as_ref().filter(|(_, cut)| cut.anchor.is_none()).map(|(_, cut)| cut.uptime_ns);
         let (order, mut frame) = {

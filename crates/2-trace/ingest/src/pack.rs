@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use bytes::Bytes;
-use reqpath_catalog::{Arrival, BatchArrival, Fingerprints, HostNews, State, Taken};
+use reqpath_catalog::{Arrival, Backlog, BatchArrival, Fingerprints, HostNews, State, Taken};
 use reqpath_records::{
     Batch, EncodedBatch, MILLISECOND_NS, Name, SECOND_NS, Seat, ServedByService, Shipment, StreamId,
 };
@@ -66,11 +66,13 @@ impl Parcel {
         let limit_ns = standing.map_or(state.roster.linked_ns(), |it| it.linked_ns) + AHEAD_OF_HORIZON_NS_MAX;
         let limit_ns = if state.slice().is_some() { i64::MAX } else { limit_ns };
         let limit_ns = state.takes_until_ns(owner).map_or(limit_ns, |until_ns| until_ns.min(limit_ns));
-        let cut_ns_max = match standing.is_some_and(|standing| standing.throttled.contains(&shipment.host)) {
-            true => i64::MIN,
-            false if limit_ns < now_ns => limit_ns,
-            false => i64::MAX,
-        };
+        let part = (Backlog::key(shipment.host), shipment.position.is_some_and(|it| it.overtaken.is_some()));
+        let cut_ns_max =
+            match standing.is_some_and(|it| it.throttled.contains(&shipment.host) || it.main.held.contains(&part)) {
+                true => i64::MIN,
+                false if limit_ns < now_ns => limit_ns,
+                false => i64::MAX,
+            };
         let is_tagged = state.settings.has_third_level();
         Parcel { shipment, recalled, owner, cut_ns_max, is_tagged, sent_spans, next_number, cuts_ns }
     }

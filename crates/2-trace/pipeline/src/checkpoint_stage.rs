@@ -67,6 +67,7 @@ async fn commit(main: &Arc<Lane>, number: u64, is_overdue: bool) -> Result<()> {
 fn draft(main: &Lane, lore: Vec<u8>) -> (Bytes, Progress) {
     let (now, doubted) = main.context.catalog.read(|state| (state.now(), state.hosts.doubted()));
     let (horizon_ns, is_tagged) = (main.flow.lock().horizon_ns, main.context.catalog.has_third_level());
+    let read_at = main.flow.lock().read_at;
     let kept_hosts = main.assembled.lock().hosts.clone();
     let books = &mut *main.books.lock();
     books.lent_doubts.retain(|host, _| kept_hosts.contains(host));
@@ -76,6 +77,7 @@ fn draft(main: &Lane, lore: Vec<u8>) -> (Bytes, Progress) {
         if handed_over.binary_search(&Group::of(host)).is_ok() {
             book.lend(main.seat);
         }
+        book.give_up_silent_backlog(read_at, horizon_ns);
         book.forget_sealed(horizon_ns);
         book.rest_if_dormant(horizon_ns);
         *costs.entry(Group::of(host)).or_default() += book.work.cost(horizon_ns);

@@ -79,7 +79,15 @@ impl Express {
     /// The main lane's books must have every receipt from before the slice's end.
     pub fn give_back(self, main: &mut Books) {
         for book in main.hosts.values_mut() {
-            let copied = book.linked.iter_mut().chain(&mut book.unlinked).rev().skip_while(|it| !it.marks.is_copied);
+            book.ahead.iter_mut().for_each(|ahead| ahead.is_lent = false);
+            let ahead = book.ahead.iter_mut().flat_map(|ahead| &mut ahead.batches);
+            let copied = book
+                .linked
+                .iter_mut()
+                .chain(&mut book.unlinked)
+                .chain(ahead)
+                .rev()
+                .skip_while(|it| !it.marks.is_copied);
             copied.take_while(|batch| batch.marks.is_copied).for_each(|batch| batch.marks = Marks::default());
         }
     }
@@ -93,16 +101,28 @@ impl Book {
     }
 
     pub(crate) fn borrow(&mut self, main: &mut Book, from_ns: i64, horizon_ns: i64) {
-        (self.heard, self.shipped_through_ns) = (main.heard, main.shipped_through_ns.max(from_ns));
+        // Batches that went ahead of a backlog are of use only if they leave no gap in the slice.
+        main.ahead.iter_mut().for_each(|ahead| ahead.is_lent |= ahead.from_ns <= from_ns && self.watermark_ns == 0);
+        let ahead = main.ahead.as_ref().filter(|ahead| ahead.is_lent);
+        let shipped_through_ns = ahead.map_or(main.shipped_through_ns, |ahead| ahead.shipped_through_ns);
+        (self.heard, self.shipped_through_ns) = (main.heard, shipped_through_ns.max(from_ns));
         self.suspects.clone_from(&main.suspects);
         self.linked.clear();
         // Once it has a batch it has all that follow, whatever their clocks say.
         let (usual_ns, from_ns) = (from_ns + BATCH_GAP_NS_MAX, if self.watermark_ns == 0 { from_ns } else { i64::MIN });
         let is_new = |batch: &&Stored| !batch.marks.is_copied && batch.cut_ns >= from_ns;
-        let (linked, all) = (main.linked.len(), main.linked.len() + main.unlinked.len());
-        for index in all - main.linked.iter().chain(&main.unlinked).rev().take_while(is_new).count()..all {
-            let is_taken = index < linked || main.has_taken(index - linked);
-            let batch = if index < linked { &mut main.linked[index] } else { &mut main.unlinked[index - linked] };
+        let (linked, queued) = (main.linked.len(), main.linked.len() + main.unlinked.len());
+        let (all, new) = match ahead {
+            Some(ahead) => (queued + ahead.batches.len(), ahead.batches.iter().rev().take_while(is_new).count()),
+            None => (queued, main.linked.iter().chain(&main.unlinked).rev().take_while(is_new).count()),
+        };
+        for index in all - new..all {
+            let is_taken = index < linked || index < queued && main.has_taken(index - linked);
+            let batch = match &mut main.ahead {
+                Some(ahead) if index >= queued => &mut ahead.batches[index - queued],
+                _ if index >= linked => &mut main.unlinked[index - linked],
+                _ => &mut main.linked[index],
+            };
             (batch.marks.is_copied, batch.marks.is_foreign) = (true, !is_taken);
             if self.watermark_ns == 0 && batch.cut_ns > usual_ns {
                 // Its agent was away as the slice began, which shows only against where it left off.

@@ -15,11 +15,17 @@ impl Book {
     pub fn lag(&self, now_ns: i64) -> Lag {
         let linked_late = self.linked.iter().filter(|batch| batch.due_ns.saturating_sub(batch.cut_ns) > LINKED_LATE_NS);
         let is_pending = |batch: &&Stored| self.sealed.count_missing(batch.ordinals.clone()) > self.lent_spans(batch);
-        let Some(oldest) = linked_late.chain(&self.unlinked).find(is_pending) else { return Lag::default() };
-        let backlog_ns = now_ns.saturating_sub(oldest.cut_ns);
+        let pending = linked_late.chain(&self.unlinked).chain(self.batches_ahead()).find(is_pending);
+        // An agent that ships its present ahead shows as prompt, so answers would pass over what is in its spool.
+        let spooled_ns = self.ahead.as_ref().map(|_| self.shipped_through_ns);
+        let Some(oldest_ns) = pending.map(|it| it.cut_ns).into_iter().chain(spooled_ns).min() else {
+            return Lag::default();
+        };
+        let backlog_ns = now_ns.saturating_sub(oldest_ns);
         // While its agent has more to ship, the cluster can be behind only what it has been sent.
         let is_shipping = self.shipped_through_ns < self.heard.time_ns;
-        let cluster_ns = if is_shipping { self.shipped_through_ns.saturating_sub(oldest.cut_ns) } else { backlog_ns };
+        let cluster_ns =
+            if is_shipping { self.shipped_through_ns.saturating_sub(oldest_ns).max(0) } else { backlog_ns };
         Lag { backlog_ns, cluster_ns }
     }
 }

@@ -42,6 +42,7 @@ impl Accounts {
             host,
             heard_ns: book.heard.time_ns,
             watermark_ns: book.reported_ns(),
+            present_ns: book.present_ns(),
             is_closed: book.account.is_closed(),
             retired: book.account.retired,
             ledger: book.ledger(),

@@ -43,6 +43,10 @@ pub struct Pacing {
     /// Those whose agents are live, and of them the ones whose present waits behind older batches.
     pub active: u32,
     pub behind: u32,
+    /// How many ship their present ahead of a backlog, in vain so far, and the earliest start of a slice that could use it.
+    pub stranded: (u32, i64),
+    /// The [keys](Backlog::key) of hosts that ship both, each with whether it must hold its present back, or else its backlog.
+    pub held: Vec<(u32, bool)>,
     /// How long the middle host's next batch has waited.
     pub delay_ns: i64,
     pub backlogs: Vec<Backlog>,

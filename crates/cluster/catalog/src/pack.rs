@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use reqpath_platform::tagged::{self, Unreadable};
 use reqpath_records::{
-    BatchId, ClockAnchor, Name, Position, SECOND_NS, ServedByService, StreamId, StreamReport, TIME_NS_MAX,
+    BatchId, ClockAnchor, Name, Overtaken, Position, SECOND_NS, ServedByService, StreamId, StreamReport, TIME_NS_MAX,
 };
 use serde::{Deserialize, Serialize};
 
@@ -108,6 +108,10 @@ impl Arrival {
             left_out: None,
             recalled: None,
         }
+    }
+
+    pub fn overtaken(&self) -> Option<Overtaken> {
+        self.position?.overtaken
     }
 
     /// No node had this batch before that cluster time.

@@ -23,6 +23,9 @@ pub struct HostAccount {
     pub host: Name,
     pub heard_ns: i64,
     pub watermark_ns: i64,
+    /// That of the batches that its agent ships ahead of a backlog.
+    #[serde(default)]
+    pub present_ns: Option<i64>,
     pub is_closed: bool,
     #[serde(default)]
     pub retired: bool,
@@ -104,12 +107,13 @@ impl DraftStatus {
     }
 
     fn agent_status(&self, account: HostAccount) -> AgentStatus {
-        let HostAccount { host, heard_ns, watermark_ns, is_closed, retired, mut ledger, gaps, mut losses } = account;
+        let HostAccount { host, heard_ns, watermark_ns, present_ns, is_closed, retired, mut ledger, gaps, mut losses } =
+            account;
         let state = if is_closed {
             AgentState::Stopped
         } else if self.time_ns - heard_ns > SILENT_AFTER_NS {
             AgentState::Silent
-        } else if self.time_ns.saturating_sub(watermark_ns) > LATE_AFTER_NS {
+        } else if self.time_ns.saturating_sub(present_ns.unwrap_or(watermark_ns)) > LATE_AFTER_NS {
             AgentState::Late
         } else {
             AgentState::Prompt

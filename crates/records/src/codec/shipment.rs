@@ -12,8 +12,8 @@ use super::batch::checked_time;
 use super::wire::{Reader, Writer};
 use super::{DecodeError, check_limit};
 use crate::{
-    Ack, BatchId, CaptureGap, EncodedBatch, Name, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId, StreamReport,
-    Unsent,
+    Ack, BatchId, CaptureGap, EncodedBatch, Name, Overtaken, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId,
+    StreamReport, Unsent,
 };
 
 const VERSION: u8 = 1;
@@ -23,6 +23,7 @@ const RUN: usize = 0;
 const AFTER: usize = 1;
 const CUT_OFFSETS: usize = 2;
 const UNSENT: usize = 3;
+const OVERTAKEN: usize = 4;
 
 pub const SHIPMENT_BATCHES_MAX: usize = 1024;
 /// Applies to each of a report's lists: drop reasons, unseen reasons and gaps.
@@ -49,7 +50,7 @@ impl Shipment {
         })
     }
 
-    fn write_sections(&self, Position { run, after, unsent }: Position, out: &mut Writer) {
+    fn write_sections(&self, Position { run, after, unsent, overtaken }: Position, out: &mut Writer) {
         out.section(RUN, |out| out.fixed(run.0, 8));
         if let Some(after) = after {
             out.section(AFTER, |out| {
@@ -64,6 +65,13 @@ impl Shipment {
             out.section(UNSENT, |out| {
                 out.number(unsent.first_number);
                 out.signed(unsent.at_ns);
+            });
+        }
+        if let Some(overtaken) = overtaken {
+            out.section(OVERTAKEN, |out| {
+                out.fixed(overtaken.stream.0, 8);
+                out.number(overtaken.spans);
+                out.number(overtaken.last_number);
             });
         }
         out.end_sections();
@@ -100,6 +108,13 @@ fn read_sections(input: &mut Reader, batches: &mut [EncodedBatch]) -> Result<Pos
             RUN => position.run = StreamId(section.fixed(8)?),
             CUT_OFFSETS => batches.iter_mut().try_for_each(|it| time(section).map(|ns| it.cut_offset_ns = ns))?,
             UNSENT => position.unsent = Some(Unsent { first_number: read_count(section)?, at_ns: time(section)? }),
+            OVERTAKEN => {
+                position.overtaken = Some(Overtaken {
+                    stream: StreamId(section.fixed(8)?),
+                    spans: read_count(section)?,
+                    last_number: read_count(section)?,
+                })
+            }
             _ => {}
         }
     }

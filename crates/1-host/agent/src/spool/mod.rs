@@ -10,7 +10,7 @@ mod tally;
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Position, SECOND_NS, Shipment, TIME_NS_MAX, Unsent};
+use reqpath_records::{Overtaken, Position, SECOND_NS, Shipment, StreamReport, TIME_NS_MAX, Unsent};
 
 use crate::clock::ClusterTime;
 
@@ -18,18 +18,19 @@ pub(crate) use catch_up::{CatchUp, Written};
 pub(crate) use frame::Frame;
 pub(crate) use log::{Log, Place, WRITE_ERRORS, WRITE_LIMIT, no_answer};
 pub(crate) use recover::recover;
-pub(crate) use stream::{Alias, Preparation, Queued, Stream};
+pub(crate) use stream::{Alias, Preparation, Queued, Stream, add_counts, since};
 pub(crate) use tally::Entry;
 pub use tally::Tally;
 
-/// Streams left by earlier starts, oldest first, and then the running one.
+/// Ten seconds' worth.
+const BACKLOG_BATCHES_MIN: u64 = 40;
+
+/// Streams that have ended, oldest first, and then the running one.
 pub(crate) struct Spool {
     streams: VecDeque<Stream>,
     /// The running stream begins with a greeting, which has not had its turn.
     pub owes_greeting: bool,
     turn: Option<Turn>,
-    /// The number from which on the running stream's batches have been in no shipment.
-    first_unsent: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -38,11 +39,13 @@ enum Turn {
     Greeting,
     /// Only the running stream's counts. Were the end of a crashed stream heard first, it would pass for a clean stop.
     Introduction,
+    /// The running stream's batches, ahead of the backlog that it has overtaken.
+    Ahead,
 }
 
 impl Spool {
     pub fn new(streams: Vec<Stream>) -> Self {
-        Spool { streams: streams.into(), owes_greeting: false, turn: None, first_unsent: 0 }
+        Spool { streams: streams.into(), owes_greeting: false, turn: None }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -57,12 +60,38 @@ impl Spool {
         self.streams.back_mut().expect("the running stream is never removed")
     }
 
-    /// Settles which stream is `due` until the next answer: the oldest, but the running one is heard of first.
-    pub fn begin_turn(&mut self) {
+    /// The stream that the running one has overtaken, if that has batches left.
+    pub fn overtaken(&self) -> Option<&Stream> {
+        self.streams.front().filter(|first| self.streams.len() > 1 && first.first_unsent.is_some() && !first.is_empty())
+    }
+
+    /// Whether the running stream alone waits, with a backlog that would keep its present from the cluster for seconds.
+    pub fn has_large_backlog(&self, bytes_min: u64) -> bool {
+        let (stream, batches) = (&self.streams[0], self.streams[0].next_number() - self.streams[0].first_number);
+        self.streams.len() == 1
+            && batches >= BACKLOG_BATCHES_MIN
+            && stream.bytes() >= bytes_min
+            && stream.in_flight() <= Overtaken::SPANS_MAX
+    }
+
+    /// Ends the running stream and begins another, as a restart does. Returns the ended one's counts.
+    pub fn roll_over(&mut self) -> StreamReport {
+        let old = self.running();
+        let (new, counts) = (old.successor(), old.counts.clone());
+        old.counts.ended = true;
+        self.streams.push_back(new);
+        counts
+    }
+
+    /// Settles which stream is `due` until the next answer: the oldest, but the running one is heard of first. It also gets
+    /// every other turn beside a stream that it has overtaken, if the cluster can take that.
+    pub fn begin_turn(&mut self, may_overtake: bool) {
+        let has_present = !self.running().is_empty() && !self.running().counts.ended;
         self.turn = Some(match (std::mem::take(&mut self.owes_greeting), self.turn) {
             _ if self.streams.len() == 1 => Turn::Oldest,
             (true, _) => Turn::Greeting,
             (false, None) => Turn::Introduction,
+            (false, Some(Turn::Oldest)) if may_overtake && has_present && self.overtaken().is_some() => Turn::Ahead,
             (false, Some(_)) => Turn::Oldest,
         });
     }
@@ -71,24 +100,33 @@ impl Spool {
         self.turn.is_none_or(|turn| turn == Turn::Oldest)
     }
 
+    pub fn is_present_due(&self) -> bool {
+        self.turn == Some(Turn::Ahead)
+    }
+
     pub fn due(&mut self) -> &mut Stream {
         if self.is_oldest_due() { &mut self.streams[0] } else { self.running() }
     }
 
-    /// Of the stream that is due. No other batch may pass an older stream's. `answered_ns` is the latest answer's time.
+    /// Of the stream that is due. `answered_ns` is the latest answer's time.
     pub fn shipment(&mut self, bytes_max: usize, answered_ns: Option<i64>) -> (Shipment, Vec<Preparation>) {
-        let (index, bytes_max) = if self.is_oldest_due() { (0, bytes_max) } else { (self.streams.len() - 1, 0) };
-        let stream = &self.streams[index];
+        let overtaken = self.overtaken().filter(|_| self.is_present_due());
+        let overtaken = overtaken.map(|stream| Overtaken {
+            stream: stream.id,
+            spans: stream.in_flight(),
+            last_number: stream.next_number() - 1,
+        });
+        let bytes_max = if self.is_oldest_due() || self.is_present_due() { bytes_max } else { 0 };
+        let (run, turn, stream) = (self.running().id, self.turn, self.due());
         let (mut shipment, preparations) = stream.shipment(bytes_max);
-        shipment.batches.retain(|_| self.turn != Some(Turn::Introduction));
-        let mut position = Position { after: stream.after, run: self.running().id, unsent: None };
-        // An earlier run may have sent any of its batches.
+        shipment.batches.retain(|_| turn != Some(Turn::Introduction));
+        let mut position = Position { after: stream.after, run, unsent: None, overtaken };
         if let Some((first, last)) = shipment.batches.first().zip(shipment.batches.last())
-            && index == self.streams.len() - 1
+            && let Some(first_number) = stream.first_unsent
         {
             let at_ns = answered_ns.filter(|&at_ns| at_ns.saturating_sub(first.cluster_cut_ns()) > SECOND_NS);
-            position.unsent = at_ns.map(|at_ns| Unsent { first_number: self.first_unsent, at_ns });
-            self.first_unsent = self.first_unsent.max(last.number + 1);
+            position.unsent = at_ns.map(|at_ns| Unsent { first_number, at_ns });
+            stream.first_unsent = Some(first_number.max(last.number + 1));
         }
         shipment.position = Some(position);
         (shipment, preparations)

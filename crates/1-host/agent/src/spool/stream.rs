@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use reqpath_records::{
     BatchId, ClockAnchor, EncodedBatch, Name, SHIPMENT_BATCHES_MAX, Shipment, StreamId, StreamReport,
 };
@@ -29,6 +31,8 @@ pub(crate) struct Stream {
     pub after: Option<BatchId>,
     /// The number of the first batch that is not acknowledged.
     pub first_number: u64,
+    /// And of the first that has been in no shipment. `None` if an earlier run may have sent any.
+    pub first_unsent: Option<u64>,
     /// Its files of batches, oldest first, each with the number that follows its last batch.
     pub segments: VecDeque<(u64, u64)>,
     /// Of the batches that are in no file.
@@ -89,6 +93,7 @@ impl Stream {
             dating: Dating::default(),
             after: None,
             first_number: 0,
+            first_unsent: None,
             segments,
             unwritten_bytes,
             unwritten_spans: 0,
@@ -96,6 +101,17 @@ impl Stream {
             bytes: 0,
             in_flight: 0,
         }
+    }
+
+    /// Its last cut names it, so that copies of a machine name theirs differently.
+    pub fn successor(&self) -> Stream {
+        let seed = self.id.0 ^ self.queue.back().map_or(0, |last| last.batch.cut_ns) as u64;
+        let id = StreamId(SmallRng::seed_from_u64(seed).random());
+        Stream { dating: self.dating, first_unsent: Some(0), ..Stream::new(self.order + 1, self.host, id) }
+    }
+
+    pub fn in_flight(&self) -> u64 {
+        self.in_flight
     }
 
     pub fn bytes(&self) -> u64 {
@@ -241,15 +257,26 @@ fn balance(counts: StreamReport, in_flight: u64) -> StreamReport {
     StreamReport { acknowledged, in_flight, ..counts }
 }
 
-fn since(report: StreamReport, base: &StreamReport) -> StreamReport {
+pub(crate) fn add_counts(total: &mut StreamReport, more: &StreamReport) {
+    total.captured += more.captured;
+    total.gaps.extend(&more.gaps);
+    for (total, more) in [(&mut total.dropped, &more.dropped), (&mut total.unseen, &more.unseen)] {
+        more.iter().for_each(|(&reason, count)| *total.entry(reason).or_default() += count);
+    }
+    *total = balance(total.clone(), total.in_flight);
+}
+
+pub(crate) fn since(report: StreamReport, base: &StreamReport) -> StreamReport {
     let growth = |now: &BTreeMap<Name, u64>, then: &BTreeMap<Name, u64>| {
-        now.iter().map(|(&reason, count)| (reason, count.saturating_sub(*then.get(&reason).unwrap_or(&0)))).collect()
+        let all = now.iter().map(|(&reason, count)| (reason, count.saturating_sub(*then.get(&reason).unwrap_or(&0))));
+        all.filter(|&(_, count)| count > 0).collect()
     };
     StreamReport {
         captured: report.captured.saturating_sub(base.captured),
         acknowledged: report.acknowledged.saturating_sub(base.acknowledged),
         dropped: growth(&report.dropped, &base.dropped),
         unseen: growth(&report.unseen, &base.unseen),
+        gaps: report.gaps.iter().copied().filter(|gap| !base.gaps.contains(gap)).collect(),
         ..report
     }
 }

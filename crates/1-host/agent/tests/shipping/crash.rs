@@ -302,3 +302,42 @@ fn a_source_in_haste_does_not_wait_for_the_disk_which_gets_its_batches_all_the_s
         });
     }
 }
+
+#[test]
+fn a_kill_while_the_present_goes_ahead_of_a_backlog_loses_and_doubles_nothing() {
+    let mut overtakings = 0;
+    for seed in 0..40 {
+        overtakings += run(seed, |world| async move {
+            let (rig, folder, mut made) = (Rig::new(world.clone()), TempDir::new().unwrap(), 0);
+            let tally = Arc::new(Tally::open(folder.path()).unwrap());
+            let shipper = rig.try_boot_with(1 << 20, Some(tally.clone())).await.unwrap();
+            rig.ingest().commit_time = Duration::from_millis(200);
+            // These are open until the kill.
+            tally.add(3);
+            for round in 0..201 + seed / 2 {
+                rig.ingest().unable_to_commit = (1..200).contains(&round);
+                tally.add(51);
+                shipper.count_dropped("capture_overflow", 1);
+                shipper.ship(batch(made..made + 50)).await;
+                made += 50;
+                wait_ms(250).await;
+                let StreamReport { captured, acknowledged, in_flight, .. } = shipper.status().report;
+                assert_eq!((captured, acknowledged + in_flight), (made + made / 50, made));
+            }
+            if seed % 2 == 1 {
+                rig.host.process().kill()
+            } else {
+                rig.lose_power()
+            }
+            boot(&rig, &folder).await.0.finish().await;
+            let ledger = rig.ingest().ledger();
+            let mut ids = rig.ingest().span_ids();
+            let has_overtaken = !ids.is_sorted();
+            ids.sort_unstable();
+            assert_eq!(ids, Vec::from_iter(0..made));
+            assert!(ledger.adds_up() && (ledger.dropped, ledger.in_flight) == (3 + made / 50, 0), "{ledger:?}");
+            u32::from(has_overtaken)
+        });
+    }
+    assert!(overtakings > 20);
+}

@@ -9,12 +9,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use reqpath_assemble::WAIT_NS;
 use reqpath_blobs::BlobId;
-use reqpath_catalog::{Account, Arrival, CLOCK_SLACK_NS, Moment, Taken};
+use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS, Moment, Taken};
 use reqpath_link::Robbed;
 use reqpath_records::status::Ledger;
 use reqpath_records::{BATCH_SPANS_MAX, SECOND_NS, Seat, ServedByService, Span, StreamId};
 use serde::{Deserialize, Serialize};
 
+use super::ahead::Ahead;
 use super::doubt::Doubt;
 use super::former_clocks::FormerClocks;
 use super::given_up::GivenUp;
@@ -48,6 +49,7 @@ pub(crate) struct Book {
     pub linked: VecDeque<Stored>,
     #[serde(skip)]
     pub unlinked: VecDeque<Stored>,
+    pub ahead: Option<Ahead>,
     /// The unsealed spans of long requests, copied out of their batches so that they do not pin the feed.
     #[serde(with = "packed")]
     pub survivors: Vec<Span>,
@@ -143,33 +145,56 @@ impl Book {
     }
 
     /// Takes the batches that are not repeats.
-    pub(super) fn hear(&mut self, mut arrival: Arrival, Entered { position, blob, at, horizon_ns }: Entered) {
-        let origin = arrival.stream;
-        if !self.account.follow_branches(&mut arrival, at.time_ns) {
-            return;
+    pub(super) fn hear(&mut self, mut arrival: Arrival, mut entered: Entered) {
+        entered.horizon_ns = entered.horizon_ns.min(self.former_horizon_ns.unwrap_or(i64::MAX));
+        self.give_up_silent_backlog(entered.at, entered.horizon_ns);
+        let (origin, ends_backlog) = (arrival.stream, self.ahead.as_ref().is_some_and(|it| it.is_reached_by(&arrival)));
+        if self.account.follow_branches(&mut arrival, entered.at.time_ns) {
+            self.note_progress(&arrival, origin, entered);
+            self.take_batches(arrival, origin, entered);
         }
+        if ends_backlog || self.ahead.is_some() && self.account.is_closed() {
+            self.end_ahead(entered.horizon_ns);
+        }
+    }
+
+    /// `origin` is the arrival's stream as its agent calls it.
+    fn note_progress(&mut self, arrival: &Arrival, origin: StreamId, Entered { position, at, .. }: Entered) {
         // The previous release would forget which spans were copies, and count them as pending for ever.
         if arrival.stream != origin && self.account.last_heard(arrival.stream).is_none() && arrival.recalled.is_some() {
-            self.suspects.note_fork(&arrival, &self.account, at.time_ns);
+            self.suspects.note_fork(arrival, &self.account, at.time_ns);
         }
-        self.doubt.hear(&arrival, &self.account, self.next_ordinal);
-        self.losses.hear(&arrival, &self.account, at.time_ns);
+        self.doubt.hear(arrival, &self.account, self.next_ordinal);
+        self.losses.of_stream(origin, |losses| losses.hear(arrival, &self.account, at.time_ns));
         (self.heard, self.heard_position) = (at, Some(position));
         self.first_heard_ns.get_or_insert(at.time_ns);
-        self.shipped_through_ns = self.shipped_through_ns(&arrival).min(at.time_ns);
+        if let Some(overtaken) = arrival.overtaken() {
+            self.suspects.note_successor(overtaken.stream, arrival.stream);
+            let through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
+            self.ahead.iter_mut().for_each(|ahead| ahead.shipped_through_ns = through_ns);
+            return;
+        }
+        let through_ns = self.shipped_through_ns(arrival).min(at.time_ns);
+        self.shipped_through_ns = self.ahead.as_ref().map_or(through_ns, |ahead| ahead.from_ns.min(through_ns));
         let refused_ns = arrival.batches.is_empty().then_some(at.uptime_ns);
         self.refused_ns = arrival.backlog_since_ns.and(refused_ns.or(self.refused_ns));
-        let horizon_ns = horizon_ns.min(self.former_horizon_ns.unwrap_or(i64::MAX));
+    }
+
+    fn take_batches(
+        &mut self,
+        mut arrival: Arrival,
+        origin: StreamId,
+        entered @ Entered { at, horizon_ns, .. }: Entered,
+    ) {
         let mut spans_before = arrival.report.acknowledged;
-        let missing = self.account.hear(arrival.stream, std::mem::take(&mut arrival.report), at.time_ns);
-        self.pass_over(missing);
+        let mut missing = self.account.hear(arrival.stream, std::mem::take(&mut arrival.report), at.time_ns);
         let follows_gap = arrival.batches.first().is_some_and(|first| first.number > self.account.next_number(origin));
         if let Some(left_out) = arrival.left_out.filter(|_| follows_gap && arrival.stream == origin) {
             // Its node knew them to be in a pack, which has been lost since.
             spans_before += left_out;
-            let missing = self.account.count_missing(origin, spans_before, at.time_ns);
-            self.pass_over(missing);
+            missing += self.account.count_missing(origin, spans_before, at.time_ns);
         }
+        self.pass_over(origin, missing, horizon_ns);
         for mut batch in std::mem::take(&mut arrival.batches) {
             let was_given_up = self.account.was_given_up(arrival.stream, &batch, spans_before, at.time_ns);
             spans_before = spans_before.saturating_add(batch.spans.into());
@@ -180,42 +205,55 @@ impl Book {
             if was_given_up || !self.account.take(arrival.stream, &batch) {
                 continue;
             }
-            self.losses.take(arrival.stream, &batch, at.time_ns);
             if is_new_start && self.sealed.end() > self.next_ordinal && !self.repeats_lost_pack(batch.cluster_cut_ns())
             {
                 // Receipts have used the ordinals of a lost pack, whose stream has not said how many there were.
                 self.overrun_ns.into_iter().for_each(|between_ns| self.suspects.note_unexplained(between_ns));
-                self.pass_over(self.sealed.end() - self.next_ordinal);
+                self.sealed.insert_all(self.next_ordinal..self.sealed.end());
+                self.next_ordinal = self.sealed.end();
             }
-            let Taken::Stored { bytes, watermark_ns } = batch.taken.clone() else {
-                self.pass_over(u64::from(batch.spans).min(BATCH_SPANS_MAX as u64));
-                continue;
-            };
-            self.served.add(&batch.served);
-            let ordinals = self.next_ordinal..self.next_ordinal + u64::from(batch.spans);
-            // A time to come says nothing of how far the host has come.
-            let watermark_ns = if watermark_ns > at.time_ns + CLOCK_SLACK_NS { i64::MIN } else { watermark_ns };
-            // A node that was paused can commit a batch of an earlier stream long after. No clock may set it ahead.
-            (self.next_ordinal, self.watermark_ns) =
-                (ordinals.end, self.watermark_ns.max(watermark_ns).min(at.time_ns));
-            let cut_ns = batch.cluster_cut_ns().min(at.time_ns);
-            let (due_ns, stream) = (cut_ns.max(horizon_ns), arrival.stream);
-            let stored = Stored {
-                position,
-                blob,
-                bytes,
-                ordinals,
-                due_ns,
-                cut_ns,
-                stream,
-                late_ns: cut_ns.saturating_sub(watermark_ns).clamp(0, WAIT_NS),
-                sent_after_ns: arrival.sent_after_ns(&batch, at.time_ns),
-                marks: Marks::default(),
-            };
-            match self.suspects.admit(&stored) || batch.spans == 0 {
-                true => self.unlinked.push_back(stored),
-                false => self.write_off(stored.ordinals),
+            match arrival.overtaken() {
+                Some(overtaken) => self.go_ahead(overtaken, batch.cluster_cut_ns().min(at.time_ns)),
+                None if matches!(batch.taken, Taken::Greeting) => {}
+                // Its agent has nothing older left.
+                None if self.ahead.as_ref().is_some_and(|ahead| !ahead.awaits(origin)) => self.end_ahead(horizon_ns),
+                None => {}
             }
+            self.losses.of_stream(origin, |losses| losses.take(arrival.stream, &batch, at.time_ns));
+            self.store(&arrival, &batch, origin, entered);
+        }
+    }
+
+    fn store(&mut self, arrival: &Arrival, batch: &BatchArrival, origin: StreamId, entered: Entered) {
+        let Entered { position, blob, at, horizon_ns } = entered;
+        let Taken::Stored { bytes, watermark_ns } = batch.taken.clone() else {
+            return self.pass_over(origin, u64::from(batch.spans).min(BATCH_SPANS_MAX as u64), horizon_ns);
+        };
+        self.served.add(&batch.served);
+        // A time to come says nothing of how far the host has come.
+        let watermark_ns = if watermark_ns > at.time_ns + CLOCK_SLACK_NS { i64::MIN } else { watermark_ns };
+        let cut_ns = batch.cluster_cut_ns().min(at.time_ns);
+        let stored = Stored {
+            position,
+            blob,
+            bytes,
+            ordinals: self.number(origin, batch.spans.into(), horizon_ns),
+            due_ns: cut_ns.max(horizon_ns),
+            cut_ns,
+            stream: arrival.stream,
+            late_ns: cut_ns.saturating_sub(watermark_ns).clamp(0, WAIT_NS),
+            sent_after_ns: arrival.sent_after_ns(batch, at.time_ns),
+            marks: Marks::default(),
+        };
+        let (queue, reached_ns) = match self.ahead.as_mut().filter(|_| arrival.overtaken().is_some()) {
+            Some(ahead) => (&mut ahead.batches, &mut ahead.watermark_ns),
+            None => (&mut self.unlinked, &mut self.watermark_ns),
+        };
+        // A node that was paused can commit a batch of an earlier stream long after. No clock may set it ahead.
+        *reached_ns = watermark_ns.max(*reached_ns).min(at.time_ns);
+        match self.suspects.admit(&stored) || batch.spans == 0 {
+            true => queue.push_back(stored),
+            false => self.write_off(stored.ordinals),
         }
     }
 
@@ -236,7 +274,7 @@ impl Book {
     /// Whether batches are known to follow those that are linked, so that a farewell among them was not the host's last.
     pub fn has_more_to_come(&self) -> bool {
         let is_awaited = |id| self.losses.last_stream().is_some_and(|last| last != id);
-        !self.unlinked.is_empty() || self.account.new_stream().is_some_and(is_awaited)
+        !self.unlinked.is_empty() || self.ahead.is_some() || self.account.new_stream().is_some_and(is_awaited)
     }
 
     /// For a stream's first spans: whether a lost pack held them too, so that they must get the same ordinals again.
@@ -257,12 +295,16 @@ impl Book {
         if self.watermark_ns == 0 { self.first_heard_ns.unwrap_or(self.heard.time_ns) } else { self.watermark_ns }
     }
 
+    /// How far it has reported ahead of a backlog.
+    pub fn present_ns(&self) -> Option<i64> {
+        self.ahead.as_ref().map(|ahead| ahead.watermark_ns)
+    }
+
     /// Gives ordinals to spans that no batch here holds.
-    fn pass_over(&mut self, spans: u64) {
-        let spans = spans.min(PASSED_OVER_MAX);
+    fn pass_over(&mut self, stream: StreamId, spans: u64, horizon_ns: i64) {
         if spans > 0 {
-            self.sealed.insert_all(self.next_ordinal..self.next_ordinal + spans);
-            self.next_ordinal += spans;
+            let ordinals = self.number(stream, spans.min(PASSED_OVER_MAX), horizon_ns);
+            self.sealed.insert_all(ordinals);
         }
     }
 
@@ -296,9 +338,10 @@ impl Book {
     /// For when nothing tells which of the spans that came before this position are in traces.
     pub(super) fn write_off_before(&mut self, position: u64) {
         let later = self.batches().find(|batch| batch.position > position);
-        let end = later.map_or(self.next_ordinal, |batch| batch.ordinals.start);
+        let end = later.map_or(u64::MAX, |batch| batch.ordinals.start).min(self.reserved().start);
         self.loans.clear();
-        self.write_off(Vec::from_iter(self.sealed.missing(0..end)));
+        let ahead = self.batches().filter(|it| it.position <= position).flat_map(|it| it.ordinals.clone());
+        self.write_off(Vec::from_iter(self.sealed.missing(0..end).chain(ahead)));
     }
 
     fn is_lent(&self, ordinal: u64) -> bool {
@@ -323,11 +366,16 @@ impl Book {
     }
 
     pub fn batches(&self) -> impl Iterator<Item = &Stored> {
-        self.linked.iter().chain(&self.unlinked)
+        self.linked.iter().chain(&self.unlinked).chain(self.batches_ahead())
+    }
+
+    pub fn batches_ahead(&self) -> impl Iterator<Item = &Stored> {
+        self.ahead.iter().flat_map(|ahead| &ahead.batches)
     }
 
     pub fn pending(&self) -> u64 {
-        self.sealed.count_missing(0..self.next_ordinal)
+        self.sealed.count_missing(0..self.reserved().start)
+            + self.sealed.count_missing(self.reserved().end..self.next_ordinal)
     }
 
     pub fn ledger(&self) -> Ledger {

@@ -156,7 +156,7 @@ impl Books {
             for (host, ordinals) in content.iter_mut().flatten() {
                 let Some((book, &position)) = self.hosts.get(host).zip(hosts.get(host)) else { continue };
                 let first = book.batches().find(|batch| batch.position > position);
-                let end = first.map_or(book.next_ordinal, |batch| batch.ordinals.start);
+                let end = first.map_or(u64::MAX, |batch| batch.ordinals.start).min(book.reserved().start);
                 if ordinals.extract_if(.., |ordinal| *ordinal >= end).count() > 0 {
                     positions.push(entry.position);
                 }

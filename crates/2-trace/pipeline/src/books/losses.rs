@@ -8,15 +8,19 @@ const PERIODS_MAX: usize = 32;
 /// To make room, a period this much older than the newest is forgotten. Otherwise the nearest two become one.
 const KEPT_NS: i64 = 24 * 3600 * SECOND_NS;
 
+type Reached = (StreamId, i64);
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Losses {
     /// In cluster time, in order and apart. Each holds a loss somewhere.
     pub periods: Vec<CaptureGap>,
     /// The stream of the last batch that was taken, and how far that reached.
-    reached: Option<(StreamId, i64)>,
+    reached: Option<Reached>,
     /// Batches are missing after that.
     has_hole: bool,
+    /// A stream that is shipped beside the one that has overtaken it, with those two of its own.
+    aside: Option<(StreamId, Option<Reached>, bool)>,
 }
 
 impl Losses {
@@ -41,6 +45,32 @@ impl Losses {
         if let Some((earlier, from_ns)) = self.reached.replace((stream, until_ns))
             && (has_hole || is_refused || earlier != stream)
         {
+            self.note(from_ns, until_ns);
+        }
+    }
+
+    /// The next stream follows on from this one's end, which is yet to come.
+    pub(super) fn set_aside(&mut self, stream: StreamId) {
+        self.aside = Some((stream, self.reached.take(), false));
+    }
+
+    /// Does something for a stream, as its agent calls it.
+    pub(super) fn of_stream(&mut self, stream: StreamId, change: impl FnOnce(&mut Self)) {
+        self.swap_if_aside(stream);
+        change(self);
+        self.swap_if_aside(stream);
+    }
+
+    fn swap_if_aside(&mut self, stream: StreamId) {
+        if let Some((_, reached, has_hole)) = self.aside.as_mut().filter(|it| it.0 == stream) {
+            std::mem::swap(reached, &mut self.reached);
+            std::mem::swap(has_hole, &mut self.has_hole);
+        }
+    }
+
+    /// With the time at which that stream ended, if it has not been shipped up to there.
+    pub(super) fn end_aside(&mut self, unreached_ns: Option<i64>) {
+        if let Some(((_, from_ns), until_ns)) = self.aside.take().and_then(|it| it.1).zip(unreached_ns) {
             self.note(from_ns, until_ns);
         }
     }

@@ -3,6 +3,7 @@
 //! An owner keeps its books up to date as the feed grows. Any node can work out the same books from a checkpoint, to
 //! take the hosts over or to report on them while their owner is away.
 
+mod ahead;
 pub(crate) mod archive;
 mod book;
 mod doubt;
@@ -178,7 +179,8 @@ impl Books {
     /// From where the feed must be kept. Should their checkpoint be lost, a host's last arrival tells how far its stream
     /// had come, until it has fallen quiet and the catalog is told.
     pub fn oldest_position(&self, now: Moment) -> u64 {
-        let batches = self.hosts.values().filter_map(|book| book.batches().next()).map(|batch| batch.position);
+        // A batch that went ahead of a backlog is earlier in the feed than those before it in the book.
+        let batches = self.hosts.values().flat_map(Book::batches).map(|batch| batch.position);
         let arrivals = self.hosts.values().filter(|book| !book.is_quiet(now)).filter_map(|book| book.heard_position);
         batches.chain(arrivals).fold(self.receipts_position, u64::min)
     }

@@ -65,9 +65,9 @@ pub(super) mod packed {
 fn encode_tagged(forgotten: &Ledger, hosts: &[(Name, &Book)], horizon_ns: Option<i64>) -> Vec<u8> {
     let hosts = hosts.iter().map(|&(name, book)| {
         let (streams, reports) = (book.account.memo.clone(), book.work.reports.clone());
-        Host { name, book, batches: book.batches().cloned().collect(), streams, reports }
+        Host { name, book, batches: book.linked.iter().chain(&book.unlinked).cloned().collect(), streams, reports }
     });
-    tagged::encode(&Part { forgotten: forgotten.clone(), horizon_ns, hosts: hosts.collect() })
+    tagged::encode_compressed(&Part { forgotten: forgotten.clone(), horizon_ns, hosts: hosts.collect() })
 }
 
 fn decode_tagged(part: &[u8]) -> Result<(Ledger, Vec<(Name, Book)>)> {

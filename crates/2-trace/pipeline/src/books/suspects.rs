@@ -77,6 +77,12 @@ impl Suspects {
         self.ordinals.retain(|ordinals| ordinals.end > ordinal);
     }
 
+    /// A span that was open at a snapshot may end in the stream that follows.
+    pub(super) fn note_successor(&mut self, ended: StreamId, next: StreamId) {
+        let forks = self.forks.iter_mut().filter(|it| it.streams.contains(&ended) && !it.streams.contains(&next));
+        forks.for_each(|fork| fork.streams.push(next));
+    }
+
     /// For the arrival with which a branch begins.
     pub(super) fn note_fork(&mut self, arrival: &Arrival, account: &Account, now_ns: i64) {
         let Some(first) = arrival.batches.first() else { return };

@@ -7,7 +7,7 @@ use reqpath_blobs::BlobId;
 use reqpath_catalog::migration::LeftHost;
 use reqpath_catalog::{Arrival, BatchArrival, Taken};
 use reqpath_platform::NodeId;
-use reqpath_records::{Batch, ClockAnchor, Position, SpanId, StreamId, StreamReport, Unsent};
+use reqpath_records::{Batch, ClockAnchor, Overtaken, Position, SpanId, StreamId, StreamReport, Unsent};
 
 use super::*;
 use crate::linking::tests::{call, hanging, link};
@@ -633,4 +633,37 @@ fn where_traces_are_gone_only_a_batch_that_may_have_been_sent_by_then_is_given_u
     books.enter(pack(), at(9.0), Some(vec![cut_from(901, backlog)]));
     let ledger = books.ledger("h");
     assert_eq!((ledger.pending, ledger.dropped_by_reason), (70, [("written_off".into(), 20)].into()));
+}
+
+/// Of the second stream, while the first has four batches.
+fn ahead(numbers: Range<u64>, spans: u64) -> Arrival {
+    let overtaken = Some(Overtaken { stream: StreamId(1), spans, last_number: 3 });
+    Arrival { position: Some(Position { overtaken, ..Position::default() }), ..arrival("h", 2, numbers) }
+}
+
+#[test]
+fn the_main_lane_gets_a_present_that_went_ahead_after_its_backlog_and_the_feed_keeps_it() {
+    let mut books = Books::of_all();
+    [arrival("h", 1, 0..1), ahead(0..1, 30), ended(arrival("h", 1, 1..2))].into_iter().for_each(|it| books.ship(it));
+    let mut books = Books { packs_position: 4, receipts_position: 4, ..books.through_checkpoint_as(true) };
+    assert_eq!(
+        (books.ordinals("h"), books.book("h").unlinked.len(), books.ledger("h").pending),
+        (vec![0, 10, 40], 2, 30)
+    );
+    [ahead(0..2, 20), ended(arrival("h", 1, 2..4)), arrival("h", 2, 2..3)].into_iter().for_each(|it| books.ship(it));
+    assert_eq!((books.ordinals("h"), books.book("h").unlinked.len()), (vec![0, 10, 20, 30, 40, 50, 60], 7));
+    books.book("h").unlinked.pop_front();
+    assert_eq!(books.oldest_position(at(9.0)), 2);
+}
+
+#[test]
+fn a_silent_agents_backlog_is_given_up_alike_by_its_owner_and_by_a_later_reader() {
+    for is_noticed in [false, true] {
+        let mut books = Books::of_all();
+        [arrival("h", 1, 0..1), ahead(0..1, 30)].into_iter().for_each(|it| books.ship(it));
+        books.book("h").give_up_silent_backlog(at(if is_noticed { 601.0 } else { 599.0 }), 0);
+        assert_eq!(books.book("h").unlinked.len(), 1 + usize::from(is_noticed));
+        books.enter(pack(), at(700.0), Some(vec![ended(arrival("h", 1, 1..2))]));
+        assert_eq!((books.ordinals("h"), books.ledger("h").pending), (vec![0, 40, 50], 30));
+    }
 }

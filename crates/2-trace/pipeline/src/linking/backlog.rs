@@ -16,6 +16,8 @@ const BEHIND_NS: i64 = 4 * SECOND_NS;
 const PATIENCE_NS: i64 = 10 * SECOND_NS;
 /// Agents that were cut off together are all back this long after the first.
 const GATHER_NS: i64 = 3 * SECOND_NS;
+/// A minute. While a host's present is being linked, the rest of its backlog would only crowd the links and the feed.
+const BACKLOG_BATCHES_MAX: usize = 240;
 
 /// An agent that trails the fleet is waited for while it ships a quarter faster than time passes.
 #[derive(Default)]
@@ -43,7 +45,7 @@ impl Book {
 
     fn follow_agent(&mut self, now: Moment, fleet_shipped_ns: i64) {
         let seen @ (uptime_ns, shipped_ns, is_live) =
-            (now.read_at.uptime_ns, self.shipped_through_ns, self.is_live(now.read_at));
+            (now.read_at.uptime_ns, self.shipped_ns(), self.is_live(now.read_at));
         let is_excused = self.was_just_refused(now.read_at);
         let (position_ns, patience) = (self.position_ns(), &mut self.work.patience);
         let before = patience.seen.replace(seen).unwrap_or((self.heard.uptime_ns, shipped_ns, is_live));
@@ -103,6 +105,13 @@ pub(super) fn survey(books: &mut Books, unloaded: &[Name], fleet_shipped_ns: Opt
         shipped_ns.extend(is_live.then_some(book.shipped_through_ns));
         delays_ns.extend((is_live && !book.work.pace.is_hot()).then(|| book.waited_ns()));
         pacing.active += u32::from(is_live);
+        match book.ahead.as_ref().filter(|_| is_live) {
+            Some(ahead) if !ahead.is_lent => {
+                pacing.stranded = (pacing.stranded.0 + 1, pacing.stranded.1.max(ahead.from_ns))
+            }
+            Some(_) if book.unlinked.len() > BACKLOG_BATCHES_MAX => pacing.held.push((Backlog::key(host), false)),
+            _ => {}
+        }
         pacing.behind += u32::from(backlog.as_ref().is_some_and(|backlog| is_live && book.is_behind(backlog, now)));
         pacing.backlogs.extend(backlog.map(|backlog| Backlog { hosts: vec![Backlog::key(host)], ..backlog }));
     }

@@ -189,7 +189,7 @@ fn unloaded_hosts(lane: &Lane, books: &Books) -> Vec<Name> {
 }
 
 /// Leaves what the next pulse and checkpoint should say, and hastens those if anyone waits for it.
-fn publish(lane: &Lane, books: &Books, pacing: Pacing, told: &Pacing, now: Moment) {
+fn publish(lane: &Lane, books: &Books, mut pacing: Pacing, told: &Pacing, now: Moment) {
     let has_stayed = |told_ns: i64| fronts_ns(&pacing).any(|ns| ns.abs_diff(told_ns) < WINDOW_NS as u64 / 2);
     if fronts_ns(told).any(|told_ns| told_ns < now.time_ns - FINAL_WITHIN_NS && !has_stayed(told_ns)) {
         lane.context.pulse_now.notify_one();
@@ -197,6 +197,9 @@ fn publish(lane: &Lane, books: &Books, pacing: Pacing, told: &Pacing, now: Momen
     let (shared, [least, most]) = QUEUED_BATCHES;
     let queued_max = (shared / books.hosts.len().max(1)).clamp(least, most);
     let throttled = books.hosts.iter().filter(|(_, book)| book.unlinked.len() > queued_max).map(|(&host, _)| host);
+    let full =
+        books.hosts.iter().filter(|(_, book)| book.ahead.as_ref().is_some_and(|it| it.batches.len() > queued_max));
+    pacing.held.extend(full.map(|(&host, _)| (Backlog::key(host), true)));
     let flow = &mut *lane.flow.lock();
     (flow.pacing, flow.throttled) = (pacing, throttled.collect());
     if !books.leaving.is_empty() && ready_to_leave(books).next().is_some() {

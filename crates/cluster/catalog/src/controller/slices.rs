@@ -11,6 +11,8 @@ use crate::{Backlog, Cause, Pacing, Slice, SliceOrder, State};
 
 /// Requests that straddle the start of a slice wait for the backlog, so a few hosts' trouble must not open one.
 const BEHIND_ONE_IN: u32 = 5;
+/// Fewer soon ship their whole backlogs, since the others hold theirs back.
+const STRANDED_ONE_IN: u32 = 20;
 /// Fewer on one seat may be behind through their own fault.
 const SWAMPED_HOSTS_MIN: u32 = 5;
 /// A short backlog is gone by then.
@@ -41,7 +43,30 @@ pub(super) struct Slices {
 }
 
 impl Slices {
+    /// A slice has no use for the present of an agent that began to ship it ahead later, so it goes by the last of those.
     pub fn order(&mut self, state: &State) -> Option<SliceOrder> {
+        let sum = |(hosts, active, ns), (_, it): (_, &Pacing)| {
+            (hosts + it.stranded.0, active + it.active, it.stranded.1.max(ns))
+        };
+        let (stranded, active, ahead_ns) = state.pacings(None).fold((0, 0, i64::MIN), sum);
+        let is_too_early =
+            |slice: Slice| slice.from_ns < ahead_ns && state.now.time_ns > slice.opened_ns + OPEN_AFTER_NS;
+        match self.order_by_lag(state) {
+            order if stranded * STRANDED_ONE_IN <= active => order,
+            Some(mut order) => {
+                if let SliceOrder::Open { from_ns, .. } = &mut order {
+                    *from_ns = ahead_ns.max(*from_ns);
+                }
+                Some(order)
+            }
+            None => {
+                let from_ns = ahead_ns.max(state.now.time_ns - OVERLAP_NS);
+                state.slice().is_some_and(is_too_early).then_some(SliceOrder::Open { from_ns, follows_overload: false })
+            }
+        }
+    }
+
+    fn order_by_lag(&mut self, state: &State) -> Option<SliceOrder> {
         let (slice, is_main_behind, now) = (state.slice(), is_behind(state, None), state.now);
         let was_cut_short = slice.is_none() && matches!(self.seen, Some((Some(_), true, _)));
         self.seen.take_if(|seen| (seen.0, seen.1) != (slice, is_main_behind));

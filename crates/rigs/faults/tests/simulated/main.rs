@@ -1,4 +1,5 @@
 mod absent_agents;
+mod ahead;
 mod clocks;
 mod coverage;
 mod fleet_cut;

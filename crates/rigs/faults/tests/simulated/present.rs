@@ -18,7 +18,7 @@ fn has_any(trace: &Trace, codes: &[&str]) -> bool {
 }
 
 /// Of the traces that began in these seconds after that time: those with one of the reasons, and how many there are.
-fn marked(history: &History, after_ns: i64, seconds: Range<i64>, codes: &[&str]) -> (Vec<Trace>, usize) {
+pub fn marked(history: &History, after_ns: i64, seconds: Range<i64>, codes: &[&str]) -> (Vec<Trace>, usize) {
     let mut traces = history.traces();
     traces.retain(|trace| seconds.contains(&(trace.root().start_ns - after_ns).div_euclid(SECOND_NS)));
     let all = traces.len();

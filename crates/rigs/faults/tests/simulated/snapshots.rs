@@ -58,8 +58,11 @@ impl Agent {
         while !self.waiting.is_empty() {
             let batches = self.waiting.iter().take(per_shipment).cloned().collect();
             let mut shipment = Shipment::new(self.pattern.instance.host(), StreamId(1), self.report.clone(), batches);
-            shipment.position =
-                Some(Position { run: StreamId(1 + u64::from(self.report.ended)), after: self.after, unsent: None });
+            shipment.position = Some(Position {
+                run: StreamId(1 + u64::from(self.report.ended)),
+                after: self.after,
+                ..Position::default()
+            });
             let ack = eventually("an answer", 60 * SECOND, async || cluster.any().ingest(&shipment).await).await?;
             while let Some(batch) = self.waiting.pop_front_if(|batch| batch.number < ack.next_number) {
                 (self.after, self.time_ns) = (Some(batch.id()), ack.replied_ns);

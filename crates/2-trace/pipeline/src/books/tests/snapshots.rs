@@ -78,7 +78,7 @@ fn unverified(counts: &BTreeMap<Name, u64>) -> u64 {
 }
 
 fn shipped_by(run: u64, arrival: Arrival) -> Arrival {
-    Arrival { position: Some(Position { run: StreamId(run), after: None, unsent: None }), ..ended(arrival) }
+    Arrival { position: Some(Position { run: StreamId(run), ..Position::default() }), ..ended(arrival) }
 }
 
 /// Its next start ships them just as an old copy of the disk ships its repeats, so they are not called lost.
@@ -203,7 +203,8 @@ impl Agent {
     fn shipment(&self, count: usize) -> Arrival {
         let batches = self.waiting.iter().take(count).cloned().collect();
         let backlog_since_ns = self.waiting.get(count).map(|batch| batch.cut_ns);
-        let position = self.is_chained.then_some(Position { run: StreamId(1), after: self.after, unsent: None });
+        let position =
+            self.is_chained.then_some(Position { run: StreamId(1), after: self.after, ..Position::default() });
         Arrival { report: self.report.clone(), batches, backlog_since_ns, position, ..arrival("h", 1, 0..0) }
     }
 

@@ -1,0 +1,110 @@
+//! A host's present, which its agent ships ahead of a large backlog.
+//!
+//! The agent ends the stream that holds the backlog, and takes turns between it and a new one. The book keeps ordinals
+//! free for the backlog, and shows the new batches only to an express lane until that is in. So the main lane still meets
+//! every batch in the order of its time and of its ordinals.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use reqpath_catalog::{Arrival, Moment};
+use reqpath_records::{Overtaken, SECOND_NS, StreamId};
+use serde::{Deserialize, Serialize};
+
+use super::saved::packed;
+use super::{Book, Stored};
+
+/// The batches pin the feed, so a silent agent's backlog is not waited for any longer. If it still comes, it comes after them.
+const AWAITED_NS: i64 = 600 * SECOND_NS;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ahead {
+    /// The backlog's stream as its agent calls it, its last batch, and the ordinals that are left for it.
+    backlog: StreamId,
+    last_number: u64,
+    pub(super) reserved: Range<u64>,
+    /// When the first of the batches was cut.
+    pub from_ns: i64,
+    /// As in a [`Book`], whose own go by the backlog meanwhile.
+    pub shipped_through_ns: i64,
+    pub(super) watermark_ns: i64,
+    #[serde(with = "packed")]
+    pub batches: VecDeque<Stored>,
+    /// An express lane is following them.
+    #[serde(skip)]
+    pub is_lent: bool,
+}
+
+impl Ahead {
+    pub(super) fn awaits(&self, stream: StreamId) -> bool {
+        self.backlog == stream
+    }
+
+    pub(super) fn is_reached_by(&self, arrival: &Arrival) -> bool {
+        let last = arrival.batches.last().map(|batch| batch.id()).or(arrival.position.and_then(|it| it.after));
+        self.awaits(arrival.stream) && last.is_some_and(|last| last.number >= self.last_number)
+    }
+}
+
+impl Book {
+    /// For a batch of that time that has overtaken a backlog.
+    pub(super) fn go_ahead(&mut self, Overtaken { stream, spans, last_number }: Overtaken, from_ns: i64) {
+        if self.ahead.is_none() {
+            let reserved = self.next_ordinal..self.next_ordinal + spans.min(Overtaken::SPANS_MAX);
+            let (watermark_ns, batches) = (self.watermark_ns, VecDeque::new());
+            self.next_ordinal = reserved.end;
+            self.ahead = Some(Ahead {
+                backlog: stream,
+                last_number,
+                reserved,
+                from_ns,
+                shipped_through_ns: from_ns,
+                watermark_ns,
+                batches,
+                is_lent: false,
+            });
+            self.losses.set_aside(stream);
+        }
+    }
+
+    /// Gives the main lane the batches that went ahead, as if they came now.
+    pub(super) fn end_ahead(&mut self, horizon_ns: i64) {
+        let Some(Ahead { reserved, from_ns, shipped_through_ns, watermark_ns, batches, .. }) = self.ahead.take() else {
+            return;
+        };
+        self.losses.end_aside(Some(from_ns).filter(|_| !reserved.is_empty()));
+        reserved.for_each(|ordinal| self.sealed.insert(ordinal));
+        (self.shipped_through_ns, self.watermark_ns) = (shipped_through_ns, watermark_ns.max(self.watermark_ns));
+        self.unlinked.extend(batches.into_iter().map(|batch| Stored { due_ns: batch.due_ns.max(horizon_ns), ..batch }));
+    }
+
+    /// For any moment up to which the feed has been read. The host's next arrival would do the same, so all readers agree.
+    pub fn give_up_silent_backlog(&mut self, read_at: Moment, horizon_ns: i64) {
+        if read_at.uptime_ns - self.heard.uptime_ns > AWAITED_NS || self.account.retired {
+            self.end_ahead(horizon_ns);
+        }
+    }
+
+    /// It grows by the time that each shipment covers, be that of the backlog or of the present.
+    pub fn shipped_ns(&self) -> i64 {
+        let ahead_ns = self.ahead.as_ref().map_or(0, |it| it.shipped_through_ns.saturating_sub(it.from_ns));
+        self.shipped_through_ns.saturating_add(ahead_ns)
+    }
+
+    pub(super) fn reserved(&self) -> Range<u64> {
+        self.ahead.as_ref().map_or(self.next_ordinal..self.next_ordinal, |ahead| ahead.reserved.clone())
+    }
+
+    /// For the next spans of a stream, as its agent calls it.
+    pub(super) fn number(&mut self, stream: StreamId, spans: u64, horizon_ns: i64) -> Range<u64> {
+        if let Some(Ahead { reserved, .. }) = self.ahead.as_mut().filter(|ahead| ahead.awaits(stream)) {
+            if spans <= reserved.end - reserved.start {
+                reserved.start += spans;
+                return reserved.start - spans..reserved.start;
+            }
+            self.end_ahead(horizon_ns);
+        }
+        self.next_ordinal += spans;
+        self.next_ordinal - spans..self.next_ordinal
+    }
+}

@@ -1,0 +1,113 @@
+//! Agents whose backlogs take most of a minute to ship send their present ahead of them.
+
+use std::time::Duration;
+
+use reqpath_faults::History;
+use reqpath_faults::simulated::{Mishap, Rig, SECOND, Server};
+use reqpath_records::status::AgentState;
+use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, Name, SECOND_NS, Trace};
+use tokio::time::sleep;
+
+use crate::present::marked;
+use crate::{WARM, lasting, list, survive_with};
+
+const AWAY: Duration = Duration::from_secs(120);
+const IN_PIECES: [&str; 5] = ["agent_late", "agent_silent", "out_of_reach", "sealed_apart", "caller_apart"];
+
+/// The agents return one by one within `spread`, on links of six times their need. Returns when the last did.
+fn come_back(seed: u64, spread: Duration, then: impl AsyncFnOnce(&Rig) + Send) -> (History, i64) {
+    let (mut scenario, mut back_ns) = (lasting(WARM + AWAY + 50 * SECOND, seed), 0);
+    // What counts as a large backlog goes by this.
+    scenario.spool_bytes_max = 8 << 20;
+    let (_, history) = survive_with(&scenario, async |rig: &Rig| {
+        let hosts = || rig.fleet.agents.iter().map(|(host, _)| (Name::new(&host.address), &host.capacity));
+        sleep(WARM).await;
+        for (host, link) in hosts() {
+            link.limit_bandwidth(Some(6.0 * link.usage().sent as f64 / WARM.as_secs_f64()));
+            rig.fleet.uplink.set_host_cut(host, true);
+        }
+        sleep(AWAY).await;
+        for (host, _) in hosts() {
+            sleep(spread / hosts().count() as u32).await;
+            rig.fleet.uplink.set_host_cut(host, false);
+        }
+        back_ns = rig.history.now_ns();
+        then(rig).await;
+        Ok(())
+    });
+    let mut traces = history.traces();
+    traces.retain(|trace| trace.root().start_ns > back_ns - AWAY.as_nanos() as i64);
+    for status in history.statuses() {
+        let behind = status.agents.iter().filter(|agent| agent.state != AgentState::Prompt).map(|agent| agent.lag_ms);
+        let final_ns =
+            status.now_ns - behind.fold(status.backlog_ms, u64::max) as i64 * MILLISECOND_NS - FINAL_WITHIN_NS;
+        let is_unannounced =
+            |it: &&Trace| it.root().last_ns() < final_ns && it.sealed_ns > Some(status.now_ns + SECOND_NS / 2);
+        assert_eq!(traces.iter().filter(is_unannounced).count(), 0, "{status:?}");
+    }
+    (history, back_ns)
+}
+
+fn assert_in_time((history, back_ns): &(History, i64), from_s: i64, late_percent_max: usize) {
+    let (late, all) = marked(history, *back_ns, from_s..40, &["late"]);
+    println!("{} of {all} were late", late.len());
+    assert!(all > 300 && late.len() * 100 < all * late_percent_max, "{}", list(&late, *back_ns));
+}
+
+fn assert_whole((history, back_ns): &(History, i64)) {
+    let (pieces, _) = marked(history, *back_ns, -119..40, &IN_PIECES);
+    assert!(pieces.is_empty(), "{} traces are in pieces: {}", pieces.len(), list(&pieces, *back_ns));
+    for agent in history.statuses().pop().unwrap().agents {
+        assert!(agent.ledger.dropped > 0 || agent.losses.is_empty(), "{agent:?}");
+    }
+}
+
+#[test]
+fn new_requests_are_in_time_from_three_seconds_after_a_cut() {
+    let run = come_back(101, Duration::ZERO, async |_| ());
+    assert_in_time(&run, 3, 1);
+    assert_whole(&run);
+}
+
+#[test]
+fn also_if_some_agents_return_after_a_slice_has_begun() {
+    let run = come_back(102, 5 * SECOND / 2, async |_| ());
+    assert_in_time(&run, 3, 1);
+    assert_whole(&run);
+}
+
+#[test]
+fn lost_nodes_and_repeated_shipments_meanwhile_leave_traces_whole() {
+    let run = come_back(103, Duration::ZERO, async |rig| {
+        sleep(6 * SECOND).await;
+        rig.cluster.servers[1].kill();
+        rig.fleet.uplink.repeat_latest_if(|_| rig.world.dice.chance(0.1)).await;
+        rig.cluster.servers.iter().step_by(2).for_each(Server::kill);
+        rig.cluster.servers.iter().for_each(Server::release);
+        rig.fleet.uplink.repeat_latest().await;
+    });
+    assert_in_time(&run, 20, 5);
+    assert_whole(&run);
+}
+
+#[test]
+fn a_second_cut_meanwhile_leaves_the_present_in_time() {
+    let run = come_back(104, Duration::ZERO, async |rig| {
+        sleep(6 * SECOND).await;
+        rig.fleet.uplink.set_cut(true);
+        sleep(15 * SECOND).await;
+        rig.fleet.uplink.set_cut(false);
+    });
+    assert_in_time(&run, 24, 1);
+}
+
+#[test]
+fn agents_that_restart_meanwhile_or_lose_their_spools_break_no_promise() {
+    come_back(105, Duration::ZERO, async |rig| {
+        for (turn, (_, mishaps)) in rig.fleet.agents.iter().enumerate() {
+            sleep(SECOND).await;
+            let disk = turn.is_multiple_of(3).then(Default::default);
+            let _ = mishaps.send(Mishap { down_for: SECOND, disk, ..Mishap::default() });
+        }
+    });
+}
