@@ -52,7 +52,8 @@ An express lane does not know what is pending, and leaves suspects to the main o
 ## What stays
 
 - **A limit.** The original shipped the span and its trace has expired; or it was switched off while the span was open, and that trace held another. Both leave the same cluster and the same shipment. The copy is stored, so it is in one trace, and `captured` may count it twice.
-- Ids repeat between copies. Nothing was seen to go wrong by it, but a trace's id is its root's with a millisecond and an assembler.
+- Ids repeat between copies until a batch after their first answers. That shows more cluster time than uptime to have passed, and the agent skips up to 2^46 numbers at random. Only bits of each span's own start could part them sooner,
+  at about 3 bytes for every id and every reference to one. Giving a branch other ids in the cluster would store spans otherwise than they were sent. No real machine was copied.
 - The look-up reads whole segments: seconds of the whole cluster's traces for each reverted host, and up to a minute's after a lost checkpoint. Its cost at the peak was not measured.
 - The counts of each service's requests are made at ingest, and count each copy.
 - A host whose greeting and all batches were in lost packs has no book to keep the period in.

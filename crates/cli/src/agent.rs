@@ -86,6 +86,7 @@ struct Flags {
     stop: AtomicBool,
     /// The earlier reports have been dealt with.
     awaits_report: AtomicBool,
+    may_be_a_copy: AtomicBool,
 }
 
 /// Runs on a thread of its own until it is told to stop or its input ends.
@@ -197,7 +198,7 @@ fn live_source(options: Options, args: &Args) -> Result<(Source, Clocks)> {
         }
         eprintln!("reqpath: capturing as host {}", options.host);
         let tell = |spans| tally.into_iter().for_each(|tally| tally.add(spans));
-        capture.run(&flags.stop, tell, || flags.awaits_report.load(Ordering::Relaxed), sink)
+        capture.run([&flags.stop, &flags.may_be_a_copy], tell, || flags.awaits_report.load(Ordering::Relaxed), sink)
     });
     let id = SteadyClock::boot_id().unwrap_or_else(|| Boot::unique().id);
     Ok((source, (Arc::new(move || clock.now_ns()), Boot { id, uptime_ns: Arc::new(SteadyClock::uptime_ns) })))
@@ -320,6 +321,7 @@ async fn ship(reports: &mut Reports, shipper: &Shipper, is_live: bool) -> Result
             if !std::mem::replace(&mut has_greeted, true) {
                 shipper.greet(batch.addresses.clone()).await;
             }
+            reports.flags.may_be_a_copy.fetch_or(shipper.may_be_a_copy(), Ordering::Relaxed);
             unseen.into_iter().for_each(|(reason, amount)| shipper.count_unseen(reason, amount));
             gap.into_iter().for_each(|gap| shipper.note_gap(gap));
             match is_live {

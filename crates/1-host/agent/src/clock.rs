@@ -14,6 +14,9 @@ const DRIFT_DIVISOR: i64 = 5_000;
 /// About what a clock that nobody sets gains or loses in a reboot.
 const GUESS_UNCERTAINTY_NS: i64 = 500 * MILLISECOND_NS;
 
+/// Nodes' readings of cluster time differ by less, and copying a machine takes longer.
+const STILL_NS_MIN: i64 = 20 * MILLISECOND_NS;
+
 /// Unix nanoseconds on the clock that times the host's spans.
 pub type HostClock = Arc<dyn Fn() -> i64 + Send + Sync>;
 
@@ -55,6 +58,12 @@ impl ClusterTime {
         let older = self.at(newer.uptime_ns);
         let agree = older.cluster_ns.abs_diff(newer.cluster_ns) <= (older.uncertainty_ns + newer.uncertainty_ns) as u64;
         if agree && older.uncertainty_ns < newer.uncertainty_ns { older } else { newer }
+    }
+
+    /// Whether more cluster time has passed since this than uptime, as it has for a machine that was a snapshot meanwhile.
+    pub fn has_stood_still(self, newer: Self) -> bool {
+        let older = self.at(newer.uptime_ns);
+        newer.cluster_ns.saturating_sub(older.cluster_ns) > older.uncertainty_ns + newer.uncertainty_ns + STILL_NS_MIN
     }
 
     /// Of a clock that showed `host_ns` at that uptime.

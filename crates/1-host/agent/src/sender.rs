@@ -183,6 +183,7 @@ impl Sender {
             if state.cluster_time.is_none() {
                 state.spool.learn_time(sample, (self.shared.clock)());
             }
+            state.has_stood_still |= state.cluster_time.is_some_and(|known| known.has_stood_still(sample));
             state.cluster_time = Some(state.cluster_time.map_or(sample, |known| known.refine(sample)));
             state.spool.running().dating.time = state.cluster_time;
             let stream = state.spool.due();

@@ -109,6 +109,7 @@ pub(crate) struct State {
     pub has_greeted: bool,
     /// The latest answer took all that was sent, from a cluster that lets a stream overtake another.
     pub may_overtake: bool,
+    pub has_stood_still: bool,
     /// The counts of this start's ended streams.
     pub rolled_over: StreamReport,
     pub error: Option<String>,
@@ -189,6 +190,7 @@ impl Shipper {
             cluster_time: None,
             has_greeted: false,
             may_overtake: false,
+            has_stood_still: false,
             rolled_over: StreamReport::default(),
             error: None,
             finished: false,
@@ -255,6 +257,12 @@ impl Shipper {
         let from_ns = gaps.pop_if(|last| last.until_ns == from_ns).map_or(from_ns, |last| last.from_ns);
         gaps.drain(..gaps.len().saturating_sub(REPORT_ITEMS_MAX - 1));
         gaps.push(CaptureGap { from_ns, until_ns });
+    }
+
+    /// Whether the machine has turned out to have stood still since this was last asked. It may then be one of several
+    /// copies, which must not go on to give the same ids to different spans.
+    pub fn may_be_a_copy(&self) -> bool {
+        std::mem::take(&mut self.shared.state.lock().has_stood_still)
     }
 
     pub fn status(&self) -> ShipperStatus {

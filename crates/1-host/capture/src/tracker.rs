@@ -145,6 +145,11 @@ impl<I: Identity> Tracker<I> {
         self.harvest.findings.names
     }
 
+    /// So that copies of a machine part ways. Calls that have begun keep their ids, and numbers their order.
+    pub fn draw_new_ids(&mut self) {
+        self.harvest.findings.skip_numbers(rand::random::<u64>() >> 18);
+    }
+
     #[cfg(target_os = "linux")]
     pub fn begun_spans(&self) -> usize {
         self.cutter.ended_spans() + self.load.open_spans + self.consumers.held()

@@ -107,6 +107,10 @@ impl Findings {
         }
     }
 
+    pub fn skip_numbers(&mut self, count: u64) {
+        self.begun = (self.begun + count) % (1 << 62);
+    }
+
     pub(crate) fn new_call(&mut self, method: Name, at: Position) -> Call {
         self.begun += 1;
         Call {

@@ -24,6 +24,8 @@ pub struct Ingest {
     pub pushing_back: bool,
     pub silent: BTreeSet<String>,
     pub unable_to_commit: bool,
+    /// How far its time is ahead of the world's.
+    pub ahead_ns: i64,
     pub commit_time: Duration,
     pub chance_of_losing_an_ack: f64,
     /// When and where each request arrived, and its size.
@@ -102,7 +104,7 @@ impl Transport for Cluster {
         let travel = || sleep(self.world.dice.duration(Duration::ZERO..=Duration::from_millis(3)));
         let bytes = shipment.encode();
         travel().await;
-        let received_ns = self.world.now_ns();
+        let received_ns = self.world.now_ns() + self.ingest.lock().ahead_ns;
         self.ingest.lock().requests.push((Instant::now(), url.to_owned(), bytes.len()));
         if self.ingest.lock().silent.contains(url) {
             std::future::pending::<()>().await;
@@ -117,7 +119,7 @@ impl Transport for Cluster {
             (next_number, ingest.owner_url.clone(), ingest.commit_time, is_lost)
         };
         sleep(commit_time).await;
-        let replied_ns = self.world.now_ns();
+        let replied_ns = self.world.now_ns() + self.ingest.lock().ahead_ns;
         travel().await;
         if is_lost {
             Err("connection reset".into())

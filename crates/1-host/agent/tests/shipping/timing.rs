@@ -190,3 +190,17 @@ fn a_boot_that_never_had_an_answer_goes_by_the_clock_of_the_next() {
         });
     }
 }
+
+#[test]
+fn a_machine_that_has_stood_still_knows_at_its_next_answer_that_it_may_be_a_copy() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        let shipper = rig.boot(ROOMY).await;
+        for round in 0..20 {
+            rig.ingest().ahead_ns = if round < 10 { 0 } else { 100_000_000 };
+            shipper.ship(batch(round..round + 1)).await;
+            wait_ms(250).await;
+            assert_eq!(shipper.may_be_a_copy(), round == 10);
+        }
+    });
+}

@@ -167,7 +167,7 @@ impl Capture {
     /// and larger reports, since packets would be dropped while this waited for it.
     pub fn run(
         mut self,
-        stop: &AtomicBool,
+        [stop, may_be_a_copy]: [&AtomicBool; 2],
         tally: impl Fn(i64),
         is_sink_ready: impl Fn() -> bool,
         mut sink: impl FnMut(Report) -> Result<()>,
@@ -187,6 +187,9 @@ impl Capture {
                 let report = self.report(Tracker::cut)?;
                 tell(&self.tracker);
                 sink(report)?;
+            }
+            if may_be_a_copy.swap(false, Ordering::Relaxed) {
+                self.tracker.draw_new_ids();
             }
             self.read_block()?;
             if let Sockets::Polled(polling) = &mut self.sockets {

@@ -122,3 +122,29 @@ fn an_attempt_that_shows_on_the_wire_and_in_its_socket_has_one_span() {
 fn so_has_one_behind_its_hosts_source_nat() {
     assert_eq!(spans_of_attempt([10, 0, 0, 2]), 1);
 }
+
+#[test]
+fn copies_of_a_machine_share_the_ids_of_their_earlier_calls_alone() {
+    let options = Options::new("host".into());
+    let [one, other] = [(); 2].map(|()| {
+        let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+        for port in [40_000, 40_001] {
+            let (client, server) = (Endpoint::new([10, 0, 0, 1].into(), port), Endpoint::new([10, 0, 0, 9].into(), 80));
+            let syn = Attempt { client, server, inode: 1, since_ns: SECOND_NS }.syn();
+            tracker.handle_segment(&syn);
+            tracker.handle_segment(&Segment { source: server, destination: client, seq: 50, ack: Some(2), ..syn });
+            tracker.handle_segment(&Segment {
+                seq: 2,
+                ack: Some(51),
+                syn: false,
+                payload: b"GET / HTTP/1.1\r\n\r\n",
+                ..syn
+            });
+            tracker.draw_new_ids();
+        }
+        let mut spans = tracker.finish(2 * SECOND_NS).batch.spans;
+        spans.sort_by_key(|span| span.local.port);
+        Vec::from_iter(spans.iter().map(|span| span.id))
+    });
+    assert!(one.len() == 2 && one[0] == other[0] && one[1] != other[1], "{one:?} {other:?}");
+}
