@@ -13,7 +13,23 @@ pub(crate) struct Ordinals {
     gaps: VecDeque<u64>,
 }
 
+/// The first word's place, and each word with how often it stands in a row.
+type Runs = (u64, Vec<(u64, usize)>);
+
 impl Ordinals {
+    pub fn runs(&self) -> Runs {
+        let (front, back) = self.gaps.as_slices();
+        let runs = [front, back].into_iter().flat_map(|words| words.chunk_by(|one, next| one == next));
+        (self.first_word, runs.map(|run| (run[0], run.len())).collect())
+    }
+
+    pub fn from_runs((first_word, runs): Runs) -> Self {
+        Ordinals {
+            first_word,
+            gaps: runs.into_iter().flat_map(|(word, count)| std::iter::repeat_n(word, count)).collect(),
+        }
+    }
+
     /// Everything below `end` but the exceptions.
     pub fn below(end: u64, except: impl Iterator<Item = u64> + Clone) -> Self {
         let first_word = except.clone().min().unwrap_or(end) / 64;

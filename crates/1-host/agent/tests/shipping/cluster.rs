@@ -14,7 +14,10 @@ use tokio::time::{Instant, sleep};
 #[derive(Default)]
 pub struct Ingest {
     pub streams: BTreeMap<StreamId, Stream>,
+    /// In the order in which they are linked: those that have overtaken a stream stay behind its later ones.
     pub batches: Vec<Batch>,
+    /// That stream, and how many have overtaken it.
+    pub ahead: Option<(StreamId, usize)>,
     pub refused: u64,
     /// Acknowledged by an earlier cluster.
     pub missing: u64,
@@ -42,11 +45,11 @@ pub struct Stream {
 impl Ingest {
     /// Returns the stream's next number.
     pub fn take(&mut self, shipment: Shipment) -> u64 {
-        let Shipment { stream, report, batches, position, .. } = shipment;
+        let Shipment { stream: id, report, batches, position, .. } = shipment;
         let has_sections = position.is_some() || batches.iter().any(|batch| Batch::has_sections(&batch.body));
         assert!(!(self.is_older && has_sections), "the cluster cannot read this");
         assert_eq!(report.captured, report.acknowledged + report.in_flight + report.dropped.values().sum::<u64>());
-        let stream = self.streams.entry(stream).or_default();
+        let stream = self.streams.entry(id).or_default();
         if let Some(first) = batches.first().filter(|first| first.number > stream.next_number) {
             (stream.next_number, self.missing) = (first.number, self.missing + report.acknowledged);
         }
@@ -65,7 +68,11 @@ impl Ingest {
             match Batch::decode(&encoded.body) {
                 Ok(batch) => {
                     assert_eq!(batch.spans.len(), encoded.spans as usize);
-                    self.batches.push(batch);
+                    let ahead_of = |id| self.ahead.filter(|it| it.0 == id).map_or(0, |it| it.1);
+                    self.batches.insert(self.batches.len() - ahead_of(id), batch);
+                    if let Some(overtaken) = position.and_then(|it| it.overtaken) {
+                        self.ahead = Some((overtaken.stream, ahead_of(overtaken.stream) + 1));
+                    }
                 }
                 Err(_) => self.refused += u64::from(encoded.spans),
             }

@@ -321,7 +321,7 @@ fn a_kill_while_the_present_goes_ahead_of_a_backlog_loses_and_doubles_nothing() 
                 shipper.ship(batch(made..made + 50)).await;
                 made += 50;
                 wait_ms(250).await;
-                let StreamReport { captured, acknowledged, in_flight, .. } = shipper.status().report;
+                let reqpath_records::StreamReport { captured, acknowledged, in_flight, .. } = shipper.status().report;
                 assert_eq!((captured, acknowledged + in_flight), (made + made / 50, made));
             }
             if seed % 2 == 1 {

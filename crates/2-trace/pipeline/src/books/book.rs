@@ -20,7 +20,7 @@ use super::doubt::Doubt;
 use super::former_clocks::FormerClocks;
 use super::given_up::GivenUp;
 use super::losses::Losses;
-use super::saved::packed;
+use super::saved::{in_runs, packed};
 use super::suspects::Suspects;
 use crate::linking::{Marks, Work};
 use crate::ordinals::Ordinals;
@@ -41,7 +41,7 @@ pub(crate) struct Book {
     /// Every span that the agent was told is taken has one, even if it was refused or lost.
     pub(super) next_ordinal: u64,
     /// In committed traces, or never to be.
-    #[serde(with = "packed")]
+    #[serde(with = "in_runs")]
     pub sealed: Ordinals,
     pub doubt: Doubt,
     /// With spans that may be unsealed.

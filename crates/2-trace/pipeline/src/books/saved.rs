@@ -62,12 +62,27 @@ pub(super) mod packed {
     }
 }
 
+/// A backlog behind a present that is sealed leaves millions of ordinals missing in a row.
+pub(super) mod in_runs {
+    use serde::{Deserializer, Serializer};
+
+    use crate::ordinals::Ordinals;
+
+    pub fn serialize<S: Serializer>(set: &Ordinals, out: S) -> Result<S::Ok, S::Error> {
+        super::packed::serialize(&set.runs(), out)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Ordinals, D::Error> {
+        super::packed::deserialize(input).map(Ordinals::from_runs)
+    }
+}
+
 fn encode_tagged(forgotten: &Ledger, hosts: &[(Name, &Book)], horizon_ns: Option<i64>) -> Vec<u8> {
     let hosts = hosts.iter().map(|&(name, book)| {
         let (streams, reports) = (book.account.memo.clone(), book.work.reports.clone());
         Host { name, book, batches: book.linked.iter().chain(&book.unlinked).cloned().collect(), streams, reports }
     });
-    tagged::encode_compressed(&Part { forgotten: forgotten.clone(), horizon_ns, hosts: hosts.collect() })
+    tagged::encode(&Part { forgotten: forgotten.clone(), horizon_ns, hosts: hosts.collect() })
 }
 
 fn decode_tagged(part: &[u8]) -> Result<(Ledger, Vec<(Name, Book)>)> {
