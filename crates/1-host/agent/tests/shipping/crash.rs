@@ -332,7 +332,7 @@ fn a_kill_while_the_present_goes_ahead_of_a_backlog_loses_and_doubles_nothing() 
             boot(&rig, &folder).await.0.finish().await;
             let ledger = rig.ingest().ledger();
             let mut ids = rig.ingest().span_ids();
-            let has_overtaken = !ids.is_sorted();
+            let has_overtaken = rig.ingest().ahead.is_some();
             ids.sort_unstable();
             assert_eq!(ids, Vec::from_iter(0..made));
             assert!(ledger.adds_up() && (ledger.dropped, ledger.in_flight) == (3 + made / 50, 0), "{ledger:?}");
