@@ -243,7 +243,7 @@ impl Rig {
             Fault::NewMembers => self.change_members(lasting).await?,
             Fault::StallAtALoss => self.stall_at_a_loss(target, lasting).await,
             Fault::SlowAcrossZones => self.slow_down_across_zones(target, lasting).await,
-            Fault::StarvedProcessors => self.starve_processors(lasting).await,
+            Fault::StarvedProcessors => self.starve_processors(None, lasting).await,
             Fault::FleetCut => self.cut_fleet(lasting).await,
             Fault::Resends => switch(lasting, |on| self.set_resending(if on { 0.3 } else { 0.0 })).await,
             Fault::Unplugged => {

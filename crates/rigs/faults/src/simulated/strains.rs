@@ -34,11 +34,12 @@ impl Rig {
         target.slow_compute(Duration::ZERO);
     }
 
-    pub(super) async fn starve_processors(&self, lasting: Duration) {
+    /// To this share of what each has been given, or to one that is drawn.
+    pub async fn starve_processors(&self, share: Option<f64>, lasting: Duration) {
         let capacities = || self.cluster.servers.iter().map(|server| &server.host.capacity);
         let before = Vec::from_iter(capacities().map(|capacity| capacity.usage().processed));
         sleep(MEASURING_TIME).await;
-        let share = 0.5 + self.world.dice.below(5) as f64 / 10.0;
+        let share = share.unwrap_or_else(|| 0.5 + self.world.dice.below(5) as f64 / 10.0);
         for (capacity, before) in capacities().zip(before) {
             let bytes_per_second = (capacity.usage().processed - before) as f64 / MEASURING_TIME.as_secs_f64();
             capacity.limit_processor(Some(share * bytes_per_second.max(1e5)));

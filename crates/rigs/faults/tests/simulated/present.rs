@@ -120,7 +120,8 @@ fn every_status_in_an_overload_tells_of_it_and_the_present_is_in_time_after_it()
     let (_, history) = survive_with(&lasting(WARM + 90 * SECOND, 96), async |rig: &Rig| {
         sleep(WARM).await;
         began_ns = rig.history.now_ns();
-        rig.inflict_on(rig.cluster.any(), Fault::StarvedProcessors, 67 * SECOND).await
+        rig.starve_processors(Some(0.5), 67 * SECOND).await;
+        Ok(())
     });
     let late_percent = |from_s| {
         let (late, all) = marked(&history, began_ns, from_s..from_s + 10, &["late"]);
