@@ -9,9 +9,9 @@ use super::labels::LABELS_MAX;
 const EVENTS_PER_S: f32 = 50_000.0;
 const ROUND_NS_MIN: i64 = 250 * MILLISECOND_NS;
 const SCANNED: usize = 112;
-const EDGES: usize = 24;
-const STANCES: usize = 5;
-const SWEEPS: usize = 2;
+const EDGES: usize = 48;
+const STANCES: usize = 8;
+const SWEEPS: usize = 3;
 
 #[derive(Clone, Copy, Default)]
 pub struct Breadth {

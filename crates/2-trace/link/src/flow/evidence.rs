@@ -44,6 +44,7 @@ impl Evidence {
         let (id, peer) = (graph.nodes.next_id(), FxBuildHasher.hash_one(call.peer));
         let mut clues = Clues { thread: call.thread, peer: peer as u32, family: id, youngest: id, ..Clues::default() };
         let last = self.by_connection.insert(FxBuildHasher.hash_one((peer, call.local)), id);
+        clues.has_dialled = last.is_none();
         if let Some(last) = last.filter(|&last| graph.nodes.has(last)) {
             (clues.reuses, graph.nodes[last].clues.reused_by) = (last, id);
         }

@@ -12,11 +12,15 @@ const MEMORY_GAPS: f32 = 1000.0;
 /// A curve is fitted again once this share of its gaps is new.
 const FRESH_SHARE: f32 = 0.15;
 
-/// Three bins an octave, read from the bits of a float.
+/// Three bins an octave, read from the bits of a float. The low 23 bits are the fraction.
+#[inline]
+const fn position(gap_ns: i64) -> u32 {
+    3 * (((gap_ns as f32).max(0.0) + FIRST_NS).to_bits() - FIRST_NS.to_bits())
+}
+
 #[inline]
 pub const fn bin(gap_ns: i64) -> u8 {
-    let bits = ((gap_ns as f32).max(0.0) + FIRST_NS).to_bits() - FIRST_NS.to_bits();
-    let bin = (bits * 3) >> 23;
+    let bin = position(gap_ns) >> 23;
     if bin < BINS as u32 { bin as u8 } else { BINS as u8 - 1 }
 }
 
@@ -57,6 +61,15 @@ impl Curve {
         Curve { density, survival, shares: *shares, counts: [0.0; BINS], total: 0.0, fresh: 0.0 }
     }
 
+    /// Between the middles of two bins, so that close rivals do not tie.
+    #[inline]
+    pub fn density_at(&self, gap_ns: i64) -> f32 {
+        let position = position(gap_ns).saturating_sub(1 << 22);
+        let (low, high_share) =
+            ((position as usize >> 23).min(BINS - 2), (position % (1 << 23)) as f32 / (1 << 23) as f32);
+        self.density[low] + high_share * (self.density[low + 1] - self.density[low])
+    }
+
     #[inline]
     pub fn add(&mut self, bin: u8, weight: f32, prior: &Table) {
         self.counts[usize::from(bin)] += weight;
@@ -74,7 +87,7 @@ impl Curve {
         let mut padded = [0.0; BINS + 4];
         padded[2..BINS + 2].copy_from_slice(&counts);
         // A few gaps are spread further than many.
-        let (near, far) = if total < 40.0 { (0.24, 0.08) } else { (0.16, 0.02) };
+        let (near, far) = if total < 40.0 { (0.24, 0.08) } else { (0.1, 0.01) };
         let shares = std::array::from_fn(|bin| {
             let sides = near * (padded[bin + 1] + padded[bin + 3]) + far * (padded[bin] + padded[bin + 4]);
             (sides + (1.0 - 2.0 * (near + far)) * padded[bin + 2] + PRIOR_GAPS * prior[bin]) / (total + PRIOR_GAPS)

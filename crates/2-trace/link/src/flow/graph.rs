@@ -73,6 +73,8 @@ pub struct Clues {
     /// The calls before and after it on its connection.
     pub reuses: NodeId,
     pub reused_by: NodeId,
+    /// It is the first on its connection, and may have waited for the handshake.
+    pub has_dialled: bool,
     /// The weight of taking that connection over from another open request.
     pub handover: f32,
 }

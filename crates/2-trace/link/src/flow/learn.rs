@@ -16,7 +16,7 @@ const BELIEF_MIN: f32 = 0.03;
 const SLOW_NS: i64 = 11 * MILLISECOND_NS;
 const SLOW_WEIGHT: f32 = 0.066;
 /// Two parallel calls teach their other order this much.
-const SWAPPED_WEIGHT: f32 = 0.3;
+const SWAPPED_WEIGHT: f32 = 0.2;
 /// A wait after a call is believed if that call so likely followed an input promptly, and was so likely the request's own.
 const PROMPT_MIN: f32 = 0.5;
 const OWNED_MIN: f32 = 0.3;

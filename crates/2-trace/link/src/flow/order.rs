@@ -8,11 +8,11 @@ use super::plans::Trigger;
 use super::reaction::Reaction;
 use super::ring::NONE;
 
-const TABLES: usize = 3;
+const TABLES: usize = 4;
 const CELLS: usize = 64;
 /// A cell whose factor stays one.
 const BLANK: u8 = CELLS as u8 - 1;
-const LEARNING_RATE: f32 = 0.07;
+const LEARNING_RATE: f32 = 0.1;
 
 /// A cell of each table.
 pub type Context = [u8; TABLES];
@@ -88,7 +88,8 @@ pub fn context(graph: &Graph, from: &Node, reaction: &Reaction, id: NodeId, to: 
     }
     let outputs = octave(to.sent.outputs.wrapping_sub(reaction.since.outputs).wrapping_sub(1));
     if reaction.arc.trigger == Trigger::Sent {
-        return [56 + outputs.min(6), BLANK, BLANK];
+        let dials = 2 * u8::from(from.clues.has_dialled) + u8::from(to.clues.has_dialled);
+        return [56 + outputs.min(6), BLANK, BLANK, 16 + 8 * dials + (reaction.arc.bin / 3).min(7)];
     }
     let cause = graph.nodes.get(reaction.cause).unwrap_or(from);
     let by_gap = 8 * (reaction.arc.bin.saturating_sub(8) / 5).min(6) + outputs;
@@ -108,5 +109,6 @@ pub fn context(graph: &Graph, from: &Node, reaction: &Reaction, id: NodeId, to: 
         None => 14 + u8::from(cause.message == Message::Call && cause.clues.reused_by == NONE),
     };
     let by_reuse = 16 * (3 - (reaction.arc.bin.saturating_sub(12) / 6).min(3)) + (15 - reuse);
-    [by_gap, by_connection, by_reuse]
+    let by_dialling = if to.clues.has_dialled { (reaction.arc.bin / 2).min(15) } else { BLANK };
+    [by_gap, by_connection, by_reuse, by_dialling]
 }

@@ -310,10 +310,10 @@ impl Plans {
 
     /// The chance of a step, and that times the density of its gap and the odds of what it names.
     #[inline(always)]
-    pub fn weigh(&mut self, id: StateId, output: &Output, trigger: Trigger, bin: u8) -> (f32, f32) {
+    pub fn weigh(&mut self, id: StateId, output: &Output, trigger: Trigger, gap_ns: i64) -> (f32, f32) {
         let (outlook, trigger) = (self.outlook(id, output), trigger as usize);
         let (chance, weights, curves) = (outlook.chances[trigger], outlook.weights[trigger], outlook.curves[trigger]);
-        let part = |part: usize| weights[part] * self.curves[curves[part] as usize].density[usize::from(bin)];
+        let part = |part: usize| weights[part] * self.curves[curves[part] as usize].density_at(gap_ns);
         (chance, part(0) + part(1))
     }
 

@@ -40,7 +40,8 @@ impl Reaction {
         if node.message == Message::Call && (!is_open(gate) || at_ns - node.at_ns < SIBLING_NS_MAX) {
             let was_held = at_ns == node.at_ns || node.turn.is_some();
             let (bin, factor) = (bin(at_ns - node.at_ns), if was_held { HELD_FACTOR } else { 1.0 });
-            (it.arc.weight, it.arc.bin) = (factor * plans.weigh(state, output, Trigger::Sent, bin).1, bin);
+            (it.arc.weight, it.arc.bin) =
+                (factor * plans.weigh(state, output, Trigger::Sent, at_ns - node.at_ns).1, bin);
             it.soon = plans.waits(state, Trigger::Sent, bin);
         }
         if !is_open(gate) {
@@ -50,7 +51,7 @@ impl Reaction {
         if is_open(cause) {
             let (state, bin) =
                 (if cause.failed { plans.after_failure(state) } else { state }, bin(at_ns - cause.at_ns));
-            let (chance, weight) = plans.weigh(state, output, trigger, bin);
+            let (chance, weight) = plans.weigh(state, output, trigger, at_ns - cause.at_ns);
             if weight > it.arc.weight {
                 it.arc = Arc { trigger, follows_failure: cause.failed, bin, ..it.arc };
                 it.is_out_of_turn = cause.failed && output.class == node.class;
