@@ -20,10 +20,12 @@
 mod abandoned;
 mod aftermath;
 mod audit;
+mod backlog;
 mod belief;
 mod bidding;
 mod blind;
 mod bracket;
+mod clock;
 mod containment;
 mod contest;
 mod engine;

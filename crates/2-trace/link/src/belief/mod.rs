@@ -1,7 +1,7 @@
 //! The full matcher: finds each call's request in one process, by the cheapest sure evidence first.
 //!
 //! 1. **Restore prompt timing.** Very long loops and wide fan-outs become one call each (`runs`). Where the process
-//!    waited, for a pooled connection (`handover`) or behind a backlog (`queue`), times are moved to where it would not have.
+//!    waited, for a pooled connection (`handover`) or behind a backlog (`waiting`), times are moved to where it would not have.
 //! 2. **Read exact evidence.** Spans go on the `board`, where shared values, workers and transactions name requests.
 //! 3. **Search.** Each request gets a `lattice` of the paths that its plan, its gaps and its named calls allow (`search`).
 //! 4. **Bid.** Requests, timers and `jobs` bid for calls by belief propagation, as `schedule` directs. The neighbouring
@@ -16,7 +16,6 @@ mod audit;
 mod board;
 #[cfg(test)]
 mod bounded;
-mod clock;
 mod cursor;
 mod decide;
 mod drift;
@@ -40,7 +39,6 @@ mod order;
 mod pairs;
 mod presence;
 mod prompts;
-mod queue;
 mod rating;
 mod relearn;
 mod review;
@@ -56,12 +54,14 @@ mod track;
 mod trellis;
 mod trial;
 mod volleys;
+mod waiting;
 mod waits;
 
 use std::cell::Cell;
 
 use reqpath_records::Kind;
 
+use crate::backlog::Backlog;
 use crate::health::Health;
 use crate::horizon::Horizon;
 use crate::model::Model;
@@ -76,7 +76,6 @@ use false_start::FalseStart;
 use hedges::Hedges;
 pub use inputs::Inputs;
 use lattice::Sums;
-use queue::Queue;
 use rating::Rater;
 #[cfg(feature = "signs")]
 pub use rating::signs::SIGN_NAMES;
@@ -88,6 +87,7 @@ use search::Graph;
 pub use search::TRAILING_NS;
 use teach::Teacher;
 use track::Track;
+use waiting::Waiting;
 
 /// After the first search of a round, how often badly explained requests are searched again.
 const PASSES: usize = 3;
@@ -119,7 +119,8 @@ pub struct Belief {
     board: Board,
     tracks: Vec<Track>,
     runs: Runs,
-    queue: Queue,
+    queue: Backlog,
+    waiting: Waiting,
     effort: Effort,
     teacher: Teacher,
     rater: Rater,
@@ -240,7 +241,7 @@ impl Belief {
 
     fn admit(&mut self, window: &Window, changes: &Changes, horizon: Horizon) {
         let from_ns = self.board.watermark_ns;
-        self.board.admit(window, changes, &self.queue.waiting, &mut self.model, horizon.watermark_ns);
+        self.board.admit(window, changes, &self.waiting, &mut self.model, horizon.watermark_ns);
         self.runs.extend_heads(window, &mut self.board);
         for &slot in changes.admitted.iter().filter(|&&slot| window.span(slot).kind == Kind::Server) {
             let method = self.model.method_of(window.span(slot));

@@ -133,6 +133,12 @@ fn number<K: Eq + std::hash::Hash>(numbers: &mut FxHashMap<K, u16>, key: K, firs
 }
 
 impl Classes {
+    /// With the same numbers, and nothing learned.
+    pub fn names_only(&self) -> Self {
+        let (methods, calls) = (self.methods.clone(), self.calls.clone());
+        Classes { traits: vec![Traits::default(); self.traits.len()], methods, calls, ..Classes::default() }
+    }
+
     pub fn method_of(&mut self, request: &Span) -> Method {
         number(&mut self.methods, request.method, 1)
     }

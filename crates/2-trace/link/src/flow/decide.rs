@@ -43,7 +43,7 @@ impl Flow {
         let first_fragment = window.fragments.len();
         // They are all measured first, so that the first to show a change is rated by it.
         for (&id, signs) in due.iter().zip(Vec::from_iter(due.iter().map(|&id| self.measure(id, of(id))))) {
-            let ratings = self.rate(id, of(id), signs);
+            let ratings = self.rate(id, of(id), signs, window);
             if self.graph.requests[id].ticket.is_undecided(window) {
                 self.send_off(id, of(id), ratings, window, horizon);
             }

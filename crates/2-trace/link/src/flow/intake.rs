@@ -38,7 +38,7 @@ pub struct Intake {
     pub events: VecDeque<(i64, Event)>,
     pub last_ns: i64,
     /// The agent says when requests are read, so an open one without that time still waits in its socket.
-    knows_reads: bool,
+    pub knows_reads: bool,
     /// It also says when calls are written. The start of the latest call for which it did not, as before its probes are attached.
     knows_writes: bool,
     unprobed_ns: i64,
@@ -154,6 +154,8 @@ impl Flow {
             let (is_open, read_ns) = (window.phase(it.ticket.slot) == Phase::Open, lagged(span.start_ns, lag_us));
             // In a recording, an open request already says when it will be read.
             let read_ns = start_ns.max(if is_open && !horizon.is_final { read_ns } else { near(read_ns) });
+            let taken_ns = self.queued.taken_ns(it.ticket);
+            let read_ns = taken_ns.filter(|&ns| !is_call && (is_open || ns != NEVER_NS)).unwrap_or(read_ns);
             if it.node == NONE {
                 add(Stage::Start, start_ns);
             }
@@ -165,7 +167,8 @@ impl Flow {
             if !is_open {
                 let guess = || span.end_ns.filter(|_| self.intake.is_read_unseen(span)).map(|ns| lag_among(&reads, ns));
                 let lag_us = span.facts.end_lag_us.or_else(guess);
-                add(Stage::End, near(span.end_ns.map_or(watermark_ns, |ns| lagged(ns, lag_us))).max(read_ns));
+                let end_ns = near(span.end_ns.map_or(watermark_ns, |ns| lagged(ns, lag_us)));
+                add(Stage::End, taken_ns.filter(|_| is_call).unwrap_or(end_ns).max(read_ns));
             }
         }
         stages.sort();
@@ -221,7 +224,8 @@ impl Flow {
 
     fn add_reply(&mut self, call: NodeId, span: &Span, at_ns: i64) {
         if self.graph.nodes.has(call) {
-            self.graph.nodes[call].is_read_guessed = self.intake.is_read_unseen(span);
+            self.graph.nodes[call].is_read_guessed =
+                self.intake.is_read_unseen(span) || self.queued.taken_ns(self.graph.nodes[call].ticket).is_some();
             self.graph.nodes[call].observed.replied_ns =
                 span.end_ns.map_or(at_ns, |ns| lagged(ns, span.facts.end_lag_us));
         }

@@ -35,6 +35,7 @@ mod order;
 mod plans;
 mod pools;
 mod propagate;
+mod queued;
 mod rating;
 mod reaction;
 mod report;
@@ -107,6 +108,7 @@ pub struct Flow {
     /// A graph stays until as many new spans have come as it began with.
     unpaid_spans: usize,
     round_ns: i64,
+    queued: queued::Queued,
     intake: intake::Intake,
     frontier: frontier::Frontier,
     names: names::Names,
@@ -145,14 +147,15 @@ impl Engine for Flow {
         let now_ns = horizon.watermark_ns - LOOKAHEAD_NS;
         let elapsed_ns = (now_ns - std::mem::replace(&mut self.round_ns, now_ns)).clamp(0, SECOND_NS / 2);
         self.model.age_ns += if changes.admitted.is_empty() { 0 } else { elapsed_ns };
-        self.rater.pass(elapsed_ns as f32, window.open_surplus());
+        self.rater.pass(elapsed_ns as f32, if self.queued.backlog.is_standing() { 0 } else { window.open_surplus() });
         if self.link_directly(window, round) {
             return self.note_bypassed(finished);
         }
+        self.follow_backlog(window, round, elapsed_ns);
         if (self.model.redone_at_ns..YOUNG_NS).contains(&self.model.age_ns) && !self.is_observed() && !self.has_queue()
         {
             self.model.redone_at_ns = self.model.age_ns * 7 / 5;
-            self.forget_spans();
+            self.redo_graph();
         }
         let all = (self.graph.now_ns == 0).then(|| Vec::from_iter(window.unreleased()));
         self.whole_from_ns = if all.is_some() { now_ns } else { self.whole_from_ns };

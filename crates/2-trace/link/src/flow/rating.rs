@@ -14,6 +14,7 @@ use super::{Flow, weights};
 use crate::health::{Health, kept_over};
 use crate::rating::stake::Stake;
 use crate::rating::{log_count, log_odds_against, log_share};
+use crate::window::Window;
 
 /// Records remember about a second, or this many requests and links if that is longer.
 const MEMORY_COUNT: f32 = 100.0;
@@ -126,7 +127,7 @@ impl Rater {
 }
 
 impl Flow {
-    pub(super) fn rate(&mut self, id: RequestId, links: &[Link], signs: Signs) -> Ratings {
+    pub(super) fn rate(&mut self, id: RequestId, links: &[Link], signs: Signs, window: &Window) -> Ratings {
         let (graph, rater, request) = (&self.graph, &mut self.rater, &self.graph.requests[id]);
         let (process, (method, count)) = (rater.process.0, rater.methods[&request.method]);
         let lost_calls = process.lost_calls / (process.requests + 1.0);
@@ -151,6 +152,7 @@ impl Flow {
         let shared =
             weights::LINK_BASE.plus(of_process, &weights::LINK_BY_PROCESS).plus(of_request, &weights::LINK_BY_REQUEST);
         let (accuracy, mut least) = (rater.health.expected_accuracy(), 1.0_f32);
+        let by_backlog = self.queued.backlog.confidence_max(request.ticket.slot, window);
         let stake = Stake::of(links.len(), count < NEW_METHOD_REQUESTS, accuracy);
         let links = Vec::from_iter(calls().zip(signs.links).map(|(call, signs)| {
             let class = rater.classes[&call.class];
@@ -162,6 +164,7 @@ impl Flow {
             #[cfg(feature = "signs")]
             crate::rating::trail::note(!call.is_anchor, call.ticket.id, &signs.values());
             let by_queue = if self.pools.had_queue(call.at_ns) { self.pools.confidence_max() } else { 1.0 };
+            let by_queue = by_queue.min(by_backlog);
             let by_signs = || shared.plus(signs.values(), &weights::LINK_BY_LINK).probability();
             let confidence = if call.is_anchor { by_audit(call.class) } else { by_signs().min(by_queue) };
             rater.health.note_link(confidence);

@@ -5,6 +5,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::ops::Range;
 
 use rand::Rng;
+use reqpath_link::{HostLinker, Library, Matcher, Options};
 use reqpath_records::{Fragment, Kind, Span};
 use rustc_hash::FxHashMap;
 
@@ -275,5 +276,14 @@ fn a_warm_process_that_saturates_and_recovers() {
         let outcome = link(&process);
         assert_at_least(outcome.percent_right_during(2.0..7.0), least);
         assert_at_least(outcome.percent_right_during(8.0..9.0), 98.0);
+    }
+}
+
+#[test]
+fn the_flow_alone_follows_queues_for_a_core_and_for_threads() {
+    for (runtime, least) in [(Runtime::InOrder, 80.0), (Runtime::Pool(160), 95.0)] {
+        let (process, options) = (Server::run(60, runtime, &SURGE), Options { matcher: Matcher::Flow });
+        let outcome = process.link_with(HostLinker::new("host".into(), options), &Library::default());
+        assert_at_least(outcome.percent_right_during(2.0..7.0), least);
     }
 }

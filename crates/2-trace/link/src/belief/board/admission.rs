@@ -9,7 +9,7 @@ use super::Board;
 use crate::belief::affinity::InputKind;
 use crate::belief::event::{Event, NEVER_NS};
 use crate::belief::lane::{Lane, place_from};
-use crate::belief::queue::Waiting;
+use crate::belief::waiting::Waiting;
 use crate::model::hints::Marks;
 use crate::model::{Class, Model};
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};

@@ -7,7 +7,6 @@ mod evidence;
 mod reuse;
 mod sequels;
 
-use super::clock::Clock;
 use super::event::{Event, NEVER_NS};
 use super::handover::Handovers;
 use super::haze::Haze;
@@ -16,6 +15,7 @@ use super::lane::{Lane, Offers, place_from};
 use super::last_calls::LastCall;
 use super::order::Order;
 use super::pairs::Pairs;
+use crate::clock::Clock;
 use crate::model::Method;
 use crate::model::hints::{Marks, Trio};
 use crate::window::{Slot, Window};

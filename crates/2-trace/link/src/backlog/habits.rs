@@ -1,7 +1,7 @@
 //! What a process tends to send for each kind of input, learned while following its queue.
 
+use super::PlannedStep;
 use super::traffic::Label;
-use crate::model::{Class, Model};
 
 const LABELS: usize = Label::COUNT;
 /// In outputs.
@@ -80,28 +80,19 @@ fn share(count: f32, total: f32, prior: f32) -> f32 {
 
 impl Habits {
     /// Starts from what the plans say.
-    pub fn adopt(&mut self, model: &Model) {
+    pub fn adopt(&mut self, steps: &[PlannedStep]) {
         let counts = &mut self.counts;
-        for state in model.plans.states.iter().filter(|state| !state.rows.is_empty()) {
-            let request = Label::of_request(state.key.method);
-            let label = |class: Class| if class >= Class::START { request } else { Label::of_call(class) };
-            let (after, seen) =
-                (label(state.key.after).index(), model.methods.entries[usize::from(state.key.method.0)].1.seen);
-            let scale = ADOPTED_REQUESTS * seen
-                / model.evidence.seen
-                / model.plans.state(model.plans.start(state.key.method)).visits().max(1.0);
-            for row in &state.rows {
-                let (output, count) = (label(row.step.class).index(), scale * row.count);
-                if row.step.trigger.is_input() {
-                    counts.answers[after][output] += count;
-                } else {
-                    counts.siblings[after][output] += count;
-                    // Of two parallel calls, one returns to no answer.
-                    [after, output].into_iter().for_each(|call| counts.silent[call] += 0.5 * count);
-                }
-                counts.followed[after] += count;
-                counts.taken[after] += count;
+        for step in steps {
+            let (after, output, count) = (step.after.index(), step.output.index(), ADOPTED_REQUESTS * step.per_request);
+            if step.is_sibling {
+                counts.siblings[after][output] += count;
+                // Of two parallel calls, one returns to no answer.
+                [after, output].into_iter().for_each(|call| counts.silent[call] += 0.5 * count);
+            } else {
+                counts.answers[after][output] += count;
             }
+            counts.followed[after] += count;
+            counts.taken[after] += count;
         }
     }
 

@@ -1,6 +1,5 @@
 //! Finds when a process took up each input, if it serves one queue in one of the known orders.
 
-use super::Findings;
 use super::filter::Filter;
 use super::habits::Habits;
 use super::line::{Line, Place};
@@ -8,7 +7,7 @@ use super::owners::Owners;
 use super::runs::{Lag, Runs};
 use super::scene::Scene;
 use super::traffic::{Message, Traffic};
-use crate::model::Model;
+use super::{Findings, Repertoire};
 
 /// Outputs are settled this many at a time, by the evidence of this many more. One poll's turns must be settled by the next.
 const SETTLED_OUTPUTS: usize = 24;
@@ -25,13 +24,13 @@ const REHEARSED_OUTPUTS: [usize; 5] = [160, 320, 320, 640, 1280];
 const GUESS_BELIEF_MIN: f32 = 0.2;
 const UNTRUSTED_BELIEF: f32 = 0.5;
 /// A queue begins to stand when this share of a round's outputs are this many inputs behind. A search sees through less.
-const BEGINNING: Backlog = Backlog { inputs: 150, share: 0.6 };
-const LASTING: Backlog = Backlog { inputs: 48, share: 0.5 };
+const BEGINNING: Depth = Depth { inputs: 150, share: 0.6 };
+const LASTING: Depth = Depth { inputs: 48, share: 0.5 };
 /// It must also grow by this many inputs in the round. The search copes with what a pause leaves behind.
 const GROWTH_MIN: usize = 16;
 /// For a search that is lost, even a short one is worth following, if it is strictly in order. A loose head is out by as
 /// many places as such a queue is long, and racing threads or a coarse clock give one too.
-const HELPFUL: Backlog = Backlog { inputs: 6, share: 0.4 };
+const HELPFUL: Depth = Depth { inputs: 6, share: 0.4 };
 const STRICT_EVIDENCE_PER_OUTPUT_MIN: f32 = 0.4;
 /// A long queue's wait wanders by more than this within a round.
 const FIXED_SPREAD_NS_MAX: i64 = 1_500_000;
@@ -41,7 +40,7 @@ const PROMPT_SHARE_MIN: f32 = 0.7;
 const FIT_WORK: u64 = 1500;
 const OUTPUT_WORK: u64 = 12;
 
-struct Backlog {
+struct Depth {
     inputs: Place,
     share: f32,
 }
@@ -60,9 +59,10 @@ pub struct Follower {
 
 impl Follower {
     /// `is_lost` says that the search gets most links wrong, or cannot keep up.
-    pub fn follow(&mut self, traffic: &Traffic, model: &Model, is_lost: bool) -> Findings {
+    pub fn follow(&mut self, traffic: &Traffic, plans: &dyn Repertoire, is_lost: bool) -> Findings {
         if self.line.entries.end() == 0 {
-            if model.is_cold() { self.rehearse(traffic) } else { self.habits.adopt(model) }
+            let steps = plans.steps();
+            if steps.is_empty() { self.rehearse(traffic) } else { self.habits.adopt(&steps) }
         }
         let evidence = self.see(traffic, traffic.outputs.len()) / traffic.outputs.len().max(1) as f32;
         let (taken, mut lags) = self.runs.end_round(&mut self.line, traffic.watermark_ns);

@@ -2,10 +2,10 @@
 
 use std::hash::BuildHasher;
 
-use reqpath_records::{Kind, Span, SpanId};
+use reqpath_records::{Kind, SpanId};
 use rustc_hash::FxBuildHasher;
 
-use crate::model::{Class, Method, Model};
+use super::Repertoire;
 use crate::window::{Changes, Phase, Slot, Window, clamp_time};
 
 /// A hash of a connection's two ends.
@@ -22,19 +22,12 @@ impl Label {
     const HALF: u16 = Self::COUNT as u16 / 2;
     const FAILED_RETURN: Label = Label(Self::HALF as u8 - 1);
 
-    fn of(span: &Span, model: &mut Model) -> Self {
-        match span.kind {
-            Kind::Client => Label::of_call(model.class_of(span)),
-            Kind::Server => Label::of_request(model.method_of(span)),
-        }
+    pub fn of_call(class: u16) -> Self {
+        Label((class % (Self::HALF - 1)) as u8)
     }
 
-    pub fn of_call(class: Class) -> Self {
-        Label((class.0 % (Self::HALF - 1)) as u8)
-    }
-
-    pub fn of_request(method: Method) -> Self {
-        Label((Self::HALF + method.0 % Self::HALF) as u8)
+    pub fn of_request(method: u16) -> Self {
+        Label((Self::HALF + method % Self::HALF) as u8)
     }
 
     pub fn is_request(self) -> bool {
@@ -77,12 +70,12 @@ pub struct Traffic<'a> {
 }
 
 impl<'a> Traffic<'a> {
-    pub fn of(window: &Window, changes: &'a Changes, model: &mut Model, watermark_ns: i64) -> Self {
+    pub fn of(window: &Window, changes: &'a Changes, plans: &mut dyn Repertoire, watermark_ns: i64) -> Self {
         let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
         let admitted = changes.admitted.iter().map(|&slot| (slot, true));
         for (slot, is_new) in admitted.chain(changes.closed.iter().map(|&slot| (slot, false))) {
             let span = window.span(slot);
-            let (start_ns, label) = (clamp_time(span.start_ns), Label::of(span, model));
+            let (start_ns, label) = (clamp_time(span.start_ns), plans.label(span));
             let connection = FxBuildHasher.hash_one((span.local.port, span.peer));
             let start = Message { at_ns: start_ns, start_ns, slot, label, connection };
             let label = if span.kind == Kind::Client && span.failed() { Label::FAILED_RETURN } else { label };

@@ -1,7 +1,7 @@
-//! Follows the standing queue of a saturated process, and hides it from the search.
+//! Follows the standing queue of a saturated process, and hides it from the engine.
 //!
-//! Behind a queue of thousands, each input has thousands of plausible answers, and no beam holds them. But most runtimes
-//! keep an order, so the time at which each input was taken up can be found without any link. The board is given that
+//! Behind a queue of thousands, each input has thousands of plausible answers, and no engine can weigh them all. But most runtimes
+//! keep an order, so the time at which each input was taken up can be found without any link. The engine is given that
 //! time for its arrival, and sees a process that answers promptly; until then the input is held back.
 //!
 //! A process may be short of cores, so that all its inputs queue (`follower`), or of threads, so that only requests do (`pool`).
@@ -18,11 +18,9 @@ mod scene;
 mod single;
 mod suspicion;
 mod traffic;
-mod waiting;
 
-use reqpath_records::SECOND_NS;
+use reqpath_records::{SECOND_NS, Span};
 
-use super::Belief;
 use crate::horizon::Horizon;
 use crate::window::{Changes, Slot, Window};
 use follower::Follower;
@@ -30,9 +28,8 @@ use line::Place;
 use pool::Pool;
 use single::SingleCalls;
 use suspicion::Suspicion;
-use traffic::{Input, Traffic};
-use waiting::Turnover;
-pub use waiting::Waiting;
+use traffic::Traffic;
+pub use traffic::{Input, Label};
 
 /// No more inputs than this are followed.
 const WAITING_MAX: Place = 1 << 16;
@@ -45,6 +42,48 @@ const MISSED_POWER: f32 = 4.0;
 const LOST_DOUBT_MIN: f32 = 0.5;
 /// A queue that has not been seen for this long is given up.
 const UNSEEN_NS_MAX: i64 = 2 * SECOND_NS;
+
+/// What an engine knows of its process's plans.
+pub trait Repertoire {
+    fn label(&mut self, span: &Span) -> Label;
+
+    /// Empty while they are hardly known.
+    fn steps(&self) -> Vec<PlannedStep>;
+}
+
+pub struct PlannedStep {
+    pub after: Label,
+    pub output: Label,
+    /// It follows a send, and not an input.
+    pub is_sibling: bool,
+    /// For each request of any method.
+    pub per_request: f32,
+}
+
+/// How an engine stands at the start of a round.
+#[derive(Clone, Copy)]
+pub struct Condition {
+    pub horizon: Horizon,
+    pub elapsed_ns: f32,
+    /// It has lately run out of time, and it did in the last round.
+    pub is_cut_short: bool,
+    pub was_exhausted: bool,
+    /// Equal times hide the order, and sorting them makes up another.
+    pub is_clock_coarse: bool,
+}
+
+/// What a round does to the inputs that wait.
+#[derive(Default)]
+pub struct Turnover {
+    pub joined: Vec<Input>,
+    /// Each with when that was.
+    pub taken: Vec<(Input, i64)>,
+    /// As a queue for cores is first found: when the inputs of the rounds before were taken up, or else `i64::MAX`. An input's last entry holds.
+    pub earlier: Option<Vec<(Input, i64)>>,
+    /// All the rest are let go, at their recorded times.
+    pub is_over: bool,
+    pub work: u64,
+}
 
 /// What one round showed of one kind of queue.
 #[derive(Default)]
@@ -72,11 +111,12 @@ struct Watch {
     follower: Option<Follower>,
     pool: Pool,
     single: SingleCalls,
+    /// What the follower found lately, while no queue was believed in.
+    taken: Vec<(Input, i64)>,
 }
 
 #[derive(Default)]
-pub struct Queue {
-    pub waiting: Waiting,
+pub struct Backlog {
     suspicion: Suspicion,
     /// Only while a queue is suspected, since following one that is not there costs as much as a calm search.
     watch: Option<Box<Watch>>,
@@ -86,7 +126,7 @@ pub struct Queue {
     missed_share: f32,
 }
 
-impl Queue {
+impl Backlog {
     pub fn is_standing(&self) -> bool {
         self.standing.is_some()
     }
@@ -121,49 +161,55 @@ impl Queue {
         }
         seen.or(earlier)
     }
-}
 
-impl Belief {
-    /// Gives the changes that the board should hear of, if they are not the window's.
-    pub(super) fn follow_queue(&mut self, window: &Window, changes: &Changes, horizon: Horizon) -> Option<Changes> {
-        let (queue, now_ns) = (&mut self.queue, horizon.watermark_ns);
-        queue.missed_share *= 1.0 - MISSED_RATE;
-        let is_struggling = self.effort.is_cut_short() || Suspicion::is_grave(&window.tally);
-        let elapsed_ns = (now_ns - self.board.watermark_ns) as f32;
-        let is_flood =
-            changes.admitted.len() as f32 > SPANS_PER_NS_MAX * elapsed_ns.clamp(ROUND_NS_RANGE.0, ROUND_NS_RANGE.1);
-        let surplus = window.open_surplus();
-        if !queue.suspicion.is_raised(surplus, changes.admitted.len(), is_struggling, queue.is_standing(), now_ns)
-            || is_flood
-            // Equal times hide the order, and sorting them makes up another.
-            || self.board.clock.is_coarse()
-        {
-            (queue.watch, queue.standing) = (None, None);
-            let turnover = Turnover { joined: &[], taken: &[], is_over: true };
-            return queue.waiting.pass(turnover, window, changes, &self.board);
+    pub fn follow(
+        &mut self,
+        window: &Window,
+        changes: &Changes,
+        plans: &mut dyn Repertoire,
+        condition: Condition,
+    ) -> Turnover {
+        let Condition { horizon, elapsed_ns, .. } = condition;
+        let (now_ns, spans, surplus) = (horizon.watermark_ns, changes.admitted.len(), window.open_surplus());
+        self.missed_share *= 1.0 - MISSED_RATE;
+        let is_struggling = condition.is_cut_short || Suspicion::is_grave(&window.tally);
+        let is_flood = spans as f32 > SPANS_PER_NS_MAX * elapsed_ns.clamp(ROUND_NS_RANGE.0, ROUND_NS_RANGE.1);
+        let is_suspected = self.suspicion.is_raised(surplus, spans, is_struggling, self.is_standing(), now_ns);
+        if !is_suspected || is_flood || condition.is_clock_coarse {
+            (self.watch, self.standing) = (None, None);
+            return Turnover { is_over: true, ..Turnover::default() };
         }
-        let watch = queue.watch.get_or_insert_default();
-        let mut traffic = Traffic::of(window, changes, &mut self.model, now_ns);
+        let (was_standing, watch) = (self.is_standing(), self.watch.get_or_insert_default());
+        let mut traffic = Traffic::of(window, changes, plans, now_ns);
         let is_of_arrivals = |shortage: Shortage| shortage != Shortage::Cores;
-        if queue.standing.is_some_and(|(shortage, _)| is_of_arrivals(shortage)) {
+        if self.standing.is_some_and(|(shortage, _)| is_of_arrivals(shortage)) {
             watch.follower = None;
         } else {
             watch.follower.get_or_insert_default();
         }
-        let is_lost = self.effort.was_exhausted || window.tally.doubt().is_some_and(|doubt| doubt > LOST_DOUBT_MIN);
-        let cores = watch.follower.as_mut().map(|follower| follower.follow(&traffic, &self.model, is_lost));
+        let is_lost = condition.was_exhausted || window.tally.doubt().is_some_and(|doubt| doubt > LOST_DOUBT_MIN);
+        let cores = watch.follower.as_mut().map(|follower| follower.follow(&traffic, plans, is_lost));
         let findings =
             [cores.unwrap_or_default(), watch.pool.follow(&traffic, surplus), watch.single.follow(&traffic, window)];
-        let shortage = queue.judge(&findings, now_ns);
-        match findings.iter().map(|findings| findings.work).sum() {
-            work if queue.is_standing() => self.board.work += work,
-            work => self.effort.charge_lookout(work, elapsed_ns),
-        }
+        let (shortage, work) = (self.judge(&findings, now_ns), findings.iter().map(|findings| findings.work).sum());
+        let [cores, threads, single] = findings.map(|findings| findings.taken);
+        let (watch, mut earlier) = (self.watch.get_or_insert_default(), None);
+        watch.taken.retain(|taken| now_ns - taken.0.message.at_ns < UNSEEN_NS_MAX);
+        let taken = match shortage {
+            Some(Shortage::Cores) => {
+                earlier = (!was_standing).then(|| std::mem::take(&mut watch.taken));
+                cores
+            }
+            Some(Shortage::Threads) => threads,
+            Some(Shortage::Single) => single,
+            None => {
+                watch.taken.extend(traffic.inputs.iter().map(|&input| (input, i64::MAX)).chain(cores));
+                Vec::new()
+            }
+        };
         traffic
             .inputs
             .retain(|input| shortage.is_some_and(|it| !is_of_arrivals(it) || input.message.label.is_request()));
-        let taken = shortage.map_or(&[][..], |shortage| &findings[shortage as usize].taken);
-        let turnover = Turnover { joined: &traffic.inputs, taken, is_over: horizon.is_final || !queue.is_standing() };
-        queue.waiting.pass(turnover, window, changes, &self.board)
+        Turnover { joined: traffic.inputs, taken, earlier, is_over: horizon.is_final || !self.is_standing(), work }
     }
 }
