@@ -26,7 +26,6 @@ const PRIOR_OUTPUTS: f32 = 10.0;
 const LAG_MEMORY: f32 = 1000.0;
 const ANSWERED_MIN: f32 = 0.25;
 const RATIO_MAX: f32 = 1000.0;
-const TRUST_PRIOR: f32 = 0.5;
 const TRUST_RATE: f32 = 0.05;
 const TRUST_MEMORY: f32 = 3000.0;
 const UNAIDED_MIN: f32 = 0.01;
@@ -154,12 +153,7 @@ impl Default for Lag {
             (PAST, _) => Kernel::new(IN_TURN_PRIOR),
             _ => Kernel::new(1.0 - IN_TURN_PRIOR),
         };
-        Lag {
-            kernels: (0..2 * PARTS * LEVELS).map(kernel).collect(),
-            habits: Vec::new(),
-            trust: TRUST_PRIOR,
-            variance: 0.0,
-        }
+        Lag { kernels: (0..2 * PARTS * LEVELS).map(kernel).collect(), habits: Vec::new(), trust: 0.0, variance: 0.0 }
     }
 }
 

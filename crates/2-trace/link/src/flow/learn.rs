@@ -10,6 +10,7 @@ use super::order::Context;
 use super::plans::{BACKGROUND, Class, Lesson, Output, Plans, StateId, Trigger, WAIT_BIN};
 use super::ring::NONE;
 use super::sources::Source;
+use crate::share::Share;
 
 const BELIEF_MIN: f32 = 0.03;
 /// A wait explains anything. So a step after a longer gap than this teaches the plan only so much.
@@ -302,13 +303,17 @@ impl Flow {
         let spare = ((1.0 - kept) / (left + 1e-3)).min(10.0);
         let believed = kept + spare * left;
         if believed > 0.5 {
-            let mut surprise = 0.0;
+            let (mut found, mut expected) = (Share::default(), 0.0);
             for it in forecasts.iter() {
                 let belief = belief(it).unwrap_or(spare * it.weight) / believed;
                 order.note(it.context, belief, it.weight);
-                surprise += (belief - it.weight) * it.lag;
+                // What the lag has added to a belief since is no proof of the lag.
+                let edge = graph.edges_of(node, PAST).find(|(_, edge)| edge.ends == it.ends);
+                let belief = belief * edge.map_or(1.0, |(_, edge)| self.model.lag.factor(it.lag) / edge.lag);
+                found.add(belief, belief * it.lag);
+                expected += it.weight * it.lag;
             }
-            self.model.lag.learn_trust(surprise);
+            self.model.lag.learn_trust(found.leaning_on(0.0, 1e-20) - expected);
             order.fit();
         }
         let around = self.model.lag.around(graph, id, node.class, node.sent.inputs);
