@@ -13,6 +13,8 @@ use crate::schema::ObservedBy;
 
 /// One host in so many has no probes.
 const UNPROBED_ONE_IN: u64 = 4;
+/// grpcio's own threads write up to one in so many of an asyncio client's calls, in no task.
+const WRITTEN_ASIDE_ONE_IN: u64 = 3;
 /// As in the agent, a rule gives links while responses bear it out: each that does earns one credit.
 const CREDIT_MIN: u32 = 20;
 const CREDIT_MAX: u32 = 99;
@@ -110,11 +112,12 @@ impl Cell {
 
     pub fn facts_of_call(&mut self, at: CallRef) -> Facts {
         let Call { caller, work, is_parallel, shares_connection, .. } = *self.call(at);
+        let is_written_aside = mix(self.now_ns as u64 ^ u64::from(caller)).is_multiple_of(WRITTEN_ASIDE_ONE_IN);
         let is_proven = self.layout.processes[caller as usize].rule_credit >= CREDIT_MIN;
         // A thread hands parallel calls to a pool, and those on a shared connection to its writer.
         let rule = self.rule_of(caller).filter(|_| is_proven).and_then(|rule| match rule {
             ObservedBy::LastRead => Some(Rule::LastRead),
-            ObservedBy::Context => Some(Rule::Context),
+            ObservedBy::Context => (!shares_connection || !is_written_aside).then_some(Rule::Context),
             ObservedBy::Goroutine => Some(Rule::Goroutine),
             ObservedBy::Thread => (!shares_connection && !is_parallel).then_some(Rule::Thread),
         });
