@@ -112,7 +112,7 @@ Two misses were Django's. The third was Koa at 87%: failures from before the upr
 
 ## The whole matrix
 
-`others.sh` ran whole, in 54 runs, and two failed. The first runtimes' 22 runs through a cluster were added to it later: 20 gave 99.99% or more, and time ran out before saturated Java and nginx.
+`others.sh` ran whole, in 54 runs, and two failed. The first runtimes' 22 runs through a cluster were added to it later: all gave 99.99% or more, as Fastify's pool then did through a cluster.
 
 | Failure | Cause | Change | Afterwards |
 | --- | --- | --- | --- |

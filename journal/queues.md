@@ -79,7 +79,7 @@ Groups and redelivery were right at once. Like bodies were not, in three ways th
 | --- | --- | --- |
 | 38,141 foreign `process` spans in 242 trees, which the board did not count | Traces are found by their start. Slow requests' sends were then not among the 200 that were read, and their messages passed for repeats | The sends are sought around the request's own start too, and a repeat needs all sends in view. The board now counts a foreign call as wrong |
 | In 3 of 6 runs, every call of the consumer under a message some 100 earlier, surely | Its calls held no value. While habits were learned in a backlog, messages were passed over, and order never caught up | A consumer whose work, after a pause, keeps beginning just after a delivery has no backlog |
-| None seen. It was my first guess for that | The consumer's corrected clock was off by up to 3 ms, and a delivery takes 0.1. A test showed that this shifts the pairing too | The shift at which both ends keep one rhythm gives the clock's lag |
+| 5% of messages under the send before their own, in one run of four | The consumer's corrected clock stepped by up to 3 ms, and a delivery takes 0.1. It had been my wrong guess for the row above | The shift at which both ends keep one rhythm says which is which. On a kept run, 11 wrong of 325 became 1 |
 
 ## A Kafka record with no value of its request
 
@@ -96,6 +96,8 @@ So no use of the stamp reaches 95%: a worker's threads overtake each other withi
 
 ## Not solved
 
+- **A send with no value, from another thread's event loop.** NATS gets 0% so. The context that `call_soon_threadsafe` copies would show it, but only a first thread's loop gets uprobes.
+- **A blocking pop seems to bias its host's clock,** by those 3 ms. I did not trace that.
 - A handler that pauses for over 250 ms between calls, with no acknowledgement to come, is cut there. Longer would hold the host's watermark. A span that may be extended after it is reported would mend it.
 - A broker that confirms nothing has no span on an old connection, so the map calls it a peer with no agent. Its agent could declare what listens where.
 - Roll-ups hold no time in the queue, since no one trace has both ends. A growing wait is inferred from counts and from the `process` span's length.

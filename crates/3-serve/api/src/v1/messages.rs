@@ -115,15 +115,20 @@ fn pair(mut spans: Vec<&PlacedSpan>, may_lack_sends: bool) -> Vec<(SpanId, Deliv
         .into_iter()
         .for_each(|it| consumers.entry((it.span.instance.service(), it.span.method)).or_default().push(it));
     let mut deliveries = Vec::new();
-    for ((_, method), processes) in consumers {
+    for ((_, method), mut processes) in consumers {
+        // A correction may step, which one host's own clock does not.
+        if processes.iter().all(|it| it.span.instance.host() == processes[0].span.instance.host()) {
+            processes.sort_by_key(|it| (it.span.start_ns, it.span.id));
+        }
         // Kafka's keys hold no topic, since one end may not know it.
         let fits = |send: &&PlacedSpan| {
             topic(send.span.method, Exchange::Send).zip(topic(method, Exchange::Process)).is_none_or(|(a, b)| a == b)
         };
-        let sends = Vec::from_iter(sends.iter().copied().filter(fits));
+        let mut sends = Vec::from_iter(sends.iter().copied().filter(fits));
+        let (processed_before, lag_ns) = by_rhythm(&sends, &processes).unwrap_or_default();
+        sends.drain(..processed_before);
         let sent_by = |time_ns: i64| sends.partition_point(|send| send.start_ns <= time_ns);
         let (mut waiting, mut last) = (VecDeque::from(sends.clone()), None);
-        let lag_ns = clock_lag_ns(&sends, &processes);
         for process in processes {
             let latest_ns = process.start_ns.saturating_add(CLOCK_ERROR_NS);
             let taken = sends.len() - waiting.len();
@@ -142,9 +147,10 @@ fn pair(mut spans: Vec<&PlacedSpan>, may_lack_sends: bool) -> Vec<(SpanId, Deliv
     deliveries
 }
 
-/// How far the consumer's clock is behind, if the rhythm of like messages shows that. Each would else go to the send before its own.
-fn clock_lag_ns(sends: &[&PlacedSpan], processes: &[&PlacedSpan]) -> i64 {
-    let Some(first) = processes.first() else { return 0 };
+/// If like messages keep one rhythm at both ends: how many sends come before the first one's own, and how far the
+/// consumer's clock is behind. Either would put every message under an earlier send.
+fn by_rhythm(sends: &[&PlacedSpan], processes: &[&PlacedSpan]) -> Option<(usize, i64)> {
+    let first = processes.first()?;
     let near = sends.partition_point(|send| send.start_ns <= first.start_ns + CLOCK_ERROR_NS);
     let shifts = (0..near).map(|skipped| (skipped, 0)).chain((1..RHYTHM_MIN).map(|skipped| (0, skipped)));
     let mut fits = Vec::from_iter(shifts.filter_map(|(of_sends, of_processes)| {
@@ -152,11 +158,9 @@ fn clock_lag_ns(sends: &[&PlacedSpan], processes: &[&PlacedSpan]) -> i64 {
         let waits_ns = Vec::from_iter(pairs.map(|(send, process)| process.start_ns - send.start_ns));
         let mut changes_ns = Vec::from_iter(waits_ns.windows(2).map(|pair| pair[0].abs_diff(pair[1])));
         let middle = Some(changes_ns.len() / 2).filter(|_| waits_ns.len() >= RHYTHM_MIN)?;
-        Some((*changes_ns.select_nth_unstable(middle).1, waits_ns.into_iter().min()?))
+        Some((*changes_ns.select_nth_unstable(middle).1, waits_ns.into_iter().min()?, of_sends))
     }));
     fits.sort_unstable();
-    match fits[..] {
-        [(best_ns, wait_ns), (next_ns, _), ..] if 2 * best_ns < next_ns => (-wait_ns).clamp(0, CLOCK_ERROR_NS),
-        _ => 0,
-    }
+    let &[(best_ns, wait_ns, skipped), (next_ns, ..)] = fits.first_chunk()?;
+    (2 * best_ns < next_ns).then_some((skipped, (-wait_ns).clamp(0, CLOCK_ERROR_NS)))
 }
