@@ -13,7 +13,7 @@ The real scene loses blobs by luck. The simulated one chooses them: the last sec
 
 ## The rule
 
-Whenever receipts cannot account for a period and batches of it are unknown, the book keeps that period. A batch that may have been sent before its end is a **suspect**, whenever it arrives.
+Whenever receipts cannot account for a period and batches of it are unknown, the book keeps that period. A batch that may have been sent by the time of the last unknown one is a **suspect**, whenever it arrives.
 A suspect's span is linked only if all traces of the period are there and lack it. If some are gone, it is written off and counted.
 
 "May have been sent" is a bound and no guess: the cut, less its anchor's uncertainty and a second. A starved agent's cuts were 1.7 s ahead, and half its round trip bounds that.
@@ -36,6 +36,12 @@ Reading for the rule found five more ways to a wrong ordinal. The first two have
 - Two streams that ship side by side had their order in a lost pack guessed.
 - After a lost checkpoint, a second heir believed the first heir's receipts, though the catalog's account could have changed between them.
 - A checkpoint that was lost during a loan looked at no traces at all.
+
+A sweep of 400 ordeals then showed the first rule to be too wide. It doubted all that was sent before the takeover, so a checkpoint that was lost during a loan cost the backlog of the outage too: 262 spans of seed 10400108.
+Their batches left no hole in the host's coverage, and 31 of their callees passed for complete requests from outside. Only lost packs and the time before the feed are unknown now, and batches that are given up leave a hole.
+
+Two more seeds of that sweep had nothing to do with the write-off. Only the processes that saw a host's first contact knew its time, so a new node blamed `caller_missing` for calls that nobody had waited for. The catalog now keeps it.
+Seed 10400366 went from 15 such traces to 6, and **still fails**. Its agents make contact 4 s late, behind a virtual IP, and all nodes restart a second later. Why those 6 pass for complete was not found.
 
 ## Snapshots
 

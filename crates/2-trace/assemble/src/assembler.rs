@@ -197,6 +197,11 @@ impl Assembler {
         self.fleet.know(host);
     }
 
+    /// When the cluster first heard of a known host. Nothing waited for it until then, which a new process cannot know.
+    pub fn note_contact(&mut self, host: Name, contact_ns: i64) {
+        self.fleet.coverage.note_contact(host, contact_ns);
+    }
+
     /// Replaces those of all hosts.
     pub fn note_backlogs(&mut self, backlogs: Vec<(Name, Backlog)>) {
         self.fleet.coverage.backlogs = backlogs.into_iter().collect();

@@ -367,6 +367,10 @@ impl Coverage {
         self.host(name)?.told
     }
 
+    pub fn note_contact(&mut self, name: Name, contact_ns: i64) {
+        self.host_mut(name).listing.iter_mut().for_each(|it| it.contact_ns = it.contact_ns.max(contact_ns));
+    }
+
     pub fn first_contact_ns(&self, name: Name) -> Option<i64> {
         Some(self.host(name)?.listing?.contact_ns)
     }

@@ -167,6 +167,9 @@ impl Stage {
         let sealed = releases.then(|| std::mem::take(&mut self.unreleased));
         self.released = if releases { began } else { self.released };
         let hosts: Vec<KnownHost> = context.catalog.read(|state| state.hosts.changed_since(&mut self.address_changes));
+        let contact = |state: &State, name| Some((name, state.hosts.get(name)?.contact_ns));
+        let contacts: Vec<_> =
+            context.catalog.read(|state| hosts.iter().filter_map(|it| contact(state, it.name)).collect());
         for &KnownHost { name, .. } in &hosts {
             let sharing = self.hosts_by_key.entry(reqpath_catalog::Backlog::key(name)).or_default();
             sharing.extend(Some(name).filter(|name| !sharing.contains(name)));
@@ -180,6 +183,7 @@ impl Stage {
             assembler.declare_unmonitored(unmonitored);
             assembler.note_backlogs(backlogs);
             hosts.into_iter().for_each(|host| assembler.know(host));
+            contacts.into_iter().for_each(|(host, contact_ns)| assembler.note_contact(host, contact_ns));
             again.iter().for_each(|(since_view, open, sealed)| assembler.announce_again(*since_view, open, sealed));
             assembler.accept(&Vec::from_iter(&linked));
             assembler.announce(&Vec::from_iter(&announced));

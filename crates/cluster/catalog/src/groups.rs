@@ -94,9 +94,9 @@ impl Default for Groups {
 }
 
 impl Resume {
-    /// After a loss: whether batches that the checkpoint named are not read again.
-    pub fn skips_batches(&self) -> bool {
-        self.packs_position > self.oldest_position.max(Feed::FIRST_POSITION)
+    /// Of the first batch that the checkpoint named. After a loss, any before `packs_position` are given up.
+    pub fn first_position(&self) -> u64 {
+        self.oldest_position.max(Feed::FIRST_POSITION)
     }
 
     /// Groups that have the same can be taken up together, whichever seats they have passed through since.

@@ -46,6 +46,9 @@ pub struct Hosts {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Host {
     since_ns: i64,
+    /// When the cluster first heard of it, which may be long after that. Zero if an earlier release did.
+    #[serde(default)]
+    pub contact_ns: i64,
     /// In order, each with when the host got it and lost it.
     addresses: Vec<(IpAddr, i64, i64)>,
     /// Each with when it was last renewed.
@@ -215,7 +218,9 @@ impl Hosts {
         match news {
             HostNews::Ended(stream, report) => _ = host.ended.hear(stream, report, now_ns),
             HostNews::Addresses { time_ns, gained, lost, is_stopping } => {
-                host.since_ns = if host.change == 0 { time_ns } else { host.since_ns };
+                if host.change == 0 {
+                    (host.since_ns, host.contact_ns) = (time_ns, now_ns);
+                }
                 host.change_addresses(time_ns, gained, lost, now_ns);
                 host.stopped_ns = if is_stopping { Some(time_ns) } else { host.stopped_ns.filter(|&it| it >= time_ns) };
                 self.note_change(name);

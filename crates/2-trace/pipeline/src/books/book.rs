@@ -208,7 +208,7 @@ impl Book {
             if is_new_start && self.sealed.end() > self.next_ordinal && !self.repeats_lost_pack(batch.cluster_cut_ns())
             {
                 // Receipts have used the ordinals of a lost pack, whose stream has not said how many there were.
-                self.overrun_ns.into_iter().for_each(|between_ns| self.suspects.note_unexplained(between_ns));
+                self.overrun_ns.into_iter().for_each(|it| self.suspects.note_unexplained(it.1, it));
                 self.sealed.insert_all(self.next_ordinal..self.sealed.end());
                 self.next_ordinal = self.sealed.end();
             }
@@ -253,7 +253,7 @@ impl Book {
         *reached_ns = watermark_ns.max(*reached_ns).min(at.time_ns);
         match self.suspects.admit(&stored) || batch.spans == 0 {
             true => queue.push_back(stored),
-            false => self.write_off(stored.ordinals),
+            false => self.give_up(stored),
         }
     }
 
@@ -324,15 +324,36 @@ impl Book {
         ordinals.into_iter().for_each(|ordinal| self.sealed.insert(ordinal));
     }
 
-    /// Batches of which this book knows nothing were sealed between these times, and any later one may repeat them. Its
-    /// own have been looked for in those traces, of which some up to `gone_until_ns` were not there.
-    pub(super) fn suspect_repeats(&mut self, (from_ns, until_ns): (i64, i64), gone_until_ns: Option<i64>) {
-        let unknowable = self.batches().filter(|batch| Some(batch.sent_after_ns) <= gone_until_ns);
-        self.write_off(Vec::from_iter(unknowable.flat_map(|batch| batch.ordinals.clone())));
-        self.suspects.unknowable_until_ns = self.suspects.unknowable_until_ns.max(gone_until_ns);
-        if gone_until_ns < Some(until_ns) {
-            self.suspects.note_unexplained((gone_until_ns.unwrap_or(from_ns), until_ns));
+    /// Batches that came by `sent_ns`, and of which this book knows nothing, were sealed between these times. Its own have
+    /// been looked for in those traces, of which some up to `gone_until_ns` were not there.
+    pub(super) fn suspect_repeats(
+        &mut self,
+        sent_ns: i64,
+        (from_ns, until_ns): (i64, i64),
+        gone_until_ns: Option<i64>,
+    ) {
+        gone_until_ns.into_iter().for_each(|gone_ns| self.give_up_repeats(gone_ns.min(sent_ns)));
+        if gone_until_ns < Some(sent_ns) {
+            self.suspects.note_unexplained(sent_ns, (gone_until_ns.unwrap_or(from_ns), until_ns));
         }
+    }
+
+    /// Gives up every batch that may have been sent by then, also if it is yet to come.
+    pub(super) fn give_up_repeats(&mut self, sent_ns: i64) {
+        self.give_up_batches(|batch| batch.sent_after_ns <= sent_ns);
+        self.suspects.unknowable_until_ns = self.suspects.unknowable_until_ns.max(Some(sent_ns));
+    }
+
+    /// For a book that no linker has begun on. Linked without their spans, they would vouch that there were none.
+    fn give_up_batches(&mut self, is_chosen: impl Fn(&Stored) -> bool) {
+        let chosen: VecDeque<_>;
+        (chosen, self.unlinked) = std::mem::take(&mut self.unlinked).into_iter().partition(is_chosen);
+        chosen.into_iter().for_each(|batch| self.give_up(batch));
+    }
+
+    fn give_up(&mut self, batch: Stored) {
+        self.suspects.note_given_up(&batch);
+        self.write_off(batch.ordinals);
     }
 
     /// For when nothing tells which of the spans that came before this position are in traces.
@@ -340,8 +361,8 @@ impl Book {
         let later = self.batches().find(|batch| batch.position > position);
         let end = later.map_or(u64::MAX, |batch| batch.ordinals.start).min(self.reserved().start);
         self.loans.clear();
-        let ahead = self.batches().filter(|it| it.position <= position).flat_map(|it| it.ordinals.clone());
-        self.write_off(Vec::from_iter(self.sealed.missing(0..end).chain(ahead)));
+        self.write_off(Vec::from_iter(self.sealed.missing(0..end)));
+        self.give_up_batches(|batch| batch.position <= position);
     }
 
     fn is_lent(&self, ordinal: u64) -> bool {

@@ -17,15 +17,6 @@ const REPEATED_WITHIN_NS: i64 = 60 * SECOND_NS;
 /// A stream that was silent for this long before a pack is taken to have had no batch in it.
 const SHIPS_WITHIN_NS: i64 = 10 * SECOND_NS;
 
-/// What a book lacks without some receipts.
-#[derive(Clone, Copy, PartialEq)]
-enum Unknown {
-    /// Which of its spans are sealed.
-    Seals,
-    /// Also which other batches were taken.
-    Batches,
-}
-
 /// The groups that resume from one point, each with its tenure, and with the readers of them all.
 ///
 /// After many lost seats hardly two groups have had the same owners, and each load reads the whole feed.
@@ -43,9 +34,14 @@ pub(crate) fn resumes<'a>(holdings: impl Iterator<Item = (Group, &'a Holding)>) 
 /// The books are read up to what was the end of the feed at some moment of the call.
 pub(crate) async fn load(context: &Context, resume: &Resume, groups: &[(Group, u64)]) -> Result<Books> {
     let mut books = load_checkpoint(context, resume, groups).await?;
+    let is_lost = matches!(resume.start, Start::Loss { .. });
+    // Batches that are given up still tell their repeats from new ones. The previous release gives them no ordinals.
+    if is_lost && context.catalog.has_third_level() {
+        (books.packs_position, books.receipts_position) = (resume.first_position(), resume.first_position());
+    }
     let entries = context.catalog.read(|state| state.feed.since(books.receipts_position));
     let entries = entries.context("the feed has moved on")?;
-    if !matches!(resume.start, Start::Loss { .. }) {
+    if !is_lost {
         books.catch_up(context, &entries, &resume.readers).await?;
         return Ok(books);
     }
@@ -54,12 +50,16 @@ pub(crate) async fn load(context: &Context, resume: &Resume, groups: &[(Group, u
     let since_position = context.catalog.read(since).unwrap_or_default();
     let unusable = &entries[..entries.partition_point(|entry| entry.position < since_position)];
     books.receipts_position += unusable.len() as u64;
-    books.catch_up(context, &entries, &resume.readers).await?;
-    books.do_without(context, unusable, REPEATED_WITHIN_NS, |_| Some(Unknown::Batches)).await?;
-    if resume.skips_batches() {
-        // Lenders may yet seal what they have of those, so the traces cannot tell.
-        let until_ns = entries.first().map_or(context.catalog.now_ns(), |first| first.at.time_ns);
-        books.hosts.values_mut().for_each(|book| book.suspect_repeats((until_ns, until_ns), Some(until_ns)));
+    let lost_pack_ns = books.catch_up(context, &entries, &resume.readers).await?;
+    let first_ns = entries.first().map_or(context.catalog.now_ns(), |first| first.at.time_ns);
+    let unknown_until_ns = lost_pack_ns.unwrap_or(first_ns);
+    books.do_without(context, unusable, REPEATED_WITHIN_NS, Some(unknown_until_ns), |_| true).await?;
+    if resume.packs_position > resume.first_position() {
+        // Lenders may yet seal what they have of the earlier batches, so the traces cannot tell.
+        for book in books.hosts.values_mut() {
+            book.write_off_before(resume.packs_position - 1);
+            book.give_up_repeats(unknown_until_ns);
+        }
     }
     Ok(books)
 }
@@ -113,9 +113,14 @@ pub(super) fn restarted_after_a_lost_pack(packs: &[Read<Vec<Arrival>>]) -> BTree
 }
 
 impl Books {
-    /// `entries` must reach back to the last receipt that was read.
-    pub async fn catch_up(&mut self, context: &Context, entries: &[Arc<FeedEntry>], seats: &[Seat]) -> Result<()> {
-        let Some((first, last)) = entries.first().zip(entries.last()) else { return Ok(()) };
+    /// `entries` must reach back to the last receipt that was read. Returns the time of the last lost pack.
+    pub async fn catch_up(
+        &mut self,
+        context: &Context,
+        entries: &[Arc<FeedEntry>],
+        seats: &[Seat],
+    ) -> Result<Option<i64>> {
+        let Some((first, last)) = entries.first().zip(entries.last()) else { return Ok(None) };
         ensure!(first.position <= self.receipts_position, "the feed has moved on");
         let from = |position| &entries[entries.partition_point(|entry| entry.position < position)..];
         let (packs, mut receipts) = futures::try_join!(
@@ -124,6 +129,7 @@ impl Books {
         )?;
         let linked_ns = context.catalog.read(|state| state.roster.linked_ns());
         let mut restarted = restarted_after_a_lost_pack(&packs);
+        let lost_pack_ns = packs.iter().rfind(|read| read.is_lost_pack()).map(|read| read.entry.at.time_ns);
         let lost_pack = packs.iter().find(|read| read.is_lost_pack()).map(|read| read.entry.clone());
         self.take_packs_with(context, packs, self.packs_position.max(last.position + 1), linked_ns);
         if let Some(lost) = &lost_pack {
@@ -135,14 +141,12 @@ impl Books {
         // The position moves on only if all goes well, since a failed turn is taken again.
         self.take_receipts(&receipts, self.receipts_position);
         let lost = Vec::from_iter(receipts.iter().filter(|it| it.content.is_none()).map(|it| it.entry.clone()));
-        let unknown = if lost_pack.is_some() { Unknown::Batches } else { Unknown::Seals };
-        self.do_without(context, &lost, 0, |_| Some(unknown)).await?;
+        self.do_without(context, &lost, 0, lost_pack_ns, |_| true).await?;
         let unusable = receipts.iter().filter(|it| it.content.is_none() || misnumbered.contains(&it.entry.position));
         let unusable = Vec::from_iter(unusable.map(|it| it.entry.clone()).filter(|_| !misnumbered.is_empty()));
-        self.do_without(context, &unusable, 0, |host| restarted.contains_key(&host).then_some(Unknown::Batches))
-            .await?;
+        self.do_without(context, &unusable, 0, lost_pack_ns, |host| restarted.contains_key(&host)).await?;
         self.receipts_position = self.receipts_position.max(last.position + 1);
-        Ok(())
+        Ok(lost_pack_ns)
     }
 
     /// Takes out what receipts say of those hosts' batches after these positions, and returns which receipts said any.
@@ -166,23 +170,23 @@ impl Books {
     }
 
     /// For entries, in order, whose receipts cannot be used. Traces from `earlier_ns` before them are looked at too.
+    /// Batches that came by `unknown_until_ns` may be missing from the books.
     async fn do_without(
         &mut self,
         context: &Context,
         entries: &[Arc<FeedEntry>],
         earlier_ns: i64,
-        unknown_of: impl Fn(Name) -> Option<Unknown>,
+        unknown_until_ns: Option<i64>,
+        concerns: impl Fn(Name) -> bool,
     ) -> Result<()> {
         let Some((first, last)) = entries.first().zip(entries.last()) else { return Ok(()) };
         let between_ns = (first.at.time_ns - earlier_ns, last.at.time_ns);
         let gone_until_ns = self.recount(context, between_ns).await?;
-        for (unknown, book) in self.hosts.iter_mut().filter_map(|(&host, book)| Some((unknown_of(host)?, book))) {
+        for (_, book) in self.hosts.iter_mut().filter(|(host, _)| concerns(**host)) {
             if gone_until_ns.is_some() {
                 book.write_off_before(last.position);
             }
-            if unknown == Unknown::Batches {
-                book.suspect_repeats(between_ns, gone_until_ns);
-            }
+            unknown_until_ns.into_iter().for_each(|ns| book.suspect_repeats(ns, between_ns, gone_until_ns));
         }
         Ok(())
     }

@@ -22,9 +22,13 @@ const BETWEEN_CUTS_NS_MAX: i64 = 5 * SECOND_NS;
 pub(crate) struct Suspects {
     /// Traces that were committed between these times hold spans of which the book knows nothing.
     pub unexplained_ns: Option<(i64, i64)>,
+    /// Their batches had come by this time.
+    sent_ns: i64,
     /// Some of those up to this time are gone, so a batch that may have been sent by then is given up.
     pub unknowable_until_ns: Option<i64>,
-    /// Of the batches that may have been sent before the unexplained time ended.
+    /// The cluster times that the latest batches cover which were given up.
+    pub given_up_ns: Option<(i64, i64)>,
+    /// Of the batches that may have been sent by `sent_ns`.
     ordinals: Vec<Range<u64>>,
     pub forks: Vec<Fork>,
 }
@@ -56,7 +60,8 @@ impl Suspects {
     }
 
     /// An earlier period is kept while a batch waits to be looked for in it, or if the two meet.
-    pub(super) fn note_unexplained(&mut self, (from_ns, until_ns): (i64, i64)) {
+    pub(super) fn note_unexplained(&mut self, sent_ns: i64, (from_ns, until_ns): (i64, i64)) {
+        self.sent_ns = self.sent_ns.max(sent_ns);
         let earlier = self.unexplained_ns.filter(|it| it.1 >= from_ns || !self.ordinals.is_empty());
         self.unexplained_ns = Some(earlier.map_or((from_ns, until_ns), |it| (it.0.min(from_ns), it.1.max(until_ns))));
     }
@@ -66,11 +71,18 @@ impl Suspects {
         if Some(*sent_after_ns) <= self.unknowable_until_ns {
             return false;
         }
-        if self.unexplained_ns.is_some_and(|(_, until_ns)| *sent_after_ns <= until_ns) {
+        if self.unexplained_ns.is_some() && *sent_after_ns <= self.sent_ns {
             let start = self.ordinals.pop_if(|last| last.end == ordinals.start).map_or(ordinals.start, |it| it.start);
             self.ordinals.push(start..ordinals.end);
         }
         true
+    }
+
+    pub(super) fn note_given_up(&mut self, batch: &Stored) {
+        // Those before it may have been in lost packs.
+        let (from_ns, until_ns) = (batch.reach_ns().saturating_sub(BETWEEN_CUTS_NS_MAX), batch.reach_ns());
+        let earlier = self.given_up_ns.filter(|it| it.1 >= from_ns);
+        self.given_up_ns = Some(earlier.map_or((from_ns, until_ns), |it| (it.0.min(from_ns), it.1.max(until_ns))));
     }
 
     pub(super) fn forget_before(&mut self, ordinal: u64) {

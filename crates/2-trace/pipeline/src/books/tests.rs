@@ -626,7 +626,7 @@ fn batches_that_a_node_left_out_keep_their_ordinals_if_their_pack_is_lost() {
 fn where_traces_are_gone_only_a_batch_that_may_have_been_sent_by_then_is_given_up() {
     let mut books = Books::of_all();
     books.ship(cut_from(900, arrival("h", 1, 0..1)));
-    books.book("h").suspect_repeats((at(-60.0).time_ns, at(5.0).time_ns), Some(START_NS));
+    books.book("h").suspect_repeats(at(5.0).time_ns, (at(-60.0).time_ns, at(5.0).time_ns), Some(START_NS));
     let mut books = books.through_checkpoint();
     let unsent = Some(Unsent { first_number: 2, at_ns: at(8.0).time_ns });
     let backlog = Arrival { position: Some(Position { unsent, ..Position::default() }), ..arrival("h", 1, 1..9) };

@@ -2,9 +2,10 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use reqpath_records::{Batch, Name};
+use reqpath_records::{Batch, Lapse, Name, Uncovered};
 use rustc_hash::FxHashSet;
 
+use super::REACH_NS;
 use super::job::{Output, decode};
 use crate::Context;
 use crate::books::{Book, Fork, Identity, Sealed, Stored, Suspects, identity, sealed_between, sealed_from_snapshot};
@@ -92,6 +93,20 @@ impl Doubles {
         self.known.sealed = self.known.sealed.take().or(found.sealed.clone());
         self.known.snapshots_ns.extend(&found.snapshots_ns);
         self.known.from_snapshots.extend(&found.from_snapshots);
+    }
+
+    /// A new linker has no batch from before those that were given up, and so would see no hole.
+    pub fn hole_before(&self, first: &Batch) -> Option<Uncovered> {
+        let (from_ns, until_ns) = self.suspects.given_up_ns?;
+        let (anchor, offset_ns) = (first.anchor, first.anchor.map_or(0, |anchor| anchor.offset_ns));
+        let hole = Uncovered::declared(from_ns.saturating_add(offset_ns), until_ns.saturating_add(offset_ns));
+        let is_recent = first.cluster_watermark_ns().saturating_sub(until_ns) < REACH_NS;
+        is_recent.then_some(Uncovered { anchor, lapse: Lapse::Missing, ..hole })
+    }
+
+    /// Whether the batch is left out whole, so that its host's coverage has a hole where its spans are given up.
+    pub fn gives_up(&self, stored: &Stored) -> bool {
+        self.known.sealed.as_ref().is_some_and(|sealed| sealed.gone_until_ns.is_some()) && self.suspects.has(stored)
     }
 
     /// For each batch in its turn. Of a span's copies the first is kept, so every owner decides alike.

@@ -233,6 +233,9 @@ impl Job {
                 Some(mut batch) => {
                     output.dated.extend(Dated::of(stored, &batch));
                     self.linker.doubles.take_out(stored, &mut batch, &mut self.linker.finished, &mut output);
+                    if self.linker.doubles.gives_up(stored) {
+                        continue;
+                    }
                     if self.is_express {
                         self.linker.note_foreign(stored, &mut batch, self.from_ns);
                     }
@@ -264,6 +267,8 @@ impl Job {
             self.linker.matcher.set_effort(self.effort);
             self.linker.namesakes.merge_all(&sources, &mut batches, self.flushes);
             let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
+            let first = batches.first().filter(|_| self.is_new);
+            linked.progress.uncovered.extend(first.and_then(|first| self.linker.doubles.hole_before(first)));
             if !self.linker.knows_open_spans {
                 self.linker.matcher.robbed.note_unknown(&mut linked.fragments);
             }

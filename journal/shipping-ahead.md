@@ -1,0 +1,40 @@
+# An agent's present goes ahead of its backlog
+
+**Problem.** New requests must be in time from 3 s after a cut of 25 minutes. The [express lane](present-first.md) links the present first, but an agent shipped in order. That had passed once, at 254 spans a second for each host.
+With one cell of `production` (48 hosts, 62,000 spans a second) and a cut of only 4 minutes, the agents' 15 million spans took 10 s. The time grows with the cut and with the load on each node, so at the peak it would be minutes.
+
+| Option | Outcome |
+| --- | --- |
+| Larger or parallel requests | On paper. The cluster's intake is the limit, and the flood pins the whole backlog in the feed |
+| A second cursor in one stream | On paper. Counts, fingerprints and branches all assume one |
+| Send the present twice, first as a preview | On paper. On a link of twice the need it never catches up, and a preview may be sealed while it is in no count |
+| **End the stream, and take turns with a new one** | **Chosen.** To the spool, the account and the previous release it is a restart |
+| Mix the new batches into the book's queue | On paper. Every user of that queue would have to know of the hole. They wait in a queue of their own, and the main lane did not change |
+| Move the last seconds into the new stream, so that any slice can use it | On paper. Their spans are in reports that a node may have heard. The controller begins its slice later instead |
+
+## Results
+
+Three real nodes of an optimised build with debug assertions, on shared cores with a load of about 60. One run each, with agents of `46ca3e88` and new ones.
+
+| After the cut of 4 minutes | In order | Ahead |
+| --- | --- | --- |
+| Agents whose present is stored after 2, 4, 6 and 10 s | 2, 19, 36, 48 | 48 from the first |
+| Spans of the backlog in the feed after 10 s | 15 million | 5.4 million |
+
+The nodes were too short of CPU to link even the present, so the share in time was **not measured** on real ones. In the simulation, with links of six times the need and a cut of 2 minutes, 2 of 848 requests were late from 3 s on.
+
+## What went wrong
+
+- The express lane asked whether the *newest* batch was lent, which one that has just come never is. It then took the backlog for the present, and the main lane stood still.
+- The feed was kept from a book's first batch on. Once the backlog is in, the present is later in the book and earlier in the feed, so its packs were released. The test with a second cut found that.
+- A checkpoint held the present twice. After a restart the linker met it before the backlog, and 1,081 traces had `calls_missing`.
+- The backlog's end was deduced from a shipment with nothing left over. A repeat whose batches ingest has left out looks the same. The agent now names the last batch.
+- The judge objected to an agent shown as late while its present was acknowledged. The state now goes by the present, and `lag_ms` by the backlog.
+
+## Not solved
+
+- An agent that restarts with a backlog ships it in order. One reservation for several streams would need their order.
+- The present's batches stay in the book until the main lane passes them, so after 8 to 40 minutes of catching up the present is pushed back too.
+- A backlog now stays in its spool for the whole catch-up, and goes with its host if that is lost meanwhile.
+- A backlog that comes after 10 minutes of silence is linked after later batches. Only its counts are tested.
+- The drawn seeds' backlogs are too small to overtake. Only the five scenes of `ahead.rs` do.
