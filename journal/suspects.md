@@ -27,7 +27,7 @@ A suspect's span is linked only if all traces of the period are there and lack i
 | Go by the cut alone | A backlog of 25 minutes would be acknowledged and then given up |
 | **The cut, and the agent says what it has never sent** | **Chosen.** A section of 14 bytes, only with a backlog |
 
-With the rule, 120 of 120 seeds have no double and an exact count. The price, in the six seeds with running agents and lost traces: 146 to 202 of about 2,200 spans are given up. Before, 54 to 90 were, and 45 to 98 were doubled.
+With the rule, 120 of 120 seeds have no double and an exact count. The price, in the six seeds with running agents and lost traces: 146 to 253 of about 2,200 spans are given up. Before, 54 to 90 were, and 45 to 98 were doubled.
 
 Reading for the rule found five more ways to a wrong ordinal. The first two have tests of their own; the others were mended by reading.
 
