@@ -66,8 +66,17 @@ A frozen broker that confirms nothing kept the all-clear unless a consumer was w
 | Heartbeats | NATS's come every 2 minutes. Not built |
 
 My first rule ended the suspicion at any prompt acknowledgement that the kernel's source did not explain. It passed its made-up tests, and missed 2 of 3 real runs at 20 and 50 a second and both real files:
-a frozen receiver gave 21 such at 200 a second, and at 20 a burst of them followed 7 of 38 late ones. I did not find out why. With weights in place of proof, real NATS was named in 5 of 5 runs at 20 to 1,000 a second,
+a frozen receiver gave 21 such at 200 a second, and at 20 a burst of them followed 7 of 38 late ones. With weights in place of proof, real NATS was named in 5 of 5 runs at 20 to 1,000 a second,
 with only its producer watched, and at 3 a second with its own agent. A subscriber in a file was named at 200 a second, and missed at 20. No healthy half-minute before those runs gave a finding.
+
+Those bursts had 15 or 16 each, as after a pause, though none had come before them. So such a burst now counts for a stall. That found the file at 20 a second too.
+I then recorded 72 plain sockets at 10 to 200 a second, whose readers changed after 25 s. The burst's weight was chosen afterwards, and changed none of these counts.
+
+| The reader | Marked |
+| --- | --- |
+| Freezes | 10 of 10 from 15 a second on. 0 of 2 at 10, which had ten late acknowledgements in 40 s |
+| Goes on, or sleeps 60 to 100 ms after 3, 10 or 50% of its reads | 0 of 48; 1 before this change |
+| Reads twice a second | 10 of 12, which overstates a real change |
 
 A broker's stall is a mark. Keeping its sends open would have needed no new word, but only the producer's agent has those spans, and a false alarm would have changed its traces.
 
@@ -96,7 +105,7 @@ So no use of the stamp reaches 95%: a worker's threads overtake each other withi
 
 ## Not solved
 
-- **A send with no value, from another thread's event loop.** NATS gets 0% so. The context that `call_soon_threadsafe` copies would show it, but only a first thread's loop gets uprobes.
+- **A send with no value, from another thread's event loop.** NATS gets 0% so. Its client's own task writes many requests' messages at once, after their responses, and they bear no stamp.
 - **A blocking pop seems to bias its host's clock,** by those 3 ms. I did not trace that.
 - A handler that pauses for over 250 ms between calls, with no acknowledgement to come, is cut there. Longer would hold the host's watermark. A span that may be extended after it is reported would mend it.
 - A broker that confirms nothing has no span on an old connection, so the map calls it a peer with no agent. Its agent could declare what listens where.

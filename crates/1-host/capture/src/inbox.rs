@@ -4,14 +4,18 @@
 //! Its socket shows that they pile up. Where that is out of view, its acknowledgements may: Linux sends one as the
 //! process reads, and otherwise when a timer runs out or a full segment's worth has come. journal/queues.md has the trial.
 
+use std::ops::RangeInclusive;
+
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
 use crate::packet::Segment;
 
 /// Linux's timer runs for 40 ms, less a tick.
 const TIMER_NS: i64 = 30 * MILLISECOND_NS;
-/// After a pause of about this length, it acknowledges the next segments at once, read or not.
-const QUICK_AFTER_NS: i64 = 150 * MILLISECOND_NS;
+/// After a pause, and sometimes after that timer, it acknowledges about 16 segments at once, read or not.
+const QUICK_BURST: RangeInclusive<u32> = 15..=17;
+/// One such burst may run into the next.
+const QUICK_IN_A_ROW_MAX: u32 = 48;
 /// It never takes a full segment to be smaller.
 const SEGMENT_BYTES_MIN: u32 = 536;
 /// A process that waits for messages has mostly read one by then.
@@ -91,8 +95,8 @@ struct Acknowledgements {
     next: u32,
     /// The time and the number of the oldest data that awaits one.
     awaited: Option<(i64, u32)>,
-    /// The last was late and no pause has followed, so the kernel will hardly send the next at once by itself.
-    is_delaying: bool,
+    /// How many have been prompt since the last late one, and for less than a full segment.
+    prompt: u32,
     /// Those that were prompt, and late, outside the present run.
     usual: [u32; 2],
     run: Option<Run>,
@@ -111,7 +115,6 @@ impl Acknowledgements {
     fn see_data(&mut self, segment: &Segment) {
         let next = segment.seq.wrapping_add(segment.wire_bytes());
         if std::mem::replace(&mut self.next, next) != next {
-            self.is_delaying &= segment.time_ns - self.data_ns < QUICK_AFTER_NS;
             self.data_ns = segment.time_ns;
             self.awaited.get_or_insert((segment.time_ns, segment.seq));
         }
@@ -126,17 +129,24 @@ impl Acknowledgements {
         let has_filled = is_full && waited_ns >= PROMPT_NS && now_ns - self.data_ns < PROMPT_NS / 2;
         // One that lacks the latest data may merely have been long on its way.
         let is_late = (waited_ns >= TIMER_NS || has_filled) && ack == self.next && !is_alive;
-        let was_delaying = std::mem::replace(&mut self.is_delaying, is_late);
         if is_late {
+            let prompt = std::mem::take(&mut self.prompt);
+            let weight = if QUICK_BURST.contains(&prompt) { 1 + SUSPICION_MIN / 4 } else { 1 };
+            if (1..*QUICK_BURST.start()).contains(&prompt) {
+                self.relieve(SUSPICION_MIN / 2);
+            }
             let run = self.run.get_or_insert(Run { late: 0, suspicion: 0, times_ns: [awaited_ns; 2] });
             (run.late, run.times_ns[1]) = (run.late.saturating_add(1), now_ns);
-            run.suspicion = SUSPICION_MAX.min(run.suspicion + 1);
+            run.suspicion = SUSPICION_MAX.min(run.suspicion + weight);
         } else if self.run.is_none() {
             self.count(usize::from(waited_ns >= TIMER_NS), 1);
         } else if is_full || ack != self.next {
             self.relieve(2);
-        } else if was_delaying && waited_ns < TIMER_NS / 3 {
-            self.relieve(SUSPICION_MIN / 2);
+        } else if waited_ns < TIMER_NS / 3 {
+            self.prompt += 1;
+            if self.prompt.is_multiple_of(QUICK_IN_A_ROW_MAX + 1) {
+                self.relieve(SUSPICION_MIN / 2);
+            }
         }
     }
 

@@ -77,8 +77,7 @@ fn one_that_is_busy_or_far_or_has_always_been_late_has_not() {
 }
 
 #[test]
-#[should_panic(expected = "it is missed")]
-fn known_issue_one_whose_kernel_often_acknowledges_at_once_by_itself_is_noticed() {
+fn one_whose_kernel_often_acknowledges_at_once_by_itself_is_noticed() {
     let frozen: Stretch = |it, from| each_after(it, from, |index| if index % 20 < 16 { 0 } else { 40 });
     assert_eq!(is_noticed([READS, frozen]), [true; 2], "it is missed");
 }
