@@ -41,7 +41,7 @@ A sweep of 400 ordeals then showed the first rule to be too wide. It doubted all
 Their batches left no hole in the host's coverage, and 31 of their callees passed for complete requests from outside. Only lost packs and the time before the feed are unknown now, and batches that are given up leave a hole.
 
 Two more seeds of that sweep had nothing to do with the write-off. Only the processes that saw a host's first contact knew its time, so a new node blamed `caller_missing` for calls that nobody had waited for. The catalog now keeps it.
-Seed 10400366 went from 15 such traces to 6, and **still fails**. Its agents make contact 4 s late, behind a virtual IP, and all nodes restart a second later. Why those 6 pass for complete was not found.
+That left 6 of the 15 wrong traces of seed 10400366, where a later call "proved" that a connection through a virtual IP led to no agent. Such a proof no longer reaches back to before the host's first contact. Other changes have reshuffled that seed since, so no test fails without this.
 
 ## Snapshots
 

@@ -86,7 +86,9 @@ impl<'a> LoneSpan<'a> {
         let peer = match owner {
             Some(host) if is_connected || is_direct => Peer::Host(host),
             None if joined.is_none() && fleet.is_unmonitored(span) => Peer::Unmonitored,
-            _ if let Some(proven_ns) = routes.proven.get(span) => Peer::Proven(proven_ns),
+            _ if let Some(proven_ns) = routes.proven.get(span).filter(|&ns| !lone.predates_contact_and(ns)) => {
+                Peer::Proven(proven_ns)
+            }
             _ if joined.is_some() => Peer::Front,
             _ if routes.is_proven(&key) && !routes.is_proxy(&key) => Peer::Foreign,
             _ => Peer::New,
@@ -269,6 +271,12 @@ impl<'a> LoneSpan<'a> {
             || self.period_ns().0 > self.fleet.view_began_ns()[0] || self.route.is_some_and(Sightings::often_misses);
         let is_possible = self.span.kind == Kind::Server && !self.is_connected && self.owner.is_some_and(vouches);
         is_possible && is_sure() && !self.may_be_forgotten()
+    }
+
+    /// A proof of that time may rest on a call whose other side was let go because nobody knew of this host yet.
+    fn predates_contact_and(&self, proven_ns: i64) -> bool {
+        let contact_ns = || self.fleet.coverage.first_contact_ns(self.span.instance.host());
+        self.ended_ns() < proven_ns && Some(self.ended_ns()) < contact_ns()
     }
 
     fn is_before_its_fork(&self) -> bool {

@@ -49,7 +49,7 @@ fn seeds_that_once_failed_pass_with_true_reasons() {
 /// In the first the override's answer is lost. In the second the only node is lost just after a second has joined.
 #[test]
 fn ordeals_that_once_failed_pass() {
-    survive_all([10_300_040, 10_300_136, 10_400_108, 10_400_236].into_iter());
+    survive_all([10_300_040, 10_300_136, 10_400_108, 10_400_236, 10_400_366].into_iter());
 }
 
 #[test]
