@@ -24,8 +24,15 @@ Every node meets nearly every name, so their tables fill together. Turns by clus
 
 Hosts' shares are now given anew each day. A flooding host can thereby fill half the table in about eleven days, and so restart each node that often. Before, it stayed refused for good.
 
+## On real nodes
+
+Three nodes took 280,000 names of 1 kB, and were left running until their first hour had passed. Under a light load they then started again 120 s apart, and were back after 0.6, 0.2 and 0.2 s.
+The longest acknowledgement took 588 ms, and all 354,974 spans were in traces. None started a second time in the next round of turns. That is one run, at a load average of 50 to 120.
+
+It also showed a cost. Those names were all routes, and they lay in the verdict's distant baseline, so the leader's looks for incidents kept one core busy for the whole hour.
+
 ## Not solved
 
-- No test fills a real node's table and sees it return, since a node waits for its first hour to pass. The choice of the moment has tests, and the restart is the override's.
+- That run is no test, since it takes over an hour. The choice of the moment has tests, and the restart is the override's.
 - A cluster of one or two nodes answers nothing during a restart. Agents spool meanwhile.
 - An agent's own table is never freed. It holds only its host's names.

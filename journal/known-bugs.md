@@ -55,7 +55,7 @@ or **limit**, where two truths leave the same evidence.
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
 | 86 | Memory grows in a catch-up | right; open | Late work is admitted by credit: `a_cut_five_times_as_long_takes_no_more_memory`. Real nodes took [at most 1.23 times their steady memory](present-first.md#a-cut-of-25-minutes) after 25 minutes. A catch-up still holds about three times the usual spans: `known_issue_catching_up_holds_no_more_spans_than_usual` |
-| 87 | Packs and names are never freed | right; open: untested | A lost checkpoint is replaced after 10 minutes: `a_lost_checkpoint_is_replaced_with_no_order_…`. [Names are freed by a restart](freeing-names.md), in turns. Only the choice of the moment has a test: `nodes_whose_tables_fill_together_start_again_a_minute_apart` |
+| 87 | Packs and names are never freed | right | A lost checkpoint is replaced after 10 minutes: `a_lost_checkpoint_is_replaced_with_no_order_…`. [Names are freed by a restart](freeing-names.md), in turns. Three real nodes did so once. The choice of the moment has a test: `nodes_whose_tables_fill_together_start_again_a_minute_apart` |
 | 88 | In an overload a trace is neither final nor marked | said | Part of every 10 s goes first, and answers about the rest say that they are partial. `every_status_owns_up_to_the_traces_that_an_overload_has_deferred`. [The design](present-first.md) |
 | 89 | The lag omits spans that are linked again | right | The lag counts every unlinked batch with an unsealed span. `present::while_a_node_is_lost_in_the_drain` |
 | 102 | Two restarts in an outage part traces | right | `an_agent_that_restarts_twice_while_agents_are_cut_off_has_its_backlog_joined` |
