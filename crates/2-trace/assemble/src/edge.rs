@@ -3,6 +3,8 @@
 //! First it is asked who could hold that side, and then whether all of those vouch for its time. If they do, it does not
 //! exist. If one does not, the span waits for that host until its deadline, and then names it.
 
+use std::cell::OnceCell;
+
 use reqpath_records::{ClockAnchor, Exchange, FINAL_WITHIN_NS, Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
 
 use crate::WAIT_NS;
@@ -61,6 +63,8 @@ pub(crate) struct LoneSpan<'a> {
     is_connected: bool,
     /// In cluster time, by the anchor that came with it.
     fragment_end_ns: i64,
+    /// Nearly every question needs it.
+    needed_ns: OnceCell<i64>,
 }
 
 impl<'a> LoneSpan<'a> {
@@ -69,7 +73,17 @@ impl<'a> LoneSpan<'a> {
     pub fn wait_for_owner_ns(span: &'a Span, fragment_end_ns: i64, fleet: &'a Fleet) -> Option<i64> {
         let host = fleet.peer_owner(span).filter(|_| fleet.is_repaired)?;
         let (key, peer, owner) = (RouteKey::of(span), Peer::Host(host), Some(host));
-        let lone = LoneSpan { span, fleet, key, route: None, peer, owner, is_connected: false, fragment_end_ns };
+        let lone = LoneSpan {
+            span,
+            fleet,
+            key,
+            route: None,
+            peer,
+            owner,
+            is_connected: false,
+            fragment_end_ns,
+            needed_ns: OnceCell::new(),
+        };
         let (behind_ns, _) = lone.named_behind().next()?;
         let is_plain = !(fleet.routes.is_front(peer_of(span)) || span.is_one_sided() || lone.is_before_its_fork());
         is_plain.then_some(behind_ns.min(RECHECK_NS_MAX))
@@ -80,7 +94,17 @@ impl<'a> LoneSpan<'a> {
         let route = routes.get(&key);
         let connected = route.filter(|route| route.translated).and_then(|_| routes.connected.get(span));
         let (owner, is_connected) = (connected.or_else(|| fleet.peer_owner(span)), connected.is_some());
-        let lone = LoneSpan { span, fleet, key, route, peer: Peer::New, owner, is_connected, fragment_end_ns };
+        let lone = LoneSpan {
+            span,
+            fleet,
+            key,
+            route,
+            peer: Peer::New,
+            owner,
+            is_connected,
+            fragment_end_ns,
+            needed_ns: OnceCell::new(),
+        };
         let joined = route.filter(|route| route.has_joined());
         let is_direct = joined.is_some_and(|it| !(it.translated || it.often_misses() && lone.may_be_forwarded()));
         let peer = match owner {
@@ -380,7 +404,9 @@ impl<'a> LoneSpan<'a> {
 
     /// How far a host must have reported to be ruled out.
     fn needed_ns(&self) -> i64 {
-        self.began_by_ns().saturating_add(self.uncertainty_ns().saturating_add(MARGIN_NS))
+        *self
+            .needed_ns
+            .get_or_init(|| self.began_by_ns().saturating_add(self.uncertainty_ns().saturating_add(MARGIN_NS)))
     }
 
     fn ended_ns(&self) -> i64 {

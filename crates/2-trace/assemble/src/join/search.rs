@@ -19,6 +19,11 @@ pub(super) fn search(table: &Table, slot: Slot, fleet: &Fleet) -> Search {
         return Search::Nobody;
     }
     let span = &waiting.stub.span;
+    // A lone certain partner needs no clocks, which in a large fleet are seldom in the cache.
+    let mut certain = candidates(table, waiting).filter(|(_, other)| Pair::of(span, &other.stub.span).is_certain());
+    if let (Some((only, _)), None) = (certain.next(), certain.next()) {
+        return Search::Found(only);
+    }
     let Some((best, evidence, is_unique)) = best_for(table, waiting, fleet) else { return Search::Nobody };
     if evidence.is_certain {
         return Search::Found(best);
@@ -35,18 +40,21 @@ pub(super) fn search(table: &Table, slot: Slot, fleet: &Fleet) -> Search {
     }
 }
 
+fn candidates<'a>(table: &'a Table, waiting: &'a Waiting) -> impl Iterator<Item = (Slot, &'a Waiting)> {
+    let is_free = |other: &Waiting| other.partner.is_none() && !(other.answered && waiting.answered);
+    let span = &waiting.stub.span;
+    table.with_seq(span.seq).filter(move |(_, other)| is_free(other) && other.stub.span.kind != span.kind)
+}
+
 /// The likeliest partner, the evidence for it, and whether all others have less.
 fn best_for(table: &Table, waiting: &Waiting, fleet: &Fleet) -> Option<(Slot, Evidence, bool)> {
     let span = &waiting.stub.span;
-    let candidates = || {
-        let free = table
-            .with_seq(span.seq)
-            .filter(|(_, other)| other.partner.is_none() && !(other.answered && waiting.answered));
-        free.filter(|(_, other)| other.stub.span.kind != span.kind).filter_map(|(slot, other)| {
+    let weighed = || {
+        candidates(table, waiting).filter_map(|(slot, other)| {
             let pair = Pair::of(span, &other.stub.span);
             Some((pair.evidence(fleet)?, Reverse(pair.apart_ns(fleet)), slot))
         })
     };
-    let (best, _, slot) = candidates().max()?;
-    Some((slot, best, candidates().filter(|&(evidence, ..)| evidence == best).count() == 1))
+    let (best, _, slot) = weighed().max()?;
+    Some((slot, best, weighed().filter(|&(evidence, ..)| evidence == best).count() == 1))
 }
