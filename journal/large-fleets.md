@@ -39,11 +39,13 @@ All together, alternately on a quiet AMD EPYC machine. The last row is a real no
 | A real node, µs | 2.26 / 1.39; 2.54 / 1.62; 2.32 / 1.67 | 2.18 / 1.48; 2.12 / 1.50; 2.26 / 1.49 |
 | and its ratio | 1.62; 1.57; 1.39 | 1.48; 1.41; 1.52 |
 
-So the small fleet may have become up to a tenth dearer in `measure`, though not on the node. Against its old cost the ratio is 2.0.
+Afterwards a certain pair stopped reading its hosts' clocks, which was not timed.
+
+The small fleet may have become up to a tenth dearer in `measure`, though not on the node. Against its old cost the ratio is 2.0.
 
 - I expected the usual join to save a fifth among 240 hosts, since three in four calls take it and its stub has a third of the bytes. It only paid for the prefetching. That cost is in reading letters, where each number's place depends on the one before.
 - A prefetch is not free here: each showed as 10 to 30 ns in the profile, which looks like walks of nested page tables. So the number of places that a batch touches counts, even once they overlap.
-- A span that waits for the whole fleet is examined up to nine times, yet waking it instead gained nothing, and delayed one scene's trace beyond its test's limit.
+- A span that waits for the whole fleet is examined up to nine times, yet waking it instead gained nothing, and delayed one scene's trace beyond its test's limit. Counting showed why: over half of those looks are of spans on proven connections that wait for new hosts, as all are in so short a run.
 - Among quiet hosts every request teaches the habits. With one step in eight teaching, no gain showed in one noisy run, so that was dropped too.
 
 Two scans that `measure` never showed, since it has no catalog, are gone and were not timed. Each assembler went through the catalog's hosts in each step while any was behind, and after each change of any host's addresses.
