@@ -273,10 +273,11 @@ impl Link {
             let header = Header { from: self.me, to: (self.seat, self.peer.incarnation), first_number, pieces };
             first_number += parts.len() as u64;
             parts.insert(0, postcard::to_stdvec(&header).expect("a header serializes").into());
+            let called = Instant::now();
             self.deliver(parts, bytes, &mut flow).await;
             self.backlog.unsent_bytes.fetch_sub(bytes, Relaxed);
             self.backlog.is_slow.store(posted.elapsed() > SLOW_DELIVERY, Relaxed);
-            self.backlog.is_queueing.store(queueing.note(posted.elapsed(), Instant::now()), Relaxed);
+            self.backlog.is_queueing.store(queueing.note(posted.elapsed(), called.elapsed(), Instant::now()), Relaxed);
         }
     }
 

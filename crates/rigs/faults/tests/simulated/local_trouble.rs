@@ -27,10 +27,23 @@ fn one_slow_agent_is_not_the_clusters_lag() {
 
 #[test]
 fn a_slow_node_across_zones_is_set_aside() {
+    slow_down_across_zones(Duration::ZERO);
+}
+
+/// The longer way must not pass for a filling link, beside which no node is set aside.
+#[test]
+fn a_slow_node_is_set_aside_soon_after_the_routes_have_grown_longer() {
+    slow_down_across_zones(3 * SECOND);
+}
+
+fn slow_down_across_zones(near_for: Duration) {
     let scenario = Scenario { zones: Some(3), ..lasting(WARM + 60 * SECOND, 102) };
     let (verdict, _) = survive_with(&scenario, async |rig: &Rig| {
+        if !near_for.is_zero() {
+            sleep(near_for).await;
+        }
         rig.world.network.set_delay(SECOND * 3 / 100..=SECOND * 3 / 100);
-        sleep(WARM).await;
+        sleep(WARM - near_for).await;
         let leader = rig.cluster.leader().unwrap();
         let slow = rig.cluster.servers.iter().find(|&server| !std::ptr::eq(server, leader)).unwrap();
         slow.slow_compute(SECOND);
