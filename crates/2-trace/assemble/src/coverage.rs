@@ -413,7 +413,10 @@ impl Coverage {
 
     /// Whether the host shipped past this time, and left or died before this view could hear that.
     pub fn has_gone_after(&self, name: Name, time_ns: i64) -> bool {
-        let host = self.host(name).filter(|host| host.told.is_none() && !self.backlogs.contains_key(&name));
+        // A next owner tells only of the batches that had unsealed spans.
+        let is_untold =
+            |host: &Host| host.told.is_none_or(|it| it.reported_ns.saturating_add(SECOND_NS) < host.reached_ns);
+        let host = self.host(name).filter(|host| is_untold(host) && !self.backlogs.contains_key(&name));
         host.and_then(|host| self.stop_ns(&host).or(self.is_quiet(&host).then_some(host.reached_ns))) > Some(time_ns)
     }
 

@@ -256,6 +256,23 @@ fn a_host_that_died_after_a_call_is_not_blamed_by_a_seat_that_never_heard_it() {
 }
 
 #[test]
+fn a_dead_host_is_not_blamed_for_a_call_when_only_an_earlier_batch_is_linked_again() {
+    // Host 2 dies in second 20. The next process begins in second 40, and links its batch of second 3.
+    for (at_s, expected) in [(10, "2 sealed_apart"), (25, "2 agent_silent:h2")] {
+        let (client, [mut earlier, mut later]) =
+            (call(1, 1, 2, 1000 * at_s, 1000 * at_s + 10)[0], [(); 2].map(|()| Assembler::new(1, 0)));
+        let addresses = vec![(client.peer.ip(), i64::MIN, i64::MAX)];
+        later.know(KnownHost { name: host_name(2), since_ns: START_NS, gone_ns: None, addresses });
+        let of_callee = |second| batch(2, START_NS + second * SECOND_NS, Vec::new()).1;
+        step_through(&mut earlier, 0..40, |second| Vec::from_iter((second < 20).then(|| of_callee(second))));
+        later.take_lore(&earlier.lore());
+        later.accept(&[&of_callee(3)]);
+        let sealed = step_through(&mut later, 40..55, |second| vec![batch_with(1, second, (46, lone(client)))]);
+        assert_eq!(outline(&sealed), [expected]);
+    }
+}
+
+#[test]
 fn a_request_from_before_its_hosts_first_contact_is_not_complete_without_its_call_through_a_nat() {
     // Host 1 calls in second 1. Host 2 is first heard in second 6, when that call's sector has just moved.
     let [client, server] = behind_nat(call(1, 1, 2, 1000, 1010));
