@@ -151,6 +151,11 @@ impl Assembler {
         fork
     }
 
+    /// Replaces the cluster times of which a fork gets only some spans. It judges none that was open then.
+    pub fn leave_out(&mut self, periods_ns: Vec<std::ops::Range<i64>>) {
+        self.fleet.left_out_ns = periods_ns;
+    }
+
     /// Drops all fragments and progress, and keeps what it has learned. From now on it keeps each fragment until that
     /// is [released](Self::release).
     pub fn take_seat(&mut self, me: Seat) {

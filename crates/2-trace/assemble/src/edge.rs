@@ -85,7 +85,7 @@ impl<'a> LoneSpan<'a> {
             needed_ns: OnceCell::new(),
         };
         let (behind_ns, _) = lone.named_behind().next()?;
-        let is_plain = !(fleet.routes.is_front(peer_of(span)) || span.is_one_sided() || lone.is_before_its_fork());
+        let is_plain = !(fleet.routes.is_front(peer_of(span)) || span.is_one_sided() || lone.is_left_out());
         is_plain.then_some(behind_ns.min(RECHECK_NS_MAX))
     }
 
@@ -125,7 +125,7 @@ impl<'a> LoneSpan<'a> {
         if self.span.is_one_sided() {
             return Some(Edge::Elsewhere);
         }
-        if self.is_before_its_fork() {
+        if self.is_left_out() {
             return Some(Edge::Broken(Gap::SealedApart));
         }
         let can_wait = !past_deadline || self.awaits_backlog();
@@ -303,8 +303,10 @@ impl<'a> LoneSpan<'a> {
         self.ended_ns() < proven_ns && Some(self.ended_ns()) < contact_ns()
     }
 
-    fn is_before_its_fork(&self) -> bool {
-        self.fleet.judges_from_ns > i64::MIN && self.period_ns().0 < self.fleet.judges_from_ns
+    fn is_left_out(&self) -> bool {
+        let left_out_ns = &self.fleet.left_out_ns;
+        let overlaps = |(from_ns, until_ns)| left_out_ns.iter().any(|it| it.start <= until_ns && from_ns < it.end);
+        !left_out_ns.is_empty() && overlaps(self.period_ns())
     }
 
     fn lossy_peer(&self) -> Option<Name> {
@@ -468,7 +470,7 @@ impl<'a> LoneSpan<'a> {
     }
 
     fn would_have_met(&self) -> bool {
-        self.has_other_side() && !self.is_before_its_fork() && self.is_due() && !self.is_too_late()
+        self.has_other_side() && !self.is_left_out() && self.is_due() && !self.is_too_late()
     }
 
     /// The host that sent this request and has reported past it. It may be asked many times.

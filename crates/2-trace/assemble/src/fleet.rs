@@ -1,5 +1,7 @@
 //! What a seat knows of all hosts. Shards only read it, and hand in lessons between passes.
 
+use std::ops::Range;
+
 use ipnet::IpNet;
 use reqpath_records::{KnownHost, MILLISECOND_NS, Name, SECOND_NS, Span};
 
@@ -41,8 +43,8 @@ pub(crate) struct Fleet {
     pub alarm_ns: i64,
     /// See [`Assembler::set_resting`](crate::Assembler::set_resting).
     pub is_resting: bool,
-    /// A span that began earlier may have its other side in another assembler.
-    pub judges_from_ns: i64,
+    /// See [`Assembler::leave_out`](crate::Assembler::leave_out).
+    pub left_out_ns: Vec<Range<i64>>,
     /// Its first step in its present seat.
     pub seated_ns: i64,
     /// The latest view in which all seats have been heard, with the time and the horizon when they first had.
@@ -92,7 +94,7 @@ impl Fleet {
             disputed_ns: never,
             alarm_ns: 0,
             is_resting: false,
-            judges_from_ns: never,
+            left_out_ns: Vec::new(),
             seated_ns: never,
             view: None,
             is_settled: false,
@@ -112,8 +114,8 @@ impl Fleet {
         }
     }
 
-    pub fn fork(&self, judges_from_ns: i64) -> Self {
-        Fleet { judges_from_ns, view: None, ..self.clone() }
+    pub fn fork(&self, from_ns: i64) -> Self {
+        Fleet { left_out_ns: Vec::from_iter(Some(i64::MIN..from_ns)), view: None, ..self.clone() }
     }
 
     pub fn set_time(&mut self, now_ns: i64, horizon_ns: i64) {

@@ -114,9 +114,9 @@ impl HostLinker {
 
     /// Like a restored one, but its engines keep all that they have learned and proven.
     pub fn without_spans(self) -> Self {
-        let HostLinker { options, instances, places, progress, has_had_anchor, .. } = self;
+        let HostLinker { options, rounds, instances, places, progress, has_had_anchor, .. } = self;
         let instances = instances.into_iter().map(InstanceLinker::without_spans).collect();
-        HostLinker { instances, places, has_had_anchor, ..Self::new(progress.host, options) }
+        HostLinker { rounds, instances, places, has_had_anchor, ..Self::new(progress.host, options) }
     }
 
     /// Says that its first batch follows one with this watermark and anchor, so that a pause between them is told.
@@ -255,7 +255,7 @@ impl HostLinker {
         }
         self.robbed.note_unlisted(batches);
         let horizon = self.horizon(newest.watermark_ns, is_final);
-        let moved_ns = if self.rounds == 0 { 0 } else { horizon.watermark_ns - clamp_time(self.progress.watermark_ns) };
+        let moved_ns = if self.progress.watermark_ns == 0 { 0 } else { horizon.watermark_ns - self.watermark_ns() };
         let advance = |(linker, arrivals): (&mut InstanceLinker, &Arrivals)| {
             let is_idle = arrivals.finished.is_empty() && arrivals.open.is_empty();
             linker.idle_ns = if is_idle { linker.idle_ns.saturating_add(moved_ns.max(0)) } else { 0 };

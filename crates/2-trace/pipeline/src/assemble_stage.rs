@@ -177,9 +177,13 @@ impl Stage {
         let (now_ns, horizon_ns) = (context.catalog.now_ns(), self.horizon_ns);
         let backlogs = context.catalog.read(|state| backlogs(state, lane.slice, &self.hosts_by_key, now_ns));
         let unmonitored = context.catalog.read(|state| state.settings.unmonitored());
+        // After the mail is taken, since that may speak of a time beyond a skip.
+        let skips_ns = context.catalog.read(|state| lane.skips_ns(state).map(<[_]>::to_vec));
+        let left_out_ns = skips_ns.clone();
         let gives_way = lane.slice.is_none() && context.catalog.read(State::is_express_short);
         let work = move |assembler: &mut Assembler| {
             assembler.set_resting(gives_way);
+            left_out_ns.into_iter().for_each(|periods_ns| assembler.leave_out(periods_ns));
             assembler.declare_unmonitored(unmonitored);
             assembler.note_backlogs(backlogs);
             hosts.into_iter().for_each(|host| assembler.know(host));
@@ -203,7 +207,7 @@ impl Stage {
             .for_each(|(peer, message)| context.exchange.post_letters(lane.channel(), peer, message));
         context.resent_letters.fetch_add(step.resent, Relaxed);
         if lane.slice.is_some() {
-            self.defer(&defer_unfinished(&mut step.sealed, &mut step.origins))?;
+            self.defer(&defer_unfinished(&mut step.sealed, &mut step.origins, &skips_ns.unwrap_or_default()))?;
         }
         let slowest_ns = lane.assembled.lock().slowest_ns.max(slowest_ns);
         lane.sealing.push(step.sealed, step.origins, slowest_ns);

@@ -4,6 +4,7 @@
 //! trees that the main lane could not improve. When the slice has ended and its receipts are read, the main lane links
 //! what they do not cover. So one lane at a time answers for a span, and a tree across a slice's edge is still whole.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -136,11 +137,17 @@ impl Book {
 }
 
 /// Takes out the trees that the main lane may yet make whole, and returns their traces.
-pub(crate) fn defer_unfinished(traces: &mut Vec<Trace>, origins: &mut Vec<Origin>) -> Vec<Trace> {
+pub(crate) fn defer_unfinished(
+    traces: &mut Vec<Trace>,
+    origins: &mut Vec<Origin>,
+    skips_ns: &[Range<i64>],
+) -> Vec<Trace> {
+    let is_seen =
+        |it: &Trace| skips_ns.iter().all(|skip| it.root().last_ns() < skip.start || skip.end <= it.root().start_ns);
     let mut rest = &traces[..];
     let judge = |tree: &[Origin]| {
         let parts = rest.split_off(..tree.len()).expect("each origin has a trace");
-        std::iter::repeat_n(parts.iter().all(is_final), tree.len())
+        std::iter::repeat_n(parts.iter().all(|it| is_seen(it) && is_final(it)), tree.len())
     };
     let are_final = Vec::from_iter(origins.chunk_by(|one, next| one == next).flat_map(judge));
     let (mut of_origins, mut of_traces) = (are_final.iter(), are_final.iter());

@@ -3,6 +3,7 @@
 //! The main lane takes every host's batches in order, and answers for every span. The [express](crate::express) lane
 //! exists only while the main one is behind.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use parking_lot::Mutex;
 use reqpath_assemble::Assembler;
-use reqpath_catalog::{Moment, Pacing, Slice};
+use reqpath_catalog::{Moment, Pacing, Slice, State};
 use reqpath_platform::owned;
 use reqpath_records::{Name, Seat};
 use tokio::sync::{Notify, mpsc};
@@ -99,6 +100,11 @@ impl Lane {
     pub fn stuck_after(&self) -> Duration {
         let is_any_lost = self.context.catalog.read(|state| state.blobs.has_lost_any());
         Duration::from_secs(if is_any_lost { 5 } else { 120 })
+    }
+
+    /// `None` in the main lane, and once its slice has ended.
+    pub fn skips_ns<'a>(&self, state: &'a State) -> Option<&'a [Range<i64>]> {
+        state.skips_ns(self.slice?)
     }
 
     /// What its messages to other seats are filed under.

@@ -1,5 +1,7 @@
 //! How far each seat's lanes have come, and the slice of time that the express lane has.
 
+use std::ops::Range;
+
 use reqpath_records::{Name, SECOND_NS, Seat};
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +9,10 @@ use crate::State;
 
 /// An express lane whose batches wait this long on some seat needs all the time that there is.
 const EXPRESS_DELAY_NS_MAX: i64 = SECOND_NS;
+/// A lane is level with the present after its start and each skip. In an overload it has fallen behind again by then.
+const AFTER_SKIP_NS: i64 = 3 * SECOND_NS;
+/// A host that has yet to reach an older one could bring nothing in time.
+const SKIPS_KEPT: usize = 3;
 
 /// Batches cut from `from_ns` on are linked ahead of the older ones. It lasts for one epoch, so its end fences off its
 /// commits as the loss of a seat does.
@@ -15,9 +21,6 @@ pub struct Slice {
     pub epoch: u64,
     pub from_ns: i64,
     pub opened_ns: i64,
-    /// The slice before it fell behind.
-    #[serde(default)]
-    pub follows_overload: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,8 +28,11 @@ pub enum SliceOrder {
     /// In place of the one that is open, if any is.
     Open {
         from_ns: i64,
-        #[serde(default)]
-        follows_overload: bool,
+    },
+    /// Its lane leaves this time to the main one.
+    Skip {
+        from_ns: i64,
+        until_ns: i64,
     },
     Close,
 }
@@ -38,6 +44,8 @@ pub struct Pacing {
     /// Those that keep up with the horizon, and how far the middle one of them is linked.
     pub hosts: u32,
     pub median_ns: i64,
+    /// How far its traffic is linked on average, as if the skipped times were cut out from before that.
+    pub front_ns: Option<i64>,
     /// How far the middle one of its live agents has shipped.
     pub shipped_ns: Option<i64>,
     /// Those whose agents are live, and of them the ones whose present waits behind older batches.
@@ -50,6 +58,8 @@ pub struct Pacing {
     /// How long the middle host's next batch has waited.
     pub delay_ns: i64,
     pub backlogs: Vec<Backlog>,
+    /// The end of the last skip that its seat knows of.
+    pub skipped_ns: i64,
 }
 
 /// Hosts that are about equally far behind, for the same cause.
@@ -86,6 +96,11 @@ impl State {
         self.last_slice.filter(|slice| slice.epoch == self.groups.epoch())
     }
 
+    /// The times that the open slice's lane leaves out, oldest first. The first has no beginning.
+    pub fn skips_ns(&self, slice: Slice) -> Option<&[Range<i64>]> {
+        (self.slice() == Some(slice)).then_some(&self.skips_ns)
+    }
+
     /// Each seat's, of a slice's lane or else of the main one.
     pub fn pacings(&self, slice: Option<Slice>) -> impl Iterator<Item = (Seat, &Pacing)> + Clone {
         self.roster.seated().filter_map(move |(seat, seated)| match (slice, &seated.standing.express) {
@@ -97,13 +112,14 @@ impl State {
 
     /// Even the present is well behind, so work that has a cost for each lot is done in larger ones.
     pub fn is_overloaded(&self) -> bool {
-        self.slice().is_some_and(|slice| slice.follows_overload) && self.is_express_short()
+        self.skips_ns.len() > 1 && self.is_express_short()
     }
 
     /// The main lanes give way meanwhile. One that has not been heard yet is short too, since each begins in the past.
     pub fn is_express_short(&self) -> bool {
         let keeping_up = |slice| self.pacings(Some(slice)).filter(|(_, it)| it.delay_ns <= EXPRESS_DELAY_NS_MAX);
-        self.slice().is_some_and(|slice| keeping_up(slice).count() < self.roster.seated().count())
+        let has_skipped = self.skips_ns.iter().any(|skip| self.now.time_ns < skip.end + AFTER_SKIP_NS);
+        self.slice().is_some_and(|slice| has_skipped || keeping_up(slice).count() < self.roster.seated().count())
     }
 
     /// How far the middle one of the fleet's hosts is linked, roughly.
@@ -122,8 +138,17 @@ impl State {
     /// The credit of a seat's agents. When most links are filling, every agent's spans crowd those of the seat that is worst off.
     pub fn takes_until_ns(&self, owner: Seat) -> Option<i64> {
         let standings = || self.roster.seated().map(|(seat, seated)| (seat, &seated.standing));
-        let is_shared = 2 * standings().filter(|(_, it)| it.is_filling).count() > standings().count();
+        let is_shared = self.are_most_links_filling();
         standings().filter(|&(seat, _)| is_shared || seat == owner).filter_map(|(_, it)| it.takes_until_ns).min()
+    }
+
+    fn are_most_links_filling(&self) -> bool {
+        2 * self.roster.seated().filter(|(_, it)| it.standing.is_filling).count() > self.roster.seated().count()
+    }
+
+    /// So full that all agents are held back.
+    pub(crate) fn are_links_full(&self) -> bool {
+        self.are_most_links_filling() && self.roster.seated().any(|(_, it)| it.standing.takes_until_ns.is_some())
     }
 
     pub fn backlogs(&self, slice: Option<Slice>) -> impl Iterator<Item = &Backlog> {
@@ -132,12 +157,20 @@ impl State {
 
     /// A slice's assemblers know one view, so a new view ends it.
     pub(crate) fn order_slice(&mut self, order: Option<SliceOrder>, is_new_view: bool) {
-        if order.is_some() || is_new_view && self.slice().is_some() {
+        if matches!(order, Some(SliceOrder::Open { .. } | SliceOrder::Close)) || is_new_view && self.slice().is_some() {
             self.groups.open_epoch();
         }
-        if let Some(SliceOrder::Open { from_ns, follows_overload }) = order {
-            self.last_slice =
-                Some(Slice { epoch: self.groups.epoch(), from_ns, opened_ns: self.now.time_ns, follows_overload });
+        match order {
+            Some(SliceOrder::Open { from_ns }) => {
+                self.last_slice = Some(Slice { epoch: self.groups.epoch(), from_ns, opened_ns: self.now.time_ns });
+                self.skips_ns = Vec::from_iter(Some(i64::MIN..from_ns));
+            }
+            Some(SliceOrder::Skip { from_ns, until_ns }) => {
+                self.skips_ns.push(from_ns..until_ns);
+                self.skips_ns.drain(..self.skips_ns.len().saturating_sub(SKIPS_KEPT));
+                self.skips_ns[0].start = i64::MIN;
+            }
+            Some(SliceOrder::Close) | None => {}
         }
     }
 }

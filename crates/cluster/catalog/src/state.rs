@@ -38,6 +38,7 @@ pub struct State {
     pub(crate) has_moved_on: bool,
     pub(crate) now: Moment,
     pub(crate) last_slice: Option<Slice>,
+    pub(crate) skips_ns: Vec<std::ops::Range<i64>>,
     /// In spans.
     pub(crate) sealed: u64,
     pub(crate) written_off: WrittenOff,

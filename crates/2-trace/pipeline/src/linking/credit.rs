@@ -44,7 +44,7 @@ impl Credit {
         self.standing = if has_paused { held } else { self.standing.min(held) };
         let is_spent = held - self.standing > spans(LATE_CREDIT);
         self.paused_since = is_spent.then(|| self.paused_since.unwrap_or(now.instant));
-        Grant { now, fronts_ns, admits_late: !is_spent && !now.gives_way, is_crowded: held > spans(TIMELY_CREDIT) }
+        Grant { now, fronts_ns, admits_late: !is_spent, is_crowded: held > spans(TIMELY_CREDIT) }
     }
 }
 
@@ -57,7 +57,7 @@ impl Grant {
     pub fn admits(&self, batch @ &Stored { cut_ns, .. }: &Stored) -> bool {
         let is_in_step = || cut_ns - WINDOW_NS < self.now.slowest_ns && !self.has_front_before(cut_ns - WINDOW_NS);
         match cut_ns < self.now.time_ns - FINAL_WITHIN_NS {
-            _ if batch.reach_ns() > self.now.reach_ns_max => false,
+            _ if self.now.gives_way || batch.reach_ns() > self.now.reach_ns_max => false,
             true => self.admits_late && is_in_step(),
             false => !self.is_crowded || is_in_step(),
         }

@@ -33,7 +33,7 @@ fn link_backlogs(books: &mut Books, credit: &mut Credit, other_fronts_ns: &[i64]
         let Some(book) = books.hosts.values_mut().find(|book| book.is_due(&grant, &Seats::default(), false)) else {
             return counts;
         };
-        let batches = book.begin("a".into(), &grant, &Seats::default(), false).batches.len();
+        let batches = book.begin("a".into(), &grant, &[], &Seats::default(), false).batches.len();
         book.finish(
             Done { host: "a".into(), linker: None, output: Some(Output { batches, ..Output::default() }) },
             now,
@@ -79,7 +79,7 @@ fn a_hot_host_holds_no_deadline_while_its_step_lasts() {
     for (batch, age_s) in book.unlinked.iter_mut().zip([3, 2, 1]) {
         (batch.cut_ns, batch.due_ns) = (NOW_NS - age_s * SECOND_NS, NOW_NS - age_s * SECOND_NS);
     }
-    let _job = book.begin("host".into(), &grant(now), &Seats::default(), false);
+    let _job = book.begin("host".into(), &grant(now), &[], &Seats::default(), false);
     assert_eq!(book.unjoined_since_ns(), Some(NOW_NS - 3 * SECOND_NS));
     assert!(book.announce("host".into(), NOW_NS - 3 * SECOND_NS, now).is_none(), "all are as far behind");
     let (mut announcement, batch) =
@@ -94,7 +94,7 @@ fn a_next_owner_takes_short_steps_and_gives_no_call_to_a_request_that_is_sealed_
     let request =
         Span { kind: Kind::Server, start_ns: time_ns - 1000, end_ns: Some(time_ns + 5 * SECOND_NS), ..call(5000) };
     book.sealed.insert(5000);
-    let job = book.begin("host".into(), &grant(at(NOW_NS)), &Seats::default(), false);
+    let job = book.begin("host".into(), &grant(at(NOW_NS)), &[], &Seats::default(), false);
     assert_eq!((job.batches.len(), job.ahead.len(), job.ahead[0].ordinals.start), (1, 1, 5000));
     let (open, empty) = (vec![Span { end_ns: None, ..request }], Batch::empty("host".into(), time_ns + SECOND_NS));
     let batches = [Batch { open, ..empty.clone() }, Batch { spans: vec![request], ..empty }];
@@ -132,7 +132,7 @@ fn an_express_linker_disowns_what_began_before_its_slice_or_is_the_main_lanes() 
             vec![Span { start_ns, end_ns: Some(time_ns + watermark_s * SECOND_NS - 1), ..call(start_ms as u64) }];
         let body = Batch { spans, ..Batch::empty("host".into(), time_ns + watermark_s * SECOND_NS) }.encode();
         let job =
-            book.begin("host".into(), &grant(Moment { is_express: true, ..at(NOW_NS) }), &Seats::default(), false);
+            book.begin("host".into(), &grant(Moment { is_express: true, ..at(NOW_NS) }), &[], &Seats::default(), false);
         let (job, bodies) = (Job { flushes: true, ..job }, vec![Some(body)].into_iter());
         let done = job.run(bodies, &Default::default(), &Library::default(), &SharedLibrary::default());
         matches!(book.finish(done, at(NOW_NS)).0.unwrap().fragments[..], [Fragment::Unmatched { .. }])

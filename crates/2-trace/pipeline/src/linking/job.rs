@@ -16,6 +16,7 @@ use super::doubles::{Doubles, Known};
 use super::lookahead::Lookahead;
 use super::namesakes::Namesakes;
 use super::pace::Effort;
+use super::skips::Seam;
 use super::spares::Spares;
 use crate::Context;
 use crate::books::{Book, Dated, Stored};
@@ -24,8 +25,6 @@ use crate::ordinals::Ordinals;
 
 /// By this long after a call's answer, a request that acted on it has mostly left.
 const ORPHANS_KEPT_NS: i64 = 3 * SECOND_NS;
-/// An express linker leaves what began this soon after its first batch, whose other side may be from before the slice.
-const WARM_UP_NS: i64 = SECOND_NS / 8;
 
 pub(super) struct Linker {
     pub matcher: HostLinker,
@@ -35,11 +34,11 @@ pub(super) struct Linker {
     knows_open_spans: bool,
     /// Its agent's newest batch had none. The batches that are made here, as for survivors, never have one.
     lacks_anchor: bool,
-    namesakes: Namesakes,
+    pub namesakes: Namesakes,
     lookahead: Lookahead,
     pub doubles: Doubles,
     /// In an express lane: the main one answers for the spans before this ordinal, and those that began by this time.
-    foreign: Option<(u64, i64)>,
+    pub foreign: Option<(u64, i64)>,
     /// And for those that may be in a snapshot, which began by this time.
     snapshots_ns: Option<i64>,
     /// Recent calls that left alone since their supposed request vanished. The true one may not have left yet.
@@ -62,8 +61,10 @@ pub(super) struct Job {
     /// Later ones, for the [`Lookahead`].
     pub ahead: Vec<Stored>,
     pub is_express: bool,
-    /// The start of its slice. A late agent's first batches end before that, and could be in none of its traces.
+    /// The start of its slice, or the end of a skip. Batches that end before that could be in none of its traces.
     pub from_ns: i64,
+    /// How many such batches it passes over before its first.
+    pub unread: usize,
     /// As in the last [`Output`].
     pub untold: Arc<Vec<Span>>,
     pub effort: f32,
@@ -125,6 +126,7 @@ pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
     for job in &jobs {
         inputs.push(job.look_up(context, fetched.by_ref().take(job.pieces().count()).collect()).await);
     }
+    context.platform.machine.foresee_linking(jobs.iter().map(Job::spans).sum());
     let run_all = move || {
         let (began, library) = (Instant::now(), shared.library.copy());
         let run = |(job, input): (Job, anyhow::Result<(Bodies, Known)>)| match input {
@@ -172,17 +174,6 @@ impl Linker {
         }
     }
 
-    fn note_foreign(&mut self, stored: &Stored, batch: &mut Batch, from_ns: i64) {
-        let (end, until_ns) = self.foreign.get_or_insert((0, batch.watermark_ns.saturating_add(WARM_UP_NS)));
-        let is_too_early = batch.anchor.is_some() && batch.cluster_watermark_ns() < from_ns;
-        if is_too_early {
-            (batch.spans, batch.open) = Default::default();
-        }
-        if stored.marks.is_foreign || is_too_early {
-            (*end, *until_ns) = (stored.ordinals.end, batch.watermark_ns.max(*until_ns));
-        }
-    }
-
     /// Their spans are still joined, and spoil the trees that they are part of. So those are left to the main lane.
     fn disown_foreign(&self, fragments: &mut Vec<Fragment>) {
         let Some((end, until_ns)) = self.foreign else { return };
@@ -209,7 +200,7 @@ impl Drop for Linker {
 
 impl Job {
     pub fn spans(&self) -> u64 {
-        self.batches.iter().map(Stored::spans).sum()
+        self.batches.iter().filter(|it| it.reach_ns() >= self.from_ns).map(Stored::spans).sum()
     }
 
     fn pieces(&self) -> impl Iterator<Item = Piece> {
@@ -225,8 +216,9 @@ impl Job {
     }
 
     pub fn run(mut self, mut bodies: Bodies, found: &Known, library: &Library, shared: &SharedLibrary) -> Done {
-        let (began, mut output) = (Instant::now(), Output { batches: self.batches.len(), ..Output::default() });
-        let (mut batches, mut sources) = (Vec::new(), Vec::new());
+        let (began, mut output) =
+            (Instant::now(), Output { batches: self.unread + self.batches.len(), ..Output::default() });
+        let (mut batches, mut sources, mut seam) = (Vec::new(), Vec::new(), Seam::new(&self));
         self.linker.doubles.learn(found);
         for stored in &self.batches {
             match decode(stored, &mut bodies) {
@@ -236,8 +228,8 @@ impl Job {
                     if self.linker.doubles.gives_up(stored) {
                         continue;
                     }
-                    if self.is_express {
-                        self.linker.note_foreign(stored, &mut batch, self.from_ns);
+                    if self.is_express && !seam.admits(stored, &mut batch, batches.is_empty(), &mut self.linker) {
+                        continue;
                     }
                     batches.push(batch);
                     sources.push((stored.stream, stored.cut_ns));
@@ -248,8 +240,8 @@ impl Job {
         output.given_up.extend(batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.went_unanswered()));
         self.linker.lookahead.scan(self.ahead.iter().filter_map(|it| decode(it, &mut bodies)), &self.linker.finished);
         self.linker.lookahead.apply(&mut batches);
-        output.end = batches.last().map(BatchEnd::of);
-        output.heard_ns = batches.last().map(Batch::cluster_watermark_ns);
+        output.end = batches.last().or(seam.early.as_ref()).map(BatchEnd::of);
+        output.heard_ns = batches.last().or(seam.early.as_ref()).map(Batch::cluster_watermark_ns);
         self.linker.knows_open_spans |= !batches.is_empty();
         self.linker.lacks_anchor = batches.last().map_or(self.linker.lacks_anchor, |batch| batch.anchor.is_none());
         if self.is_new {
@@ -263,12 +255,14 @@ impl Job {
             keep_wanted(&mut batches, |ordinal| !self.linker.finished.contains(ordinal));
         }
         output.effort = Effort::over(&batches, self.effort);
-        if !batches.is_empty() || self.flushes || !self.redos.is_empty() {
+        if output.end.is_some() || self.flushes || !self.redos.is_empty() {
+            seam.break_off(&mut self);
             self.linker.matcher.set_effort(self.effort);
             self.linker.namesakes.merge_all(&sources, &mut batches, self.flushes);
             let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
             let first = batches.first().filter(|_| self.is_new);
             linked.progress.uncovered.extend(first.and_then(|first| self.linker.doubles.hole_before(first)));
+            seam.add_to(&mut linked, batches.is_empty());
             if !self.linker.knows_open_spans {
                 self.linker.matcher.robbed.note_unknown(&mut linked.fragments);
             }
@@ -375,7 +369,7 @@ pub(super) fn decode(stored: &Stored, bodies: &mut Bodies) -> Option<Batch> {
     Some(batch)
 }
 
-fn link(matcher: &mut HostLinker, batches: &[Batch], flushes: bool, library: &Library) -> Linked {
+pub(super) fn link(matcher: &mut HostLinker, batches: &[Batch], flushes: bool, library: &Library) -> Linked {
     let mut linked = matcher.step(batches, library);
     if flushes {
         let mut flushed = matcher.flush();

@@ -12,11 +12,13 @@ mod lookahead;
 mod namesakes;
 mod pace;
 mod pin;
+mod skips;
 mod spares;
 #[cfg(test)]
 pub(crate) mod tests;
 mod work;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -44,8 +46,9 @@ use crate::books::{Book, Books, Stored};
 use crate::lane::Lane;
 
 const TURN_INTERVAL_MAX: Duration = Duration::from_millis(50);
-/// Waking a thread costs as much as linking a few spans, so small hosts share a task.
-const TASK_SPANS_MIN: u64 = 2_000;
+/// Waking a thread costs as much as linking a few spans, so small hosts share a task. The other lane waits while one
+/// lasts, so within these bounds it has a tenth of a second of the seat's traffic.
+const TASK_SPANS: (u64, u64) = (200, 2_000);
 const TASK_HOSTS_MAX: usize = 64;
 const UNACCEPTED_FRAGMENTS_PER_CORE_MAX: usize = 100_000;
 /// A seat whose middle host has waited this long is short of time as a whole.
@@ -82,6 +85,9 @@ struct Others {
     is_express_short: bool,
     is_overloaded: bool,
     reach_ns_max: i64,
+    skipped_ns: i64,
+    /// If every seat knows of them. Any other's assembler would take what is skipped for absent.
+    agreed_skips_ns: Option<Vec<Range<i64>>>,
 }
 
 impl Others {
@@ -91,7 +97,12 @@ impl Others {
             let own = |slice| state.pacings(slice).find(|&(seat, _)| seat == lane.seat).map(|(_, pacing)| pacing);
             let last_ns =
                 pacings.clone().filter(|(_, it)| it.delay_ns > SHORT_DELAY_NS).map(|(_, it)| it.median_ns).min();
+            let skips_ns = lane.skips_ns(state);
+            let skipped_ns = skips_ns.and_then(<[_]>::last).map_or(0, |skip| skip.end);
+            let knowing = pacings.clone().filter(|(_, it)| it.skipped_ns == skipped_ns).count();
             Others {
+                skipped_ns,
+                agreed_skips_ns: skips_ns.filter(|_| knowing == state.roster.seated().count()).map(<[_]>::to_vec),
                 median_ns: state.median_ns(lane.slice),
                 shipped_ns: pacings.clone().filter_map(|(_, pacing)| pacing.shipped_ns).max(),
                 fronts_ns: pacings.filter(|&(seat, _)| seat != lane.seat).flat_map(|(_, it)| fronts_ns(it)).collect(),
@@ -114,6 +125,7 @@ fn fronts_ns(pacing: &Pacing) -> impl Iterator<Item = i64> {
 pub(crate) async fn run(lane: Arc<Lane>) -> Result<()> {
     let (mut running, mut announcing, mut told) = (FuturesUnordered::new(), FuturesUnordered::new(), None);
     let (mut hurry, mut credit) = (Hurry::new(Instant::now(), lane.context.busy_times()[0]), Credit::default());
+    let mut skips_ns = Vec::from_iter(lane.slice.map(|slice| i64::MIN..slice.from_ns));
     loop {
         let (done, announcement): (Vec<Done>, Option<Announcement>) = tokio::select! {
             biased;
@@ -136,12 +148,15 @@ pub(crate) async fn run(lane: Arc<Lane>) -> Result<()> {
         }
 
         let pacing = backlog::survey(books, &unloaded_hosts(&lane, books), others.shipped_ns, now);
+        skips_ns = others.agreed_skips_ns.unwrap_or(skips_ns);
+        let front_ns = skips::front_ns(books, &skips_ns, pacing.median_ns, now);
+        let pacing = Pacing { front_ns, skipped_ns: others.skipped_ns, ..pacing };
         let fronts_ns = fronts_ns(&pacing).chain(others.fronts_ns.iter().copied()).collect();
         let spans_per_s = books.hosts.values().map(|book| book.work.pace.spans_per_s()).sum();
         let grant = credit.grant(lane.held_spans(), spans_per_s, fronts_ns, now);
         // Each task first reads its batches, so a few more than the cores keep those busy.
         let room = (lane.context.cores() * 3 / 2 + 1).saturating_sub(running.len());
-        let tasks = choose(&lane, books, &mut hurry, &grant, room);
+        let tasks = choose(&lane, books, &mut hurry, &grant, &skips_ns, room);
         running.extend(tasks.into_iter().map(|jobs| job::run(&lane.context, jobs)));
         let median_ns = others.median_ns.unwrap_or(if now.is_express { now.slowest_ns } else { now.time_ns });
         let announcements = choose_announcements(&lane, books, &pacing, median_ns, now);
@@ -208,7 +223,14 @@ fn publish(lane: &Lane, books: &Books, mut pacing: Pacing, told: &Pacing, now: M
 }
 
 /// The jobs to start now, in at most `room` tasks.
-fn choose(lane: &Lane, books: &mut Books, hurry: &mut Hurry, grant: &Grant, room: usize) -> Vec<Vec<Job>> {
+fn choose(
+    lane: &Lane,
+    books: &mut Books,
+    hurry: &mut Hurry,
+    grant: &Grant,
+    skips_ns: &[Range<i64>],
+    room: usize,
+) -> Vec<Vec<Job>> {
     let (cores, now) = (lane.context.cores(), grant.now);
     let is_backed_up = lane.unaccepted_fragments.load(Relaxed) > UNACCEPTED_FRAGMENTS_PER_CORE_MAX * cores;
     if room == 0 || is_backed_up || lane.sealing.is_backed_up() {
@@ -216,6 +238,8 @@ fn choose(lane: &Lane, books: &mut Books, hurry: &mut Hurry, grant: &Grant, room
     }
     let Books { hosts, leaving, seats, spares, .. } = books;
     let is_leaving = |host| !leaving.is_empty() && leaving.contains(&Group::of(host));
+    let spans_per_s: f32 = hosts.values().map(|book| book.work.pace.spans_per_s()).sum();
+    let task_spans = (spans_per_s as u64 / 10).clamp(TASK_SPANS.0, TASK_SPANS.1);
     let due = hosts.iter_mut().filter(|(host, book)| book.is_due(grant, seats, is_leaving(**host)));
     let mut due: Vec<(&Name, &mut Book)> = due.collect();
     // A host that the horizon has passed through its own fault gets the threads that the others leave.
@@ -227,20 +251,19 @@ fn choose(lane: &Lane, books: &mut Books, hurry: &mut Hurry, grant: &Grant, room
     let mut waits_ns = Vec::from_iter(due.iter().map(|(_, book)| book.waited_ns()));
     waits_ns.sort_unstable();
     let effort_max = hurry.effort_max(now.instant, lane.context.busy_times()[0], &waits_ns, cores);
-    let (mut tasks, mut spans) = (Vec::<Vec<Job>>::new(), TASK_SPANS_MIN);
+    let (mut tasks, mut spans) = (Vec::<Vec<Job>>::new(), task_spans);
     for (&host, book) in due {
         let is_hot = book.work.pace.is_hot();
-        if is_hot || spans >= TASK_SPANS_MIN || tasks.last().is_some_and(|jobs| jobs.len() >= TASK_HOSTS_MAX) {
+        if is_hot || spans >= task_spans || tasks.last().is_some_and(|jobs| jobs.len() >= TASK_HOSTS_MAX) {
             if tasks.len() == room {
                 break;
             }
             tasks.push(Vec::new());
-            spans = if is_hot { TASK_SPANS_MIN } else { 0 };
+            spans = if is_hot { task_spans } else { 0 };
         }
-        let mut job = book.begin(host, grant, seats, is_leaving(host));
+        let mut job = book.begin(host, grant, skips_ns, seats, is_leaving(host));
         job.effort = job.effort.min(effort_max);
         job.linker.spares = spares.clone().map(|spares| (host, spares));
-        job.from_ns = lane.slice.map_or(i64::MIN, |slice| slice.from_ns);
         spans += job.spans();
         tasks.last_mut().expect("one was added").push(job);
     }
@@ -262,7 +285,7 @@ fn choose_announcements(
     let Books { hosts, leaving, seats, .. } = books;
     let staying =
         hosts.iter_mut().filter(|(host, book)| !leaving.contains(&Group::of(**host)) && !book.has_lost_lender(seats));
-    let is_short = now.gives_way || pacing.delay_ns > SHORT_DELAY_NS;
+    let is_short = now.gives_way || now.is_overloaded || pacing.delay_ns > SHORT_DELAY_NS;
     staying
         .filter(|(_, book)| !is_short || book.work.pace.is_hot())
         .filter_map(|(&host, book)| book.announce(host, median_ns, now))

@@ -74,7 +74,7 @@ pub(super) fn grant(now: Moment) -> Grant {
 }
 
 fn begin(book: &mut Book) -> Job {
-    book.begin("host".into(), &grant(at(START_NS)), &Seats::default(), false)
+    book.begin("host".into(), &grant(at(START_NS)), &[], &Seats::default(), false)
 }
 
 /// Returns the given-up calls that the assemblers are told of.
@@ -197,7 +197,7 @@ fn a_next_owner_marks_the_requests_that_may_have_made_a_call_which_went_to_a_van
     let mut book = with_backlog();
     let fragments = vec![Fragment::Lone { call: span(2, Kind::Client, [101, 200]), why: Parentless::NotRecorded }];
     let linked = Linked { fragments, ..link(&mut book, &batch(Vec::new()), |_| unreachable!()) };
-    let mut job = book.begin("host".into(), &grant(at(START_NS)), &Seats::default(), true);
+    let mut job = book.begin("host".into(), &grant(at(START_NS)), &[], &Seats::default(), true);
     job.linker.follow_orphans(&linked);
     let done = job.run(Vec::new().into_iter(), &Default::default(), &Library::default(), &SharedLibrary::default());
     book.finish(done, at(START_NS));

@@ -1,6 +1,7 @@
 //! What an owner keeps in memory for one host, and how a job is made from its book and entered in it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use reqpath_catalog::{Cause, Cost};
@@ -14,6 +15,7 @@ use super::credit::Grant;
 use super::job::{Done, Job, Linker, Output, Redo};
 use super::pace::Pace;
 use super::pin::Pin;
+use super::skips::Stretch;
 use crate::assemble_stage::Input;
 use crate::books::{Book, Books, Loan, Stored};
 use crate::lane::Lane;
@@ -100,6 +102,12 @@ impl Work {
     /// For the same host in a new lane.
     pub fn successor(&self) -> Work {
         Work { pace: self.pace.clone(), ..Work::default() }
+    }
+
+    /// The cluster time of its last linked batch's watermark.
+    pub(super) fn linked_ns(&self) -> Option<i64> {
+        let progress = self.progress.as_ref()?;
+        Some(progress.watermark_ns.saturating_sub(progress.anchor?.offset_ns))
     }
 
     pub(super) fn is_running(&self) -> bool {
@@ -197,15 +205,26 @@ impl Book {
     }
 
     /// The book changes only when the job is finished, so a checkpoint can be taken meanwhile.
-    pub(super) fn begin(&mut self, host: Name, grant: &Grant, seats: &Seats, is_leaving: bool) -> Job {
+    pub(super) fn begin(
+        &mut self,
+        host: Name,
+        grant: &Grant,
+        skips_ns: &[Range<i64>],
+        seats: &Seats,
+        is_leaving: bool,
+    ) -> Job {
         let (now, is_new) = (grant.now, self.work.linker.is_none());
         let mut linker = self.work.linker.take().unwrap_or_else(|| Linker::new(host, self.spoken_for()));
-        let (mut batches, mut spans) = (Vec::<Stored>::new(), 0);
-        for batch in self.own_batches().take_while(|batch| !is_leaving && grant.admits(batch)) {
+        let Stretch { within_ns, skipped } = self.stretch(skips_ns);
+        // The last of them is read for its progress.
+        let unread = skipped.saturating_sub(1);
+        let (mut batches, mut spans) = (Vec::from_iter(self.unlinked.range(unread..skipped).cloned()), 0);
+        for batch in self.own_batches().skip(skipped).take_while(|batch| !is_leaving && grant.admits(batch)) {
+            let is_at_skip = batches.last().is_some_and(|last| last.reach_ns() >= within_ns.end);
             let is_full = batches.first().is_some_and(|first| batch.cut_ns.saturating_sub(first.cut_ns) >= STEP_NS_MAX);
             // Long steps cost less, and while all hosts queue it hardly matters who waits for whom.
             let is_costly = self.work.pace.fills_a_step(spans) && !now.is_overloaded;
-            if is_full || spans >= STEP_SPANS_MAX || is_costly {
+            if is_at_skip || is_full || spans >= STEP_SPANS_MAX || is_costly {
                 break;
             }
             spans += batch.spans();
@@ -218,7 +237,7 @@ impl Book {
             Redo { lender: *lender, batches: self.batches().filter(has_some).cloned().collect(), ordinals }
         };
         let (redos, saves) = (lost.map(redo).collect::<Vec<_>>(), is_leaving || self.work.is_due_to_save(now));
-        let (backlog_ns, ahead) = (self.waited_ns(), self.unscanned(batches.len(), &mut linker.finished));
+        let (backlog_ns, ahead) = (self.waited_ns(), self.unscanned(unread + batches.len(), &mut linker.finished));
         linker.begin(self, &batches, now.is_express);
         let job = Job {
             host,
@@ -237,7 +256,8 @@ impl Book {
             is_leaving,
             ahead,
             is_express: now.is_express,
-            from_ns: i64::MIN,
+            from_ns: within_ns.start,
+            unread,
             untold: self.work.joined.untold.clone(),
         };
         self.work.linking = job.batches.len();

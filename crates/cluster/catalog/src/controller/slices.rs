@@ -1,7 +1,7 @@
 //! Decides when the present is linked ahead of a backlog.
 //!
-//! With time to spare, one slice stays open until the main lane reaches it. In an overload each slice falls behind too,
-//! and gives way to a new one. So the first part of every ten seconds is whole and in time, and the rest is deferred.
+//! A slice stays open until the main lane reaches it. In an overload its own lane falls behind too, and skips to the
+//! present. So the first part of every ten seconds is whole and in time, and the rest is deferred.
 
 use std::ops::Range;
 
@@ -23,22 +23,28 @@ const CLOSE_AFTER_NS: i64 = 600 * MILLISECOND_NS;
 /// them as soon as it had them. If that agent is catching up, a slice stays open for up to this long for it to pass.
 const NEARLY_BACK_NS: Range<i64> = 6500 * MILLISECOND_NS..FINAL_WITHIN_NS + 2 * SECOND_NS;
 const LINGER_NS: i64 = 4 * SECOND_NS;
-/// A new lane begins with a backlog of its own.
-const SETTLE_NS: i64 = 5 * SECOND_NS;
 /// When a slice closes, the present waits for the main lane to pass through it. A longer one is shortened first.
 const CLOSED_SLICE_NS_MAX: i64 = 15 * SECOND_NS;
 /// A slice that takes over from another begins early enough to finish the traces that were under way.
 const OVERLAP_NS: i64 = 8 * SECOND_NS;
-/// In an overload a slice begins this long before it opens, so that its lane has work at once.
-const HEAD_START_NS: i64 = SECOND_NS;
-/// Its edges are linked twice, so however great the overload a slice first gets this far, or lasts that long.
-const WORTHWHILE_NS: (i64, i64) = (5 * SECOND_NS / 2, 30 * SECOND_NS);
+/// A skip's edges are linked twice, so however great the overload the lane first gets this far.
+const STRETCH_NS_MIN: i64 = 2 * SECOND_NS;
+/// A skip begins this far ahead of the slowest seat, so that few hosts have passed it.
+const NOTICE_NS: i64 = 5 * SECOND_NS / 4;
+/// A skip ends this long before the lane should reach it, so that it has work at once.
+const HEAD_START_NS: i64 = 5 * SECOND_NS / 4;
+/// A shorter skip hardly pays for its edges. Before a longer one, the lane would be too far behind for its traces to be in time.
+const SKIP_NS: (i64, i64) = (2 * SECOND_NS, 6250 * MILLISECOND_NS);
+/// An overload may end at any time, and the present must be seen soon after.
+const SKIP_AHEAD_NS_MAX: i64 = 7 * SECOND_NS;
 
 #[derive(Default)]
 pub(super) struct Slices {
     /// The open slice, whether the main lane is behind, and the uptime since which both have been so.
     seen: Option<(Option<Slice>, bool, i64)>,
-    /// The last slice had fallen behind too.
+    /// How far the main lane was behind then.
+    lag_ns: Option<i64>,
+    /// The express lane has fallen behind too, and has not had time to spare since.
     is_overloaded: bool,
 }
 
@@ -61,36 +67,62 @@ impl Slices {
             }
             None => {
                 let from_ns = ahead_ns.max(state.now.time_ns - OVERLAP_NS);
-                state.slice().is_some_and(is_too_early).then_some(SliceOrder::Open { from_ns, follows_overload: false })
+                state.slice().is_some_and(is_too_early).then_some(SliceOrder::Open { from_ns })
             }
         }
     }
 
     fn order_by_lag(&mut self, state: &State) -> Option<SliceOrder> {
-        let (slice, is_main_behind, now) = (state.slice(), is_behind(state, None), state.now);
-        let was_cut_short = slice.is_none() && matches!(self.seen, Some((Some(_), true, _)));
+        let (slice, now) = (state.slice(), state.now);
+        // A second lane would only crowd links that are too full for one.
+        let is_main_behind = is_behind(state, None) && (slice.is_some() || !state.are_links_full());
+        let was_cut_short = matches!(self.seen, Some((Some(_), was_behind, _)) if was_behind || self.is_overloaded);
         self.seen.take_if(|seen| (seen.0, seen.1) != (slice, is_main_behind));
+        let lag_ns = front_ns(state, None).map(|front_ns| now.time_ns - front_ns);
+        self.lag_ns = self.seen.map_or(lag_ns, |_| self.lag_ns);
         let lasted_ns = now.uptime_ns - self.seen.get_or_insert((slice, is_main_behind, now.uptime_ns)).2;
-        self.is_overloaded = slice.map_or(self.is_overloaded, |_| is_behind(state, slice));
-        let follows_overload = self.is_overloaded;
-        let open = |back_ns| Some(SliceOrder::Open { from_ns: now.time_ns - back_ns, follows_overload });
+        if slice.is_some() {
+            self.is_overloaded = is_behind(state, slice) || self.is_overloaded && state.is_express_short();
+        }
+        let open = |back_ns| Some(SliceOrder::Open { from_ns: now.time_ns - back_ns });
+        // The main lane keeps what it can still bring in time.
+        let is_late = |it: &Backlog| it.is_awaited && it.front_ns < now.time_ns - FINAL_WITHIN_NS;
         match slice {
             _ if !state.settings.has_third_level() => None,
-            None if was_cut_short => open(if self.is_overloaded { 0 } else { OVERLAP_NS }),
-            None if is_main_behind && lasted_ns >= OPEN_AFTER_NS => open(OPEN_AFTER_NS),
-            None => None,
-            Some(Slice { from_ns, opened_ns, .. }) if self.is_overloaded => {
-                let has_paid = state.median_ns(slice) > Some(from_ns + WORTHWHILE_NS.0)
-                    || now.time_ns > opened_ns + WORTHWHILE_NS.1;
-                let ends_ns = (from_ns + FINAL_WITHIN_NS + HEAD_START_NS).max(opened_ns + SETTLE_NS);
-                open(HEAD_START_NS).filter(|_| has_paid && now.time_ns >= ends_ns)
-            }
-            Some(_) if is_main_behind || lasted_ns < CLOSE_AFTER_NS => None,
+            None if was_cut_short => open(if self.is_overloaded { HEAD_START_NS / 2 } else { OVERLAP_NS }),
+            None if !is_main_behind || lasted_ns < OPEN_AFTER_NS => None,
+            None if state.backlogs(None).any(is_late) => open(OPEN_AFTER_NS),
+            None => open(HEAD_START_NS / 2).filter(|_| lag_ns >= self.lag_ns),
+            Some(open) if is_behind(state, slice) => plan_skip(state, open),
+            Some(_) if is_main_behind || self.is_overloaded || lasted_ns < CLOSE_AFTER_NS => None,
             Some(slice) if now.time_ns - slice.from_ns > CLOSED_SLICE_NS_MAX => open(OVERLAP_NS),
             Some(slice) if lasted_ns < LINGER_NS && is_an_agent_nearly_back(state, slice) => None,
             Some(_) => Some(SliceOrder::Close),
         }
     }
+}
+
+/// Ends the stretch that is being linked so that, at the slowest seat's speed, the next begins ten seconds after it did.
+fn plan_skip(state: &State, slice: Slice) -> Option<SliceOrder> {
+    let (skips_ns, now_ns, front_ns) = (state.skips_ns(slice)?, state.now.time_ns, front_ns(state, Some(slice))?);
+    let began_ns = skips_ns.last()?.end;
+    if front_ns + NOTICE_NS < began_ns + STRETCH_NS_MIN {
+        return None;
+    }
+    let (since_ns, earlier_ns) = match skips_ns {
+        [.., before, last] => (before.end, last.start - before.end),
+        _ => (began_ns, 0),
+    };
+    let slowness = (now_ns - since_ns.max(slice.opened_ns)) as f64 / (earlier_ns + front_ns - began_ns) as f64;
+    let from_ns = front_ns + NOTICE_NS;
+    let until_ns = now_ns + ((NOTICE_NS as f64 * slowness) as i64 - HEAD_START_NS).min(SKIP_AHEAD_NS_MAX);
+    let is_due = until_ns >= (began_ns + FINAL_WITHIN_NS).clamp(from_ns + SKIP_NS.0, from_ns + SKIP_NS.1);
+    is_due.then_some(SliceOrder::Skip { from_ns, until_ns })
+}
+
+/// How far the slowest seat has linked.
+fn front_ns(state: &State, slice: Option<Slice>) -> Option<i64> {
+    state.pacings(slice).filter_map(|(_, it)| it.front_ns).min()
 }
 
 pub(super) fn is_behind(state: &State, slice: Option<Slice>) -> bool {

@@ -84,6 +84,9 @@ pub enum Fault {
     StarvedProcessors,
     /// All agents, or a half or a third, reach no node. The present then goes ahead of their backlogs.
     FleetCut,
+
+    /// Every node can link only three to seven tenths of its traffic.
+    StarvedLinkers,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -101,6 +104,8 @@ pub(super) enum Sort {
     Ordeal,
     /// Each seed from [`Scenario::STRAINED_FROM`](super::Scenario::STRAINED_FROM) has one or two.
     Strain,
+    /// Seeds from [`Scenario::OVERLOADED_FROM`](super::Scenario::OVERLOADED_FROM) have it while their other faults strike.
+    Backdrop,
 }
 
 impl Fault {
@@ -115,7 +120,8 @@ impl Fault {
             _ if self < Fault::AgentCut => Sort::Singular,
             _ if self < Fault::GrowthThenOverride => Sort::OfAgents,
             _ if self < Fault::StallAtALoss => Sort::Ordeal,
-            _ => Sort::Strain,
+            _ if self < Fault::StarvedLinkers => Sort::Strain,
+            _ => Sort::Backdrop,
         }
     }
 }
@@ -244,6 +250,7 @@ impl Rig {
             Fault::StallAtALoss => self.stall_at_a_loss(target, lasting).await,
             Fault::SlowAcrossZones => self.slow_down_across_zones(target, lasting).await,
             Fault::StarvedProcessors => self.starve_processors(None, lasting).await,
+            Fault::StarvedLinkers => self.starve_linkers(0.3 + self.world.dice.below(5) as f64 / 10.0, lasting).await,
             Fault::FleetCut => self.cut_fleet(lasting).await,
             Fault::Resends => switch(lasting, |on| self.set_resending(if on { 0.3 } else { 0.0 })).await,
             Fault::Unplugged => {

@@ -21,6 +21,9 @@ pub(super) const BLOB_FOLDER: &str = "blobs/";
 #[derive(Default)]
 pub(super) struct Dials {
     pub compute_delay: Duration,
+    pub spans_linked: u64,
+    pub time_to_link_a_span: Duration,
+    pub linking_until: Option<Instant>,
     /// All but its most urgent calls to this address are held for that long, as on one stalled connection.
     pub stall: Option<(String, Duration)>,
     pub blob_bytes_written: u64,
@@ -67,12 +70,20 @@ impl Machine for Hardware {
         self.inner.machine.cores()
     }
 
+    fn foresee_linking(&self, spans: u64) {
+        let dials = &mut *self.dials.lock();
+        dials.spans_linked += spans;
+        let takes = dials.time_to_link_a_span * spans as u32;
+        dials.linking_until = dials.linking_until.max(Some(Instant::now())).map(|free_at| free_at + takes);
+    }
+
     fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>) {
-        self.inner.machine.spawn_compute(self.slowed(work));
+        self.inner.machine.spawn_compute(self.slowed(work, Duration::ZERO));
     }
 
     fn spawn_bulk(&self, work: Box<dyn FnOnce() + Send>) {
-        self.inner.machine.spawn_bulk(self.slowed(work));
+        let queued = self.dials.lock().linking_until.map_or(Duration::ZERO, |until| until - Instant::now());
+        self.inner.machine.spawn_bulk(self.slowed(work, queued));
     }
 }
 
@@ -111,8 +122,8 @@ impl Network for Hardware {
 }
 
 impl Hardware {
-    fn slowed(&self, work: Box<dyn FnOnce() + Send>) -> Box<dyn FnOnce() + Send> {
-        let delay = self.dials.lock().compute_delay;
+    fn slowed(&self, work: Box<dyn FnOnce() + Send>, queued: Duration) -> Box<dyn FnOnce() + Send> {
+        let delay = self.dials.lock().compute_delay + queued;
         if delay.is_zero() {
             return work;
         }

@@ -45,6 +45,8 @@ impl Scenario {
     pub const ORDEALS_FROM: u64 = 10_000_000;
     /// Seeds from here on draw a stall, a slow node, an overload or a backlog instead, and other faults as it ends.
     pub const STRAINED_FROM: u64 = 20_000_000;
+    /// Seeds from here on draw as troubled ones do, and strike during an overload.
+    pub const OVERLOADED_FROM: u64 = 30_000_000;
 
     /// Three nodes, default settings and no fault.
     pub fn calm(seed: u64) -> Self {
@@ -68,6 +70,9 @@ impl Scenario {
     /// at a follower, both mid-commit and not. Up to four more overlap with it.
     pub fn drawn(seed: u64) -> Self {
         let random = &mut SmallRng::seed_from_u64(seed);
+        if seed >= Self::OVERLOADED_FROM {
+            return Scenario { seed, ..Scenario::drawn(Self::TROUBLED_FROM + seed % Self::TROUBLED_FROM).overloaded() };
+        }
         if seed >= Self::STRAINED_FROM {
             return Scenario::draw_strain(seed, random);
         }
@@ -133,6 +138,13 @@ impl Scenario {
         scenario.options.prompt_agents = random.random();
         scenario.options.seconds = Some((at + lasting + 16 * SECOND).as_secs() as f64);
         scenario
+    }
+
+    fn overloaded(mut self) -> Self {
+        self.strikes.iter_mut().for_each(|strike| strike.at += 15 * SECOND);
+        self.strikes.push(Strike { mid_commit: false, ..Strike::at_worst(StarvedLinkers, 5 * SECOND, 42 * SECOND) });
+        self.options.seconds = Some(60.0);
+        self
     }
 
     fn draw_troubles(&mut self, random: &mut SmallRng) {

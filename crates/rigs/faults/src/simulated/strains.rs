@@ -48,6 +48,18 @@ impl Rig {
         capacities().for_each(|capacity| capacity.limit_processor(None));
     }
 
+    /// Measures for some seconds how much each node links, and then lets it link only this share of that.
+    pub async fn starve_linkers(&self, share: f64, lasting: Duration) {
+        let all_dials = || self.cluster.servers.iter().map(|server| server.dials.lock());
+        all_dials().for_each(|mut dials| dials.spans_linked = 0);
+        sleep(MEASURING_TIME).await;
+        for mut dials in all_dials() {
+            dials.time_to_link_a_span = MEASURING_TIME.div_f64(share * dials.spans_linked.max(100) as f64);
+        }
+        sleep(lasting).await;
+        all_dials().for_each(|mut dials| dials.time_to_link_a_span = Duration::ZERO);
+    }
+
     pub(super) async fn cut_fleet(&self, lasting: Duration) {
         let step = [1, 1, 2, 3][self.world.dice.below(4)];
         let cut = self.fleet.agents.iter().step_by(step).map(|(host, _)| {

@@ -86,6 +86,28 @@ fn a_burst_that_fills_the_processors_leaves_a_backlog_that_drains() {
 }
 
 #[test]
+fn a_third_of_every_ten_seconds_is_in_time_while_only_half_can_be_linked() {
+    let (mut scenario, mut began_ns) = (Scenario { nodes: 3, ..crowded(Limits::default()) }, 0);
+    (scenario.options.prompt_agents, scenario.options.seconds) = (false, Some(70.0));
+    let (verdict, history) = survive_with(&scenario, async |rig| {
+        began_ns = rig.history.now_ns();
+        sleep(10 * SECOND).await;
+        rig.starve_linkers(0.5, 42 * SECOND).await;
+        Ok(())
+    });
+    let traces = history.traces();
+    let percent_in_time = |from_s: i64, seconds: i64| {
+        let is_within =
+            |it: &&Trace| (0..seconds * SECOND_NS).contains(&(it.root().start_ns - began_ns - from_s * SECOND_NS));
+        100 * traces.iter().filter(is_within).filter(|it| it.is_complete()).count()
+            / traces.iter().filter(is_within).count()
+    };
+    let percents = Vec::from_iter((10..55).map(|from_s| percent_in_time(from_s, 10)));
+    assert!(percents.iter().all(|&percent| percent >= 34) && percent_in_time(55, 15) >= 97, "{percents:?}");
+    assert!(!verdict.prompt_misses.contains_key("sealed_apart"));
+}
+
+#[test]
 fn every_status_owns_up_to_the_traces_that_an_overload_has_deferred() {
     let (_, history) = survive(&prompt(2, &[Strike::at_worst(Fault::Overload, 10 * SECOND, 25 * SECOND)]));
     let times_ns = |trace: Trace| (trace.root().last_ns(), trace.sealed_ns.unwrap());

@@ -28,6 +28,11 @@ fn every_promise_holds_under_stalls_overloads_and_backlogs() {
 }
 
 #[test]
+fn every_promise_holds_when_faults_strike_in_an_overload() {
+    survive_all((Scenario::OVERLOADED_FROM..).take(12));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in [2, 25] {
         let [one, other] = [(); 2].map(|()| Scenario::drawn(seed).run().unwrap().1);
