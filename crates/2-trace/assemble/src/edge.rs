@@ -395,6 +395,8 @@ impl<'a> LoneSpan<'a> {
     fn period_ns(&self) -> (i64, i64) {
         let error_ns = self.uncertainty_ns().saturating_add(ClockAnchor::STEP_NS_MIN);
         let [from_ns, until_ns] = [self.span.start_ns, self.span.last_ns()].map(|ns| self.at_latest_ns(ns));
+        // Its start may fit a former clock too, though its end does not.
+        let from_ns = from_ns.min(until_ns.saturating_sub(self.span.last_ns().saturating_sub(self.span.start_ns)));
         (from_ns.saturating_sub(error_ns), until_ns.saturating_add(error_ns))
     }
 
