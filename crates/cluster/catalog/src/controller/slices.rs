@@ -36,7 +36,9 @@ const HEAD_START_NS: i64 = 5 * SECOND_NS / 4;
 /// A shorter skip hardly pays for its edges. Before a longer one, the lane would be too far behind for its traces to be in time.
 const SKIP_NS: (i64, i64) = (2 * SECOND_NS, 6250 * MILLISECOND_NS);
 /// An overload may end at any time, and the present must be seen soon after.
-const SKIP_AHEAD_NS_MAX: i64 = 7 * SECOND_NS;
+const SKIP_AHEAD_NS_MAX: i64 = 4 * SECOND_NS;
+/// An express lane that has stood still for this long is begun afresh, however little it has done.
+const STALLED_NS_MAX: i64 = 6 * SECOND_NS;
 
 #[derive(Default)]
 pub(super) struct Slices {
@@ -44,6 +46,8 @@ pub(super) struct Slices {
     seen: Option<(Option<Slice>, bool, i64)>,
     /// How far the main lane was behind then.
     lag_ns: Option<i64>,
+    /// Where the slowest seat's middle host is in the express lane, and since which uptime.
+    rear_ns: (i64, i64),
     /// The express lane has fallen behind too, and has not had time to spare since.
     is_overloaded: bool,
 }
@@ -93,12 +97,24 @@ impl Slices {
             None if !is_main_behind || lasted_ns < OPEN_AFTER_NS => None,
             None if state.backlogs(None).any(is_late) => open(OPEN_AFTER_NS),
             None => open(HEAD_START_NS / 2).filter(|_| lag_ns >= self.lag_ns),
-            Some(open) if is_behind(state, slice) => plan_skip(state, open),
+            Some(it) if is_behind(state, slice) && self.is_hopeless(state, it) => open(HEAD_START_NS / 2),
+            Some(it) if is_behind(state, slice) => plan_skip(state, it),
             Some(_) if is_main_behind || self.is_overloaded || lasted_ns < CLOSE_AFTER_NS => None,
             Some(slice) if now.time_ns - slice.from_ns > CLOSED_SLICE_NS_MAX => open(OVERLAP_NS),
             Some(slice) if lasted_ns < LINGER_NS && is_an_agent_nearly_back(state, slice) => None,
             Some(_) => Some(SliceOrder::Close),
         }
+    }
+
+    /// Whether a seat can bring nothing in time, and would keep the others waiting until it has reached a skip.
+    fn is_hopeless(&mut self, state: &State, slice: Slice) -> bool {
+        let medians_ns = state.pacings(Some(slice)).filter(|(_, it)| it.hosts > 0).map(|(_, it)| it.median_ns);
+        let (Some(rear_ns), now) = (medians_ns.min(), state.now) else { return false };
+        if rear_ns != self.rear_ns.0 {
+            self.rear_ns = (rear_ns, now.uptime_ns);
+        }
+        let has_paid = state.median_ns(Some(slice)) > Some(slice.from_ns + STRETCH_NS_MIN);
+        now.time_ns - rear_ns > FINAL_WITHIN_NS && (has_paid || now.uptime_ns - self.rear_ns.1 > STALLED_NS_MAX)
     }
 }
 
