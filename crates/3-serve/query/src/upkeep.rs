@@ -57,7 +57,7 @@ impl Agenda {
         self.0 = jobs.iter().map(|job| due(job.inputs[0].blob)).collect();
         let mut peers = node.peers_up();
         peers.retain(|peer| !peer.draining);
-        let has_backlog = node.catalog.read(|state| state.slice().is_some());
+        let has_backlog = node.catalog.read(|state| state.has_backlog());
         let is_own = |job: &Job| {
             let due = self.0[&job.inputs[0].blob];
             let owner = pick(job.inputs[0].first_sequence, (now - due.since).as_secs() / TURN.as_secs(), peers.len());

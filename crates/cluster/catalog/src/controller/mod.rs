@@ -131,7 +131,7 @@ impl Controller {
         let (busy, idle): (Vec<_>, Vec<_>) = groups.partition(|group| group.cost > 0);
         let is_calm = weighs && is_unchanged && state.groups.iter().all(|(_, holding)| holding.heir.is_none());
         // Each move opens an epoch, and so would end a slice.
-        let is_uneven = is_calm && state.slice().is_none() && !slices::is_behind(state, None) && {
+        let is_uneven = is_calm && !state.has_backlog() && {
             let mut trial = Spread::of(takers, busy.iter().copied());
             let before = trial.peak();
             trial.settle(true);

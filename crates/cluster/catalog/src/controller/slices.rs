@@ -141,7 +141,14 @@ fn front_ns(state: &State, slice: Option<Slice>) -> Option<i64> {
     state.pacings(slice).filter_map(|(_, it)| it.front_ns).min()
 }
 
-pub(super) fn is_behind(state: &State, slice: Option<Slice>) -> bool {
+impl State {
+    /// It holds between two slices too.
+    pub fn has_backlog(&self) -> bool {
+        self.slice().is_some() || is_behind(self, None)
+    }
+}
+
+fn is_behind(state: &State, slice: Option<Slice>) -> bool {
     let (behind, active) = state.pacings(slice).fold((0, 0), |sums, (_, it)| (sums.0 + it.behind, sums.1 + it.active));
     // Most traces pass through every seat, so one that is behind as a whole holds them all up.
     let is_swamped = |(_, it): (_, &Pacing)| it.behind >= SWAMPED_HOSTS_MIN && 2 * it.behind > it.active;
