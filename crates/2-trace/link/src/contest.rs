@@ -182,11 +182,11 @@ impl Contest {
         let has_fallen = accuracy < self.best_accuracy - FALL_MIN;
         let had_full_pool = std::mem::replace(&mut self.had_full_pool, self.search.belief.has_full_pool());
         let starts_queue = self.had_full_pool && !had_full_pool && !self.flow_leads && !horizon.is_hurried();
-        !self.is_fixed && !self.flow_has_queue() && (starts_queue || is_in_doubt && (!is_resting || has_fallen))
+        !self.is_fixed && !self.needs_flow() && (starts_queue || is_in_doubt && (!is_resting || has_fallen))
     }
 
-    fn flow_has_queue(&self) -> bool {
-        self.flow.as_ref().is_some_and(|flow| flow.has_queue())
+    fn needs_flow(&self) -> bool {
+        self.flow.as_ref().is_some_and(|flow| flow.has_queue() || flow.is_pipelining())
     }
 
     /// Runs both engines. If the lead changes, the old leader's round is taken back. Returns the challenge if it goes on.
@@ -206,7 +206,8 @@ impl Contest {
         let lead = if flow_led { -it.score.lead } else { it.score.lead } - MARGIN * it.score.calls;
         let is_ahead = lead > if flow_led { 0.0 } else { DEVIATIONS } * it.score.squares.sqrt();
         // Behind a full pool the search stays sure after its count has slipped. The flow checks its own against the responses.
-        let flow_wins = self.flow.as_ref().is_some_and(|flow| flow.has_proven_queue());
+        // Nor can the search learn a call that lies in a buffer until the turn ends.
+        let flow_wins = self.flow.as_ref().is_some_and(|flow| flow.has_proven_queue() || flow.is_pipelining());
         // The search adopts or loses the calls within waits, and a score would take minutes to show that.
         let knower = self.flow.as_ref().filter(|flow| flow.knows_waits(flow_led));
         let is_quiet = it.score.compared as i64 * QUIET_INTERVAL_NS <= now_ns - it.began_ns;

@@ -1,15 +1,16 @@
 //! Gives each node, in order of time, its stances and its edges from the few likeliest predecessors.
 
-use super::Flow;
 use super::gaps::bin;
 use super::graph::{Arc, Edge, FUTURE, Gate, GateId, Message, NEVER_NS, Node, NodeId, PAST, RequestId, Stance};
 use super::labels::{Labels, STANCES_MAX, Sum};
 use super::lag::answered_input;
 use super::learn::Forecast;
+use super::pace::PIPELINED_MEMORY_OUTPUTS;
 use super::plans::{BACKGROUND, Place, START, StateId, Trigger};
 use super::ring::NONE;
 use super::sources::{AWAKE_MIN, Sources, Target};
 use super::waits::WAIT_NS_MIN;
+use super::{Flow, MINGLED_MEMORY_OUTPUTS};
 
 /// The share of outputs whose predecessor was never seen.
 const UNSEEN_SHARE: f32 = 2.9e-5;
@@ -143,6 +144,11 @@ impl Flow {
         let is_named = node.clues.request != NONE || node.clues.kin != NONE;
         node.turn = self.pools.note_output(&node, graph);
         (node.sent, node.newest) = (graph.clock, self.newest_request);
+        node.is_pipelined = graph.shares_packet_with_last(id) || graph.shares_packet_with_last(id + 1);
+        graph.note_packet(id);
+        self.model.plans.pace.note_output(node.is_pipelined);
+        self.rater.note_output(self.frontier.awake.len());
+        classes[node.class].pipelined.add_fading(1.0, f32::from(node.is_pipelined).max(1e-9), PIPELINED_MEMORY_OUTPUTS);
         node.guess = (self.open_requests.max(1) as f32).recip();
         (node.standing.total, node.standing.is_spent) = (1.0, node.message == Message::Response);
         classes.note_sent(node.class, node.at_ns);
@@ -151,7 +157,7 @@ impl Flow {
         }
         node.is_unprompted = !is_named
             && self.rater.backlog > WAITING_SHARE_MIN * self.open_requests as f32
-            && self.waits.quiet_ns(node.at_ns) > PROMPT_GAPS_MAX * self.typical_gap_ns;
+            && self.waits.quiet_ns(node.at_ns) > PROMPT_GAPS_MAX * self.model.plans.pace.typical_ns;
         let is_drawn = (id as u32).wrapping_mul(0x85eb_ca6b) >> 30 == 0;
         node.teaches = is_drawn || classes[node.class].lessons < if is_named { MATURE_NAMED } else { MATURE };
         self.evidence.weigh_clues(graph, &classes[node.class], &mut node);
@@ -290,6 +296,7 @@ impl Flow {
                     flow,
                     input,
                     lag: source.by_lag,
+                    in_packet: [source.in_packet, 1.0],
                     ..Edge::default()
                 });
             }
@@ -312,14 +319,23 @@ impl Flow {
         let rivals = sources.all.iter().filter(|source| self.graph.nodes[source.node].chain != chain);
         let timed = 1e-30 + sources.all.iter().map(|source| source.timed).sum::<f32>();
         let contested = rivals.map(|source| source.timed).sum::<f32>() / timed;
+        let prompt = likeliest.map_or(0, |it| self.graph.input_behind(it.node, it.best.served_input()));
         let node = &mut self.graph.nodes[id];
+        node.prompt = prompt;
         node.chain = if node.clues.is_sure() { node.clues.request } else { chain };
         let inputs = sources.all.iter().map(|it| (it.best.served_input(), it.bid / total));
         node.input = answered_input(inputs);
         let sharpness: f32 = sources.all.iter().map(|source| (source.bid / total).powi(2)).sum();
         (node.ambiguity, node.contested) = (1.0 - sharpness, contested);
-        node.clarity = sharpness / (1.0 + BLUR * self.frontier.awake.len() as f32);
+        // Were a pipelined call to teach less than the named call after it, the plan would learn to skip it.
+        node.clarity =
+            if node.is_pipelined { 1.0 } else { sharpness } / (1.0 + BLUR * self.frontier.awake.len() as f32);
         let node = &self.graph.nodes[id];
+        if node.message == Message::Call {
+            self.inputs.note_call(id, node);
+        }
+        let is_mingled = self.graph.shares_packet_with_last(id) && self.graph.nodes[id - 1].chain != node.chain;
+        self.mingled.add_fading(1.0, f32::from(is_mingled).max(1e-9), MINGLED_MEMORY_OUTPUTS);
         self.evidence.note_handover(&self.graph, node, &mut self.model.classes[node.class]);
     }
 

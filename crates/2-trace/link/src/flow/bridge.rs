@@ -37,6 +37,7 @@ impl Flow {
                     first_arc,
                     input,
                     lag: 1.0,
+                    in_packet: [1.0; 2],
                     ..Edge::default()
                 });
                 self.graph.stale[from][FUTURE] = true;

@@ -34,6 +34,8 @@ pub struct Traits {
     pub origins: Share,
     /// Of its calls: those that no prompt step ties to a request, though one that waits would take them.
     pub loose: Share,
+    /// Of its calls: those that shared a packet.
+    pub pipelined: Share,
     /// Of its calls: those that began while no request was open.
     pub unattended: Share,
     /// How many would have if all were background work.
@@ -185,6 +187,7 @@ impl Classes {
         let (namings, naming) = (self[class].namings, usize::from(naming));
         let count: f32 = namings.iter().sum();
         let naming_rarity = count / namings[naming].max(0.1);
-        Output { serial: self.serial, class, share: count / self.outputs, count, naming, naming_rarity }
+        let pipelining = if naming == 0 { self[class].pipelined.leaning_on(0.0, 1.0) } else { 0.0 };
+        Output { serial: self.serial, class, share: count / self.outputs, count, pipelining, naming, naming_rarity }
     }
 }

@@ -10,6 +10,7 @@ use super::observed::Observation;
 use super::plans::{Class, ClassSet, Method, StateId, Trigger};
 use super::pools::Turn;
 use super::ring::{Id, NONE, Ring};
+use crate::share::Share;
 use crate::window::Slot;
 
 /// Nodes and requests are numbered in order of time.
@@ -151,6 +152,10 @@ pub struct Node {
     pub newest: RequestId,
     /// One over the number of open requests.
     pub guess: f32,
+    /// The input that most likely set it off, or the call that it is a sibling of.
+    pub prompt: u32,
+    /// It shares its packet with other calls.
+    pub is_pipelined: bool,
     /// Its request keeps the connection afterwards.
     pub is_in_transaction: bool,
     /// If it left a full pool's queue.
@@ -205,6 +210,8 @@ pub struct Edge {
     /// The input that triggers it, or zero; and the factor in its arcs for how that fits its neighbours' inputs.
     pub input: u32,
     pub lag: f32,
+    /// By side: the factor in its arcs from the next call in its packet.
+    pub in_packet: [f32; 2],
 }
 
 impl Edge {
@@ -279,6 +286,8 @@ pub struct Graph {
     /// Of the last event that has been followed.
     pub now_ns: i64,
     pub clock: Clock,
+    /// Of the neighbours in a packet that both name a request: those that differ.
+    pub strangers: Share,
     /// Where the rings stood after each round. Nothing from a mark's node on needs anything from before it.
     marks: std::collections::VecDeque<[Id; 6]>,
 }

@@ -1,20 +1,16 @@
 //! Teaches the model what hindsight believes, which is expectation-maximisation on a stream.
 
-use reqpath_records::MILLISECOND_NS;
-
 use super::Flow;
 use super::classes::{MEMORY_OUTPUTS, RARE_INTERVAL_US};
-use super::gaps::bin;
 use super::graph::{Arc, Edge, FUTURE, Graph, Message, Node, NodeId, PAST};
 use super::order::Context;
-use super::plans::{BACKGROUND, Class, Lesson, Output, Plans, StateId, Trigger, WAIT_BIN};
+use super::plans::{BACKGROUND, Class, Lesson, Output, Plans, StateId, Trigger};
 use super::ring::NONE;
 use super::sources::Source;
 use crate::share::Share;
 
 const BELIEF_MIN: f32 = 0.03;
-/// A wait explains anything. So a step after a longer gap than this teaches the plan only so much.
-const SLOW_NS: i64 = 11 * MILLISECOND_NS;
+/// A wait explains anything. So a slow step teaches the plan only so much.
 const SLOW_WEIGHT: f32 = 0.066;
 /// Two parallel calls teach their other order this much.
 const SWAPPED_WEIGHT: f32 = 0.2;
@@ -23,6 +19,8 @@ const PROMPT_MIN: f32 = 0.5;
 const OWNED_MIN: f32 = 0.3;
 /// Plans fade each time that the nodes have grown by half, and at least this often.
 const FADING_NODES_MAX: usize = 20_000;
+/// The pace is taken anew after so many, and at first after each.
+const PACE_NODES: usize = 64;
 /// The share of background work that any class starts with, and the share of strays at which half of them are believed.
 const BACKGROUND_PRIOR: f32 = 2.9e-5;
 const BACKGROUND_HALF: f32 = 0.3;
@@ -149,7 +147,7 @@ impl Flow {
     fn is_idle(&self, edge: &Edge) -> bool {
         let [Some(from), Some(to)] = edge.ends.map(|id| self.graph.nodes.get(id)) else { return false };
         let gap_ns = to.at_ns.saturating_sub(self.graph.gates[from.gate].at_ns);
-        gap_ns > IDLE_GAPS_MIN * self.typical_gap_ns && self.weakness(edge) > IDLE_WEAKNESS_MIN
+        gap_ns > IDLE_GAPS_MIN * self.model.plans.pace.typical_ns && self.weakness(edge) > IDLE_WEAKNESS_MIN
     }
 
     /// The belief that a call comes between two waits, with any that go on from it. A request that waits fits background work as well as
@@ -189,6 +187,9 @@ impl Flow {
                 self.model.fades_at = self.model.nodes + (self.model.nodes / 2).clamp(100, FADING_NODES_MAX);
                 self.model.plans.fade();
             }
+            if self.model.nodes.is_multiple_of(PACE_NODES) || self.model.nodes < 4 * PACE_NODES {
+                self.model.plans.follow_pace();
+            }
             let node = &self.graph.nodes[id];
             if node.teaches {
                 let node = self.graph.nodes[id];
@@ -221,11 +222,12 @@ impl Flow {
                     || from.standing.leak > 0.05
             };
             let was_prompt = || {
-                let prompt = graph.edges_of(from, PAST).filter(|(_, it)| graph.arcs[it.first_arc].bin < bin(SLOW_NS));
+                let prompt =
+                    graph.edges_of(from, PAST).filter(|(_, it)| graph.arcs[it.first_arc].bin < plans.pace.slow_bin);
                 prompt.map(|(_, it)| it.belief).sum::<f32>() > PROMPT_MIN
                     && graph.labels[edge.ends[PAST]][PAST].of(node.clues.request) > OWNED_MIN
             };
-            if gap >= WAIT_BIN && node.message == Message::Response && is_rivalled() && !was_prompt() {
+            if gap >= plans.pace.wait_bin && node.message == Message::Response && is_rivalled() && !was_prompt() {
                 continue;
             }
             let state = graph.stance(from, stances[PAST]).state;
@@ -233,10 +235,10 @@ impl Flow {
             let is_retry = follows_failure && from.class == node.class;
             // Beside a last wait that counted for little, background work that fits by chance would seem a common step.
             let is_last_wait = node.message == Message::Response
-                && gap >= WAIT_BIN
+                && gap >= plans.pace.wait_bin
                 && self.model.classes[from.class].has_some_loose_calls()
                 && was_prompt();
-            let is_slow = gap >= bin(SLOW_NS) && !self.waits.are_fixed(node.class) && !is_retry && !is_last_wait;
+            let is_slow = gap >= plans.pace.slow_bin && !self.waits.are_fixed(node.class) && !is_retry && !is_last_wait;
             let weight = belief
                 * node.clarity
                 * f32::from(looseness == 0.0 || is_retry)

@@ -138,6 +138,7 @@ impl Flow {
             own_ambiguity: log_share(call.ambiguity),
             dead_end: f32::from(!inputs.contains(&graph.gates[call.gate].opened.inputs)),
             unnamed: f32::from(call.clues.request != id) - 0.5 * f32::from(call.clues.kin != NONE),
+            pipelined: f32::from(call.is_pipelined),
             ..LinkSigns::default()
         }));
         let record = Record {
@@ -148,12 +149,13 @@ impl Flow {
             weakness: joints.iter().map(|joint| joint.weakness).sum(),
             ambiguity: calls().map(|call| call.ambiguity).sum(),
             lost_calls: 0.0,
+            missed_calls: missed,
         };
         let dead_ends = calls().zip(&of_links).map(|(call, signs)| call.ambiguity * signs.dead_end * signs.unnamed);
         let whole = WholeSigns {
-            least_link: 0.0,
             all_doubt: log_share(record.doubt),
             dead_end_ambiguity: log_share(dead_ends.sum()),
+            ..WholeSigns::default()
         };
         let of_request = RequestSigns {
             length: log_count(of_links.iter().map(|signs| signs.unnamed).sum()),

@@ -32,6 +32,8 @@ mod measure;
 mod names;
 mod observed;
 mod order;
+mod pace;
+mod pipelined;
 mod plans;
 mod pools;
 mod propagate;
@@ -76,6 +78,8 @@ const WAITING_MIN: f32 = 0.3;
 const OVERLAPPING_MIN: f32 = 1.2;
 /// Beyond so many open requests, most must be waiting.
 const FEW_REQUESTS: usize = 8;
+const MINGLED_SHARE_MIN: f32 = 0.03;
+const MINGLED_MEMORY_OUTPUTS: f32 = 5000.0;
 const IDLE_MEMORY_NS: f32 = 10.0 * SECOND_NS as f32;
 
 #[derive(Clone, Default)]
@@ -113,6 +117,7 @@ pub struct Flow {
     frontier: frontier::Frontier,
     names: names::Names,
     pools: pools::Pools,
+    inputs: pipelined::Inputs,
     evidence: evidence::Evidence,
     waits: waits::Waits,
     rater: rating::Rater,
@@ -130,10 +135,11 @@ pub struct Flow {
     open_requests: usize,
     /// Of the time: that in which none was open.
     idle: Share,
+    /// Of the outputs: those that followed another request's call in one packet.
+    mingled: Share,
     /// Earlier requests may have left the window before their calls, and so show nothing of that.
     whole_from_ns: i64,
     last_event_ns: i64,
-    typical_gap_ns: i64,
     newest_request: RequestId,
 }
 
@@ -143,7 +149,6 @@ impl Engine for Flow {
             *self = Flow { is_blind: self.is_blind, ..Flow::default() };
         }
         self.model.classes.hear(holders);
-        self.typical_gap_ns = self.model.plans.typical_gap_ns();
         let now_ns = horizon.watermark_ns - LOOKAHEAD_NS;
         let elapsed_ns = (now_ns - std::mem::replace(&mut self.round_ns, now_ns)).clamp(0, SECOND_NS / 2);
         self.model.age_ns += if changes.admitted.is_empty() { 0 } else { elapsed_ns };
@@ -231,6 +236,11 @@ impl Flow {
         self.model.age_ns < YOUNG_NS
     }
 
+    /// Whether many of its calls share a packet with another request's.
+    pub fn is_pipelining(&self) -> bool {
+        self.mingled.leaning_on(0.0, MINGLED_MEMORY_OUTPUTS / 20.0) > MINGLED_SHARE_MIN
+    }
+
     pub fn needs_audit(&self) -> bool {
         !self.coverage.is_borne_out() || self.expected_accuracy() < UNAUDITED_ACCURACY_MIN
     }
@@ -248,6 +258,7 @@ impl Flow {
                     self.graph.clock.inputs = self.graph.clock.inputs.wrapping_add(1);
                     self.frontier.open_gate(self.graph.nodes[id].gate, &mut self.graph, &self.model.plans);
                     self.pools.note_input(id, &self.graph);
+                    self.inputs.note_input(self.graph.clock.inputs, id);
                     self.waits.note_input(id, at_ns);
                     self.audit_input(id);
                 }

@@ -2,10 +2,10 @@
 
 use std::sync::LazyLock;
 
-use reqpath_records::MILLISECOND_NS;
 use rustc_hash::FxHashMap;
 
-use super::gaps::{Curve, Table, bin, lognormal};
+use super::gaps::{Curve, Table, lognormal};
+use super::pace::Pace;
 
 /// A method of requests, from one.
 pub type Method = u16;
@@ -55,11 +55,11 @@ const GAP_SIGMA: f32 = 1.4;
 /// The weights of a step to a class that its method never sends, and to one that is new to the process.
 const UNHABITUAL: f32 = 0.02;
 const NEW_CLASS: f32 = 0.3;
+/// Timing hardly shows that a plan lacks a pipelined call. So such a step keeps this weight, however well its state is known.
+const PIPELINED_NOVELTY: f32 = 0.02;
 const KNOWN_STEPS_MIN: f32 = 8.0;
 const LIKELY_MIN: f32 = 0.004;
 const FADE: f32 = 0.82;
-/// A longer gap is a wait. It is a step's own, and says nothing of how fast the process is.
-pub const WAIT_BIN: u8 = bin(27 * MILLISECOND_NS);
 /// Of states, steps and curves together, each counted by its size in about 100 bytes.
 const SIZE_MAX: usize = 300_000;
 
@@ -68,6 +68,8 @@ const ROWS: usize = 4;
 /// Each row has a curve for calls, one for responses and one for either.
 const COLUMNS: usize = 3;
 const EITHER: usize = 2;
+/// The curve of any output after an arrival.
+const REACTION: usize = COLUMNS + EITHER;
 static PRIORS: LazyLock<[Table; ROWS]> = LazyLock::new(|| {
     let after_input = lognormal(GAP_US, GAP_SIGMA, 3e-3);
     [lognormal(60.0, 1.3, 3e-4), after_input, after_input, lognormal(3000.0, 2.5, 1e-2)]
@@ -195,6 +197,8 @@ struct Outlook {
     chances: [f32; 3],
     weights: [[f32; 2]; 3],
     curves: [[CurveId; 2]; 3],
+    /// The weight of a new step to a sibling that lies in a buffer for as long as a reaction takes.
+    deferred: f32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -214,6 +218,8 @@ pub struct Output {
     /// Its class's share of all outputs.
     pub share: f32,
     pub count: f32,
+    /// How often its class shares a packet, or zero if it shares a value.
+    pub pipelining: f32,
     /// Whether it shares no value, one with a request, or one with a call; and one over how often its class does so.
     pub naming: usize,
     pub naming_rarity: f32,
@@ -238,13 +244,14 @@ pub struct Plans {
     habits: FxHashMap<(Method, Class), f32>,
     /// The process's own come first.
     curves: Vec<Curve>,
+    pub pace: Pace,
 }
 
 impl Default for Plans {
     fn default() -> Self {
         let curves = (0..ROWS * COLUMNS).map(|id| Curve::new(&PRIORS[id / COLUMNS])).collect();
         let (states, state_ids, steps, habits) = Default::default();
-        Plans { states, state_ids, steps, habits, curves }
+        Plans { states, state_ids, steps, habits, curves, pace: Pace::default() }
     }
 }
 
@@ -313,8 +320,10 @@ impl Plans {
     pub fn weigh(&mut self, id: StateId, output: &Output, trigger: Trigger, gap_ns: i64) -> (f32, f32) {
         let (outlook, trigger) = (self.outlook(id, output), trigger as usize);
         let (chance, weights, curves) = (outlook.chances[trigger], outlook.weights[trigger], outlook.curves[trigger]);
+        let deferred = outlook.deferred;
         let part = |part: usize| weights[part] * self.curves[curves[part] as usize].density_at(gap_ns);
-        (chance, part(0) + part(1))
+        let deferred = if trigger == 0 { deferred * self.curves[REACTION].density_at(gap_ns) } else { 0.0 };
+        (chance, part(0) + part(1) + deferred)
     }
 
     #[inline(always)]
@@ -338,11 +347,12 @@ impl Plans {
         };
         let naming =
             (step.namings[output.naming] * output.naming_rarity + 1.0) / (step.namings.iter().sum::<f32>() + 1.0);
-        let parts =
-            [0, 1, 2].map(|at| [novel * state.priors[at], step.by_trigger[at]].map(|it| it * state.per_count[at]));
+        let new = |at: usize| (novel * state.per_count[at] + PIPELINED_NOVELTY * output.pipelining) * state.priors[at];
+        let parts = [0, 1, 2].map(|at| [new(at), step.by_trigger[at] * state.per_count[at]]);
         let column = usize::from(output.class < FIRST_CALL);
         Outlook {
             serial: output.serial,
+            deferred: self.pace.deferral() * parts[0][0] * naming,
             next: step.next,
             chances: parts.map(|[novel, known]| novel + known),
             weights: parts.map(|parts| parts.map(|part| part * naming)),
@@ -369,14 +379,14 @@ impl Plans {
         if step.by_trigger[Trigger::Joined as usize] > state.usual.1 {
             state.usual = (class, step.by_trigger[Trigger::Joined as usize]);
         }
-        if bin >= WAIT_BIN {
+        if bin >= self.pace.wait_bin {
             let lead = state.awaited.1.min(20.0) + if state.awaited.0 == class { belief } else { -belief };
             state.awaited = if lead > 0.0 { (state.awaited.0, lead) } else { (class, -lead) };
         }
         let of_step = (usize::from(class < FIRST_CALL), &mut step.curves[trigger], step.by_trigger[trigger]);
         for (column, own, count) in [of_step, (EITHER, &mut state.curves[trigger], state.by_trigger[trigger])] {
             let general = COLUMNS * row + column;
-            if bin < WAIT_BIN {
+            if bin < self.pace.wait_bin {
                 self.curves[general].add(bin, belief, &PRIORS[row]);
             }
             if (*own as usize) < ROWS * COLUMNS {
@@ -403,9 +413,8 @@ impl Plans {
         self.calls_per_request(method, START) > 1.5
     }
 
-    /// The shorter of the process's median gaps after an arrival and after a return, since either may be of waits.
-    pub fn typical_gap_ns(&self) -> i64 {
-        [1, 2].map(|row| self.curves[COLUMNS * row + EITHER].quantile_ns(0.5)).into_iter().fold(i64::MAX, i64::min)
+    pub fn follow_pace(&mut self) {
+        self.pace.follow([1, 2].map(|row| &self.curves[COLUMNS * row + EITHER]));
     }
 
     pub fn learn_rest(&mut self, id: StateId, weight: f32) {

@@ -22,6 +22,7 @@ const TOLERANCE: f32 = 0.067;
 const LABEL_CHANGE_WORTH: f32 = 0.23;
 /// The least label that makes a node one of a request's holders.
 pub const HOLDER_MIN: f32 = 0.03;
+const PIPELINED_HOLDER_MIN: f32 = 0.003;
 /// That a request goes on from a node, though a later call has named it.
 const OUTDATED: f32 = 0.003;
 /// With at most this many open requests, an unknown one is simply each of them.
@@ -172,7 +173,7 @@ impl Graph {
     }
 
     #[inline(always)]
-    fn change_edges(&mut self, node: NodeId, side: usize, mut change: impl FnMut(&mut Graph, usize)) {
+    pub fn change_edges(&mut self, node: NodeId, side: usize, mut change: impl FnMut(&mut Graph, usize)) {
         let mut edge = self.nodes[node].edges[side];
         while edge != NONE {
             if side == FUTURE || self.nodes.has(self.edges[edge].ends[PAST]) {
@@ -202,6 +203,9 @@ impl Flow {
 
     fn update<const SIDE: usize>(&mut self, id: NodeId, sum: &mut Sum) {
         let Node { message, is_anchor, .. } = self.graph.nodes[id];
+        if self.graph.nodes[id].is_pipelined {
+            self.graph.follow_packet(id, SIDE);
+        }
         let change =
             if is_anchor || message != Message::Call { 0.0 } else { LABEL_CHANGE_WORTH * self.pull::<SIDE>(id, sum) };
         if message != Message::Response {
@@ -266,10 +270,11 @@ impl Flow {
             }
         }
         let (earlier, mut change) = (std::mem::replace(&mut graph.labels[id][SIDE], labels), 0.0);
+        let least = if graph.nodes[id].is_pipelined { PIPELINED_HOLDER_MIN } else { HOLDER_MIN };
         for Label { request, stance, weight } in labels.iter() {
             let was = earlier.get(request, stance);
             change += (weight - was).abs();
-            if SIDE == PAST && was <= HOLDER_MIN && weight > HOLDER_MIN && graph.requests.has(request) {
+            if SIDE == PAST && was <= least && weight > least && graph.requests.has(request) {
                 graph.add_holder(request, id);
             }
         }

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use super::decide::Link;
 use super::graph::RequestId;
 use super::measure::Signs;
+use super::pace::Pace;
 use super::plans::{Class, Method};
 use super::signs::{LinkSigns, ProcessSigns, RequestSigns, WholeSigns};
 use super::{Flow, weights};
@@ -20,6 +21,8 @@ use crate::window::Window;
 const MEMORY_COUNT: f32 = 100.0;
 /// In requests: a method, and a process, gets no surer with more.
 const EXPERIENCE_MAX: (u64, u64) = (1000, 5000);
+const MEMORY_OUTPUTS: f32 = 1000.0;
+const COUNT_FORGOTTEN: f32 = 3e-3;
 const BREAKS_MAX: f32 = 0.2;
 const NEW_METHOD_REQUESTS: u64 = 20;
 
@@ -33,6 +36,7 @@ pub struct Record {
     pub weakness: f32,
     pub ambiguity: f32,
     pub lost_calls: f32,
+    pub missed_calls: f32,
 }
 
 impl Record {
@@ -40,9 +44,9 @@ impl Record {
         Record { requests: 1.0, links: links as f32, ..Record::default() }
     }
 
-    fn sums(&mut self) -> [&mut f32; 7] {
-        let Record { requests, links, doubt, breaks, weakness, ambiguity, lost_calls } = self;
-        [requests, links, doubt, breaks, weakness, ambiguity, lost_calls]
+    fn sums(&mut self) -> [&mut f32; 8] {
+        let Record { requests, links, doubt, breaks, weakness, ambiguity, lost_calls, missed_calls } = self;
+        [requests, links, doubt, breaks, weakness, ambiguity, lost_calls, missed_calls]
     }
 
     fn add(&mut self, mut other: Record) {
@@ -72,6 +76,10 @@ pub struct Rater {
     classes: FxHashMap<Class, Record>,
     /// A moving average of the open requests, less the open calls.
     pub backlog: f32,
+    /// And of the nodes that are awake.
+    crowding: f32,
+    /// By method: the mean number of calls of each class.
+    counts: FxHashMap<Method, Vec<(Class, f32)>>,
 }
 
 pub struct Ratings {
@@ -96,6 +104,27 @@ impl Rater {
         }
     }
 
+    pub fn note_output(&mut self, awake: usize) {
+        self.crowding += (awake as f32 + 1e-3 - self.crowding) / MEMORY_OUTPUTS;
+    }
+
+    /// Learns from a request's calls. Returns how many it has fewer than usual, each weighed by the doubt in its class.
+    fn shortfall(&mut self, method: Method, classes: impl Iterator<Item = Class>) -> f32 {
+        let mut own = FxHashMap::<Class, f32>::default();
+        classes.for_each(|class| *own.entry(class).or_default() += 1.0);
+        let (counts, mut shortfall) = (self.counts.entry(method).or_default(), 0.0);
+        let requests = (self.methods[&method].1 as f32).min(MEMORY_COUNT);
+        counts.retain_mut(|(class, mean)| {
+            let (count, it) = (own.remove(class).unwrap_or(0.0), self.classes[class]);
+            shortfall +=
+                (*mean - count).clamp(0.0, 1.0) * (it.doubt + it.lost_calls) / (it.links + it.lost_calls + 1.0);
+            *mean += (count - *mean) / requests;
+            *mean > COUNT_FORGOTTEN
+        });
+        counts.extend(own.into_iter().map(|(class, count)| (class, count / requests)));
+        shortfall
+    }
+
     pub fn note_link(&mut self, class: Class, belief: f32) {
         self.classes.entry(class).or_default().add(Record { links: 1.0, doubt: 1.0 - belief, ..Record::default() });
     }
@@ -112,7 +141,7 @@ impl Rater {
         record.per_joint(record.breaks) < BREAKS_MAX && self.health.is_well_explained()
     }
 
-    fn process_signs(&self) -> ProcessSigns {
+    fn process_signs(&self, pace: &Pace) -> ProcessSigns {
         let (record, count) = self.process;
         ProcessSigns {
             youth: -log_count(count.min(EXPERIENCE_MAX.1) as f32),
@@ -122,6 +151,8 @@ impl Rater {
             process_weakness: record.per_joint(record.weakness),
             process_ambiguity: record.per_call(record.ambiguity),
             process_lost_calls: record.per_call(record.lost_calls),
+            crowding: log_count(self.crowding),
+            pipelining: log_share(pace.pipelined_share()),
         }
     }
 }
@@ -139,7 +170,7 @@ impl Flow {
             let least = links.iter().copied().fold(1.0, f32::min);
             return Ratings { whole: self.coverage.rate_request(least, links.len(), signs.missed_calls), links };
         }
-        let of_process = rater.process_signs().values();
+        let of_process = rater.process_signs(&self.model.plans.pace).values();
         let of_request = RequestSigns {
             lost_calls: log_share(lost_calls),
             method_youth: -log_count(count.min(EXPERIENCE_MAX.0) as f32),
@@ -151,7 +182,7 @@ impl Flow {
         .values();
         let shared =
             weights::LINK_BASE.plus(of_process, &weights::LINK_BY_PROCESS).plus(of_request, &weights::LINK_BY_REQUEST);
-        let (accuracy, mut least) = (rater.health.expected_accuracy(), 1.0_f32);
+        let (accuracy, mut least, mut errors) = (rater.health.expected_accuracy(), 1.0_f32, 0.0);
         let by_backlog = self.queued.backlog.confidence_max(request.ticket.slot, window);
         let stake = Stake::of(links.len(), count < NEW_METHOD_REQUESTS, accuracy);
         let links = Vec::from_iter(calls().zip(signs.links).map(|(call, signs)| {
@@ -168,10 +199,18 @@ impl Flow {
             let by_signs = || shared.plus(signs.values(), &weights::LINK_BY_LINK).probability();
             let confidence = if call.is_anchor { by_audit(call.class) } else { by_signs().min(by_queue) };
             rater.health.note_link(confidence);
-            least = least.min(confidence);
+            (least, errors) = (least.min(confidence), errors + 1.0 - confidence);
             if call.is_anchor { confidence } else { stake.limit(confidence) }
         }));
-        let whole = WholeSigns { least_link: log_odds_against(least), ..signs.whole }.values();
+        let whole = WholeSigns {
+            least_link: log_odds_against(least),
+            strays: log_share((1.0 - accuracy) * process.links / (process.requests + 1.0)),
+            shortfall: log_share(rater.shortfall(request.method, calls().map(|call| call.class))),
+            all_links: log_share(errors),
+            method_missed_calls: log_share(method.missed_calls / (method.requests + 1.0)),
+            ..signs.whole
+        }
+        .values();
         #[cfg(feature = "signs")]
         crate::rating::trail::note(true, request.ticket.id, &[&of_process[..], &of_request, &whole].concat());
         let odds = weights::WHOLE_BASE

@@ -19,6 +19,9 @@ signs! {
         process_weakness,
         process_ambiguity,
         process_lost_calls,
+        /// The inputs that wait to be served at a time, and the share of outputs that wait in a buffer.
+        crowding,
+        pipelining,
     }
 }
 
@@ -65,6 +68,7 @@ signs! {
         /// Its reply sets nothing off, so that the rest of the chain does not vouch for it.
         dead_end,
         unnamed,
+        pipelined,
         class_doubt,
         class_lost_calls,
     }
@@ -78,5 +82,13 @@ signs! {
         /// Of its links together.
         all_doubt,
         dead_end_ambiguity,
+        /// The process's wrong and lost calls, for each request. Each is one that a request lacks, however sure it is of its own.
+        strays,
+        /// How many calls it has fewer than its method's mean, of classes that are in doubt.
+        shortfall,
+        /// The expected number of its links that are wrong.
+        all_links,
+        /// The mean of `missed_calls` in its method.
+        method_missed_calls,
     }
 }

@@ -2,9 +2,9 @@
 
 use super::Flow;
 use super::frontier::{Entry, enter, sample};
-use super::gaps::bin;
 use super::graph::{Arc, Node, NodeId, PAST};
 use super::order::{Context, context};
+use super::pipelined::between_packets;
 use super::plans::{FIRST_CALL, Output, Trigger, set_of};
 use super::propagate::STOP;
 use super::reaction::Reaction;
@@ -17,7 +17,6 @@ const AWAKE_MIN_MAX: f32 = 0.2;
 /// A node dozes once it has been passed over so often, and has waited so long.
 const OVERTAKEN_MAX: u8 = 4;
 const NEW_PARTS: usize = 2;
-const DOZE_NS: i64 = 27_000_000;
 /// How many nodes on either side are asked for the connection that they reuse.
 const REUSE_REACH: usize = 8;
 /// The share of its bid that ranks a source without the label that is wanted, since labels may be wrong or lacking.
@@ -25,6 +24,8 @@ const MISLABELLED_SHARE: f32 = 0.0034;
 const UNLABELLED_SHARE: f32 = 0.03;
 /// The same for a node whose requests have all ended.
 const LIVE_SHARE_MIN: f32 = 7.2e-5;
+/// The rest of its packet has yet to speak for a pipelined call, so its labels rank for this many times more.
+const PIPELINED_ALLOWANCE: f32 = 20.0;
 
 #[derive(Clone, Default)]
 pub struct Source {
@@ -46,6 +47,8 @@ pub struct Source {
     /// What the neighbouring outputs say of its input, and the part of the factor that is for that.
     pub lag: f32,
     pub by_lag: f32,
+    /// The part that is from the call before the output in its packet.
+    pub in_packet: f32,
 }
 
 /// From one stance of a source.
@@ -87,6 +90,11 @@ impl Flow {
             let awake = std::mem::take(&mut self.frontier.awake);
             self.frontier.awake = self.scan(awake, true, scanned, target, sources);
             self.add_freed(target, sources);
+            if self.graph.shares_packet_with_last(target.id) {
+                for id in self.inputs.after(self.graph.nodes[target.id - 1].prompt).into_iter().flatten() {
+                    self.add_source(id, target, sources);
+                }
+            }
             self.waits.due(&target.node).into_iter().for_each(|input| self.add_source(input, target, sources));
         }
         for place in 0..self.pools.near.len() {
@@ -128,7 +136,7 @@ impl Flow {
                 let standing = &mut self.graph.nodes[id].standing;
                 standing.overtaken =
                     standing.overtaken.saturating_add(if served_turn > turn { count.min(255) as u8 } else { 0 });
-                if standing.overtaken >= OVERTAKEN_MAX && source.best.arc.bin >= bin(DOZE_NS) {
+                if standing.overtaken >= OVERTAKEN_MAX && source.best.arc.bin >= self.model.plans.pace.wait_bin {
                     stays = false;
                     match self.model.plans[source.best.state].class_after_wait() {
                         class @ FIRST_CALL.. => {
@@ -210,10 +218,12 @@ impl Flow {
                 None => (timed, 0.0),
                 Some(request) if request.method != plans[stance.state].place.method => (timed * to.clues.doubt, 0.0),
                 Some(_) => {
-                    let label = graph.labels[id][PAST].get(to.clues.request, place.into()) + stance.unknown * to.guess;
+                    let own = graph.labels[id][PAST].get(to.clues.request, place.into());
+                    let faint = if node.is_pipelined { (PIPELINED_ALLOWANCE * own).min(0.5) } else { 0.0 };
+                    let label = own + stance.unknown * to.guess;
                     (
                         timed * to.clues.doubt + label * weight,
-                        (MISLABELLED_SHARE * live + UNLABELLED_SHARE * stance.unknown) * weight,
+                        (MISLABELLED_SHARE * live + UNLABELLED_SHARE * stance.unknown + faint) * weight,
                     )
                 }
             };
@@ -240,6 +250,7 @@ impl Flow {
     fn appraise(&mut self, target: &Target, sources: &mut Sources) {
         let around = self.model.lag.around(&self.graph, target.id, target.node.class, target.node.sent.inputs);
         let by_wait = self.waits.densities(&target.node, self.model.classes[target.node.class].interval_us);
+        let neighbour = self.graph.neighbour_in_packet(target.id, PAST);
         (sources.timed, sources.bids) = (0.0, 0.0);
         for source in &mut sources.all {
             source.context =
@@ -248,13 +259,20 @@ impl Flow {
             source.lag = self.model.lag.evidence(&around, source.best.served_input());
             source.by_lag = self.model.lag.factor(source.lag);
             source.factor = by_order * source.by_lag * self.evidence.factor(&self.graph, source.node, &target.node);
+            source.in_packet =
+                neighbour.as_ref().map_or(1.0, |it| it.factor(&self.graph, source.node, source.best.served_input()));
+            source.factor *= source.in_packet;
+            if source.best.arc.trigger == Trigger::Sent {
+                source.factor *=
+                    between_packets(&self.graph.nodes[source.node], &target.node, self.model.plans.pace.typical_ns);
+            }
             if let (Some(by_wait), Some(input)) = (&by_wait, self.graph.nodes.get(source.best.cause))
                 && source.best.arc.trigger != Trigger::Sent
             {
                 let planned = source.best.arc.weight;
                 source.factor *= by_wait(self.graph.gates[input.gate].at_ns, planned) / planned;
             }
-            source.timed *= source.offer * source.count;
+            source.timed *= source.in_packet * source.offer * source.count;
             source.bid *= source.factor * source.offer;
             source.rank *= source.factor * source.offer;
             sources.timed += source.timed * by_order * source.by_lag;

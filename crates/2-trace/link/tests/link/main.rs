@@ -21,6 +21,7 @@ mod oracle;
 mod pace;
 mod pauses;
 mod periodic;
+mod pipelined;
 mod process;
 mod restarts;
 mod reuse;

@@ -10,7 +10,8 @@ use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use rustc_hash::FxHashMap;
 
 use super::graph::{Graph, Message, Node, NodeId};
-use super::plans::{FAILED_RESPONSE, Trigger, WAIT_BIN};
+use super::pace::WAIT_BIN_MIN;
+use super::plans::{FAILED_RESPONSE, Trigger};
 use super::ring::{Id, NONE, Ring};
 use super::sources::Source;
 use crate::share::Share;
@@ -202,7 +203,7 @@ impl Pools {
             // A false fan would hide a reply, which stays wrong for much longer.
             _ => it.timed >= strongest,
         };
-        let prompt = sources.iter().filter(|it| it.best.arc.bin < WAIT_BIN).filter(is_free);
+        let prompt = sources.iter().filter(|it| it.best.arc.bin < WAIT_BIN_MIN).filter(is_free);
         let best = prompt.max_by(|a, b| a.timed.total_cmp(&b.timed));
         if node.class == FAILED_RESPONSE
             && best.is_none_or(|it| !it.best.arc.follows_failure)
