@@ -170,9 +170,8 @@ def fit_requests(folders: list[Path], link_weights: Array, start: Array | None) 
     def stress(said: Array | None) -> Array:
         for place, own in enumerate([] if said is None else np.split(said, np.cumsum(sizes)[:-1])):
             _, right, ceiling, trace = parts[place]
-            weights[place] *= (
-                1.1 if calibration_error(*of_traces(trace, np.minimum(own, ceiling), right)) > ERROR_MAX else 1
-            )
+            error = calibration_error(*of_traces(trace, np.minimum(own, ceiling), right))
+            weights[place] *= np.clip(error / ERROR_MAX, 1, 3) ** 0.5
         return np.repeat(weights, sizes)
 
     signs, right = (np.concatenate([part[column] for part in parts]) for column in (0, 1))

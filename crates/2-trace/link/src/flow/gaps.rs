@@ -96,13 +96,14 @@ impl Curve {
     }
 
     /// Of the gaps that it was given, without its prior.
-    pub fn own_median_ns(&self) -> i64 {
+    pub fn own_median_ns(&self) -> Option<i64> {
         let mut left = 0.5 * self.total;
         let is_reached = |count: &f32| {
             left -= count;
             left <= 0.0
         };
-        (1e3 * edge_us(self.counts.iter().position(is_reached).unwrap_or(0))) as i64
+        let bin = self.counts.iter().position(is_reached).filter(|_| self.total > 0.0)?;
+        Some((1e3 * edge_us(bin)) as i64)
     }
 
     pub fn quantile_ns(&self, share: f32) -> i64 {

@@ -19,8 +19,8 @@ const PROMPT_MIN: f32 = 0.5;
 const OWNED_MIN: f32 = 0.3;
 /// Plans fade each time that the nodes have grown by half, and at least this often.
 const FADING_NODES_MAX: usize = 20_000;
-/// The pace is taken anew after so many, and at first after each.
-const PACE_NODES: usize = 64;
+/// The pace is taken anew after each of so many, and then once a round.
+const FIRST_NODES: usize = 256;
 /// The share of background work that any class starts with, and the share of strays at which half of them are believed.
 const BACKGROUND_PRIOR: f32 = 2.9e-5;
 const BACKGROUND_HALF: f32 = 0.3;
@@ -187,8 +187,8 @@ impl Flow {
                 self.model.fades_at = self.model.nodes + (self.model.nodes / 2).clamp(100, FADING_NODES_MAX);
                 self.model.plans.fade();
             }
-            if self.model.nodes.is_multiple_of(PACE_NODES) || self.model.nodes < 4 * PACE_NODES {
-                self.model.plans.follow_pace();
+            if self.model.nodes < FIRST_NODES {
+                self.model.plans.follow_pace(self.is_fresh);
             }
             let node = &self.graph.nodes[id];
             if node.teaches {
@@ -207,6 +207,7 @@ impl Flow {
     /// Returns the belief in all its edges.
     fn learn_steps(&mut self, node: &Node, output: &Output, looseness: f32) -> f32 {
         let (graph, plans, mut linked) = (&self.graph, &mut self.model.plans, 0.0);
+        let (slow_bin, wait_bin) = (plans.pace.slow_bin, plans.pace.wait_bin);
         for (_, edge) in
             graph.edges_of(node, PAST).inspect(|it| linked += it.1.belief).filter(|it| it.1.belief > BELIEF_MIN)
         {
@@ -222,12 +223,11 @@ impl Flow {
                     || from.standing.leak > 0.05
             };
             let was_prompt = || {
-                let prompt =
-                    graph.edges_of(from, PAST).filter(|(_, it)| graph.arcs[it.first_arc].bin < plans.pace.slow_bin);
+                let prompt = graph.edges_of(from, PAST).filter(|(_, it)| graph.arcs[it.first_arc].bin < slow_bin);
                 prompt.map(|(_, it)| it.belief).sum::<f32>() > PROMPT_MIN
                     && graph.labels[edge.ends[PAST]][PAST].of(node.clues.request) > OWNED_MIN
             };
-            if gap >= plans.pace.wait_bin && node.message == Message::Response && is_rivalled() && !was_prompt() {
+            if gap >= wait_bin && node.message == Message::Response && is_rivalled() && !was_prompt() {
                 continue;
             }
             let state = graph.stance(from, stances[PAST]).state;
@@ -235,10 +235,10 @@ impl Flow {
             let is_retry = follows_failure && from.class == node.class;
             // Beside a last wait that counted for little, background work that fits by chance would seem a common step.
             let is_last_wait = node.message == Message::Response
-                && gap >= plans.pace.wait_bin
+                && gap >= wait_bin
                 && self.model.classes[from.class].has_some_loose_calls()
                 && was_prompt();
-            let is_slow = gap >= plans.pace.slow_bin && !self.waits.are_fixed(node.class) && !is_retry && !is_last_wait;
+            let is_slow = gap >= slow_bin && !self.waits.are_fixed(node.class) && !is_retry && !is_last_wait;
             let weight = belief
                 * node.clarity
                 * f32::from(looseness == 0.0 || is_retry)

@@ -112,6 +112,8 @@ pub struct Flow {
     /// A graph stays until as many new spans have come as it began with.
     unpaid_spans: usize,
     round_ns: i64,
+    /// The graph is made afresh in this round.
+    is_fresh: bool,
     queued: queued::Queued,
     intake: intake::Intake,
     frontier: frontier::Frontier,
@@ -163,6 +165,8 @@ impl Engine for Flow {
             self.redo_graph();
         }
         let all = (self.graph.now_ns == 0).then(|| Vec::from_iter(window.unreleased()));
+        self.is_fresh = all.is_some();
+        self.model.plans.follow_pace(self.is_fresh);
         self.whole_from_ns = if all.is_some() { now_ns } else { self.whole_from_ns };
         self.unpaid_spans = all.as_ref().map_or(self.unpaid_spans, Vec::len).saturating_sub(changes.admitted.len());
         self.take_in(window, all.as_deref().unwrap_or(&changes.admitted), horizon);

@@ -13,6 +13,8 @@ const BRISK_NS: i64 = 500_000;
 pub const WAIT_BIN_MIN: u8 = wait_bin(SLOW_NS_MIN);
 /// The first few gaps may all be waits.
 const FIRST_GAPS_NS_MAX: i64 = 20 * MILLISECOND_NS;
+/// With this share of pipelined outputs, a process works in turns. The long gaps of any other may well be waits.
+const TURNS_SHARE_MIN: f32 = 0.02;
 const DEFERRAL_PER_PIPELINED: f32 = 24.0;
 pub const PIPELINED_MEMORY_OUTPUTS: f32 = 1000.0;
 
@@ -45,12 +47,14 @@ const fn wait_bin(slow_ns: i64) -> u8 {
 
 impl Pace {
     /// From the gaps after an arrival and after a return. The shorter count, since either may be of waits.
-    pub fn follow(&mut self, reactions: [&Curve; 2]) {
-        let least = |median: fn(&Curve) -> i64| median(reactions[0]).min(median(reactions[1]));
-        let median_ns = least(|curve| curve.quantile_ns(0.5));
-        // The prior is of a brisk process. By that, a slow one's first calls would all pass for background work.
-        self.typical_ns = median_ns.max(least(Curve::own_median_ns).min(FIRST_GAPS_NS_MAX));
-        [self.slow_bin, self.wait_bin] = limits(median_ns);
+    pub fn follow(&mut self, reactions: [&Curve; 2], is_young: bool) {
+        let median_ns = reactions[0].quantile_ns(0.5).min(reactions[1].quantile_ns(0.5));
+        let own_ns = reactions[0].own_median_ns().min(reactions[1].own_median_ns()).unwrap_or(0).min(FIRST_GAPS_NS_MAX);
+        // A young plan must not take background work in, so it counts nothing as prompt. But that would lose a slow process's
+        // own calls for good.
+        self.typical_ns = if is_young { own_ns * i64::from(own_ns > BRISK_NS) } else { own_ns.max(median_ns) };
+        [self.slow_bin, self.wait_bin] =
+            limits(if self.pipelined_share() > TURNS_SHARE_MIN { median_ns } else { BRISK_NS });
     }
 
     pub fn note_output(&mut self, is_pipelined: bool) {

@@ -56,7 +56,7 @@ const GAP_SIGMA: f32 = 1.4;
 const UNHABITUAL: f32 = 0.02;
 const NEW_CLASS: f32 = 0.3;
 /// Timing hardly shows that a plan lacks a pipelined call. So such a step keeps this weight, however well its state is known.
-const PIPELINED_NOVELTY: f32 = 0.02;
+const PIPELINED_NOVELTY: f32 = 0.15;
 const KNOWN_STEPS_MIN: f32 = 8.0;
 const LIKELY_MIN: f32 = 0.004;
 const FADE: f32 = 0.82;
@@ -312,7 +312,9 @@ impl Plans {
     pub fn waits(&self, id: StateId, trigger: Trigger, bin: u8) -> f32 {
         let (state, trigger) = (&self[id], trigger as usize);
         let survival = self.curves[state.curves[trigger] as usize].survival[usize::from(bin)];
+        let deferred = if trigger == 0 { 0.5 * self.pace.pipelined_share() } else { 0.0 };
         (state.by_trigger[trigger] + state.priors[trigger]) * state.per_count[trigger] * survival
+            + deferred * self.curves[REACTION].survival[usize::from(bin)]
     }
 
     /// The chance of a step, and that times the density of its gap and the odds of what it names.
@@ -413,8 +415,8 @@ impl Plans {
         self.calls_per_request(method, START) > 1.5
     }
 
-    pub fn follow_pace(&mut self) {
-        self.pace.follow([1, 2].map(|row| &self.curves[COLUMNS * row + EITHER]));
+    pub fn follow_pace(&mut self, is_young: bool) {
+        self.pace.follow([1, 2].map(|row| &self.curves[COLUMNS * row + EITHER]), is_young);
     }
 
     pub fn learn_rest(&mut self, id: StateId, weight: f32) {

@@ -202,9 +202,11 @@ impl Flow {
             (least, errors) = (least.min(confidence), errors + 1.0 - confidence);
             if call.is_anchor { confidence } else { stake.limit(confidence) }
         }));
+        let strays = (1.0 - accuracy) * process.links / (process.requests + 1.0);
         let whole = WholeSigns {
             least_link: log_odds_against(least),
-            strays: log_share((1.0 - accuracy) * process.links / (process.requests + 1.0)),
+            strays: log_share(strays),
+            unfelt_strays: log_share(strays - (method.doubt + 2.0 * method.missed_calls) / (method.requests + 1.0)),
             shortfall: log_share(rater.shortfall(request.method, calls().map(|call| call.class))),
             all_links: log_share(errors),
             method_missed_calls: log_share(method.missed_calls / (method.requests + 1.0)),

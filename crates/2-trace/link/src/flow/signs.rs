@@ -84,6 +84,8 @@ signs! {
         dead_end_ambiguity,
         /// The process's wrong and lost calls, for each request. Each is one that a request lacks, however sure it is of its own.
         strays,
+        /// Those beyond what its method's requests doubt or miss. A plan that lacks a step altogether feels no doubt.
+        unfelt_strays,
         /// How many calls it has fewer than its method's mean, of classes that are in doubt.
         shortfall,
         /// The expected number of its links that are wrong.

@@ -114,6 +114,8 @@ impl Flow {
         sources: &mut Sources,
     ) -> Vec<Entry> {
         let (part, served_turn, class) = (scanned.div_ceil(8), self.frontier.served_turn, set_of(target.node.class));
+        // By the end of a turn, the node that has put a call in a buffer is no longer among the newest.
+        let class = if target.node.is_pipelined && target.node.clues.naming == 0 { !0 } else { class };
         // The newest may take any step, or none could ever be learned.
         let first_new = entries.len().saturating_sub(if are_awake { part * NEW_PARTS / 2 } else { 0 });
         let mut places = std::mem::take(&mut sources.places);
