@@ -61,6 +61,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Calls that no plan explains](matcher-strays.md)
 - [Tying late, unread and waiting calls to their events](matcher-ties.md)
 - [Calls between pauses, starved event loops, and an oracle](matcher-pauses.md)
+- [Pipelined calls, and rating a starved event loop](matcher-pipelined.md)
 - [Far calls, adopted calls and polls](matcher-echo.md)
 - [Calls that no plan accounts for](matcher-unplanned.md)
 - [A call that waited belongs to the request that waited](matcher-waiting.md)

@@ -80,7 +80,7 @@ or **limit**, where two truths leave the same evidence.
 | 117 | An overloaded pool loses links | right | [A waiter was forgotten at each pause](matcher-ties.md#the-pool). `an_overloaded_pool_keeps_nine_links_in_ten_through_long_pauses` |
 | 118 | Loops on one connection, and polling | right; limit | `requests_that_poll_for_a_minute_keep_their_calls` with probes, and `they_keep_them_from_the_start` from timing. On two loops [no matcher can expect 90%](matcher-echo.md#two-loops-on-one-connection-118): `two_loops_on_one_connection_fit_other_truths` sums over every truth and gets 88%. This one gets 78%, and is flagged |
 | N7 | Lone calls of a cold process are sure | said | They say `parent_not_found`. `no_call_of_a_short_capture_of_a_saturated_process_passes_for_background_work` |
-| N8 | Traces are rated too high | open | A starved Express was within 3 points from timing alone, on four new recordings. With evidence its requests are 18 to 26 too high. [A new fit mended that, and was withdrawn](matcher-pauses.md#whole-traces-n8). `starved-evidence` in `.ci/checks/accuracy` shows it |
+| N8 | Traces are rated too high | said | A starved Express is within 3 points from timing alone. With evidence it was 18 to 26 too high, and is within 9 on eight recordings of nine, and 10.8 on one. [Figures](matcher-pipelined.md). `starved-evidence` in `.ci/checks/accuracy` holds it to 10 |
 | N33 | Requests adopt a queue's jobs | right | `the_jobs_that_requests_put_in_a_queue_are_not_their_late_calls` |
 
 ## Packets in place of sockets
