@@ -63,6 +63,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Calls between pauses, starved event loops, and an oracle](matcher-pauses.md)
 - [Pipelined calls, and rating a starved event loop](matcher-pipelined.md)
 - [Far calls, adopted calls and polls](matcher-echo.md)
+- [The passes after the engines](matcher-passes.md)
 - [Calls that no plan accounts for](matcher-unplanned.md)
 - [A call that waited belongs to the request that waited](matcher-waiting.md)
 - [Runs behind the tables of accuracy](accuracy-runs.md)
