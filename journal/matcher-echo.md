@@ -65,6 +65,7 @@ Twelve seeds showed nothing wrong. Twenty more had one with **22%** left alone, 
 | links of overlapping polls, in the first minute | 31 to 78% | 78 to 99% |
 | in five minutes | 65 to 89% | 89 to 96%; the oracle gets 91 to 98% |
 
+Ten more seeds, after other changes to the flow, gave polls 64 to 94% in the first minute and 88 to 95% in five.
 One of the 30 seeds that were tuned on has 94% at 20 a second. Nearly all that is still adopted at 100 a second left within half a millisecond of an arrival.
 There the request's own call and the background call can trade places and leave the same records, and that share grows with the rate.
 

@@ -76,6 +76,8 @@ const UNAUDITED_ACCURACY_MIN: f32 = 0.97;
 /// How many requests have no call out on average, if they wait, and if their waits overlap.
 const WAITING_MIN: f32 = 0.3;
 const OVERLAPPING_MIN: f32 = 1.2;
+/// A method that makes more calls of a class with fixed waits is polling.
+const POLLS_MIN: f32 = 2.0;
 /// Beyond so many open requests, most must be waiting.
 const FEW_REQUESTS: usize = 8;
 const MINGLED_SHARE_MIN: f32 = 0.03;
@@ -226,8 +228,9 @@ impl Flow {
         let is_known = |&class| {
             let traits: &classes::Traits = &self.model.classes[class];
             let is_trusted = self.expected_accuracy() > FLAGGED_BELOW || traits.is_unattended();
+            let polls = |&method| self.model.plans.calls_per_request(method, class) > POLLS_MIN;
             match self.waits.are_fixed(class) {
-                true => backlog > OVERLAPPING_MIN,
+                true => backlog > OVERLAPPING_MIN && self.model.classes.methods.values().any(polls),
                 false => backlog > WAITING_MIN && is_trusted && traits.has_some_loose_calls(),
             }
         };
