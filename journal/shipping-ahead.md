@@ -37,4 +37,4 @@ The nodes were too short of CPU to link even the present, so the share in time w
 - The present's batches stay in the book until the main lane passes them, so after 8 to 40 minutes of catching up the present is pushed back too.
 - A backlog now stays in its spool for the whole catch-up, and goes with its host if that is lost meanwhile.
 - A backlog that comes after 10 minutes of silence is linked after later batches. Only its counts are tested.
-- The drawn seeds' backlogs are too small to overtake. Only the five scenes of `ahead.rs` do.
+- The drawn seeds' backlogs are too small to overtake, so only the five scenes of `ahead.rs` do in CI. With the least size set to 1 byte, 95 drawn seeds passed once: 25 cuts of the fleet, 40 with troubled agents and 30 ordeals.
