@@ -46,8 +46,15 @@ def start_tap(folder: Path) -> Process:
     return Process(folder / "tap.log", *command).wait_to_say("listening on")
 
 
+def read_spools(folder: Path) -> list[bytes]:
+    """While no node answers. An agent then removes nothing, but may rename a file that it has just written."""
+    while True:
+        with contextlib.suppress(FileNotFoundError):
+            return [file.read_bytes() for file in (folder / "spools").rglob("*") if file.is_file()]
+
+
 def search_everywhere(folder: Path, spools: list[bytes], answers: list[bytes]) -> list[str]:
-    """Once the tap has stopped, and the traces have been exported."""
+    """Once the tap and the cluster have stopped, and the traces have been exported."""
     streams = [bytes(it.data) for streams in read_streams([folder / "lo.pcap"]).values() for it in streams]
     stored = (file.read_bytes() for file in (folder / "cluster").rglob("*") if file.is_file() and file.suffix != ".log")
     logs = [*folder.glob("reqpath-*.log"), *(folder / "cluster").rglob("*.log")]

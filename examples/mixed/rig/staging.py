@@ -74,7 +74,7 @@ class Staging:
         nodes = self.cluster.family()
         run("kill", f"-{SIGSTOP}", *nodes)
         time.sleep(1)
-        files = [file.read_bytes() for file in (self.folder / "spools").rglob("*") if file.is_file()]
+        files = leaks.read_spools(self.folder)
         run("kill", f"-{SIGCONT}", *nodes)
         return files
 
@@ -96,7 +96,8 @@ def stage_calls(program: Path, folder: Path, options: list[str], seed: int, seco
         staging.get(f"api/v1/{path}")
     staging.get("metrics")
     tap.stop()
-    problems = leaks.search_everywhere(folder, spools, staging.answers)
+    with staging.cluster.frozen():
+        problems = leaks.search_everywhere(folder, spools, staging.answers)
     print("\n".join(problems) or "calls: the secret is in no spool, shipment, file, log or answer")
     return share >= CALLS_MIN and not problems
 

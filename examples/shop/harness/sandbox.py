@@ -5,7 +5,8 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -83,6 +84,16 @@ class Process:
         for member in family:
             family.extend(pid for pid, parent in pairs if parent == member)
         return family
+
+    @contextmanager
+    def frozen(self) -> Iterator[None]:
+        """So that none of its files goes between being listed and being read."""
+        family = self.family()
+        run("kill", "-STOP", *family)
+        states = ("ps", "-Lo", "state=", "-p", ",".join(map(str, family)))
+        wait_for("a stop", lambda: set(run(*states).split()) <= {"T", "Z"})
+        yield
+        run("kill", "-CONT", *family)
 
     def stop(self) -> str:
         self.child.terminate()

@@ -74,7 +74,7 @@ def main() -> None:
         talk(clients)
     clients.run(sys.executable, traffic.GRPC_PEERS, "ask")
     time.sleep(2)
-    spools = [file.read_bytes() for file in (folder / "spools").rglob("*") if file.is_file()]
+    spools = leaks.read_spools(folder)
     cluster = start_cluster("reqpath-second.log").wait_to_say("ready")
     wait_for("the last call", lambda: run(REQPATH, "export", "--method", "/test.Peer/Count", "--out", "-", check=False))
     for agent in agents:

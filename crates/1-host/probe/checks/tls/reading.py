@@ -352,9 +352,10 @@ def no_secret_has_left(done: Run) -> str:
         "spool-*/**/*",
         "cluster/**/*",
     ]
-    files = [file for pattern in patterns for file in done.folder.glob(pattern) if file.is_file()]
+    with done.servers["cluster"].frozen():
+        files = {it: it.read_bytes() for pattern in patterns for it in done.folder.glob(pattern) if it.is_file()}
     parts = [SECRET[:8].encode(), SECRET[:8].lower().encode()]
-    expect([file for file in files if any(part in file.read_bytes() for part in parts)], [], "files with the secret")
+    expect([file for file in files if any(part in files[file] for part in parts)], [], "files with the secret")
     return f"none in {len(files)} files"
 
 
