@@ -9,3 +9,27 @@ One machine runs a sixth of the fleet, and its generator alone would need all 32
 - which costs grow with the fleet: the leader's looks for incidents, its counters, and the queries.
 
 The first run takes 16 nodes and five generators of 8 cores, for one worst day with `--probes`.
+
+## Before any work on speed
+
+`106fbe95`, seed 7301, one run on AMD EPYC virtual machines with TLS and a tunnelled network. **It failed its checks, with a third of the cores idle.**
+
+| | |
+| --- | --- |
+| Ledger | Exact, of 377 million spans |
+| In time; in the worst 5 s | 98.5%; 78.5%, from second 49, before the leader was lost |
+| Misses among 53,318 requests | 358 `calls_missing`, 307 `late`, 191 `agent_dropped` |
+| Links right; on busy instances | 98.9%; 98.2% |
+| Failures that can have begun where the overview says | 99.98% |
+| Spans per CPU second | 50,100 |
+| Bytes a span between nodes; on disk | 286; 23.3 |
+| Look-ups and searches, p99 | 81 and 712 ms |
+
+Of the 20 µs a span, the threads that link took 47%, assembly and sealing 26%, the network's and the catalog's 15%, and queries 13%. That is from three nodes' profiles.
+
+Afterwards, on the idle cluster with two minutes stored, an overview or a map took 2.4 to 2.8 s, a service's page 1.4 to 1.7 s, a comparison 0.2 s and an unknown id 40 ms.
+Modelled nodes had given under 2 s for an overview of 15 minutes, so the model flattered it.
+
+**A false incident was declared before the real one,** hedged, against `kv`. Two things met. The generator repeats one cell fifty times, so two chance failures look like a hundred, and the verdict accuses somebody in most periods.
+And the judge timed an unbroken run of accusations, whoever was accused, so a row of different hiccups passed for one lasting fault. Real fleets have such rows too. It now times each service by itself.
+The real incident was declared 26 s after its onset, as a second one.

@@ -145,7 +145,7 @@ or **limit**, where two truths leave the same evidence.
 | 129 | A store's lost files are charged to its caller | said | While other requests survive the same rejection, the confidence is halved. `a_few_lost_files_among_many_harmless_rejections_do_not_name_the_caller` |
 | N25 | A slow statement is charged to the network | right | `a_statement_that_takes_as_long_as_a_retransmission_is_the_databases` |
 | N26 | A healthy worker is named for PHP's failures | right | Blame no longer leaps to a service that no request is seen to reach. `a_proxy_is_not_sure_to_be_at_fault_for_what_it_passes_on_unseen` |
-| N27 | Failures are put on an unharmed cache | right | `a_callee_of_other_routes_does_not_explain_a_routes_own_errors`, `usual_errors_stay_with_a_service_whose_database_slows_down`. Not yet run again at full size |
+| N27 | Failures are put on an unharmed cache | right | `a_callee_of_other_routes_does_not_explain_a_routes_own_errors`, `usual_errors_stay_with_a_service_whose_database_slows_down`. [At full size](full-size.md) 99.98% of failures were put where they can have begun, in one run |
 | N28 | Pages disagree or mislead | right | `agreement.test.js`, and additions to `health`, `large` and `trace.test.js` |
 | N29 | Jaeger's v3 routes and exports | right | `v3_warns_of_an_incomplete_trace_and_refuses_what_it_would_ignore`. `shares` is not stored, and the reference now says so |
 

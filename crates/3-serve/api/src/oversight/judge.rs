@@ -4,6 +4,8 @@
 //! long as the period that is judged, so seeing it again proves nothing. Anything short of sure failures of users'
 //! requests must therefore harm requests that began well after it was first seen, or else outlast the period.
 
+use std::collections::BTreeMap;
+
 use reqpath_catalog::{Charge, EndReason, Ending};
 
 use crate::Period;
@@ -15,6 +17,8 @@ const GRAIN_MS: i64 = 10_000;
 const GOES_ON_PARTS: i64 = 3;
 /// Whatever makes an incident must be seen twice, this far apart.
 const CONFIRMED_AFTER_MS: i64 = 1_500;
+/// Two rivals may be accused by turns.
+const LOOKS_MISSED_MAX: u32 = 2;
 const CLEAR_FOR_MS: i64 = 10_000;
 /// Without an all-clear, an incident ends when it has not been seen for this long: with many requests, and with few.
 const UNSEEN_FOR_MS: [i64; 2] = [60_000, 300_000];
@@ -42,10 +46,15 @@ pub(super) struct Look {
 /// Follows the looks of one reach while there is no incident.
 pub(super) struct Suspicion {
     reach_ms: i64,
-    /// The period of the first look in this run of accusations.
-    first: Option<Period>,
+    /// By service, since in a large fleet somebody always has a hiccup.
+    sightings: BTreeMap<String, Sighting>,
     /// Who has been surely failing or has gone on, and since when.
     proven: Option<(String, i64)>,
+}
+
+struct Sighting {
+    first: Period,
+    looks_missed: u32,
 }
 
 /// Follows an incident.
@@ -73,7 +82,7 @@ fn lasted_ms(run: &mut Option<(String, i64)>, service: Option<&String>, now_ms: 
 
 impl Suspicion {
     pub fn new(reach_ms: i64) -> Self {
-        Suspicion { reach_ms, first: None, proven: None }
+        Suspicion { reach_ms, sightings: BTreeMap::new(), proven: None }
     }
 
     /// It leaves out the last incident, which was seen until `after_ms`.
@@ -83,11 +92,17 @@ impl Suspicion {
 
     /// If this makes an incident, gives it with the time since which it has been seen.
     pub fn weigh(&mut self, Look { period, accused, has_failed_requests, .. }: Look) -> Option<(Charge, i64)> {
+        self.sightings.values_mut().for_each(|it| it.looks_missed += 1);
+        for Accused { charge, .. } in &accused {
+            let first = self.sightings.get(&charge.service).map_or(period, |it| it.first);
+            self.sightings.insert(charge.service.clone(), Sighting { first, looks_missed: 0 });
+        }
+        self.sightings.retain(|_, it| it.looks_missed <= LOOKS_MISSED_MAX);
         let Some(Accused { charge, felt_after_ms, .. }) = accused.into_iter().next() else {
             *self = Suspicion::new(self.reach_ms);
             return None;
         };
-        let first = *self.first.get_or_insert(period);
+        let first = self.sightings[&charge.service].first;
         let is_proven = charge.is_failing && charge.is_sure && has_failed_requests
             || felt_after_ms >= Some(first.until_ms + self.reach_ms / GOES_ON_PARTS);
         let proven_ms = lasted_ms(&mut self.proven, is_proven.then_some(&charge.service), period.until_ms);
@@ -172,6 +187,12 @@ mod tests {
         let hiccup = "S".repeat(12);
         assert_eq!(declared_at(&[&*hiccup; 3].join(".")), None);
         assert_eq!(["S", "a", "J"].map(|letter| declared_at(&letter.repeat(20))), [Some(12); 3]);
+    }
+
+    #[test]
+    fn hiccups_of_one_service_after_another_are_no_incident_but_two_rivals_by_turns_are() {
+        assert_eq!(declared_at(&["a", "b", "c"].map(|letter| letter.repeat(11)).concat().repeat(3)), None);
+        assert_eq!(declared_at(&"ab".repeat(10)), Some(12));
     }
 
     #[test]
