@@ -41,7 +41,9 @@ fn no_prompt_agent_is_called_silent_beside_a_reused_address() {
 #[test]
 fn an_agent_that_restarts_in_a_cut_is_not_shown_as_prompt() {
     let histories = trouble_each(&Scenario::calm(63), async |rig, agent| {
-        tokio::join!(rig.cut_agent(agent), rig.restart_agent_often(agent, 8 * SECOND));
+        // Only a cut that outlasts a deadline makes an agent silent.
+        let lasting = 10 * SECOND - agent as u32 * SECOND / 2;
+        tokio::join!(rig.cut_agent_for(agent, lasting), rig.restart_agent_often(agent, 8 * SECOND));
     });
     assert!(histories.iter().all(|history| has_reason(history, "agent_silent")));
 }
