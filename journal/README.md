@@ -27,6 +27,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [A fingerprint of every batch](fingerprints.md)
 - [Spans that may be in traces already](suspects.md)
 - [An agent's present goes ahead of its backlog](shipping-ahead.md)
+- [Where the bytes between nodes go](bytes-between-nodes.md)
 - [A service's name comes only from a place that holds one](service-names.md)
 - [Seven more protocols, and statements](more-protocols.md)
 - [Following a request through a queue](queues.md)

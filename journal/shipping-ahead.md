@@ -21,7 +21,15 @@ Three real nodes of an optimised build with debug assertions, on shared cores wi
 | Agents whose present is stored after 2, 4, 6 and 10 s | 2, 19, 36, 48 | 48 from the first |
 | Spans of the backlog in the feed after 10 s | 15 million | 5.4 million |
 
-The nodes were too short of CPU to link even the present, so the share in time was **not measured** on real ones. In the simulation, with links of six times the need and a cut of 2 minutes, 2 of 848 requests were late from 3 s on.
+Those nodes were too short of CPU to link even the present. So the cut of 25 minutes ran at 0.3 of that load, or 18,500 spans a second. The machine's load rose to 150 meanwhile, mostly in the run in order. One run each.
+
+| After the cut of 25 minutes | In order | Ahead |
+| --- | --- | --- |
+| All agents' present is stored after | 37 s | 2.8 s, at the first look |
+| New requests are complete, and so in time, from | 29 s | 2 s |
+| Complete traces in 200 ms of each of the first 30 seconds | 0, but 109 in the last | 0, 2, and then 102 to 213 |
+
+Neither drain was followed to its end. In the simulation, with links of six times the need and a cut of 2 minutes, 2 of 848 requests were late from 3 s on.
 
 ## What went wrong
 
