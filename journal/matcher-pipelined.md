@@ -70,4 +70,5 @@ Whole traces of the shop were within 6.2 on four of the new ones.
 ## Not solved
 
 - A plan that has cleanly lost the step looks like one that has it. So the error on one run is up to 11 points either way.
-- One new recording, with the whole shop on two crowded cores, is rated far too low: 66% exact and rated 10%.
+- One new recording, with the whole shop on two crowded cores, is rated far too low: 66% exact and rated 10%. Three more like it agree. Half of their requests
+  were never read, so they have no calls and are exact whatever the matcher does.
