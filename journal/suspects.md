@@ -42,6 +42,7 @@ Their batches left no hole in the host's coverage, and 31 of their callees passe
 
 Two more seeds of that sweep had nothing to do with the write-off. Only the processes that saw a host's first contact knew its time, so a new node blamed `caller_missing` for calls that nobody had waited for. The catalog now keeps it.
 That left 6 of the 15 wrong traces of seed 10400366, where a later call "proved" that a connection through a virtual IP led to no agent. Such a proof no longer reaches back to before the host's first contact. Other changes have reshuffled that seed since, so no test fails without this.
+Seed 10300136 left one span pending for ever. A new linker whose only batch was written off skipped the matcher, and with it the spans that the checkpoint had kept.
 
 ## Snapshots
 

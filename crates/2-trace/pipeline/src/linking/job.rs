@@ -255,7 +255,8 @@ impl Job {
             keep_wanted(&mut batches, |ordinal| !self.linker.finished.contains(ordinal));
         }
         output.effort = Effort::over(&batches, self.effort);
-        if output.end.is_some() || self.flushes || !self.redos.is_empty() {
+        // Survivors make a batch even if every stored batch is lost.
+        if output.end.is_some() || !batches.is_empty() || self.flushes || !self.redos.is_empty() {
             seam.break_off(&mut self);
             self.linker.matcher.set_effort(self.effort);
             self.linker.namesakes.merge_all(&sources, &mut batches, self.flushes);
