@@ -52,7 +52,9 @@ def talk(host: Host, kafka: int) -> None:
     for path in ["/orders/8812?key=CANARY", "/api/errors?broken"]:
         host.run("curl", "--silent", "--user", "me:CANARY", "--data", "CANARY", f"http://127.0.0.1{path}")
         request = (f"SCRIPT_FILENAME={host.folder}/index.php", "REQUEST_METHOD=POST", f"REQUEST_URI={path}")
-        host.run("env", "-i", *request, "/usr/bin/cgi-fcgi", "-bind", "-connect", f"127.0.0.1:{FASTCGI}", input="")
+        # It gives up when a pipe for its output is full.
+        client = f"/usr/bin/cgi-fcgi -bind -connect 127.0.0.1:{FASTCGI} >/dev/null"
+        host.run("env", "-i", *request, "/bin/sh", "-c", client, input="")
     envelope = ("--mail-from", "CANARY@shop.test", "--mail-rcpt", "CANARY@shop.test")
     host.run("curl", "--silent", "--user", "me:CANARY", *envelope, "-T", "-", "smtp://127.0.0.1", input="CANARY")
     host.run(sys.executable, CLIENTS / "mail.py", "send", SMTP)
