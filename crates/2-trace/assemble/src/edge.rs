@@ -110,6 +110,8 @@ impl<'a> LoneSpan<'a> {
         let peer = match owner {
             Some(host) if is_connected || is_direct => Peer::Host(host),
             None if joined.is_none() && fleet.is_unmonitored(span) => Peer::Unmonitored,
+            // A proof of its connection may rest on another late call, whose other side was forgotten too.
+            _ if joined.is_some_and(|it| it.translated && !it.often_misses()) && lone.may_be_forgotten() => Peer::Front,
             _ if let Some(proven_ns) = routes.proven.get(span).filter(|&ns| !lone.predates_contact_and(ns)) => {
                 Peer::Proven(proven_ns)
             }
