@@ -62,7 +62,7 @@ or **limit**, where two truths leave the same evidence.
 | 103 | A short cut parts traces | right | Late traces wait for hosts that are about to return. `agents_that_return_from_ten_seconds_within_three_leave_traces_whole` |
 | N3 | The present waits behind the backlog | right | An express lane links the present. `present::after_a_cut_of_all_agents`. [Agents ship it ahead](shipping-ahead.md): `ahead::new_requests_are_in_time_…` |
 | N4 | One slow agent reads as the cluster's lag | right | The lag leaves out what an agent has yet to ship. `one_slow_agent_is_not_the_clusters_lag` |
-| N5 | A hot process or slow node delays others | right; open | Spans that queue for a matcher are joined at once, and waiting no longer counts as busy. `a_hot_host_holds_no_deadline_while_its_step_lasts`, `a_slow_node_across_zones_is_set_aside`. **Open:** after [the changes for overloads](overload.md), one run on real nodes, beside eight other scripts, had 15% of traces late. It was not traced |
+| N5 | A hot process or slow node delays others | right | Spans that queue for a matcher are joined at once, and waiting no longer counts as busy. `a_hot_host_holds_no_deadline_while_its_step_lasts`, `a_slow_node_across_zones_is_set_aside`. A route that had just grown longer [kept a slow node seated](skipping.md#a-slow-node-that-kept-its-seat): `a_slow_node_is_set_aside_soon_after_the_routes_have_grown_longer` |
 
 ## Parents
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The aim, for 5 minutes at twice the capacity: a right verdict within 15 s, a third of requests in time in every 10 s, and all from 10 s after it.
-[Throttled nodes](present-first.md#an-overload-of-real-nodes) had sealed 2 to 27%, and `status` had timed out. **The third in every 10 s is still missed.**
+[Throttled nodes](present-first.md#an-overload-of-real-nodes) had sealed 2 to 27%, and `status` had timed out. **This design missed the third in every 10 s,** and [a lane that skips](skipping.md) replaced its slices.
 
 `scripts/measure_overload.py` gives each of three nodes one core, and the load three more, on a shared 32-core Intel Xeon virtual machine. Every figure here is one run.
 On whole cores `status` always answered, also before any change, so its timeouts probably came from stopping the processes. But the collapse was real: `a9cbe231` sealed 7% of

@@ -81,6 +81,16 @@ On a branch with one more field in each pulse, seed 1,000,054 failed because a r
 `was_prompt` sees only gaps of over one and a half batches, and should count any restart. A rule that accepts a reason if the agent was down while the root was open was rejected by an independent review (by a model).
 It excused even `agent_late`, for a restart anywhere in the root. A replacement needs a scene of its own, and a planted false reason that it still catches. The judge is not changed yet, so the seed can fail again when timing shifts.
 
+## A dead agent's last report, told again too low
+
+In seed 400,044 a next owner linked only those of a dead host's batches that had unsealed spans, and so told a progress 10 s short of its death. Calls from those 10 s then blamed it as silent.
+The furthest that a quiet host has ever reached now counts. `a_dead_host_is_not_blamed_for_a_call_when_only_an_earlier_batch_is_linked_again` holds that.
+
+## A proof from a forgotten callee
+
+A seat that was 12 ms old, and had never met a virtual IP, took two calls of a backlog to it for outside, as their callees were sealed and forgotten. That proved their connection, and a later call on it passed as complete.
+A late call now goes by its address if nearly all calls there join. The first two verdicts are still given, in traces that are marked only `late`.
+
 ## Spans that were called sealed too soon
 
 The burst on full links once denied two stored calls. The express lane told the main one of an incomplete trace's spans as it assembled that trace. Its commits were queued, the slice ended, and the trace was

@@ -1,0 +1,91 @@
+# One express lane that skips
+
+## What share is possible
+
+At twice the capacity, [a new slice every 10 s](overload.md) kept 14 to 54% of requests in time. The aim is a third in every 10 s.
+
+Let storing be the share *s* of a span's cost. It is paid for every span, so at twice the capacity the rest suffices for *r* = (1 - 2*s*) / (2 - 2*s*) of the traffic.
+That is 44% for *s* = 0.1, and 38% for 0.2. Each second that a period's edges waste takes 10 points off.
+
+| Waste in each 10 s, estimated from the code, in seconds of traffic | A new slice | A skip |
+| --- | --- | --- |
+| The first batch, and the matcher's warm-up | 0.5 | 0.4 |
+| Requests that are open at the end, and the last batch | 0.3 | 0.3 |
+| Hosts that had linked further than the last | 0.5 | about 0.1 |
+| Trees and commits that the end fences off | 0.6 | 0 |
+
+So new slices could give about 25%, and skips 36%. `marrowgate`'s incident adds about 60% more spans, which is over three times the capacity. No choice of times keeps a third of that.
+
+| Option | Verdict |
+| --- | --- |
+| Choose requests instead of times | Every span must be linked before its request is known. With storing, that is all of a node. Not built |
+| Choose hosts | It needs a fleet that falls into separate cells. Not built |
+| Let the main lane skip, and give the backlog to the second | Matchers would always be warm. But checkpoints, the horizon and the ledger assume that the main lane keeps order. Not built |
+| Leave the skipped time in the spools | It would save storing, and lose the counts that keep alerts fresh. Not built |
+| **One express lane that lasts, and passes over announced times** | Taken |
+
+## How it is kept right
+
+- An assembler judges no lone span that touches a skip. A host passes one only once every seat's pulse shows that it knows of it.
+- The last skipped batch of each step is decoded for its watermark. Otherwise the host would pass for silent, and a failed trace would blame it.
+- The matcher drops what it holds, undecided. Those spans are still joined, and leave their trees to the main lane.
+- Seeds from 30,000,000 strike with faults of nodes and agents during an overload.
+
+## Steering it
+
+The simulation's processor was priced by bytes, so deferring freed nothing. `starve_linkers` charges for each span that is linked instead. With half of the linking and free storing, the ideal is 50%.
+Rows are the worst sliding 10 s in two to five runs of 6,700 spans a second or more, and each includes the rows above.
+
+| Step | Worst 10 s |
+| --- | --- |
+| The skip is planned by the middle host's speed | 26, 35% |
+| The main lane also rests for a slice's first 3 s | 27, 35, 35% |
+| The speed is taken over two stretches, and lengths are evened out | 30, 32, 35% |
+| A longer head start; then a correction for the middle host's bias | 30 to 32%; 31 to 36% |
+| **The front is the mean over hosts by their traffic,** with skipped time cut out. The evening and the correction were deleted | 35, 35, 35, 36, 37% |
+
+Three rows of tuning were wasted on a noisy measure: the middle host moves by whole steps of a second.
+
+## What went wrong
+
+- **A skip ended 7 s in the future** after an overload had ended, by a speed that was out of date. It may now be 4 s ahead at most, and a seat that is 10 s behind begins a new slice.
+- **On full links** a slice linked 215,000 spans that it could not commit. None opens while all agents are held back. The failing run itself was not traced.
+- **Small tasks.** Tasks of a tenth of a second's traffic were meant to smooth the simulation. Where each job waits seconds for a thread, they cut a seat's speed to a sixth.
+- **A 20 s request seemed to last no time** (seed 30,000,007). Its host had been set forward by 20 s, so its start fitted the former clock. It then missed its caller's pause, and passed as a user's.
+
+## Real nodes
+
+Three nodes with a shared core each, in a build with debug assertions, under a load of 45 to 70 from other work. One run each, before the last row above.
+
+| Offered, spans a second | Cores that they got | In time, in each 10 s |
+| --- | --- | --- |
+| 430,000 | 2.6 to 2.9 | 99% or more for 50 s, then 50 and 51% |
+| 860,000, with matchers that were flushed at each skip and then given empty batches | 2.3 to 2.8 | 28, 10, 4, 0, 0, 15, 16% |
+| 645,000, without that | 2.5 to 2.9, then 1.3 | 41, 31, 37, 32, 29%. Then a node lost its seat, and none were in time |
+
+## A slow node that kept its seat
+
+With zones 60 ms apart, a node with 7% of a core made 1.2 to 15% of all traces late. The changes for overloads were suspected, wrongly. A line from the controller for each look showed that
+the sound nodes called their links filling. Their quickest deliveries dated from before the delay was added, and were forgotten by 2 ms a second. No node is set aside within 10 s of that.
+
+A queue swells and shrinks, and a route does not. So if most of 16 calls are within a tenth of their quickest, that is now the route. Five of six runs then had no late trace.
+The other had 4.6%: on the loaded machine a sound node had been set aside before the fault began.
+
+## Spans held in a catch-up
+
+`known_issue_catching_up_holds_no_more_spans_than_usual` allows 253 spans, the peak of a cold start. Steady load holds 50 to 90. One run each, after a cut of 60 s:
+
+| Hosts keep within | Credit | Most held | The drain takes about |
+| --- | --- | --- | --- |
+| 2 s, as now | 1.5 s | 591 | 8 s |
+| 1 s | 1.5 s | 402 | 11 s |
+| 0.75 s | 0.4 s | 288 | 16 s |
+| 0.5 s | 0.4 s | 305 | 19 s |
+
+What is held is the speed times the time that a tree takes, so a drain holds more by as much as it is faster. Half the speed, in steps that cost more, still fails the test. Nothing was changed.
+
+## Not solved
+
+- The burst on full processors passes its floor of 3,350 spans a second in most seeds only. When one node's bulk jobs wait for seconds, the others stand at their lead while the main lanes rest.
+- With a quarter of the linking, only 4 to 13% were in time, of a possible 17.
+- A node that joins during an overload ends the slice with each hand-over.
