@@ -26,8 +26,8 @@ or **limit**, where two truths leave the same evidence.
 | 81 | A power loss or lost spool is not counted | limit | Counted up to the last sync; later spans leave no evidence, and lie in a gap. [Agents' runs](agent-runs.md) |
 | 82 | A reverted agent loses spans uncounted | right; said where fingerprints are missing; limit with a restore | [Fingerprints](fingerprints.md). `they_are_counted_as_captured_if_the_agent_restarts_before_that_answer`, `each_span_of_every_copy_is_stored_once_…`. Where they are missing it is said, as `unverified_repeats` |
 | 83 | Stored spans are counted as lost | right; said where fingerprints are missing | `no_span_of_a_copy_is_both_stored_and_counted`. Without them `unverified_repeats` is an upper bound: `copies_with_lost_answers_…` |
-| Beside 82 | Spans that were in no batch at a snapshot are stored once for each copy | right; limit once the first copy's trace has expired | [They are looked for in the traces](suspects.md). `spans_that_were_in_no_batch_at_a_snapshot_are_stored_and_counted_once` |
-| K4 | Spans are stored or counted twice after a write-off | right | [The same](suspects.md). `repeats_from_…_a_wide_write_off_double_nothing` doubled spans in 10 of 24 seeds before |
+| Beside 82 | Spans that were in no batch at a snapshot are stored once for each copy | right; open | [They are looked for in the traces](suspects.md). `spans_that_were_in_no_batch_at_a_snapshot_are_stored_and_counted_once`. **Open:** services' request counts have each copy, so has the ledger once the first copy's trace has expired, and [scenario C](#what-a-review-reopened) |
+| K4 | Spans are stored or counted twice after a write-off | right for one write-off; open | [The same](suspects.md). `repeats_from_…_a_wide_write_off_double_nothing` doubled spans in 10 of 24 seeds before. It now gives up 146 to 253 spans there, against 54 to 90, and a restarted agent's whole backlog. **Open:** [scenarios A and B](#what-a-review-reopened) |
 | 95 | A prompt agent is called silent | right | The status: `a_repeat_after_a_lost_checkpoint_…`. The reasons had [two other causes](seed-sweeps.md#the-nine) |
 | 104 | A late agent shows as prompt | right | `a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come`, and every batch now has an anchor |
 | 105 | A new host's first spans are misdated | right | `one_answer_dates_what_every_run_of_its_boot_has_cut` |
@@ -46,7 +46,7 @@ or **limit**, where two truths leave the same evidence.
 | 100 | `caller_missing` denies a call through a NAT | said | It says `peer_unproven`. `a_call_through_a_nat_before_its_hosts_first_contact_is_not_denied` |
 | 101 | Two hosts claim one address | right | `nor_is_that_of_one_that_is_silent_for_minutes`. After an hour of silence a host is forgotten |
 | 106 | A clock is set back within a file | said | Right for an excursion (`a_clock_that_is_far_off_for_some_seconds_spoils_no_others`). Repeated seconds with no other side [cannot be sorted](coverage.md#two-truths-with-the-same-evidence), and are marked |
-| Seeds | Nine of 5,000 seeds fail | right; limit | [Traced](seed-sweeps.md#the-nine). One cause is left, the limit under 94. The 5,000 were not run again |
+| Seeds | Nine of 5,000 seeds fail | right; limit; open | [Traced](seed-sweeps.md#the-nine). One cause is left, the limit under 94. **Open:** of about 3,400 seeds on two later commits, ten failed. Six are mended, 401805 passes only by a cap (see 93), and the causes of 1700111, 1700216 and 1700263 remain |
 | N2 | A stalled connection parts traces | right | A view judges nothing until every seat has sent its stubs again. `moves.rs` in `assemble` stalls a link |
 | N6 | A trace behind a silent agent is rated exact | right | `a_trace_is_in_doubt_where_a_side_is_unknown_and_surely_not_exact_where_one_is_missing` |
 
@@ -68,19 +68,19 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 93 | A request is sure without its optional call | said | A call with no taker [detains and doubts](matcher-ties.md#calls-with-no-taker) the requests around it, in every engine. `a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it` |
+| 93 | A request is sure without its optional call | said; open | A call with no taker [detains and doubts](matcher-ties.md#calls-with-no-taker) the requests around it, in every engine. `a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it`. **Open:** a request can leave sure [while its call is still held](bugs/sure-request-without-its-held-call.md) |
 | 107 | Under 90% at 500 requests at once | right with probes; said | `the_loops_of_a_saturated_process_are_right_and_sure`. From timing, [the flow](matcher-flow.md) passes 90% on a loop of 12 and a fan-out to 50. No matcher can on like calls or a call before a wait: `twins.rs`. On a loop of 40 and slow reactions, [an oracle with the true model gets under 30%](matcher-pauses.md#an-oracle-for-rows-107-and-118), which is no proof. They are flagged |
-| 108 | Late calls pass for background work | right or said; limit | `late_calls_are_linked_after_the_first_few`, and with probes from the first. [At any lag](matcher-echo.md#calls-at-any-lag-108): `calls_that_come_minutes_or_hundreds_of_responses_late_are_linked`, `far_calls_that_cannot_be_linked_are_no_sure_background_work`. The first calls, and those of steady periodic requests, [have twins](matcher-ties.md#two-truths-with-the-same-evidence). That lasts minutes or more if only some requests call and the lag varies by seconds |
+| 108 | Late calls pass for background work | right or said; limit; open | `late_calls_are_linked_after_the_first_few`, and with probes from the first. [At any lag](matcher-echo.md#calls-at-any-lag-108): `calls_that_come_minutes_or_hundreds_of_responses_late_are_linked`, `far_calls_that_cannot_be_linked_are_no_sure_background_work`. The first calls, and those of steady periodic requests, [have twins](matcher-ties.md#two-truths-with-the-same-evidence). **Open:** if only some requests call and the lag varies by seconds, detection takes about three times as long as the twin lasts, and up to half of the calls pass as sure |
 | 109 | A right event loop is flagged | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 110 | The flag misses bad seconds | right or said; limit | `bursts_of_requests_with_parallel_calls_are_flagged`, `not_even_the_first_long_requests_are_sure_without_their_calls`, `the_calls_of_long_requests_that_are_mostly_open_are_no_sure_background_work`. [Calls between pauses](matcher-pauses.md) are doubted, and only some are linked. A flag that never errs is ruled out by 109's two truths |
-| 111 | Requests adopt background calls | right; limit | `background_calls_to_a_callee_of_the_requests_are_left_alone`, with probes and from timing, and `nineteen_in_twenty_of_them_are_left_alone_on_any_seed`. [Sixty new runs left 96 to 100% alone](matcher-echo.md#adopted-background-calls-111-and-polls-118). A call just after an arrival has a twin, and so has [a process that only waits and is never idle](matcher-ties.md#two-truths-with-the-same-evidence) |
+| 111 | Requests adopt background calls | right; limit | `background_calls_to_a_callee_of_the_requests_are_left_alone`, with probes and from timing, and `nineteen_in_twenty_of_them_are_left_alone_on_any_seed`. [Sixty new runs left 96 to 100% alone](matcher-echo.md#adopted-background-calls-111-and-polls-118). At 1 request a second one run left 92%, and at 400 a second 93 to 96%. A call just after an arrival has a twin, and so has [a process that only waits and is never idle](matcher-ties.md#two-truths-with-the-same-evidence) |
 | 112 | A job that waits for a lock is adopted | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 113 | Rare late calls are not linked | right | [Ties](matcher-ties.md). `rare_late_calls_are_linked_beside_a_job_that_calls_far_more_often` |
 | 116 | Timers pass for late calls | right; limit | `a_ping_after_idle_seconds_costs_requests_no_confidence`. For the first few pings, and a flush, [two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 117 | An overloaded pool loses links | right | [A waiter was forgotten at each pause](matcher-ties.md#the-pool). `an_overloaded_pool_keeps_nine_links_in_ten_through_long_pauses` |
-| 118 | Loops on one connection, and polling | right; limit | `requests_that_poll_for_a_minute_keep_their_calls` with probes, and `they_keep_them_from_the_start` from timing. On two loops [no matcher can expect 90%](matcher-echo.md#two-loops-on-one-connection-118): `two_loops_on_one_connection_fit_other_truths` sums over every truth and gets 88%. This one gets 78%, and is flagged |
+| 118 | Loops on one connection, and polling | right; said | `requests_that_poll_for_a_minute_keep_their_calls` with probes, and `they_keep_them_from_the_start` from timing. On two loops [no matcher can expect 90%](matcher-echo.md#two-loops-on-one-connection-118): `two_loops_on_one_connection_fit_other_truths` sums over every truth and gets 88%. This one gets 78%, which is no limit, and is flagged. Polls get 64 to 99% in their first minute |
 | N7 | Lone calls of a cold process are sure | said | They say `parent_not_found`. `no_call_of_a_short_capture_of_a_saturated_process_passes_for_background_work` |
-| N8 | Traces are rated too high | said | A starved Express is within 3 points from timing alone. With evidence it was 18 to 26 too high, and is within 9 on eight recordings of nine, and 10.8 on one. [Figures](matcher-pipelined.md). `starved-evidence` in `.ci/checks/accuracy` holds it to 10 |
+| N8 | Traces are rated too high | open | A starved Express is within 3 points from timing alone. With evidence it was 18 to 26 too high, and is now within 10.8 on nine recordings, of which eight were fitted or tuned on. **Open:** the shop's other rows in `docs/reference/accuracy.md` show up to 27.6, and were not measured again. [Figures](matcher-pipelined.md). `starved-evidence` in `.ci/checks/accuracy` holds it to 10 |
 | N33 | Requests adopt a queue's jobs | right | `the_jobs_that_requests_put_in_a_queue_are_not_their_late_calls` |
 
 ## Packets in place of sockets
@@ -155,3 +155,19 @@ or **limit**, where two truths leave the same evidence.
 | --- | --- | --- | --- |
 | N30 | Checks that pass what they find | right | [Every fault run is judged in full](strict-checks.md), a missing figure fails, and so does a probe that the verifier refuses |
 | N31 | A checker's false miscounts | right | The script counted a root with `caller_apart` as a request. A second model checked the correction. The script is not part of the project |
+
+## What a review reopened
+
+The list was called closed on its authors' evidence, and work on speed began. A model that had written none of it then read the closures, and found that several went too far.
+The review should have come first. It ran nothing, so these scenarios are not reproduced.
+
+| | Scenario | Where |
+| --- | --- | --- |
+| A | A write-off passes over the batches that overtook a backlog, and their spans are sealed again | `give_up_batches` in `books/book.rs` |
+| B | A second write-off forgets the first one's period while the agent is away, and its repeat is stored again | `books/suspects.rs` |
+| C | A reverted agent with a large backlog begins a new stream before its run is seen to fork, and the spans in its memory are stored twice | `agent/src/shipper.rs` |
+| D | A second long cut during an overtaking leaves a period of loss in the status, though the backlog arrives whole | `books/ahead.rs` |
+| E | A skip of the express lane parts a late call from its request | `express.rs` |
+
+**Two caps on confidence keep the fault judge quiet, and not users.** The judge objects to a missing call above 0.99, and users read 0.9 as sure. The caps in `lost_calls.rs` and `orphans.rs` lie between.
+The remedy is to hold a request until its calls are decided, or to lower it by its share of each, and to judge the matcher's misses by calibration.
