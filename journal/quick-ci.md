@@ -30,10 +30,14 @@ That is 24 minutes. All steps together took 17,800 CPU seconds, which is 9.3 min
 
 On `5ac06a1e`, with the machine nearly to itself, the tests took 297 s on 22 cores, and all that follows the builds took 14 minutes, with most tools installed afresh. With the builds from nothing that is about 22.
 
+Two changes followed. Tools are installed while the program builds. And the real faults, which use 3 of their 20 cores, now share those with the tests at the lowest priority, as accuracy shares the small checks'.
+On `2e2322a3` that took 923 s, with dependencies built and tools cached: builds 315 s, tests and faults 407, shop 135, probes 66. The stages of tests and of faults had taken about 300 and 215 s in turn. The first change was not timed by itself.
+
 ## What went wrong
 
 - **Probes multiply.** Each agent's hooks run for every system call of the machine, if only to return. Eight shops have about 150 agents, and took 52% of all cores in the kernel, against 6% without probes.
   The shops starved, and four of six verdicts named the starved service. All eight now run without probes, as they did, beside two with.
+- **A busy disk fails the upgrade check.** Beside several builds, a median acknowledgement took 384 ms, and the longest passed 3 s. That the disk was the cause is inferred; on a quiet machine it passed.
 - **A bare `wait` forgets a job's status,** so a later `wait $!` fails. A reviewer found it before a run did.
 - **Any change of a batch's size reshuffles every seed.** After a day's merges, four simulated tests that had passed failed. One had stopped staging its scene, one had a wrong premise, and two showed real faults.
   Then both bursts failed, for a third. So the whole simulated suite must run on the very commit that is merged, and a scene should not depend on one seed's luck.
@@ -42,4 +46,4 @@ On `5ac06a1e`, with the machine nearly to itself, the tests took 297 s on 22 cor
 
 - The sweeps of seeds each start a thread for every core, beside the other tests, and stretch the single long tests to 300 s. They could have a test each, and half of them could move to `.ci/full`.
 - The code is compiled twice with optimisation, for tests and for the release.
-- The last three stages use under half of their cores. Accuracy needs no quiet, and could fill that at idle priority.
+- The last two stages use under half of their cores, and the whole is still over 15 minutes.
