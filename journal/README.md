@@ -178,3 +178,13 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Where `5aeb9ab` starts](starting-point.md)
 - [What the fixes cost](what-the-fixes-cost.md)
 - [The worst day: what was gained, and what stands in the way](worst-day.md)
+
+## Held back
+
+- [A line of work that was not released, and why](held-back.md)
+- [The flow goes first, and the cheap matcher goes](matcher-first-engine.md)
+- [A flow that begins badly, and what the flow's cost is made of](matcher-recovery.md)
+- [Claims on undecided calls, in place of three caps](matcher-claims.md)
+- [Ratings and thread ids, once the flow leads](matcher-ratings.md)
+- [Calls that are parted from their requests](parted-calls.md)
+- [What a span costs from its fragment to its segment](span-to-segment.md)

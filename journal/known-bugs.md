@@ -162,7 +162,7 @@ or **limit**, where two truths leave the same evidence.
 ## What a review reopened
 
 The list was called closed on its authors' evidence, and work on speed began. A model that had written none of it then read the closures, and found that several went too far.
-The review should have come first. It ran nothing. Tests have since reproduced A to D, and their mends are not merged yet.
+The review should have come first. It ran nothing. Tests have since reproduced all five. Their mends were [held back](held-back.md), so they are open.
 
 | | Scenario | Where |
 | --- | --- | --- |
