@@ -20,4 +20,4 @@
 - **Left:** a process that is never idle shows nothing. A job that always waits for a full pool writes the same records as requests of which some send a late call, so no method can tell them apart. Such
   links are made, and are not sure. Within 2 ms they are still sure unless the class [has been background work](sure-before-late-calls-are-shown.md), since doubting them would doubt every optional call that is not awaited.
 - **Tests:** in `crates/2-trace/link/tests/link/late.rs`, `a_job_that_waits_for_a_lock_...` and `a_job_that_always_waits_is_in_no_sure_link`, both seen to fail without the fix,
-  `late_calls_of_only_some_requests_are_sure_...` against doubting too much, and `known_issue_a_job_that_always_waits_and_then_calls_at_once_...`.
+  `late_calls_of_only_some_requests_are_sure_...` against doubting too much, and `a_job_that_always_waits_and_then_calls_at_once_...`.

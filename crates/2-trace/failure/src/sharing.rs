@@ -126,8 +126,12 @@ impl Sharing {
         let was_awaited = |call: &&FailedCall| {
             call.start_ns >= request.start_ns && own_calls.iter().all(|own| own.span.method != call.method)
         };
-        let per_second = ended_by(end_ns) - ended_by(end_ns.saturating_sub(SECOND_NS));
-        let chance = |call: &FailedCall| per_second as f32 * (end_ns - call.end_ns) as f32 / SECOND_NS as f32;
+        let latest = &calls[ended_by(end_ns.saturating_sub(SECOND_NS))..ended_by(end_ns)];
+        // Calls that have only just begun to fail come oftener than their count shows.
+        let lasted_ns = latest.first().map_or(0, |first| end_ns - first.end_ns).max(LAG_NS_MAX);
+        let count = latest.len() as f32;
+        let per_second = count.max((count - 1.0) * SECOND_NS as f32 / lasted_ns as f32);
+        let chance = |call: &FailedCall| per_second * (end_ns - call.end_ns) as f32 / SECOND_NS as f32;
         let found = recent.iter().rfind(was_awaited).map(|call| (call.id, chance(call)));
 
         let balance = self.balances.entry([request.instance.service(), request.method]).or_default();

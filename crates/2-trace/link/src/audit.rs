@@ -21,6 +21,11 @@ const CALLS_MIN: u64 = 100;
 /// The rest after an audit is this many times as long, and doubles with each a few times.
 const REST_FACTOR: i64 = 30;
 const DOUBLINGS_MAX: u32 = 2;
+/// With so many spans open a wrong rule can fit the times by chance, so it is audited once in any case.
+const FIRST_OPEN_MIN: usize = 64;
+/// An audit that contradicts the rule on this share of the calls goes on for longer, so that it can grow sure.
+const SUSPECT_SHARE_MIN: f32 = 0.15;
+const SUSPECT_NS: i64 = 8 * SECOND_NS;
 /// A process that timing links well needs no more.
 const EFFORT: f32 = 0.1;
 const MEMORY_CALLS: f32 = 300.0;
@@ -55,8 +60,10 @@ impl Audit {
     /// Call it in each round while the rule is believed. Returns the auditor, if it has overruled that.
     pub fn advance(&mut self, round: Round, is_needed: bool) -> Option<Box<Flow>> {
         let now_ns = round.horizon.watermark_ns;
-        if self.auditor.is_none() && is_needed && !self.rest_ns.contains(&now_ns) {
-            let auditor = Auditor { flow: Box::new(Flow::blind()), window: Window::default(), began_ns: now_ns };
+        let is_first = self.audits == 0 && !round.horizon.is_hurried() && round.open.len() >= FIRST_OPEN_MIN;
+        if self.auditor.is_none() && (is_needed || is_first) && !self.rest_ns.contains(&now_ns) {
+            let auditor =
+                Auditor { flow: Box::new(Flow::default().blind_if(true)), window: Window::default(), began_ns: now_ns };
             *self = Audit { auditor: Some(auditor), audits: self.audits, ..Audit::default() };
         }
         let (mut it, mut changes) = (self.auditor.take()?, Changes::default());
@@ -68,7 +75,9 @@ impl Audit {
             return Some(it.flow);
         }
         let lasted_ns = now_ns - it.began_ns;
-        let is_done = lasted_ns >= AUDIT_NS.start && self.calls >= AUDIT_CALLS;
+        let least_ns =
+            if self.contradicted.leaning_on(0.0, 1.0) > SUSPECT_SHARE_MIN { SUSPECT_NS } else { AUDIT_NS.start };
+        let is_done = lasted_ns >= least_ns && self.calls >= AUDIT_CALLS;
         if is_done || round.horizon.is_final || !(0..AUDIT_NS.end).contains(&lasted_ns) {
             let rest_ns = (REST_FACTOR * lasted_ns.clamp(0, AUDIT_NS.end)) << self.audits;
             (self.rest_ns, self.audits) = (now_ns..now_ns + rest_ns, DOUBLINGS_MAX.min(self.audits + 1));

@@ -5,7 +5,7 @@
 
 use std::hash::BuildHasher;
 
-use reqpath_records::MILLISECOND_NS;
+use reqpath_records::{Kind, MILLISECOND_NS, Span};
 use rustc_hash::FxBuildHasher;
 
 use crate::window::Slot;
@@ -37,6 +37,14 @@ impl Clock {
 
     pub fn is_coarse(&self) -> bool {
         self.whole_steps >= WHOLE_STEPS_MIN
+    }
+
+    /// What to add to the time of a span's output, so that it follows the inputs of its millisecond. Responses follow the calls too.
+    #[inline]
+    pub fn output_lag_ns(&self, span: &Span) -> i64 {
+        const PART_NS: i64 = MILLISECOND_NS / 4;
+        let least_ns = if span.kind == Kind::Client { PART_NS } else { 2 * PART_NS };
+        if self.is_coarse() { least_ns + (FxBuildHasher.hash_one(span.id) % PART_NS as u64) as i64 } else { 0 }
     }
 
     /// The same two spans always give the same gap.

@@ -8,9 +8,9 @@ use reqpath_records::{
 use rustc_hash::FxHashMap;
 
 use crate::aftermath::Aftermath;
+use crate::contest::Contest;
 use crate::horizon::Horizon;
 use crate::instance::InstanceLinker;
-use crate::model::Model;
 use crate::saved::{self, RestoreError, Saved};
 use crate::window::clamp_time;
 use crate::{InstanceReport, Library, Options, Robbed};
@@ -105,7 +105,7 @@ impl HostLinker {
         let mut linker = HostLinker { has_had_anchor, ..Self::new(host, options) };
         for (instance, model, idle_ns) in models {
             linker.places.insert(instance, linker.instances.len());
-            let mut restored = InstanceLinker::new(instance, options.matcher, model);
+            let mut restored = InstanceLinker::new(instance, options.matcher, Some(model));
             restored.idle_ns = idle_ns;
             linker.instances.push(restored);
         }
@@ -126,12 +126,12 @@ impl HostLinker {
 
     /// The learned models, without any span.
     pub fn save(&self) -> Vec<u8> {
-        let models = self.instances.iter().filter_map(|it| Some((it.instance, it.model()?, it.idle_ns)));
-        saved::encode(models, self.has_had_anchor)
+        let models = self.instances.iter().filter_map(|it| Some((it.instance, it.contest()?.learned(), it.idle_ns)));
+        saved::encode(&Saved { models: models.collect(), has_had_anchor: self.has_had_anchor })
     }
 
-    pub(crate) fn models(&self) -> impl Iterator<Item = (Instance, &Model)> {
-        self.instances.iter().filter_map(|linker| Some((linker.instance, linker.model()?)))
+    pub(crate) fn contests(&self) -> impl Iterator<Item = (Instance, &Contest)> {
+        self.instances.iter().filter_map(|linker| Some((linker.instance, linker.contest()?)))
     }
 
     /// Gives each instance this share of its allowance of work. At a low one, calm instances too search less.
@@ -221,13 +221,13 @@ impl HostLinker {
 
     /// Whether a process that is past its cold start is in a haze, behind a queue, or below the floor.
     pub fn is_in_doubt(&self) -> bool {
-        let is_warm = |linker: &InstanceLinker| linker.model().is_some_and(|model| !model.is_cold());
+        let is_warm = |linker: &InstanceLinker| linker.contest().is_some_and(|contest| !contest.is_cold());
         self.instances.iter().any(|linker| linker.needs_short_rounds() && is_warm(linker))
     }
 
-    /// How many of its processes the cheap matcher has.
-    pub fn routines(&self) -> usize {
-        self.instances.iter().filter(|linker| linker.is_routine()).count()
+    /// How many of its processes the search has, or is challenging for.
+    pub fn searches(&self) -> usize {
+        self.contests().filter(|it| it.1.is_searching()).count()
     }
 
     pub fn reports(&self) -> Vec<InstanceReport> {
@@ -279,7 +279,7 @@ impl HostLinker {
 
     fn arrivals_of<'a, 'b>(&mut self, instance: Instance, arrivals: &'b mut Vec<Arrivals<'a>>) -> &'b mut Arrivals<'a> {
         let place = *self.places.entry(instance).or_insert_with(|| {
-            self.instances.push(InstanceLinker::new(instance, self.options.matcher, Model::default()));
+            self.instances.push(InstanceLinker::new(instance, self.options.matcher, None));
             arrivals.push(Arrivals::default());
             arrivals.len() - 1
         });

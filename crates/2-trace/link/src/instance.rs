@@ -11,11 +11,11 @@ use crate::greedy::Greedy;
 use crate::holders::Holders;
 use crate::horizon::Horizon;
 use crate::late_calls::LateCalls;
+use crate::learned::Learned;
 use crate::lost_calls::LostCalls;
-use crate::model::Model;
 use crate::orphans::{self, Orphans};
 use crate::queues::Queues;
-use crate::tiers::Tiers;
+use crate::search::Search;
 use crate::window::{Changes, Window};
 use crate::{InstanceReport, Library, Matcher};
 
@@ -36,7 +36,7 @@ enum Decider {
 }
 
 impl Decider {
-    fn new(matcher: Matcher, model: Model) -> Self {
+    fn new(matcher: Matcher, model: Option<Learned>) -> Self {
         match matcher {
             Matcher::Greedy => Decider::Greedy(Greedy::default()),
             _ => Decider::Contest(Box::new(Contest::new(matcher, model))),
@@ -57,7 +57,7 @@ impl Decider {
         }
     }
 
-    fn leading_search(&self) -> Option<&Tiers> {
+    fn leading_search(&self) -> Option<&Search> {
         if let Decider::Contest(contest) = self { contest.leading_search() } else { None }
     }
 }
@@ -87,7 +87,7 @@ pub struct InstanceLinker {
 }
 
 impl InstanceLinker {
-    pub fn new(instance: Instance, matcher: Matcher, model: Model) -> Self {
+    pub fn new(instance: Instance, matcher: Matcher, model: Option<Learned>) -> Self {
         let (window, concurrency, stuck, overflowed, idle_ns, failures, failed_ns) = Default::default();
         let (late_calls, abandoned, blind, orphans, lost_calls) = Default::default();
         InstanceLinker {
@@ -116,16 +116,16 @@ impl InstanceLinker {
     pub fn without_spans(mut self) -> Self {
         self.decider.engine_mut().forget_spans();
         let InstanceLinker { instance, matcher, decider, idle_ns, .. } = self;
-        InstanceLinker { decider, idle_ns, ..Self::new(instance, matcher, Model::default()) }
+        InstanceLinker { decider, idle_ns, ..Self::new(instance, matcher, None) }
     }
 
     /// Takes the service's model if it is much better informed, and no span in custody depends on the present one.
     pub fn consult(&mut self, library: &Library) {
         if let Decider::Contest(contest) = &mut self.decider
             && self.window.len() == 0
-            && let Some(model) = library.better_model(self.instance.service(), &contest.search.belief.model)
+            && let Some(model) = library.better_model(self.instance.service(), contest)
         {
-            contest.search = Tiers::new(model.clone());
+            contest.adopt(model.clone());
         }
     }
 
@@ -153,7 +153,7 @@ impl InstanceLinker {
         let has_survived = contain(|| advance(self.decider.engine_mut(), &mut self.window, round));
         if !has_survived {
             (self.failures, self.failed_ns) = (self.failures + 1, Some(horizon.watermark_ns));
-            self.decider = Decider::new(self.matcher, Model::default());
+            self.decider = Decider::new(self.matcher, None);
         }
         if horizon.is_final || !has_survived {
             self.window.clear();
@@ -162,7 +162,7 @@ impl InstanceLinker {
         }
         self.window.drop_repeats(earlier_fragments);
         if let (true, Decider::Contest(contest)) = (starts_again, &mut self.decider) {
-            contest.search.start_again();
+            contest.restart_search();
             self.window.tally.forget_doubt();
         }
         if let Decider::Contest(contest) = &self.decider {
@@ -175,7 +175,7 @@ impl InstanceLinker {
             self.abandoned.follow(finished, fragments);
             self.blind.follow([finished, open], fragments, horizon.watermark_ns);
             self.lost_calls.follow(fragments, horizon.watermark_ns, open_requests);
-            let reach_ns = || contest.search.belief.model.shapes.reaction.quantile_ns(0.99) as i64;
+            let reach_ns = || contest.long_gap_ns();
             self.orphans.follow(fragments, horizon.watermark_ns, reach_ns, &mut self.window.robbed);
             orphans::doubt_beside_undecided(&mut self.window, earlier_fragments, reach_ns());
             // They follow their messages' ends just as late calls would.
@@ -192,17 +192,15 @@ impl InstanceLinker {
 
     /// Whether long rounds would cost it accuracy: in a haze, behind a queue, or below the floor.
     pub fn needs_short_rounds(&self) -> bool {
-        let Some(tiers) = self.decider.leading_search() else { return false };
+        let Some(search) = self.decider.leading_search() else {
+            return self.contest().is_some_and(Contest::is_searching);
+        };
         let is_in_doubt = self.window.tally.doubt().is_some_and(|doubt| doubt > 1.0 - ACCURACY_FLOOR);
-        tiers.belief.is_hazy() || tiers.belief.is_queued() || is_in_doubt && !tiers.is_routine()
+        search.belief.is_hazy() || search.belief.is_queued() || is_in_doubt
     }
 
-    pub fn is_routine(&self) -> bool {
-        self.decider.leading_search().is_some_and(Tiers::is_routine)
-    }
-
-    pub fn model(&self) -> Option<&Model> {
-        if let Decider::Contest(contest) = &self.decider { Some(&contest.search.belief.model) } else { None }
+    pub fn contest(&self) -> Option<&Contest> {
+        if let Decider::Contest(contest) = &self.decider { Some(contest) } else { None }
     }
 
     fn expected_accuracy(&self) -> Option<f32> {
@@ -247,7 +245,7 @@ mod tests {
             [span(Kind::Server, at_ns, at_ns + 80_400_000), span(Kind::Client, at_ns + 200_000, at_ns + 80_200_000)]
         };
         let spans: Vec<Span> = (0..100).flat_map(request).collect();
-        let mut linker = InstanceLinker::new(spans[0].instance, Matcher::Belief, Model::default());
+        let mut linker = InstanceLinker::new(spans[0].instance, Matcher::Belief, None);
         for round in 1..=44 {
             let horizon = Horizon { watermark_ns: round * ROUND_NS, is_final: round == 44, effort: 1.0 };
             let finished: Vec<&Span> = spans.iter().filter(|span| span.last_ns() / ROUND_NS == round - 1).collect();

@@ -1,19 +1,22 @@
 //! The link stage: infers which request caused each outgoing call of a process.
 //!
-//! A request is a chain of messages: its arrival, its calls, and its own response. Each process has a model of the steps
-//! that its methods take and of the gaps before them, learned from nothing but the records. What an agent observed, and the
-//! values that messages share, are weights beside those.
+//! A request is a chain of messages: its arrival, its calls, and its own response. Each message follows the one before it
+//! promptly, and the chain must end at the response that was recorded. That anchor at both ends tells hundreds of open
+//! requests apart. The steps that each method takes, and the gaps before them, are learned from nothing but the records.
+//! What probes observed, and the values that messages share, are weights beside those.
 //!
-//! A `host` routes its batches to its processes. Each `instance` keeps its spans in a `window`, which sees to it that
-//! every one leaves in exactly one fragment. An `engine` decides them, and a `contest` picks the engine:
+//! A batch passes through these, in turn:
 //!
-//! - `flow` links each message to the one before it, and passes requests both ways along those links. Its work for a span is
-//!   bounded, and falls as more is known. It has the processes with observed parents, and wins on loops, fan-outs, full pools and slow event loops.
-//! - The search finds each request's likely paths under a `model`, and lets requests bid for calls (`bidding`). Of its `tiers`,
-//!   `belief` also finds queues, pools, timers and hedges, and `routine` is a cheap one for a process that has settled.
+//! 1. A `host` routes its spans to its processes. Each `instance` keeps them in a `window`, which sees to it that every
+//!    span leaves in exactly one fragment.
+//! 2. The `flow` decides them. It links each message to its few likely predecessors, and passes requests both ways along
+//!    those links. Its work for a span is bounded, and falls as more is known. Start reading there.
+//! 3. Where the flow is in doubt, a `contest` tries the `search` beside it, and lets that decide while it does better. The search
+//!    (`belief`, with its `model`) finds each request's whole paths. It is dearer, and wins where dozens of calls start within one gap.
+//! 4. Each link gets a calibrated `rating`. Calls that came after their request had left are then found (`late_calls`, `queues`),
+//!    and requests that may lack a call are doubted (`holders`, `abandoned`, `blind`, `lost_calls`, `orphans`).
 //!
-//! Both give each link a calibrated `rating`. What either gives is then mended for `late_calls` and `abandoned` requests, whose calls come after they have left.
-//! `holders` weighs whether the lone calls are those of requests that pause, and tells the engines where to look.
+//! What has been `learned` is `saved` with checkpoints, and lent to a service's other instances by the `library`.
 //!
 //! It reads no clock, socket or disk, and the same batches at the same effort always give the same fragments.
 
@@ -37,6 +40,7 @@ mod horizon;
 mod host;
 mod instance;
 mod late_calls;
+mod learned;
 mod library;
 mod lost_calls;
 mod model;
@@ -45,13 +49,13 @@ mod queues;
 mod rating;
 mod report;
 mod robbed;
-mod routine;
 mod saved;
+mod search;
 mod share;
 #[cfg(test)]
 mod testing;
-mod tiers;
 mod ties;
+mod timers;
 mod unwanted;
 mod window;
 

@@ -4,7 +4,8 @@ use reqpath_records::{Name, SECOND_NS};
 use rustc_hash::FxHashMap;
 
 use crate::HostLinker;
-use crate::model::Model;
+use crate::contest::Contest;
+use crate::learned::{Experience, Learned};
 
 /// A model is replaced by any mature one after this many offers, so that the library follows deploys.
 const OFFERS_MAX: u32 = 100;
@@ -23,7 +24,8 @@ pub struct Library {
 
 #[derive(Clone)]
 struct Entry {
-    model: Model,
+    model: Learned,
+    experience: Experience,
     offers: u32,
     offered_ns: i64,
 }
@@ -32,15 +34,16 @@ impl Library {
     /// Cheap unless it finds a much better model, so it can be called for every host every few seconds.
     pub fn learn_from(&mut self, linker: &HostLinker) {
         let now_ns = linker.watermark_ns();
-        for (instance, model) in linker.models().filter(|(_, model)| model.evidence.seen >= LENT_REQUESTS_MIN) {
+        for (instance, contest) in linker.contests().filter(|it| it.1.experience().requests >= LENT_REQUESTS_MIN) {
+            let experience = contest.experience();
             let is_better = self.services.get_mut(&instance.service()).is_none_or(|known| {
                 (known.offers, known.offered_ns) = (known.offers + 1, now_ns);
-                let (seen, known_seen) = (model.evidence.seen, known.model.evidence.seen);
-                let is_wiser = (model.revisions, seen) > (known.model.revisions, 2.0 * known_seen);
+                let (seen, known_seen) = (experience.requests, known.experience.requests);
+                let is_wiser = experience > Experience { requests: 2.0 * known_seen, ..known.experience };
                 is_wiser || known.offers > OFFERS_MAX && seen >= known_seen.min(MATURE_REQUESTS)
             });
             if is_better {
-                let entry = Entry { model: model.clone(), offers: 0, offered_ns: now_ns };
+                let entry = Entry { model: contest.learned().for_lending(), experience, offers: 0, offered_ns: now_ns };
                 if self.services.insert(instance.service(), entry).is_none() {
                     self.services.retain(|_, known| now_ns - known.offered_ns < KEPT_NS);
                 }
@@ -49,10 +52,16 @@ impl Library {
     }
 
     /// The service's model, if an instance with this one would be better off with it.
-    pub(crate) fn better_model(&self, service: Name, own: &Model) -> Option<&Model> {
-        let model = &self.services.get(&service).filter(|_| own.evidence.seen < MATURE_REQUESTS)?.model;
-        let is_wiser = model.revisions >= own.revisions && model.evidence.seen > 4.0 * own.evidence.seen;
+    pub(crate) fn better_model(&self, service: Name, contest: &Contest) -> Option<&Learned> {
+        let own = contest.experience();
+        let Entry { model, experience, .. } = self.services.get(&service).filter(|_| own.requests < MATURE_REQUESTS)?;
+        let is_wiser = experience.revisions >= own.revisions && experience.requests > 4.0 * own.requests;
         // Instances of one service may serve different routes, as gateways and canaries do.
-        (is_wiser && model.share_known_of(own) > KNOWN_SHARE_MIN).then_some(model)
+        let known_share = || {
+            let known =
+                contest.requests_by_method().into_iter().filter(|&(name, seen)| model.requests_of(name) >= seen);
+            (known.map(|it| it.1).sum::<f32>() + 1.0) / (own.requests + 1.0)
+        };
+        (is_wiser && known_share() > KNOWN_SHARE_MIN).then_some(model)
     }
 }

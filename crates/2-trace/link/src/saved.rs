@@ -1,11 +1,13 @@
-//! Learned models as bytes: a version, the models, their timers, fixed delays, idle times and tiers, whether the host has
-//! had an anchor, and a checksum of all that.
+//! Learned models as bytes: a version; the search's models, their timers, fixed delays and idle times; an unused list;
+//! whether the host has had an anchor; the flow's models; which of the search's were in a haze; and a checksum of all that.
 
 use reqpath_records::Instance;
 
+use crate::flow;
+use crate::learned::Learned;
 use crate::model::Model;
-use crate::model::beat::Beats;
 use crate::model::delays::Delays;
+use crate::timers::beat::Beats;
 
 const VERSION: u8 = 3;
 
@@ -17,21 +19,32 @@ pub enum RestoreError {
     Damaged,
 }
 
-pub fn encode<'a>(models: impl Iterator<Item = (Instance, &'a Model, i64)>, has_had_anchor: bool) -> Vec<u8> {
-    let (models, (idle_ns, routines)): (Vec<_>, (Vec<i64>, Vec<bool>)) =
-        models.map(|(instance, model, idle_ns)| ((instance, model.abridged()), (idle_ns, model.is_routine))).unzip();
+pub fn encode(Saved { models: all, has_had_anchor }: &Saved) -> Vec<u8> {
+    let (mut models, mut idle_ns, mut flows) = (Vec::new(), Vec::new(), Vec::new());
+    for (instance, learned, idle_for_ns) in all {
+        match learned {
+            Learned::Flow(saved) => flows.push((instance, saved, idle_for_ns)),
+            Learned::Search(model) => {
+                models.push((instance, model.abridged()));
+                idle_ns.push(idle_for_ns);
+            }
+        }
+    }
     let callees = models.iter().flat_map(|(_, model)| &model.callees.entries);
     let beats: Vec<&Beats> = callees.map(|(_, callee)| &callee.beats).collect();
     let delays: Vec<Delays> = models.iter().map(|(_, model)| model.delays).collect();
-    let mut bytes = postcard::to_extend(&(&models, beats, delays, idle_ns, routines, has_had_anchor), vec![VERSION])
-        .expect("a model holds nothing that postcard refuses");
+    let hazes: Vec<bool> = models.iter().map(|(_, model)| model.is_hazy).collect();
+    let parts = (&models, beats, delays, idle_ns, Vec::<bool>::new(), has_had_anchor, flows, hazes);
+    let mut bytes = postcard::to_extend(&parts, vec![VERSION]).expect("a model holds nothing that postcard refuses");
     bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
     bytes
 }
 
+type Flows = Vec<(Instance, Box<flow::Saved>, i64)>;
+
 pub struct Saved {
     /// Each with its idle time.
-    pub models: Vec<(Instance, Model, i64)>,
+    pub models: Vec<(Instance, Learned, i64)>,
     pub has_had_anchor: bool,
 }
 
@@ -46,8 +59,10 @@ pub fn decode(bytes: &[u8]) -> Result<Saved, RestoreError> {
             let (beats, rest): (Vec<Beats>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
             let (delays, rest): (Vec<Delays>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
             let (idle_ns, rest): (Vec<i64>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
-            let (routines, rest): (Vec<bool>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
-            models.iter_mut().zip(routines).for_each(|((_, model), is_routine)| model.is_routine = is_routine);
+            let (_, rest): (Vec<bool>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
+            let (has_had_anchor, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+            let (flows, hazes): (Flows, Vec<bool>) = postcard::from_bytes(rest).unwrap_or_default();
+            models.iter_mut().zip(hazes).for_each(|((_, model), is_hazy)| model.is_hazy = is_hazy);
             let callees = models.iter_mut().flat_map(|(_, model)| &mut model.callees.entries);
             callees.zip(beats).for_each(|((_, callee), beats)| callee.beats = beats);
             for ((_, model), delays) in models.iter_mut().zip(delays) {
@@ -55,8 +70,10 @@ pub fn decode(bytes: &[u8]) -> Result<Saved, RestoreError> {
             }
             models.iter_mut().for_each(|(_, model)| model.prepare());
             let idle_ns = idle_ns.into_iter().chain(std::iter::repeat(0));
-            let models = models.into_iter().zip(idle_ns).map(|((instance, model), idle_ns)| (instance, model, idle_ns));
-            Ok(Saved { models: models.collect(), has_had_anchor: postcard::from_bytes(rest).unwrap_or_default() })
+            let searches = models.into_iter().zip(idle_ns);
+            let searches = searches.map(|((instance, it), idle_ns)| (instance, Learned::Search(it.into()), idle_ns));
+            let flows = flows.into_iter().map(|(instance, it, idle_ns)| (instance, Learned::Flow(it), idle_ns));
+            Ok(Saved { models: searches.chain(flows).collect(), has_had_anchor })
         }
         [version, ..] => Err(RestoreError::Version(*version)),
         [] => Err(RestoreError::Damaged),

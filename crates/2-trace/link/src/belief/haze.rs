@@ -19,6 +19,7 @@ const DOUBT_MIN: f32 = 0.06;
 const BLURRED_DOUBT_MIN: f32 = 0.15;
 /// The trellis loses few paths, so while it runs a haze lasts as long as this much doubt does.
 const CHAINED_DOUBT_MIN: f32 = 0.04;
+const RESUMED_ROUNDS: u8 = 8;
 /// Shares are of at least this many requests or calls, so that a few hard ones make no haze.
 const SAMPLE_MIN: f32 = 50.0;
 /// The share of calls that nobody bids for, as a multiple of the share of requests that are lost.
@@ -40,11 +41,17 @@ pub struct Haze {
     /// It became thick at the end of the last round.
     is_new: bool,
     lost_share: f32,
+    /// One that came with a model lasts for so many more rounds with traffic, until the searches can tell.
+    resumed_rounds: u8,
     /// For a copy of the matcher, which must bid as its original does: whether that is in a haze.
     pub imposed: Option<bool>,
 }
 
 impl Haze {
+    pub fn resumed() -> Self {
+        Haze { is_thick: true, resumed_rounds: RESUMED_ROUNDS, ..Haze::default() }
+    }
+
     /// The share of calls that belong to requests which cannot find them.
     pub fn unbid_share(self) -> f32 {
         if self.is_thick { UNBID_PER_LOST * self.lost_share } else { 0.0 }
@@ -77,11 +84,14 @@ impl Belief {
     pub(super) fn watch_for_haze(&mut self) {
         let lost: f32 = self.tracks.iter().map(|track| track.lattice.lost).sum();
         let lost_share = lost / (self.tracks.len() as f32 + SAMPLE_MIN);
-        let Haze { is_thick: was_thick, imposed, .. } = self.board.haze;
+        let Haze { is_thick: was_thick, imposed, resumed_rounds, .. } = self.board.haze;
+        let resumed_rounds = resumed_rounds.saturating_sub((self.tracks.len() as f32 > SAMPLE_MIN).into());
         let is_thick = if let Some(is_thick) = imposed {
             is_thick
         } else if was_thick {
-            lost_share > CLEAR_SHARE_MAX || self.board.has_crowds && self.fresh_doubt() > CHAINED_DOUBT_MIN
+            resumed_rounds > 0
+                || lost_share > CLEAR_SHARE_MAX
+                || self.board.has_crowds && self.fresh_doubt() > CHAINED_DOUBT_MIN
         } else {
             // In a blurred process a beam may hold most paths, but only firm bids settle which is whose. A haze ignores
             // weak hints, so it waits until the model has had time to learn them and they have not removed the doubt.
@@ -89,7 +99,8 @@ impl Belief {
             lost_share > THICK_SHARE_MIN && !self.model.is_cold() && self.fresh_doubt() > DOUBT_MIN
                 || lost_share > CLEAR_SHARE_MAX && is_blurred && self.fresh_doubt() > BLURRED_DOUBT_MIN
         };
-        self.board.haze = Haze { is_thick, is_new: is_thick && !was_thick, lost_share, imposed };
+        self.board.haze = Haze { is_thick, is_new: is_thick && !was_thick, lost_share, resumed_rounds, imposed };
+        self.model.is_hazy = is_thick;
         if is_thick {
             self.learn_spells();
         } else {

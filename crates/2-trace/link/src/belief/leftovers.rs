@@ -120,9 +120,7 @@ impl Belief {
             let offers = &lane.offers[..lane.place_from(until_ns.min(unguessed_ns))];
             let calls = offers.iter().map(|&(_, slot)| &self.board.events[slot as usize]);
             let is_unguessed = |call: &&Event| !call.decided || is_rare && call.start_ns > due_ns - SECOND_NS;
-            lane.timers
-                .strays
-                .observe(calls.filter(is_unguessed).filter(|call| !call.follows_arrival()), unclaimed_min);
+            lane.timers.observe(calls.filter(is_unguessed).filter(|call| !call.follows_arrival()), unclaimed_min);
             lane.timers.learn(due_ns, horizon.watermark_ns, &lane.offers, &mut self.board.events);
             lane.timers.save(&mut callee.beats, instance);
         }

@@ -1,4 +1,4 @@
-//! The full matcher: finds each call's request in one process, by the cheapest sure evidence first.
+//! The search: finds each call's request in one process, by the cheapest sure evidence first.
 //!
 //! 1. **Restore prompt timing.** Very long loops and wide fan-outs become one call each (`runs`). Where the process
 //!    waited, for a pooled connection (`handover`) or behind a backlog (`waiting`), times are moved to where it would not have.
@@ -42,7 +42,6 @@ mod prompts;
 mod rating;
 mod relearn;
 mod review;
-mod rhythm;
 mod rivals;
 mod runs;
 mod schedule;
@@ -66,21 +65,17 @@ use crate::health::Health;
 use crate::horizon::Horizon;
 use crate::model::Model;
 use crate::window::{Changes, Window};
-pub use affinity::InputKind;
 use board::Board;
-pub use board::{TIE_SPREAD_NS_MAX, TIE_STEP_NS};
 use decide::Leaders;
 use effort::{Effort, Load};
 pub use event::NEVER_NS;
 use false_start::FalseStart;
 use hedges::Hedges;
-pub use inputs::Inputs;
 use lattice::Sums;
 use rating::Rater;
 #[cfg(feature = "signs")]
 pub use rating::signs::SIGN_NAMES;
 use relearn::Relearning;
-pub use rhythm::Rhythms;
 use runs::Runs;
 use schedule::{Payoffs, YOUNG_NS, looks_far};
 use search::Graph;
@@ -99,14 +94,6 @@ const HURRIED_SWEEPS: (usize, usize) = (2, 1);
 const HAZY_SWEEPS: usize = 1;
 /// After those, where background work bids too.
 const JOB_SWEEPS: usize = 2;
-// Pairs are for a host in general, and for one that is short of time.
-/// A plain process has no older request, and less of its links in doubt.
-const PLAIN_NS_MAX: [i64; 2] = [4_500_000_000, 15_000_000_000];
-const PLAIN_DOUBT_MAX: f32 = 0.15;
-/// The cheap matcher rates links by their beliefs alone, so those may understate the doubt by no more than this.
-const HIDDEN_DOUBT_MAX: [f32; 2] = [0.025, 0.1];
-/// It has served this many.
-const PLAIN_REQUESTS_MIN: [f32; 2] = [600.0, 200.0];
 
 thread_local! {
     /// Lent to each instance for its round, so that a search works in memory that is already in the cache.
@@ -155,6 +142,9 @@ impl Belief {
     pub fn with_model(model: Model) -> Self {
         let mut belief = Belief { model, ..Belief::default() };
         if std::mem::take(&mut belief.model.is_resumed) {
+            if belief.model.is_hazy {
+                belief.board.haze = haze::Haze::resumed();
+            }
             belief.board.delay_watch.resume(&belief.model);
         }
         belief
@@ -163,35 +153,6 @@ impl Belief {
     pub fn forget_spans(&mut self) {
         let (model, health) = (std::mem::take(&mut self.model), std::mem::take(&mut self.health));
         *self = Belief { health, ..Belief::with_model(model) };
-    }
-
-    /// Another matcher takes its spans. It keeps the plans as they were, to see by them whether they drift meanwhile.
-    pub fn rest(&mut self) {
-        let teacher = std::mem::take(&mut self.teacher);
-        self.forget_spans();
-        self.teacher = teacher;
-    }
-
-    /// Whether it is linking well, with none of the means that the cheap matcher lacks.
-    pub fn is_plain(&self, window: &Window, is_hurried: bool) -> bool {
-        let is_short = |track: &Track| {
-            track.root.is_at_start()
-                && self.board.watermark_ns - self.board[track.request].start_ns < PLAIN_NS_MAX[usize::from(is_hurried)]
-        };
-        let is_waiting = self.is_queued() || self.board.handovers.is_common();
-        let is_retimed =
-            self.model.delays.reaction_ns + self.model.delays.sibling_ns > 0 || self.board.clock.is_coarse();
-        let is_honest = |doubt: f32| {
-            doubt < PLAIN_DOUBT_MAX
-                && 1.0 - self.expected_accuracy() < doubt + HIDDEN_DOUBT_MAX[usize::from(is_hurried)]
-        };
-        let is_settled = window.tally.doubt().is_some_and(is_honest)
-            && self.teacher.fits.is_none()
-            && self.model.evidence.seen > PLAIN_REQUESTS_MIN[usize::from(is_hurried)];
-        is_settled
-            && (self.model.is_plain() || is_hurried)
-            && !(self.is_hazy() || is_waiting || is_retimed || window.has_attached_calls())
-            && self.tracks.iter().all(is_short)
     }
 
     pub fn is_cut_short(&self) -> bool {

@@ -7,8 +7,8 @@ use reqpath_records::Instance;
 
 use super::event::Event;
 use super::lane::place_from;
-use super::rhythm::Rhythms;
-use crate::model::beat::{Beat, Beats, Tick};
+use crate::timers::beat::{Beat, Beats, Tick};
+use crate::timers::rhythm::Rhythms;
 use crate::window::Slot;
 
 const TIMERS_MAX: usize = 8;
@@ -50,7 +50,7 @@ struct Round {
 #[derive(Default)]
 pub struct Timers {
     timers: Vec<Timer>,
-    pub strays: Rhythms,
+    strays: Rhythms,
     has_begun: bool,
 }
 
@@ -134,6 +134,12 @@ impl Timers {
             return;
         }
         self.timers.extend(beats.beats.iter().map(|beat| Timer::new(beat.first_from(from_ns), RESUMED_LOG_ODDS)));
+    }
+
+    /// Takes calls in order, each as if it had at least this chance of having no request.
+    pub fn observe<'a>(&mut self, calls: impl Iterator<Item = &'a Event>, unclaimed_min: f32) {
+        let weight = |call: &Event| call.unclaimed().max(unclaimed_min) * (1.0 - call.timer_bid / call.reserve);
+        self.strays.observe(calls.map(|call| (call.as_tick(0), weight(call))));
     }
 
     pub fn save(&self, beats: &mut Beats, instance: Instance) {

@@ -1,12 +1,17 @@
 //! Gives each node, in order of time, its stances and its edges from the few likeliest predecessors.
 
+use super::classes::MEMORY_OUTPUTS;
 use super::gaps::bin;
-use super::graph::{Arc, Edge, FUTURE, Gate, GateId, Message, NEVER_NS, Node, NodeId, PAST, RequestId, Stance};
+use super::graph::{
+    Arc, BRANCHES_MAX, Edge, FUTURE, Gate, GateId, Message, NEVER_NS, Node, NodeId, PAST, Request, RequestId, Stance,
+};
+use super::hedges::HEDGE_NS_MIN;
 use super::labels::{Labels, STANCES_MAX, Sum};
 use super::lag::answered_input;
 use super::learn::Forecast;
 use super::pace::PIPELINED_MEMORY_OUTPUTS;
 use super::plans::{BACKGROUND, Place, START, StateId, Trigger};
+use super::presence::Attendance;
 use super::ring::NONE;
 use super::sources::{AWAKE_MIN, Sources, Target};
 use super::waits::WAIT_NS_MIN;
@@ -14,6 +19,12 @@ use super::{Flow, MINGLED_MEMORY_OUTPUTS};
 
 /// The share of outputs whose predecessor was never seen.
 const UNSEEN_SHARE: f32 = 2.9e-5;
+/// The same for a call that ends a wait, which is often too long to be found from the past.
+const CLAIMED_UNSEEN_SHARE: f32 = 0.03;
+/// A call is as likely as not a stray if its predecessors bid this share of its class's rate.
+const STRAY_SHARE: f32 = 0.1;
+/// It may be a hedge if its prompt ones bid less than this.
+const HEDGE_STRAY_SHARE: f32 = 0.2;
 /// The share of a stance's weight that may come from predecessors which were not looked at.
 const LEAK_SHARE: f32 = 0.00066;
 /// The least shares of all the weight that earn an edge, a stance, and a part in a stance.
@@ -22,6 +33,8 @@ const STANCE_SHARE_MIN: f32 = 0.0068;
 const MOVE_SHARE_MIN: f32 = 3e-4;
 /// A node that the past makes this sure is settled.
 const SETTLED_MIN: f32 = 0.98;
+/// So many are followed in a process that has shown none.
+const TRIED_BRANCHES: usize = 2;
 /// By how much each node that is awake lessens what a step teaches.
 const BLUR: f32 = 0.046;
 /// After so many lessons from a class, one output in four teaches: if it names its request, and if not.
@@ -29,7 +42,7 @@ const MATURE_NAMED: u64 = 300;
 const MATURE: u64 = 9200;
 /// For an output to be unprompted: the share of requests with no call out, and the typical gaps since the last input.
 const WAITING_SHARE_MIN: f32 = 0.1;
-const PROMPT_GAPS_MAX: i64 = 5;
+pub const PROMPT_GAPS_MAX: i64 = 5;
 
 /// A stance in the making.
 #[derive(Clone, Copy)]
@@ -38,6 +51,8 @@ struct Draft {
     gate: GateId,
     mass: f32,
     inflow: f32,
+    /// Its heaviest move: the mass, and the node and stance that it comes from.
+    origin: (f32, NodeId, u8),
     /// Among the stances that are kept.
     place: Option<u8>,
 }
@@ -49,7 +64,7 @@ impl Drafts {
     #[inline]
     fn add(&mut self, state: StateId, gate: GateId, mass: f32, inflow: f32) -> usize {
         let place = self.0.iter().position(|it| (it.state, it.gate) == (state, gate)).unwrap_or_else(|| {
-            self.0.push(Draft { state, gate, mass: 0.0, inflow: 0.0, place: None });
+            self.0.push(Draft { state, gate, mass: 0.0, inflow: 0.0, origin: (0.0, NONE, 0), place: None });
             self.0.len() - 1
         });
         self.0[place].mass += mass;
@@ -86,7 +101,8 @@ impl Flow {
     pub(super) fn attach_arrival(&mut self, id: NodeId) {
         let graph = &mut self.graph;
         let (request, gate) = (graph.nodes[id].clues.request, graph.nodes[id].gate);
-        let state = self.model.plans.state_at(Place::after(graph.requests[request].method, START));
+        let Request { method, resumed, .. } = graph.requests[request];
+        let state = resumed.unwrap_or_else(|| self.model.plans.state_at(Place::after(method, START)));
         let stance = graph.stances.push(Stance { state, gate, mass: 1.0, live: 1.0, open: 1.0, ..Stance::default() });
         graph.labels.push([Labels::only(request, [1.0]), Labels::default()]);
         graph.stale.push([false; 2]);
@@ -94,15 +110,45 @@ impl Flow {
         (node.first_stance, node.stances, node.newest, node.standing.total) = (stance, 1, request, 1.0);
         (node.verdict.owners[0], node.chain, node.is_settled) = ((request, 1.0), request, true);
         node.origin = id;
+        if let Some(Place { method, class, .. }) = resumed.map(|state| self.model.plans[state].place)
+            && self.model.classes[class]
+                .states
+                .iter()
+                .all(|it| it.1 == 0.0 || self.model.plans[it.0].place.method == method)
+        {
+            self.sleepers.add(class, id);
+        }
+        self.workers.note_arrival(node);
+        self.busy_since_ns = if self.open_requests == 0 && !graph.requests[request].is_renewed {
+            node.at_ns
+        } else {
+            self.busy_since_ns
+        };
         graph.add_holder(request, id);
         (self.open_requests, self.newest_request) = (self.open_requests + 1, request);
     }
 
     pub(super) fn attach_output(&mut self, id: NodeId, buffers: &mut Buffers) {
         let Buffers { sum, sources, drafts, ranks } = buffers;
+        match &self.graph.nodes[id] {
+            call @ Node { message: Message::Call, .. } => self.workers.note_call(id, call),
+            _ => self.claim_workers_calls(id),
+        }
         let mut target = self.target(id);
+        let interval_us = self.model.classes[target.node.class].interval_us;
+        self.hedges.note_output(id, &self.graph);
+        target.node.is_hedged = !self.hedges.due.is_empty();
+        target.node.is_apart &= !target.node.is_hedged;
+        self.hedges.due.iter().for_each(|due| self.graph.nodes[due.0].is_hedged = true);
         self.find_sources(&target, self.scanned_for(&target.node), sources);
-        let births = self.births(&target.node);
+        let mut births = self.births(&target.node);
+        if !target.node.is_anchor {
+            let rate = interval_us.recip();
+            let tick = self.timers.bid(id, &self.graph, sources.bids + births.background, rate);
+            (target.node.is_tick, births.background) =
+                (tick > births.background.max(STRAY_SHARE * rate), births.background + tick);
+            target.node.strayness = STRAY_SHARE * rate / (STRAY_SHARE * rate + sources.bids + tick);
+        }
         let total = sources.bids + births.unseen * births.fits[0] + births.background * births.fits[1];
         let least = cut(ranks, sources.all.iter().map(|it| it.rank), self.breadth.edges, EDGE_SHARE_MIN * total);
         drafts.0.clear();
@@ -122,7 +168,11 @@ impl Flow {
             .filter(|it| it.best.arc.bin < bin(WAIT_NS_MIN) || it.best.arc.has_queued)
             .map(|it| it.bid);
         if !target.node.is_anchor && target.node.teaches && prompt.sum::<f32>() < 0.5 * total {
-            self.waits.learn(&target.node, self.model.classes[target.node.class].interval_us);
+            self.waits.learn(&target.node, interval_us);
+        }
+        let quick = sources.all.iter().filter(|it| it.best.arc.bin < bin(HEDGE_NS_MIN)).map(|it| it.bid);
+        if !target.node.is_anchor && quick.sum::<f32>() * interval_us < HEDGE_STRAY_SHARE {
+            self.hedges.learn(&target.node, &self.graph, interval_us);
         }
         if !self.label(id, is_clear, sum) {
             let kept = sources.all.iter().filter(|source| source.rank > least).map(|source| source.node);
@@ -153,13 +203,27 @@ impl Flow {
         (node.standing.total, node.standing.is_spent) = (1.0, node.message == Message::Response);
         classes.note_sent(node.class, node.at_ns);
         if node.at_ns >= self.whole_from_ns {
-            classes[node.class].note_attendance(self.open_requests == 0, self.idle.leaning_on(0.0, 1.0));
+            let (open_requests, busy_since_ns, idle_share) =
+                (self.open_requests, self.busy_since_ns, self.idle.leaning_on(0.0, 1.0));
+            classes[node.class].presence.note_call(Attendance {
+                open_requests,
+                newest: node.newest,
+                busy_since_ns,
+                idle_share,
+            });
         }
-        node.is_unprompted = !is_named
-            && self.rater.backlog > WAITING_SHARE_MIN * self.open_requests as f32
-            && self.waits.quiet_ns(node.at_ns) > PROMPT_GAPS_MAX * self.model.plans.pace.typical_ns;
+        let prompt_ns = PROMPT_GAPS_MAX * self.model.plans.pace.typical_ns;
+        let follows_no_input = !is_named && self.waits.quiet_ns(node.at_ns) > prompt_ns;
+        classes[node.class].unprompted.add_fading(1.0, follows_no_input.into(), MEMORY_OUTPUTS);
+        let follows_no_call = node.at_ns - self.last_output_ns > prompt_ns;
+        self.last_output_ns = if node.message == Message::Call { node.at_ns } else { self.last_output_ns };
+        let do_requests_wait = self.rater.backlog > WAITING_SHARE_MIN * self.open_requests.max(1) as f32;
+        node.is_unprompted = follows_no_input && do_requests_wait;
+        node.is_apart = follows_no_input && follows_no_call && !do_requests_wait && self.open_requests > 0;
+        node.sleeper = if follows_no_input { self.sleepers.take_longest(node.class, graph) } else { NONE };
         let is_drawn = (id as u32).wrapping_mul(0x85eb_ca6b) >> 30 == 0;
-        node.teaches = is_drawn || classes[node.class].lessons < if is_named { MATURE_NAMED } else { MATURE };
+        let is_mature = classes[node.class].lessons >= if is_named { MATURE_NAMED } else { MATURE };
+        (node.teaches, node.stands_for) = (is_drawn || !is_mature, if is_mature { 4 } else { 1 });
         self.evidence.weigh_clues(graph, &classes[node.class], &mut node);
         Target { id, node, output: classes.output(node.class, node.clues.naming) }
     }
@@ -181,7 +245,9 @@ impl Flow {
         let background = if node.message == Message::Call { rate * self.background_share(node) } else { 0.0 };
         let fits =
             if node.clues.request == NONE { [1.0; 2] } else { [node.guess + node.clues.doubt, node.clues.doubt] };
-        Births { unseen: rate * UNSEEN_SHARE, background, fits }
+        // Its response will claim it, and a bridge then finds the wait before it.
+        let unseen = if node.is_unprompted && traits.ends_waits() { CLAIMED_UNSEEN_SHARE } else { UNSEEN_SHARE };
+        Births { unseen: rate * unseen, background, fits }
     }
 
     /// Sources that rank no higher than `least` get no edge, and become an inflow.
@@ -200,7 +266,16 @@ impl Flow {
                     // The earlier gate stands for the later of itself and this call's.
                     let is_last = graph.gates[stance.gate].at_ns < graph.gates[to.gate].at_ns;
                     let state = self.model.plans.next(stance.state, &target.output, step.arc.trigger);
-                    drafts.add(state, if is_last { to.gate } else { stance.gate }, mass * source.count, mass * unkept)
+                    let draft = drafts.add(
+                        state,
+                        if is_last { to.gate } else { stance.gate },
+                        mass * source.count,
+                        mass * unkept,
+                    );
+                    if mass > drafts.0[draft].origin.0 {
+                        drafts.0[draft].origin = (mass, source.node, step.arc.stances[PAST]);
+                    }
+                    draft
                 });
             }
         }
@@ -218,7 +293,10 @@ impl Flow {
         }
         if births.unseen * births.fits[0] > STANCE_SHARE_MIN * total {
             let method = self.graph.requests.get(to.clues.request).map(|request| request.method);
-            let unknown = method.map(|method| (plans.state_at(Place::after(method, to.class)), 1e-3));
+            let guessed = self.graph.requests.get(to.newest).filter(|_| self.model.classes[to.class].ends_waits());
+            let unknown = method
+                .or(guessed.map(|request| request.method))
+                .map(|method| (plans.state_at(Place::after(method, to.class)), 1e-3));
             let fits =
                 |it: &(StateId, f32)| it.1 > 0.0 && method.is_none_or(|method| plans[it.0].place.method == method);
             let states = self.model.classes[to.class].states.into_iter().filter(fits).chain(unknown);
@@ -249,10 +327,23 @@ impl Flow {
                 graph.gates[gate].waiting_nodes = graph.cells.push((*id, graph.gates[gate].waiting_nodes));
             }
             (joints[usize::from(node.stances)], draft.place) = ((draft.gate, gate), Some(node.stances));
-            let Draft { state, mass, .. } = *draft;
+            let Draft { state, mass, origin, .. } = *draft;
+            let branches = graph.branches_after(
+                origin.1,
+                origin.2,
+                if self.model.plans.has_branches() { BRANCHES_MAX } else { TRIED_BRANCHES },
+            );
+            for branch in branches.iter().take_while(|branch| branch.gate != NONE).filter(|branch| branch.gate != gate)
+            {
+                let waiting = graph.gates[branch.gate].waiting_nodes;
+                if graph.list(waiting).next() != Some(*id) {
+                    graph.gates[branch.gate].waiting_nodes = graph.cells.push((*id, waiting));
+                }
+            }
             graph.stances.push(Stance {
                 state,
                 gate,
+                branches,
                 mass,
                 open: 1.0,
                 inflow: draft.inflow + leak * mass,
@@ -327,6 +418,7 @@ impl Flow {
         node.input = answered_input(inputs);
         let sharpness: f32 = sources.all.iter().map(|source| (source.bid / total).powi(2)).sum();
         (node.ambiguity, node.contested) = (1.0 - sharpness, contested);
+        self.blur.note_output(likeliest.map_or(0.0, |source| source.best.arc.weight));
         // Were a pipelined call to teach less than the named call after it, the plan would learn to skip it.
         node.clarity =
             if node.is_pipelined { 1.0 } else { sharpness } / (1.0 + BLUR * self.frontier.awake.len() as f32);

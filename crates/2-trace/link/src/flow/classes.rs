@@ -4,21 +4,24 @@ use reqpath_records::{Endpoint, Exchange, Name, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
 use super::observed::Audit;
-use super::plans::{Class, FIRST_CALL, Method, Output, StateId};
+use super::plans::{Class, FIRST_CALL, Method, Output, RESPONSE, StateId};
+use super::presence::Presence;
+use super::saved::SavedClass;
+use super::workers::WorkerAudit;
 use crate::holders::Holders;
 use crate::share::Share;
 
 /// Methods beyond this many, of requests and of calls each, share one model.
 const NAMES_MAX: usize = 4096;
-const UNATTENDED_SHARE_MIN: f32 = 0.02;
-/// So many may be of requests that were not seen.
-const FEW_UNATTENDED: f32 = 3.0;
-/// A lull or two show only what goes on after the last responses.
-const IDLE_CALLS_MIN: f32 = 20.0;
 /// Fewer loose calls may be strays, and more may be a step that has not been learned.
 const LOOSE_SHARES: std::ops::Range<f32> = 0.005..0.4;
 const FIRST_CALLS: f32 = 10.0;
 const FEW_LOOSE: f32 = 1.5;
+const UNPROMPTED_SHARE_MAX: f32 = 0.3;
+/// For each response.
+const LOOP_CALLS_MIN: f32 = 64.0;
+/// Chance puts a response after no more than half.
+const ANSWERED_SHARE_MIN: f32 = 0.8;
 const JOBS_MIN: u64 = 3;
 const RARE_SHARE_MAX: f32 = 0.05;
 pub const RARE_INTERVAL_US: f32 = 1e5;
@@ -36,12 +39,17 @@ pub struct Traits {
     pub loose: Share,
     /// Of its calls: those that shared a packet.
     pub pipelined: Share,
-    /// Of its calls: those that began while no request was open.
-    pub unattended: Share,
-    /// How many would have if all were background work.
-    pub idle_calls: f32,
+    /// The same where none waits.
+    pub apart: Share,
+    /// Of its calls: those that came long after any input.
+    pub unprompted: Share,
+    /// Of its calls on a used connection: those that overlapped the one before.
+    pub overlaps: Share,
+    /// Of its replies: those that a response came straight after.
+    pub answered: Share,
+    pub presence: Presence,
     /// Its lone calls are shown to be those of requests that pause.
-    pub is_held: bool,
+    is_held: bool,
     /// Its calls wait for work to do.
     pub is_poll: bool,
     /// Of its linked calls: those that outlived their request.
@@ -51,6 +59,7 @@ pub struct Traits {
     /// Of the calls that requests made: those whose request was observed.
     pub observed: Share,
     pub audit: Audit,
+    pub workers: WorkerAudit,
     /// How many of its calls in a row have left as background work.
     pub jobs: u64,
     /// The commonest states after it, with their counts, commonest first.
@@ -66,24 +75,44 @@ impl Traits {
     }
 
     pub fn has_some_loose_calls(&self) -> bool {
-        let loose = self.loose.part.max(self.unattended.leaning_on(0.0, 1.0) * self.loose.all);
+        let loose = self.loose.part.max(self.presence.unattended.leaning_on(0.0, 1.0) * self.loose.all);
         loose > FEW_LOOSE.max(LOOSE_SHARES.start * self.loose.all)
             && loose < LOOSE_SHARES.end * (self.loose.all - FIRST_CALLS)
     }
 
     pub fn is_unattended(&self) -> bool {
-        self.is_poll || self.unattended.leaning_on(0.0, 1.0) > UNATTENDED_SHARE_MIN
+        self.is_poll || self.presence.is_unattended()
     }
 
-    /// The share of background work that goes on while the process is idle, and so must at other times too.
-    pub fn free_share(&self) -> f32 {
-        let share = (self.unattended.part - FEW_UNATTENDED) / self.idle_calls;
-        if self.idle_calls > IDLE_CALLS_MIN { share.clamp(0.0, 1.0) } else { 0.0 }
+    pub fn is_mostly_background(&self) -> bool {
+        self.apart.leaning_on(0.0, 20.0).max(self.presence.free_share()) > 0.5
     }
 
-    pub fn note_attendance(&mut self, is_unattended: bool, idle_share: f32) {
-        self.unattended.add_fading(1.0, is_unattended.into(), MEMORY_OUTPUTS);
-        self.idle_calls += idle_share - self.idle_calls / MEMORY_OUTPUTS;
+    pub fn is_mostly_loose(&self) -> bool {
+        self.loose.leaning_on(0.0, 10.0) > 0.4
+    }
+
+    pub fn ends_waits(&self) -> bool {
+        self.answered.leaning_on(0.0, 0.7) > ANSWERED_SHARE_MIN && !self.is_prompt()
+    }
+
+    pub fn is_first(&self) -> bool {
+        self.namings.iter().sum::<f32>() <= 1.0
+    }
+
+    pub fn is_prompt(&self) -> bool {
+        self.unprompted.leaning_on(1.0, 1.0) < UNPROMPTED_SHARE_MAX && !self.is_mostly_background()
+    }
+
+    /// Of its calls: those that nothing ties to a request.
+    pub fn stray_share(&self) -> f32 {
+        ((self.loose.part - 1.0).max(0.0) / (self.loose.all + 1.0) + self.apart.leaning_on(0.0, 1.0))
+            .clamp(0.5 * f32::from(self.is_mostly_background()), 1.0)
+    }
+
+    /// Whether something other than matching shows that requests make its calls.
+    pub fn is_bound(&self) -> bool {
+        self.is_held || self.presence.is_bound() || self.ends_waits()
     }
 
     pub fn note_state(&mut self, state: StateId, count: f32, weight: f32) {
@@ -141,6 +170,24 @@ impl Classes {
         Classes { traits: vec![Traits::default(); self.traits.len()], methods, calls, ..Classes::default() }
     }
 
+    pub fn save(&self) -> Vec<SavedClass> {
+        let save = |it: &Traits| {
+            let Traits { namings, interval_us, presence, origins, loose, apart, outliving, handovers, .. } = it.clone();
+            SavedClass { namings, interval_us, presence, origins, loose, apart, outliving, handovers }
+        };
+        self.traits.iter().map(save).collect()
+    }
+
+    pub fn restore(&mut self, calls: &[(Name, Option<Endpoint>)], saved: &[SavedClass]) {
+        let restore = |it: &SavedClass| {
+            let SavedClass { namings, interval_us, presence, origins, loose, apart, outliving, handovers } = it.clone();
+            Traits { namings, interval_us, presence, origins, loose, apart, outliving, handovers, ..Traits::default() }
+        };
+        self.traits = saved.iter().map(restore).collect();
+        self.calls = calls.iter().copied().zip(FIRST_CALL..).collect();
+        self.outputs = saved.iter().flat_map(|class| class.namings).sum();
+    }
+
     pub fn method_of(&mut self, request: &Span) -> Method {
         number(&mut self.methods, request.method, 1)
     }
@@ -159,8 +206,30 @@ impl Classes {
     }
 
     pub fn is_rare(&self, class: Class) -> bool {
-        self[class].interval_us > RARE_INTERVAL_US
-            && self[class].namings.iter().sum::<f32>() < RARE_SHARE_MAX * self.outputs
+        self[class].interval_us > RARE_INTERVAL_US && self.share(class) < RARE_SHARE_MAX
+    }
+
+    /// Of all calls: those that share a value with another span.
+    pub fn named_share(&self) -> f32 {
+        let mut named = Share::default();
+        for [none, request, call] in self.traits[FIRST_CALL.into()..].iter().map(|traits| traits.namings) {
+            named.add(none + request + call, request + call);
+        }
+        named.leaning_on(0.0, 1.0)
+    }
+
+    pub fn has_long_loops(&self, class: Class) -> bool {
+        self.share(class) > LOOP_CALLS_MIN * self.share(RESPONSE)
+    }
+
+    /// Whether several requests' loops run on one connection.
+    pub fn has_shared_loops(&self, class: Class) -> bool {
+        self[class].overlaps.part >= 1.0 && self.has_long_loops(class)
+    }
+
+    /// Of all outputs.
+    pub fn share(&self, class: Class) -> f32 {
+        self[class].namings.iter().sum::<f32>() / self.outputs
     }
 
     pub fn count(&mut self, class: Class, naming: u8) {
@@ -188,6 +257,15 @@ impl Classes {
         let count: f32 = namings.iter().sum();
         let naming_rarity = count / namings[naming].max(0.1);
         let pipelining = if naming == 0 { self[class].pipelined.leaning_on(0.0, 1.0) } else { 0.0 };
-        Output { serial: self.serial, class, share: count / self.outputs, count, pipelining, naming, naming_rarity }
+        Output {
+            serial: self.serial,
+            class,
+            share: count / self.outputs,
+            count,
+            pipelining,
+            ends_waits: self[class].ends_waits(),
+            naming,
+            naming_rarity,
+        }
     }
 }

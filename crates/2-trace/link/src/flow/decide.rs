@@ -3,12 +3,15 @@
 use reqpath_records::{Inference, Parentless, REQUEST_NS_MAX, RunnerUp, SECOND_NS};
 
 use super::Flow;
-use super::graph::{NEVER_NS, Node, NodeId, PAST, Request, RequestId};
+use super::attach::PROMPT_GAPS_MAX;
+use super::gaps::bin;
+use super::graph::{FUTURE, NEVER_NS, Node, NodeId, PAST, Request, RequestId};
+use super::plans::{Class, RESPONSE};
 use super::rating::Ratings;
 use super::ring::NONE;
 use crate::horizon::Horizon;
 use crate::unwanted::{CLAIMED_MAX, Unwanted};
-use crate::window::Window;
+use crate::window::{Phase, Window};
 
 /// An open request's calls are decided once it is this old, or this many nodes have come since.
 const HELD_NS_MAX: i64 = 20 * SECOND_NS;
@@ -17,6 +20,18 @@ const HELD_NODES_MAX: usize = 1 << 17;
 const PATIENCE_NS: i64 = 6 * SECOND_NS;
 /// A request that believes less in a call does not get it.
 const BELIEF_MIN: f32 = 0.05;
+/// In a process that expects the second, a request need not wait for rivals if it believes the first of each call.
+const SURE_MIN: f32 = 0.995;
+const SURE_ACCURACY_MIN: f32 = 0.985;
+/// So many requests that wait are a crowd, and a class with this share of the outputs may be its own.
+const CROWD_MIN: f32 = 16.0;
+const CROWDS_SHARE_MIN: f32 = 0.25;
+/// The interval of a class whose strays count against the expected accuracy.
+const FREQUENT_US_MAX: f32 = 1e4;
+/// The belief that a call needs to go to another request than its kin does.
+const PARTING_MIN: f32 = 0.95;
+/// If fewer calls of a class outlive their requests, one that follows a wait goes to none that has answered meanwhile.
+const OUTLIVING_SHARE_MIN: f32 = 0.02;
 const RUNNER_UP_MIN: f32 = 0.02;
 
 /// A call, and the request that is to have it.
@@ -28,51 +43,110 @@ pub struct Link {
 
 impl Flow {
     pub(super) fn decide(&mut self, window: &mut Window, horizon: Horizon) {
+        self.keep_kin_together();
         let nodes = self.graph.attached();
         let old = nodes.clone().take_while(|&id| self.graph.nodes[id].at_ns < self.graph.now_ns - HELD_NS_MAX).count();
         let first_young = (nodes.start + old).max(nodes.end.saturating_sub(HELD_NODES_MAX));
-        let due = Vec::from_iter(self.staying.iter().copied().filter(|&id| self.is_due(id, first_young, horizon)));
+        let has_vanished = |id: RequestId| {
+            window.phase(self.graph.requests[id].ticket.slot) == Phase::Vanished
+                && nodes.contains(&self.graph.requests[id].arrival)
+        };
+        let due = Vec::from_iter(
+            self.staying.iter().copied().filter(|&id| has_vanished(id) || self.is_due(id, first_young, horizon)),
+        );
         let mut links = Vec::from_iter(self.undecided_calls.iter().filter_map(|&call| {
-            let (owner, belief) = self.taker(&self.graph.nodes[call]).filter(|it| due.binary_search(&it.0).is_ok())?;
+            let (owner, belief) = self.taker(call).filter(|it| due.binary_search(&it.0).is_ok())?;
             Some(Link { owner, call, belief })
         }));
         links.sort_by_key(|link| link.owner);
         let of = |request| {
             &links[links.partition_point(|it| it.owner < request)..links.partition_point(|it| it.owner <= request)]
         };
-        let first_fragment = window.fragments.len();
+        let (first_fragment, unwanted) = (window.fragments.len(), self.unwanted(window));
         // They are all measured first, so that the first to show a change is rated by it.
         for (&id, signs) in due.iter().zip(Vec::from_iter(due.iter().map(|&id| self.measure(id, of(id))))) {
             let ratings = self.rate(id, of(id), signs, window);
             if self.graph.requests[id].ticket.is_undecided(window) {
-                self.send_off(id, of(id), ratings, window, horizon);
+                self.send_off(id, of(id), ratings, window);
             }
             self.note_coverage(id, of(id));
             self.end_request(id);
             self.graph.requests[id].has_left = true;
         }
         self.staying.retain(|&id| !self.graph.requests[id].has_left);
-        self.doubt_beside_unwanted(window, first_fragment);
+        for ticket in
+            self.staying.iter().map(|&id| &self.graph.requests[id]).filter(|it| it.is_renewed).map(|it| it.ticket)
+        {
+            if ticket.span(window).is_some_and(|it| horizon.watermark_ns.saturating_sub(it.start_ns) > REQUEST_NS_MAX) {
+                window.abandon_calls(ticket.slot);
+            }
+        }
+        self.doubt_beside(&unwanted, window, first_fragment);
         self.release_lone_calls(window, first_young, horizon);
         if first_young > nodes.start {
             self.renew_requests(first_young, window);
         }
     }
 
+    /// A call goes with its kin, however unsure their request is.
+    fn keep_kin_together(&mut self) {
+        for &id in &self.undecided_calls {
+            let (graph, call) = (&self.graph, &self.graph.nodes[id]);
+            if let Some(kin) = graph.nodes.get(call.clues.kin).filter(|kin| kin.owner().0 != call.owner().0)
+                && call.owner().1 < PARTING_MIN
+                && graph.requests.get(kin.owner().0).is_some_and(|it| !it.has_left && it.end_ns >= call.at_ns)
+            {
+                self.graph.nodes[id].verdict = kin.verdict;
+            }
+        }
+    }
+
     fn is_due(&self, id: RequestId, first_young: NodeId, horizon: Horizon) -> bool {
         let (graph, request) = (&self.graph, &self.graph.requests[id]);
-        let is_plain = |node: &Node| node.is_settled || node.observed.cause.is_some() && node.is_anchor;
+        let is_sure = |node: &Node| {
+            node.owner().1 > SURE_MIN
+                && !self.coverage.covers(node.at_ns)
+                && self.rater.health.expected_accuracy() > SURE_ACCURACY_MIN
+        };
+        let is_plain = |node: &Node| {
+            !self.blur.is_sudden && (node.is_settled || is_sure(node))
+                || node.observed.cause.is_some() && node.is_anchor
+        };
+        let is_tied = |response: &Node| {
+            let mut edges = graph.edges_of(response, PAST);
+            is_plain(response)
+                && edges.any(|(_, it)| it.belief > PARTING_MIN && graph.nodes[it.ends[PAST]].owner().0 == id)
+        };
         let is_obvious = || {
             let mut holders = graph.list(request.holders).filter_map(|node| graph.nodes.get(node));
-            (self.is_observed() || graph.nodes.get(request.response).is_some_and(is_plain)) && holders.all(is_plain)
+            (self.is_observed() || graph.nodes.get(request.response).is_some_and(is_tied)) && holders.all(is_plain)
         };
         let has_waited = || request.end_ns != NEVER_NS && horizon.is_due(request.end_ns);
         horizon.is_final || request.arrival < first_young || request.is_over && is_obvious() || has_waited()
     }
 
     /// The likeliest of the requests that can still take a call, with its belief.
-    fn taker(&self, call: &Node) -> Option<(RequestId, f32)> {
-        let stays = |owner: &(RequestId, f32)| self.graph.requests.get(owner.0).is_some_and(|it| !it.has_left);
+    fn taker(&self, id: NodeId) -> Option<(RequestId, f32)> {
+        let call = &self.graph.nodes[id];
+        if self.is_kept_for_worker(id)
+            || call.is_apart && !call.is_tick && !call.is_anchor && self.timers.has_tick(call)
+        {
+            return None;
+        }
+        // Until a request has ended, it may be a stream beside background work.
+        let is_loose = call.is_unprompted && self.is_mostly_loose(call.class);
+        let traits = &self.model.classes[call.class];
+        let is_awaited = call.is_unprompted && traits.outliving.leaning_on(1.0, 1.0) < OUTLIVING_SHARE_MIN;
+        let has_answered_before = |request: &Request| {
+            request.end_ns < self.graph.gates[call.gate].at_ns
+                && self.graph.nodes.get(request.response).is_some_and(|it| it.class == RESPONSE)
+        };
+        let can_take = |request: &Request| {
+            !request.has_left
+                && !(is_awaited && has_answered_before(request))
+                && (!is_loose || request.end_ns != NEVER_NS)
+        };
+        let stays = |owner: &(RequestId, f32)| self.graph.requests.get(owner.0).is_some_and(can_take);
         let is_prompt =
             || self.graph.edges_of(call, PAST).any(|(_, edge)| edge.belief > 0.9 && self.weakness(edge) < -1.0);
         // Probes miss some responses. A shared value then stands in for the claim.
@@ -88,7 +162,15 @@ impl Flow {
             .filter(|owner| (!is_kept || lacks_claim(owner.0)) && owner.1 > BELIEF_MIN.max(call.verdict.background))
     }
 
-    fn send_off(&self, id: RequestId, links: &[Link], ratings: Ratings, window: &mut Window, horizon: Horizon) {
+    fn is_kept_for_worker(&self, id: NodeId) -> bool {
+        let call = &self.graph.nodes[id];
+        !call.is_anchor
+            && !call.is_settled
+            && !call.clues.is_sure()
+            && self.workers.keeps(id, call, &self.model.classes[call.class].workers)
+    }
+
+    fn send_off(&self, id: RequestId, links: &[Link], ratings: Ratings, window: &mut Window) {
         let Request { ticket, end_ns, .. } = self.graph.requests[id];
         for (&Link { call, belief, .. }, confidence) in links.iter().zip(ratings.links) {
             let call = &self.graph.nodes[call];
@@ -112,23 +194,46 @@ impl Flow {
         if end_ns != NEVER_NS {
             window.release(ticket.slot, ratings.whole.min(window.least_confidence(ticket.slot)));
             window.forget(ticket.slot);
-        } else if horizon.watermark_ns.saturating_sub(window.span(ticket.slot).start_ns) > REQUEST_NS_MAX {
-            window.abandon_calls(ticket.slot);
         }
     }
 
-    fn doubt_beside_unwanted(&self, window: &mut Window, first_fragment: usize) {
-        let calls = self.undecided_calls.iter().rev().map(|&id| &self.graph.nodes[id]);
-        let is_loose = |call: &&Node| {
-            let is_placed = call.observed.cause.is_some() || self.model.classes[call.class].audit.awaits_claims();
-            !is_placed
-                && call.ticket.is_undecided(window)
-                && call.owner().1 < CLAIMED_MAX
-                && !(self.is_background_work(call) && (self.proves_background_work(call.class) || self.goes_on(call)))
+    fn unwanted(&self, window: &Window) -> Unwanted<Class> {
+        let weigh = |&id: &NodeId| {
+            let call = &self.graph.nodes[id];
+            let is_wanted = call.owner().1 >= CLAIMED_MAX
+                && (call.is_anchor
+                    || self.is_kept_for_worker(id)
+                    || self.taker(id).is_some() && !self.is_anyones(call));
+            let is_placed = || call.observed.cause.is_some() || self.model.classes[call.class].audit.awaits_claims();
+            let is_job = || {
+                self.is_background_work(call)
+                    && (call.is_tick || self.proves_background_work(call.class) || self.goes_on(call))
+            };
+            let claimed = || {
+                call.verdict.owners.iter().map(|it| it.1).sum::<f32>().min(if call.owner().1 < CLAIMED_MAX {
+                    1.0
+                } else {
+                    CLAIMED_MAX
+                })
+            };
+            (!is_wanted && !is_placed() && !is_job() && call.ticket.is_undecided(window))
+                .then(|| (call.ticket.slot, call.class, claimed()))
         };
-        let claimed = |call: &Node| call.verdict.owners.iter().map(|it| it.1).sum::<f32>().min(1.0);
-        let unwanted =
-            Unwanted::among(calls.filter(is_loose).map(|it| (it.ticket.slot, it.class, claimed(it))), window);
+        Unwanted::among(self.undecided_calls.iter().rev().filter_map(weigh), window)
+    }
+
+    /// Whether a call lies between two waits, so that any of several requests may have made it.
+    fn is_anyones(&self, call: &Node) -> bool {
+        call.guess < 1.0
+            && call.clues.request == NONE
+            && self.graph.edges_of(call, FUTURE).any(|(_, edge)| edge.belief > 0.5 && self.is_idle(edge))
+            && self.graph.edges_of(call, PAST).all(|(_, edge)| {
+                edge.belief < 0.5
+                    || self.graph.arcs[edge.first_arc].bin > bin(PROMPT_GAPS_MAX * self.model.plans.pace.typical_ns)
+            })
+    }
+
+    fn doubt_beside(&self, unwanted: &Unwanted<Class>, window: &mut Window, first_fragment: usize) {
         unwanted.doubt_requests(
             window,
             first_fragment,
@@ -147,6 +252,7 @@ impl Flow {
             let stays = self.hold_or_release(id, id >= first_wanted, window, horizon);
             let call = &self.graph.nodes[id];
             if !stays && call.observed.cause.is_none() && call.verdict.background < 0.5 {
+                self.model.classes[call.class].workers.note_left(call);
                 self.model.classes[call.class].audit.note_unnamed(false);
             }
             stays
@@ -161,10 +267,11 @@ impl Flow {
         if !ticket.is_undecided(window) {
             return false;
         }
-        let is_background = window.tally.has_turned_over() && self.is_background_work(call);
+        let is_background = (window.tally.has_turned_over() || call.is_tick) && self.is_background_work(call);
         let cause = call.observed.cause.filter(|_| call.clues.request == NONE);
         let idle_ns = horizon.watermark_ns.saturating_sub(self.graph.gates[call.gate].at_ns);
-        let is_unwanted = idle_ns > PATIENCE_NS && !audit.awaits_claims() && self.taker(call).is_none();
+        let is_unwanted =
+            idle_ns > PATIENCE_NS && !audit.awaits_claims() && !self.is_kept_for_worker(id) && self.taker(id).is_none();
         match cause {
             Some(cause) => {
                 let inference = Inference { confidence: 1.0 - audit.error(), runners_up: Box::default() };
@@ -177,7 +284,12 @@ impl Flow {
             None if may_be_wanted && !is_unwanted => return true,
             None if is_background => {
                 window.leave_unlinked(ticket.slot, Parentless::Background);
-                self.model.classes[call.class].jobs += 1;
+                let traits = &mut self.model.classes[call.class];
+                // They may be late calls of requests that have ended.
+                if call.is_apart && !call.is_tick && traits.is_prompt() && traits.interval_us < FREQUENT_US_MAX {
+                    self.rater.health.note_lost_call();
+                }
+                traits.jobs += 1;
                 self.graph.nodes[id].is_job = true;
             }
             None => {
@@ -190,6 +302,15 @@ impl Flow {
         false
     }
 
+    pub(super) fn has_waiting_crowd(&self) -> bool {
+        self.rater.backlog > CROWD_MIN.max(0.2 * self.open_requests as f32)
+    }
+
+    fn is_mostly_loose(&self, class: Class) -> bool {
+        let traits = &self.model.classes[class];
+        traits.is_mostly_loose() && !traits.is_bound() && !self.waits.are_fixed(class)
+    }
+
     fn goes_on(&self, call: &Node) -> bool {
         self.graph.edges_of(call, PAST).any(|(_, it)| it.belief > 0.5 && self.graph.nodes[it.ends[PAST]].is_job)
     }
@@ -197,11 +318,19 @@ impl Flow {
     fn is_background_work(&self, call: &Node) -> bool {
         let classes = &self.model.classes;
         let is_shown = || self.shows_background_work(call.class) || self.goes_on(call);
+        // Each of many waiting requests may make one.
+        let may_be_crowds = self.has_waiting_crowd()
+            && classes.share(call.class) > CROWDS_SHARE_MIN
+            && !self.proves_background_work(call.class);
         let is_missed = call.is_unprobed && classes[call.class].origins.leaning_on(0.0, 1.0) < 0.5;
-        call.verdict.background > 0.5
-            && !is_missed
-            && is_shown()
-            && (self.rater.is_understood() || classes.is_rare(call.class))
+        (call.is_tick || self.timers.has_tick(call)) && call.owner().1 < 0.5
+            || (call.verdict.background > 0.5 || classes[call.class].is_mostly_background())
+                && !is_missed
+                && !may_be_crowds
+                && is_shown()
+                && (self.rater.is_understood()
+                    || classes.is_rare(call.class)
+                    || classes[call.class].presence.free_share() > 0.5)
     }
 
     pub(super) fn oldest_arrival(&self) -> NodeId {

@@ -19,6 +19,9 @@ const STRANGER_MIN: f32 = 1e-3;
 /// That of a request on another thread, where requests keep to theirs.
 const OTHER_THREAD: f32 = 0.01;
 const HANDOVER_MIN: f32 = 1e-6;
+/// A run of so many like calls on one connection is most likely one request's loop.
+const RUN_MIN: u32 = 2;
+const OVERLAPS_MAX: f32 = 0.002;
 const PAIRS_MAX: usize = 1 << 14;
 
 #[derive(Default)]
@@ -70,7 +73,9 @@ impl Evidence {
     pub fn weigh_clues(&self, graph: &Graph, traits: &Traits, node: &mut Node) {
         // A worker that has connections of its own keeps to them.
         let handover = (8.0 * traits.handovers.leaning_on(1.0, 1.0)).powi(4).clamp(HANDOVER_MIN, 1.0);
-        node.clues.handover = if last_user(graph, node).is_some() { handover } else { 1.0 };
+        let is_loop =
+            node.clues.run >= RUN_MIN && node.clues.naming == 0 && traits.overlaps.leaning_on(0.0, 1.0) < OVERLAPS_MAX;
+        node.clues.handover = if is_loop { HANDOVER_MIN } else { last_user(graph, node).map_or(1.0, |_| handover) };
         if let Some(request) = graph.requests.get(node.clues.request).filter(|_| !node.is_anchor) {
             // A value that several requests hold names the newest.
             let hot = || {

@@ -1,6 +1,6 @@
 //! The nodes that may send the next output: those that have been triggered, and have no successor yet.
 
-use super::graph::{Gate, GateId, Graph, NodeId};
+use super::graph::{Branch, Gate, GateId, Graph, NodeId};
 use super::plans::{Class, ClassSet, Plans};
 use super::ring::Id;
 
@@ -44,7 +44,10 @@ impl Frontier {
     pub fn wake(&mut self, id: NodeId, cause: Option<&Gate>, graph: &mut Graph, plans: &Plans) {
         let Some(node) = graph.nodes.get(id).filter(|node| !node.standing.is_spent) else { return };
         let stances = node.stance_ids().map(|stance| &graph.stances[stance]);
-        let likely = stances.fold(0, |all, stance| all | plans[stance.state].likely_classes(cause.is_some()));
+        let is_cause =
+            |branch: &&Branch| graph.gates.get(branch.gate).zip(cause).is_some_and(|(it, cause)| it.node == cause.node);
+        let states = stances.flat_map(|it| [Some(it.state), it.branches.iter().find(is_cause).map(|it| it.state)]);
+        let likely = states.flatten().fold(0, |all, state| all | plans[state].likely_classes(cause.is_some()));
         let classes = if cause.is_some_and(|gate| gate.failed) { ClassSet::MAX } else { likely };
         self.turns += 1;
         let standing = &mut graph.nodes[id].standing;

@@ -2,6 +2,10 @@
 
 use std::sync::LazyLock;
 
+use serde::{Deserialize, Serialize};
+
+use super::saved::{compress, expand};
+
 pub const BINS: usize = 64;
 pub type Table = [f32; BINS];
 
@@ -50,7 +54,29 @@ pub struct Curve {
     fresh: f32,
 }
 
+/// The bins that hold more than a trace of the gaps, with their shares.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedCurve {
+    total: f32,
+    bins: Vec<(u8, u8)>,
+}
+
+impl SavedCurve {
+    pub fn restore(&self, prior: &Table) -> Curve {
+        let mut curve = Curve::new(prior);
+        self.bins.iter().for_each(|&(bin, share)| curve.counts[usize::from(bin) % BINS] = self.total * expand(share));
+        curve.total = curve.counts.iter().sum();
+        curve.fit(prior);
+        curve
+    }
+}
+
 impl Curve {
+    pub fn save(&self) -> SavedCurve {
+        let bins = (0..).zip(self.counts).filter(|&(_, count)| count > 0.01);
+        SavedCurve { total: self.total, bins: bins.map(|(bin, count)| (bin, compress(count / self.total))).collect() }
+    }
+
     pub fn new(shares: &Table) -> Self {
         let (per_us, mut survival, mut later) = (&*PER_US, [0.0; BINS], 0.0);
         for bin in (0..BINS).rev() {

@@ -76,6 +76,8 @@ pub struct Clues {
     pub reused_by: NodeId,
     /// It is the first on its connection, and may have waited for the handshake.
     pub has_dialled: bool,
+    /// How many like calls have promptly followed each other on it.
+    pub run: u32,
     /// The weight of taking that connection over from another open request.
     pub handover: f32,
 }
@@ -132,8 +134,20 @@ pub struct Node {
     pub is_settled: bool,
     /// It has left as background work.
     pub is_job: bool,
+    /// If it has no request, a timer is the likeliest reason.
+    pub is_tick: bool,
+    /// It may be a hedge or have one, and then need not be awaited.
+    pub is_hedged: bool,
+    /// It is an anchor by the rule for `workers`.
+    pub is_workers: bool,
+    /// By the past alone: the chance that no request sent it.
+    pub strayness: f32,
     /// It came long after any input, while requests were waiting with no call out.
     pub is_unprompted: bool,
+    /// It came long after any input or call, while all requests had calls out.
+    pub is_apart: bool,
+    /// The one of the `Sleepers` that it is guessed to follow, if nothing else explains it.
+    pub sleeper: NodeId,
     /// The request that its likeliest predecessors lead back to.
     pub chain: RequestId,
     /// The input that it likely answers, or zero.
@@ -143,6 +157,8 @@ pub struct Node {
     /// Whether it is learned from, and how much it says about plans: little in a crowd.
     pub teaches: bool,
     pub clarity: f32,
+    /// How many outputs, since only a sample may teach.
+    pub stands_for: u8,
     /// The chance that two draws by the past alone would give it different predecessors.
     pub ambiguity: f32,
     /// The share that other requests' nodes have in it by plans and gaps alone. An order may be learned that is not there.
@@ -178,11 +194,23 @@ impl Node {
     }
 }
 
+/// A stance follows so many of its request's earlier calls that are still out.
+pub const BRANCHES_MAX: usize = 5;
+
+/// Such a call, with the state in which it was sent. Its return may set off the next call, though others are not back.
+#[derive(Clone, Copy, Default)]
+pub struct Branch {
+    pub gate: GateId,
+    pub state: StateId,
+}
+
 /// Where in its plan a request would be at a node, and what it would wait for.
 #[derive(Clone, Copy, Default)]
 pub struct Stance {
     pub state: StateId,
     pub gate: GateId,
+    /// In order of return, as far as that was known.
+    pub branches: [Branch; BRANCHES_MAX],
     /// From the past: the weight of requests that have no label here, of all, and of those that can still go on.
     pub unknown: f32,
     pub mass: f32,
@@ -227,6 +255,8 @@ pub struct Arc {
     /// By side.
     pub stances: [u8; 2],
     pub trigger: Trigger,
+    /// Among those of its source, if the return of one is the trigger.
+    pub branch: Option<u8>,
     pub follows_failure: bool,
     /// Its gap was spent waiting for a connection.
     pub has_queued: bool,
@@ -268,6 +298,8 @@ pub struct Request {
     pub has_left: bool,
     /// It is the rest of a long request, whose earlier calls have been decided.
     pub is_renewed: bool,
+    /// Where in its plan it then was.
+    pub resumed: Option<StateId>,
 }
 
 #[derive(Default)]
@@ -322,6 +354,21 @@ impl Graph {
         let (id, arcs) = (self.edges.next_id(), (self.arcs.next_id() - edge.first_arc) as u8);
         let next = [PAST, FUTURE].map(|side| std::mem::replace(&mut self.nodes[edge.ends[1 - side]].edges[side], id));
         self.edges.push(Edge { next, arcs, ..edge });
+    }
+
+    /// The branches of a stance that follows this one now.
+    pub fn branches_after(&self, from: NodeId, place: u8, most: usize) -> [Branch; BRANCHES_MAX] {
+        let mut branches = [Branch::default(); BRANCHES_MAX + 1];
+        let is_out = |gate: GateId| self.gates.get(gate).is_some_and(|gate| gate.missing > 0);
+        if let Some((node, stance)) =
+            self.nodes.get(from).map(|it| (it, self.stance(it, place))).filter(|it| is_out(it.1.gate))
+        {
+            let all = stance.branches.into_iter().chain([Branch { gate: node.gate, state: stance.state }]);
+            let out = all.filter(|branch| is_out(branch.gate));
+            branches.iter_mut().zip(out.clone()).for_each(|(place, branch)| *place = branch);
+            branches[..out.count()].sort_by_key(|branch| self.gates[branch.gate].at_ns);
+        }
+        std::array::from_fn(|place| if place < most { branches[place] } else { Branch::default() })
     }
 
     pub fn list(&self, head: ListId) -> impl Iterator<Item = Id> {

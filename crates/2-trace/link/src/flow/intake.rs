@@ -2,11 +2,12 @@
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Exchange, Kind, SECOND_NS, Span};
+use reqpath_records::{Exchange, Kind, MILLISECOND_NS, SECOND_NS, Span};
 
 use super::Flow;
+use super::classes::MEMORY_OUTPUTS;
 use super::graph::{Clues, Gate, Message, NEVER_NS, Node, NodeId, Request, RequestId, Ticket};
-use super::plans::{FAILED_RESPONSE, RESPONSE};
+use super::plans::{FAILED_RESPONSE, RESPONSE, StateId};
 use super::ring::NONE;
 use crate::abandoned::is_abandoned;
 use crate::bracket::Bracket;
@@ -15,6 +16,8 @@ use crate::window::{Phase, Slot, Window, clamp_time};
 
 /// A time this far past the watermark comes from a clock step, and is not waited for.
 const FUTURE_NS: i64 = 2 * SECOND_NS;
+/// A longer gap ends a run of calls on one connection.
+const RUN_GAP_NS_MAX: i64 = 2 * MILLISECOND_NS;
 
 #[derive(Clone, Copy)]
 pub enum Event {
@@ -149,8 +152,11 @@ impl Flow {
                 stages.extend((at_ns <= watermark_ns || horizon.is_final).then_some((at_ns, stage, span.seq, place)))
             };
             let (is_call, lag_us) = (span.kind == Kind::Client, span.facts.start_lag_us);
-            let near = |at_ns: i64| if at_ns - watermark_ns < FUTURE_NS { at_ns } else { watermark_ns };
-            let start_ns = near(lagged(span.start_ns, lag_us.filter(|_| is_call)));
+            let near =
+                |at_ns: i64| if at_ns - watermark_ns < FUTURE_NS || horizon.is_final { at_ns } else { watermark_ns };
+            let [sent_lag_ns, answered_lag_ns] =
+                [is_call, !is_call].map(|it| i64::from(it) * self.queued.clock.output_lag_ns(span));
+            let start_ns = near(lagged(span.start_ns, lag_us.filter(|_| is_call)) + sent_lag_ns);
             let (is_open, read_ns) = (window.phase(it.ticket.slot) == Phase::Open, lagged(span.start_ns, lag_us));
             // In a recording, an open request already says when it will be read.
             let read_ns = start_ns.max(if is_open && !horizon.is_final { read_ns } else { near(read_ns) });
@@ -167,7 +173,7 @@ impl Flow {
             if !is_open {
                 let guess = || span.end_ns.filter(|_| self.intake.is_read_unseen(span)).map(|ns| lag_among(&reads, ns));
                 let lag_us = span.facts.end_lag_us.or_else(guess);
-                let end_ns = near(span.end_ns.map_or(watermark_ns, |ns| lagged(ns, lag_us)));
+                let end_ns = near(span.end_ns.map_or(watermark_ns, |ns| lagged(ns, lag_us) + answered_lag_ns));
                 add(Stage::End, taken_ns.filter(|_| is_call).unwrap_or(end_ns).max(read_ns));
             }
         }
@@ -207,6 +213,26 @@ impl Flow {
         node.clues = self.evidence.read(span, &self.names, &mut self.graph);
         let goes_on = self.graph.nodes.get(node.clues.reuses).is_some_and(|last| last.is_in_transaction);
         node.is_in_transaction = Bracket::of(span.method).map_or(goes_on, |it| it == Bracket::Begin);
+        node.clues.kin = if goes_on && node.clues.naming == 0 { node.clues.reuses } else { node.clues.kin };
+        let has_long_loops = self.model.classes.has_long_loops(class);
+        let is_prompt = |last: &&Node| {
+            has_long_loops
+                && last.class == class
+                && (0..RUN_GAP_NS_MAX).contains(&(at_ns - self.graph.gates[last.gate].at_ns))
+        };
+        node.clues.run = self
+            .graph
+            .nodes
+            .get(node.clues.reuses)
+            .filter(is_prompt)
+            .map_or(0, |last| last.clues.run.saturating_add(1));
+        if let Some(last) = self.graph.nodes.get(node.clues.reuses) {
+            self.model.classes[class].overlaps.add_fading(
+                1.0,
+                (self.graph.gates[last.gate].at_ns > at_ns).into(),
+                MEMORY_OUTPUTS,
+            );
+        }
         node.is_unprobed = self.intake.is_unprobed(span);
         let id = self.add_node(node);
         self.names.note(span.id, id, None);
@@ -253,17 +279,31 @@ impl Flow {
         Some(request)
     }
 
+    /// The state that a request's last call left it in, and when that came back.
+    fn last_reply(&self, request: RequestId) -> Option<(StateId, i64)> {
+        let (graph, Request { holders, resumed, .. }) = (&self.graph, self.graph.requests[request]);
+        let is_own = |node: &&Node| node.owner().0 == request && (node.message == Message::Call || resumed.is_some());
+        let last = graph.list(holders).filter_map(|id| graph.nodes.get(id)).filter(is_own).max_by_key(|it| it.at_ns)?;
+        let stance = last.stance_ids().map(|id| &graph.stances[id]).max_by(|a, b| a.mass.total_cmp(&b.mass))?;
+        Some((stance.state, graph.gates.get(stance.gate).filter(|gate| gate.missing == 0)?.at_ns))
+    }
+
     /// Lets the open requests that arrived before this node arrive again, so that they hold no old nodes.
     pub(super) fn renew_requests(&mut self, before: NodeId, window: &Window) {
+        self.intake.last_ns = self.intake.last_ns.max(self.graph.now_ns);
         for place in 0..self.intake.awaited.len() {
             let Awaited { ticket, node, .. } = self.intake.awaited[place];
             if let Some(span) = ticket.span(window).filter(|it| it.kind == Kind::Server && (1..before).contains(&node))
             {
+                let resumed = self.graph.nodes.get(node).and_then(|old| self.last_reply(old.clues.request));
                 let arrival = self.add_arrival(ticket, span, self.intake.last_ns);
                 let Node { gate, clues, .. } = self.graph.nodes[arrival];
-                self.graph.gates[gate] =
-                    Gate { at_ns: clamp_time(span.start_ns), missing: 0, ..self.graph.gates[gate] };
-                (self.intake.awaited[place].node, self.graph.requests[clues.request].is_renewed) = (arrival, true);
+                let at_ns = resumed.map_or(clamp_time(span.start_ns), |it| it.1);
+                self.graph.gates[gate] = Gate { at_ns, missing: 0, ..self.graph.gates[gate] };
+                self.intake.events.extend(resumed.map(|_| (self.intake.last_ns, Event::Input(arrival))));
+                let request = &mut self.graph.requests[clues.request];
+                (request.is_renewed, request.resumed) = (true, resumed.map(|it| it.0));
+                self.intake.awaited[place].node = arrival;
             }
         }
     }

@@ -142,7 +142,7 @@ pub struct Lag {
     /// By class.
     habits: Vec<Habit>,
     /// The power to which its ratios are raised, and the recent squares of what has moved that.
-    trust: f32,
+    pub trust: f32,
     variance: f32,
 }
 

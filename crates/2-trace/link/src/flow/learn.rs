@@ -35,6 +35,17 @@ const IDLE_WEAKNESS_MIN: f32 = -1.0;
 /// A class with this share of loose calls has background work. A run of calls is followed this far for a tie to a request.
 const LOOSE_SHARE_MIN: f32 = 0.003;
 const RUN_MAX: usize = 64;
+/// A class teaches the plans less by this many times its share of strays, down to the second.
+const LOOSE_DISCOUNT: f32 = 2.0;
+const STRAY_WEIGHT_MIN: f32 = 0.01;
+/// This share of calls that come apart from any request proves background work.
+const APART_SHARE_MIN: f32 = 0.04;
+const BOUND_BACKGROUND: f32 = 1e-9;
+const HOSTS_MAX: usize = 2;
+/// Loose calls are scaled up for the time in which none would show, as if at least this much were left.
+const QUIET_SHARE_MIN: f32 = 0.2;
+/// Of all outputs, for a class that is seldom called.
+const ODD_SHARE_MAX: f32 = 0.03;
 const MEMORY_LOOSE_CALLS: f32 = 1000.0;
 
 /// What timing alone foresaw of one edge.
@@ -102,7 +113,8 @@ fn learn_swapped(graph: &Graph, plans: &mut Plans, from: &Node, [first, second]:
     let (state, belief) =
         (graph.stance(&graph.nodes[edge.ends[PAST]], stances[PAST]).state, SWAPPED_WEIGHT * lesson.belief);
     if plans.next(state, first, trigger) == lesson.state {
-        let (state, _) = plans.learn(second, Lesson { state, trigger, bin, belief, weight: belief * from.clarity });
+        let (state, _) =
+            plans.learn(second, Lesson { state, trigger, bin, belief, weight: belief * from.clarity, taken: 0.0 });
         plans.learn(first, Lesson { state, belief, weight: SWAPPED_WEIGHT * lesson.weight, ..lesson });
     }
 }
@@ -113,14 +125,28 @@ impl Flow {
         let traits = &self.model.classes[call.class];
         let share = traits.origins.leaning_on(0.0, 1.0);
         let earned = share.powi(3) / (share.powi(2) + BACKGROUND_HALF * BACKGROUND_HALF);
-        let earned = earned.max(traits.free_share()).max(traits.loose.leaning_on(0.0, 1.0));
-        let earned = if traits.is_held { traits.free_share() } else { earned };
+        let earned = earned.max(traits.presence.free_share()).max(traits.stray_share());
+        let earned = if traits.is_bound() { traits.presence.free_share() } else { earned };
         // Among many requests, some will fit any call of a rare class.
         let of_rarity = RARE_BACKGROUND * (1.0 - call.guess) * (traits.interval_us / RARE_INTERVAL_US).min(1.0).powi(2);
         // The more of the requests' calls are observed, the less likely is it one of theirs that was not.
         let missed =
             if call.observed.cause.is_some() || call.is_unprobed { 1.0 } else { self.unobserved_share(call.class) };
-        (if missed < MISSED_MAX { RARE_BACKGROUND } else { BACKGROUND_PRIOR + of_rarity } + earned) / missed
+        let prior = if self.has_few_hosts(call) || call.sleeper != NONE {
+            BOUND_BACKGROUND
+        } else {
+            BACKGROUND_PRIOR + of_rarity
+        };
+        (if missed < MISSED_MAX { RARE_BACKGROUND } else { prior } + earned) / missed
+    }
+
+    /// Whether one of a few requests must have made a call, however long it has waited.
+    pub(super) fn has_few_hosts(&self, call: &Node) -> bool {
+        let traits = &self.model.classes[call.class];
+        let is_bound = (1..=HOSTS_MAX).contains(&self.open_requests) && !traits.is_prompt() && traits.is_bound();
+        // A young request takes the first call of a class by its plan alone.
+        let is_old = || self.graph.requests.get(call.newest).is_some_and(|it| it.is_renewed);
+        call.is_unprompted && (is_bound || self.open_requests == 1 && traits.is_first() && is_old())
     }
 
     /// Of the calls that requests make. Where timing cannot find the unobserved ones, that is not known.
@@ -140,11 +166,11 @@ impl Flow {
         self.unobserved_share(class) < MISSED_MAX
             || self.model.classes.is_rare(class)
             || self.model.classes[class].is_unattended()
-            || self.model.classes[class].free_share() > 0.0
+            || self.model.classes[class].apart.leaning_on(0.0, 20.0) > APART_SHARE_MIN
     }
 
     /// Whether an edge has a request wait, and fits no better than chance.
-    fn is_idle(&self, edge: &Edge) -> bool {
+    pub(super) fn is_idle(&self, edge: &Edge) -> bool {
         let [Some(from), Some(to)] = edge.ends.map(|id| self.graph.nodes.get(id)) else { return false };
         let gap_ns = to.at_ns.saturating_sub(self.graph.gates[from.gate].at_ns);
         gap_ns > IDLE_GAPS_MIN * self.model.plans.pace.typical_ns && self.weakness(edge) > IDLE_WEAKNESS_MIN
@@ -156,7 +182,8 @@ impl Flow {
         let graph = &self.graph;
         if !call.is_unprompted
             || call.clues.request != NONE
-            || self.model.classes[call.class].is_held
+            || call.sleeper != NONE
+            || self.model.classes[call.class].is_bound()
             || self.waits.are_fixed(call.class)
         {
             return 0.0;
@@ -174,6 +201,32 @@ impl Flow {
         if run.any(|node| node.clues.request != NONE) { 0.0 } else { belief.min(1.0) }
     }
 
+    /// Looks for timers among the calls that came before this time.
+    pub(super) fn find_timers(&mut self, until_ns: i64) {
+        let graph = &self.graph;
+        for id in (self.sifted + 1).max(graph.attached().start)..graph.attached().end {
+            let call = &graph.nodes[id];
+            if call.at_ns >= until_ns {
+                break;
+            }
+            self.sifted = id;
+            let traits = &self.model.classes[call.class];
+            // A request that polls keeps a rhythm too.
+            let may_be_poll = !call.is_apart && !traits.is_prompt() && !self.proves_background_work(call.class);
+            if !call.is_anchor && !call.is_tick && call.clues.request == NONE && !may_be_poll {
+                let unowned = 1.0 - call.verdict.owners.iter().map(|it| it.1).sum::<f32>();
+                // The only open request takes any call, and may well have waited before it.
+                let misfit = if call.is_apart {
+                    1.0
+                } else {
+                    call.strayness * if traits.is_prompt() { 1.0 } else { 0.5 * (1.0 - call.guess) }
+                };
+                self.timers.note_stray(call, unowned.max(misfit), graph);
+            }
+        }
+        self.timers.discover(graph.now_ns);
+    }
+
     /// Learns from the nodes before both of these.
     pub(super) fn learn(&mut self, until: NodeId, until_ns: i64) {
         let mut forecasts = Vec::new();
@@ -182,13 +235,15 @@ impl Flow {
                 break;
             }
             self.learned = id;
+            self.model.latest_ns =
+                self.model.latest_ns.max(self.graph.nodes[id].at_ns).min(self.graph.now_ns.max(self.round_ns));
             self.model.nodes += 1;
             if self.model.nodes > self.model.fades_at {
                 self.model.fades_at = self.model.nodes + (self.model.nodes / 2).clamp(100, FADING_NODES_MAX);
                 self.model.plans.fade();
             }
             if self.model.nodes < FIRST_NODES {
-                self.model.plans.follow_pace(self.is_fresh);
+                self.model.plans.follow_pace();
             }
             let node = &self.graph.nodes[id];
             if node.teaches {
@@ -212,7 +267,7 @@ impl Flow {
             graph.edges_of(node, PAST).inspect(|it| linked += it.1.belief).filter(|it| it.1.belief > BELIEF_MIN)
         {
             let (from, belief) = (&graph.nodes[edge.ends[PAST]], edge.belief);
-            let Arc { stances, trigger, follows_failure, has_queued, bin: gap, .. } = draw_arc(graph, edge);
+            let Arc { stances, trigger, branch, follows_failure, has_queued, bin: gap, .. } = draw_arc(graph, edge);
             let (gap, gap_belief) = if has_queued { (0, 0.0) } else { (gap, belief) };
             self.evidence.learn_threads(from, node, belief);
             // Requests would learn that they merely wait, unless that is believed only of a node with no other use.
@@ -230,21 +285,35 @@ impl Flow {
             if gap >= wait_bin && node.message == Message::Response && is_rivalled() && !was_prompt() {
                 continue;
             }
-            let state = graph.stance(from, stances[PAST]).state;
+            let stance = graph.stance(from, stances[PAST]);
+            let state = branch.map_or(stance.state, |place| stance.branches[usize::from(place)].state);
             let state = if follows_failure { plans.after_failure(state) } else { state };
             let is_retry = follows_failure && from.class == node.class;
+            let call = if node.message == Message::Call || from.message == Message::Arrival { node } else { from };
+            let is_bound = self.model.classes[call.class].presence.is_bound();
             // Beside a last wait that counted for little, background work that fits by chance would seem a common step.
             let is_last_wait = node.message == Message::Response
                 && gap >= wait_bin
                 && self.model.classes[from.class].has_some_loose_calls()
                 && was_prompt();
-            let is_slow = gap >= slow_bin && !self.waits.are_fixed(node.class) && !is_retry && !is_last_wait;
+            let is_slow =
+                gap >= slow_bin && !self.waits.are_fixed(node.class) && !is_retry && !is_last_wait && !is_bound;
             let weight = belief
                 * node.clarity
+                * if node.message == Message::Call && self.model.classes[from.class].ends_waits() {
+                    STRAY_WEIGHT_MIN
+                } else {
+                    1.0
+                }
+                * f32::from(node.stands_for)
+                * (1.0 - LOOSE_DISCOUNT * self.model.classes[node.class].stray_share()).max(STRAY_WEIGHT_MIN)
                 * f32::from(looseness == 0.0 || is_retry)
                 * if is_slow { SLOW_WEIGHT } else { 1.0 };
-            let (next, count) = plans.learn(output, Lesson { state, trigger, bin: gap, belief: gap_belief, weight });
+            let taken = belief * f32::from(node.stands_for * u8::from(node.at_ns >= self.model.latest_ns));
+            let (mut next, count) =
+                plans.learn(output, Lesson { state, trigger, bin: gap, belief: gap_belief, weight, taken });
             if node.message == Message::Call {
+                next = if branch.is_some() { plans.next(stance.state, output, trigger) } else { next };
                 plans.learn_rest(next, weight * rest_share(graph, node, stances[FUTURE]));
             }
             if trigger == Trigger::Sent && node.message == Message::Call && from.class != node.class {
@@ -254,7 +323,7 @@ impl Flow {
                     plans,
                     from,
                     [&first, output],
-                    Lesson { state, trigger, bin: gap, belief, weight },
+                    Lesson { state, trigger, bin: gap, belief, weight, taken: 0.0 },
                 );
             }
             if plans[state].place.method != BACKGROUND {
@@ -269,12 +338,35 @@ impl Flow {
         let origin = if self.shows_background_work(node.class) { background.min(1.0 - linked).max(0.0) } else { 0.0 };
         let was_loose = self.model.classes[node.class].loose.leaning_on(0.0, 1.0) > LOOSE_SHARE_MIN;
         let looseness = self.looseness(node, origin * f32::from(was_loose));
+        // As many again come just after some input, by chance.
+        let looseness = looseness / self.waits.quiet.leaning_on(1.0, 1.0).max(QUIET_SHARE_MIN);
+        // In a crowd that waits they all do, but then no request stands out.
+        let is_anyones =
+            self.has_waiting_crowd() && self.model.classes.share(node.class) < ODD_SHARE_MAX && node.owner().1 < 0.5;
+        let looseness = looseness.max(is_anyones.into());
         let (graph, plans, traits) = (&self.graph, &mut self.model.plans, &mut self.model.classes[node.class]);
         traits.lessons += 1;
         if node.message != Message::Call {
             return;
         }
         traits.origins.add_fading(1.0, origin, MEMORY_OUTPUTS);
+        let is_planned = |edge: &Edge| graph.weight_of(edge) * traits.interval_us > 1.0;
+        let is_tied = || {
+            [PAST, FUTURE]
+                .into_iter()
+                .flat_map(|side| graph.edges_of(node, side))
+                .any(|it| it.1.belief > 0.5 && is_planned(it.1))
+        };
+        traits.apart.add_fading(
+            1.0,
+            f32::from(
+                node.is_apart
+                    && self.rater.requests() > 10
+                    && self.rater.is_understood()
+                    && (background > 0.5 || !is_tied()),
+            ),
+            MEMORY_LOOSE_CALLS,
+        );
         traits.loose.add_fading(1.0, looseness, MEMORY_LOOSE_CALLS);
         if background > BELIEF_MIN {
             let stances = node.stance_ids().map(|stance| &graph.stances[stance]);
@@ -327,7 +419,7 @@ impl Flow {
         if belief > 0.1
             && let Some(&Forecast { state, trigger, bin, .. }) = draw(unkept.map(|it| (it, it.weight)), dice(id))
         {
-            self.model.plans.learn(output, Lesson { state, trigger, bin, belief, weight: 0.0 });
+            self.model.plans.learn(output, Lesson { state, trigger, bin, belief, weight: 0.0, taken: 0.0 });
         }
     }
 }

@@ -4,12 +4,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Flow;
 use super::decide::Link;
-use super::graph::{Edge, FUTURE, Graph, NodeId, PAST, RequestId};
+use super::graph::{Edge, FUTURE, Graph, NEVER_NS, NodeId, PAST, RequestId};
 use super::rating::Record;
 use super::ring::NONE;
 use super::signs::{LinkSigns, RequestSigns, WholeSigns};
 use crate::rating::{log_count, log_odds_against, log_share};
 
+const BURST_MIN: usize = 6;
 const CONTESTED_MAX: f32 = 3.0;
 const WEAKNESS_RANGE: (f32, f32) = (-5.0, 10.0);
 
@@ -33,6 +34,9 @@ struct Joint {
 
 const BROKEN: Joint = Joint { doubt: 1.0, weakness: WEAKNESS_RANGE.1, input: 0 };
 
+/// The end of a request that its caller gave up.
+const CUT: Joint = Joint { doubt: 0.05, weakness: 0.0, input: 0 };
+
 /// A joint at which a request could have traded the rest of its chain with a rival's, at these odds by timing.
 struct Crossing {
     joint: usize,
@@ -41,11 +45,19 @@ struct Crossing {
 }
 
 impl Graph {
+    /// Whether several requests of its method arrived within this time of one.
+    pub(super) fn is_in_burst(&self, id: RequestId, reach_ns: i64) -> bool {
+        let arrival = |id| self.requests.get(id).and_then(|it| Some((it.method, self.nodes.get(it.arrival)?.at_ns)));
+        let Some((method, at_ns)) = arrival(id) else { return false };
+        let near = (id.saturating_sub(BURST_MIN)..=id + BURST_MIN).filter_map(arrival);
+        near.filter(|it| it.0 == method && (it.1 - at_ns).abs() < reach_ns).count() >= BURST_MIN
+    }
+
     fn edge_between(&self, from: NodeId, to: NodeId) -> Option<&Edge> {
         self.edges_of(self.nodes.get(to)?, PAST).map(|it| it.1).find(|edge| edge.ends[PAST] == from)
     }
 
-    fn weight_of(&self, edge: &Edge) -> f32 {
+    pub(super) fn weight_of(&self, edge: &Edge) -> f32 {
         edge.arc_ids().map(|arc| self.arcs[arc].weight).fold(1e-15, f32::max)
     }
 
@@ -167,7 +179,7 @@ impl Flow {
             worst_exposure: exposures.into_iter().fold(log_share(0.0), f32::max),
             breaks: log_share(record.breaks),
             ambiguity: log_share(record.ambiguity),
-            loose_end: f32::from(request.is_renewed || request.response == NONE),
+            loose_end: f32::from(request.is_renewed || request.end_ns == NEVER_NS),
             missed_calls: log_share(missed),
             ..RequestSigns::default()
         };
@@ -193,7 +205,9 @@ impl Flow {
         let calls = links.iter().map(|link| link.call);
         let pairs = [request.arrival].into_iter().chain(calls.clone()).zip(calls.chain([request.response]));
         let joint = |(place, (from, to))| {
-            let Some(edge) = graph.edge_between(from, to) else { return BROKEN };
+            let Some(edge) = graph.edge_between(from, to) else {
+                return if to == NONE && request.end_ns != NEVER_NS { CUT } else { BROKEN };
+            };
             crossings.extend(graph.crossings(edge, id, place));
             Joint { doubt: 1.0 - edge.belief, weakness: self.weakness(edge), input: edge.input }
         };

@@ -7,6 +7,7 @@
 //! 2. One pass (`attach`) gives each output edges from its few likeliest `sources` on the `frontier`. An edge's weight is the
 //!    product of what the `plans`, the `gaps`, fixed `waits`, full `pools`, the process's `order` and `lag`, and the `evidence` say. A call whose parent was
 //!    `observed` needs no search.
+//!    `hedges` and `workers` point at further predecessors, and `timers` compete with them all.
 //! 3. `propagate` passes requests along the edges as `labels`, forward from arrivals and back from responses. Where a label
 //!    from the future meets none from the past, a `bridge` adds the missing edge.
 //! 4. Requests that are due leave with their calls (`decide`) and their confidences (`rating`). Hindsight teaches the model (`learn`).
@@ -15,6 +16,7 @@
 //! A process whose parents are all observed mostly does without the graph (`direct`).
 
 mod attach;
+mod blur;
 mod breadth;
 mod bridge;
 mod classes;
@@ -24,6 +26,7 @@ mod evidence;
 mod frontier;
 mod gaps;
 mod graph;
+mod hedges;
 mod intake;
 mod labels;
 mod lag;
@@ -36,35 +39,42 @@ mod pace;
 mod pipelined;
 mod plans;
 mod pools;
+mod presence;
 mod propagate;
 mod queued;
 mod rating;
 mod reaction;
 mod report;
 mod ring;
+mod saved;
 mod signs;
 mod sources;
+mod timers;
 mod waits;
 mod weights;
+mod workers;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
+use crate::PlanReport;
 use crate::engine::{Engine, Round};
 use crate::share::Share;
 use crate::window::Window;
-use crate::{FLAGGED_BELOW, PlanReport};
 use attach::Buffers;
 use breadth::Breadth;
 use graph::{Graph, Message, NEVER_NS, NodeId, RequestId};
 use intake::Event;
+pub use saved::Saved;
 #[cfg(feature = "signs")]
 pub use signs::SIGN_NAMES;
 
 /// Edges are made this far behind the records, so that a connection's next use is known.
 const LOOKAHEAD_NS: i64 = 12 * MILLISECOND_NS;
+/// A call is taken for a stray if no request has claimed it after this long.
+const STRAY_NS: i64 = 50 * MILLISECOND_NS;
 /// A step teaches best once its request has ended. It waits at least the first for that, and once the model has settled up to the second.
 const HINDSIGHT_NS_MIN: i64 = 250 * MILLISECOND_NS;
 const HINDSIGHT_NS_MAX: i64 = 3 * SECOND_NS;
@@ -72,16 +82,10 @@ const HINDSIGHT_NS_MAX: i64 = 3 * SECOND_NS;
 const YOUNG_NODES: usize = 4000;
 /// Until it is this old, the graph is made afresh now and then, since its edges were weighed by a worse model.
 const YOUNG_NS: i64 = 3 * SECOND_NS;
-const UNAUDITED_ACCURACY_MIN: f32 = 0.97;
-/// How many requests have no call out on average, if they wait, and if their waits overlap.
-const WAITING_MIN: f32 = 0.3;
-const OVERLAPPING_MIN: f32 = 1.2;
-/// A method that makes more calls of a class with fixed waits is polling.
-const POLLS_MIN: f32 = 2.0;
-/// Beyond so many open requests, most must be waiting.
-const FEW_REQUESTS: usize = 8;
+const UNAUDITED_ACCURACY_MIN: f32 = 0.995;
 const MINGLED_SHARE_MIN: f32 = 0.03;
 const MINGLED_MEMORY_OUTPUTS: f32 = 5000.0;
+const OUTLOOK_CALLS: usize = 128;
 const IDLE_MEMORY_NS: f32 = 10.0 * SECOND_NS as f32;
 
 #[derive(Clone, Default)]
@@ -93,6 +97,8 @@ pub struct Model {
     /// How many nodes it has learned from, and at how many its plans next fade.
     nodes: usize,
     fades_at: usize,
+    /// The time of the latest of them. A graph that is made afresh teaches earlier ones again.
+    latest_ns: i64,
     /// The time in which it has had any, and at what age the graph is next made afresh.
     age_ns: i64,
     redone_at_ns: i64,
@@ -114,8 +120,6 @@ pub struct Flow {
     /// A graph stays until as many new spans have come as it began with.
     unpaid_spans: usize,
     round_ns: i64,
-    /// The graph is made afresh in this round.
-    is_fresh: bool,
     queued: queued::Queued,
     intake: intake::Intake,
     frontier: frontier::Frontier,
@@ -124,6 +128,14 @@ pub struct Flow {
     inputs: pipelined::Inputs,
     evidence: evidence::Evidence,
     waits: waits::Waits,
+    blur: blur::Blur,
+    outlook: f32,
+    sleepers: waits::Sleepers,
+    hedges: hedges::Hedges,
+    timers: timers::Timers,
+    /// The last node that has been tried as a timer's.
+    sifted: NodeId,
+    workers: workers::Workers,
     rater: rating::Rater,
     breadth: Breadth,
     /// Both in order.
@@ -141,6 +153,10 @@ pub struct Flow {
     idle: Share,
     /// Of the outputs: those that followed another request's call in one packet.
     mingled: Share,
+    busy_since_ns: i64,
+    last_output_ns: i64,
+    /// If it was a reply: its class and its time.
+    last_reply: Option<(plans::Class, i64)>,
     /// Earlier requests may have left the window before their calls, and so show nothing of that.
     whole_from_ns: i64,
     last_event_ns: i64,
@@ -150,26 +166,37 @@ pub struct Flow {
 impl Engine for Flow {
     fn advance(&mut self, window: &mut Window, round @ Round { finished, changes, horizon, holders, .. }: Round) {
         if self.model.plans.is_overgrown() {
-            *self = Flow { is_blind: self.is_blind, ..Flow::default() };
+            self.prune();
         }
         self.model.classes.hear(holders);
         let now_ns = horizon.watermark_ns - LOOKAHEAD_NS;
-        let elapsed_ns = (now_ns - std::mem::replace(&mut self.round_ns, now_ns)).clamp(0, SECOND_NS / 2);
+        let last_round_ns = std::mem::replace(&mut self.round_ns, now_ns);
+        let elapsed_ns = (now_ns - last_round_ns).clamp(0, SECOND_NS / 2);
         self.model.age_ns += if changes.admitted.is_empty() { 0 } else { elapsed_ns };
         self.rater.pass(elapsed_ns as f32, if self.queued.backlog.is_standing() { 0 } else { window.open_surplus() });
         if self.link_directly(window, round) {
             return self.note_bypassed(finished);
         }
         self.follow_backlog(window, round, elapsed_ns);
-        if (self.model.redone_at_ns..YOUNG_NS).contains(&self.model.age_ns) && !self.is_observed() && !self.has_queue()
-        {
+        let has_renewed = || self.staying.iter().any(|&request| self.graph.requests[request].is_renewed);
+        let is_young = (self.model.redone_at_ns..YOUNG_NS).contains(&self.model.age_ns);
+        if is_young && !(self.is_observed() || self.has_queue() || has_renewed()) {
             self.model.redone_at_ns = self.model.age_ns * 7 / 5;
             self.redo_graph();
         }
+        // The clock was set back, and the new spans lie before the old.
+        if horizon.is_final && now_ns < last_round_ns {
+            self.redo_graph();
+        }
         let all = (self.graph.now_ns == 0).then(|| Vec::from_iter(window.unreleased()));
-        self.is_fresh = all.is_some();
-        self.model.plans.follow_pace(self.is_fresh);
-        self.whole_from_ns = if all.is_some() { now_ns } else { self.whole_from_ns };
+        self.model.plans.follow_pace();
+        if all.is_some() {
+            self.whole_from_ns = if last_round_ns == 0 && window.len() > changes.admitted.len() {
+                now_ns
+            } else {
+                now_ns - elapsed_ns + LOOKAHEAD_NS
+            };
+        }
         self.unpaid_spans = all.as_ref().map_or(self.unpaid_spans, Vec::len).saturating_sub(changes.admitted.len());
         self.take_in(window, all.as_deref().unwrap_or(&changes.admitted), horizon);
         self.note_bypassed(finished);
@@ -177,10 +204,14 @@ impl Engine for Flow {
         BUFFERS.with_borrow_mut(|buffers| {
             self.follow_events(if horizon.is_final { NEVER_NS } else { now_ns }, buffers);
             self.graph.now_ns = self.graph.now_ns.max(now_ns).max(1);
+            self.name_long_requests();
             self.propagate(&mut buffers.sum);
         });
+        self.find_timers(self.graph.now_ns - STRAY_NS);
+        self.blur.end_round();
+        self.outlook = self.measure_outlook();
         self.decide(window, horizon);
-        let recent_ns = self.graph.now_ns - HINDSIGHT_NS_MIN;
+        let recent_ns = if horizon.is_final { NEVER_NS } else { self.graph.now_ns - HINDSIGHT_NS_MIN };
         self.learn(self.oldest_arrival(), recent_ns);
         self.learn(NodeId::MAX, recent_ns - HINDSIGHT_NS_MAX.min((self.model.age_ns - YOUNG_NS).max(0) / 5));
         self.forget();
@@ -201,8 +232,8 @@ impl Engine for Flow {
 }
 
 impl Flow {
-    pub fn blind() -> Self {
-        Flow { is_blind: true, ..Flow::default() }
+    pub fn blind_if(self, is_blind: bool) -> Self {
+        Flow { is_blind, ..self }
     }
 
     pub fn is_blind(&self) -> bool {
@@ -214,33 +245,42 @@ impl Flow {
         self.coverage.share() > 0.9
     }
 
+    /// The mean belief in the calls that it has yet to decide. It falls half a second before the expected accuracy does.
+    pub fn outlook(&self) -> f32 {
+        if self.undecided_calls.is_empty() { 1.0 } else { self.outlook }
+    }
+
+    fn measure_outlook(&self) -> f32 {
+        let calls = self.undecided_calls.iter().step_by(1 + self.undecided_calls.len() / OUTLOOK_CALLS);
+        let mut beliefs = Share::default();
+        for call in calls.map(|&id| &self.graph.nodes[id]) {
+            beliefs.add(1.0, call.owner().1.max(call.verdict.background));
+        }
+        beliefs.leaning_on(1.0, OUTLOOK_CALLS as f32 / 8.0)
+    }
+
+    pub fn has_just_blurred(&self) -> bool {
+        self.blur.is_sudden
+    }
+
+    pub fn named_share(&self) -> f32 {
+        self.model.classes.named_share()
+    }
+
+    pub fn long_gap_ns(&self) -> i64 {
+        self.model.plans.long_gap_ns()
+    }
+
     pub fn has_queue(&self) -> bool {
-        self.pools.had_queue(self.round_ns)
+        self.round_ns != 0 && self.pools.had_queue(self.round_ns)
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.queued.backlog.is_standing()
     }
 
     pub fn has_proven_queue(&self) -> bool {
         self.has_queue() && self.pools.is_proven()
-    }
-
-    /// Whether it has found fixed waits before some calls, or the background work that falls into waits.
-    pub fn knows_waits(&self, leads: bool) -> bool {
-        let backlog = self.rater.backlog + if leads { WAITING_MIN } else { 0.0 };
-        let is_known = |&class| {
-            let traits: &classes::Traits = &self.model.classes[class];
-            let is_trusted = self.expected_accuracy() > FLAGGED_BELOW || traits.is_unattended();
-            let polls = |&method| self.model.plans.calls_per_request(method, class) > POLLS_MIN;
-            match self.waits.are_fixed(class) {
-                true => backlog > OVERLAPPING_MIN && self.model.classes.methods.values().any(polls),
-                false => backlog > WAITING_MIN && is_trusted && traits.has_some_loose_calls(),
-            }
-        };
-        2.0 * backlog > self.open_requests.saturating_sub(FEW_REQUESTS) as f32
-            && self.model.classes.calls.values().any(is_known)
-            && !self.staying.iter().any(|&request| self.graph.requests[request].is_renewed)
-    }
-
-    pub fn is_young(&self) -> bool {
-        self.model.age_ns < YOUNG_NS
     }
 
     /// Whether many of its calls share a packet with another request's.
@@ -252,10 +292,18 @@ impl Flow {
         !self.coverage.is_borne_out() || self.expected_accuracy() < UNAUDITED_ACCURACY_MIN
     }
 
+    /// Keeps only what a checkpoint would, or nothing if that is too much.
+    fn prune(&mut self) {
+        let pruned = Flow::restore(&self.save());
+        let is_small = 2 * pruned.model.plans.size() < self.model.plans.size();
+        *self = if is_small { pruned } else { Flow::default() }.blind_if(self.is_blind);
+    }
+
     fn follow_events(&mut self, until_ns: i64, buffers: &mut Buffers) {
         let mut swept = self.graph.attached().end;
         while let Some((at_ns, event)) = self.intake.events.pop_front_if(|event| event.0 < until_ns) {
-            let elapsed_ns = (at_ns - self.last_event_ns.max(self.whole_from_ns)).clamp(0, SECOND_NS) as f32;
+            let elapsed_ns = (at_ns - self.last_event_ns.max(self.whole_from_ns)).clamp(0, 4 * SECOND_NS) as f32;
+            let elapsed_ns = if self.idle.all == 0.0 { elapsed_ns.min(1.0) } else { elapsed_ns };
             self.last_event_ns = at_ns;
             self.idle.add_fading(elapsed_ns, if self.open_requests == 0 { elapsed_ns } else { 0.0 }, IDLE_MEMORY_NS);
             self.graph.now_ns = at_ns;
@@ -266,13 +314,15 @@ impl Flow {
                     self.frontier.open_gate(self.graph.nodes[id].gate, &mut self.graph, &self.model.plans);
                     self.pools.note_input(id, &self.graph);
                     self.inputs.note_input(self.graph.clock.inputs, id);
-                    self.waits.note_input(id, at_ns);
+                    self.waits.note_input(id, at_ns, attach::PROMPT_GAPS_MAX * self.model.plans.pace.typical_ns);
                     self.audit_input(id);
+                    self.note_sequel(Some(id), false);
                 }
                 Event::Message(id) if self.graph.nodes[id].message == Message::Arrival => self.attach_arrival(id),
                 Event::Message(id) => {
                     self.attach_output(id, buffers);
                     self.audit_output(id);
+                    self.note_sequel(None, self.graph.nodes[id].message == Message::Response);
                 }
             }
             let fresh = self.graph.attached().end - swept;
@@ -284,10 +334,39 @@ impl Flow {
         }
     }
 
+    /// For each event, which may be an `input`.
+    fn note_sequel(&mut self, input: Option<NodeId>, is_response: bool) {
+        let reply = input.map(|id| &self.graph.nodes[id]).filter(|node| node.message == Message::Call);
+        let now_ns = self.graph.now_ns;
+        if let Some((class, at_ns)) = std::mem::replace(&mut self.last_reply, reply.map(|call| (call.class, now_ns))) {
+            let is_prompt = now_ns - at_ns < attach::PROMPT_GAPS_MAX * self.model.plans.pace.typical_ns;
+            self.model.classes[class].answered.add_fading(
+                1.0,
+                f32::from(is_response && is_prompt),
+                classes::MEMORY_OUTPUTS,
+            );
+        }
+    }
+
     /// The next one starts from the spans in the window. Its nodes are numbered on, so that no name leads to a wrong one.
     fn drop_graph(&mut self) {
-        let Flow { is_blind, model, graph, round_ns, intake, names, rater, coverage, evidence, waits, .. } =
-            std::mem::take(self);
+        let Flow {
+            is_blind,
+            model,
+            graph,
+            round_ns,
+            intake,
+            names,
+            rater,
+            coverage,
+            evidence,
+            waits,
+            hedges,
+            timers,
+            workers,
+            idle,
+            ..
+        } = std::mem::take(self);
         *self = Flow {
             is_blind,
             model,
@@ -298,6 +377,10 @@ impl Flow {
             names,
             rater,
             coverage,
+            hedges,
+            idle,
+            timers,
+            workers: workers.without_nodes(),
             waits: waits.without_nodes(),
             evidence: evidence.without_nodes(),
             ..Flow::default()
@@ -306,8 +389,12 @@ impl Flow {
 
     fn forget(&mut self) {
         let undecided = self.undecided_calls.first().copied().unwrap_or(NodeId::MAX);
-        self.graph.trim(self.oldest_arrival().min(self.learned + 1).min(undecided));
+        // A step teaches only while both its ends are here.
+        let mut requests = self.graph.requests.ids().map(|id| &self.graph.requests[id]);
+        let untaught = requests.find(|it| it.response > self.learned).map_or(NodeId::MAX, |it| it.arrival);
+        self.graph.trim(self.oldest_arrival().min(untaught).min(self.learned + 1).min(undecided));
         self.frontier.drop_stale_entries(&self.graph);
+        self.hedges.tidy(self.graph.now_ns);
         self.pools.tidy(&self.graph);
         self.evidence.tidy(&self.graph);
         self.names.forget_old(self.graph.nodes.ids().len());

@@ -189,6 +189,7 @@ impl Flow {
             for request in finished {
                 if self.names.get(request.id).is_none() {
                     self.names.note_ended(request, self.graph.nodes.next_id());
+                    self.idle.part = (self.idle.part - request.last_ns().abs_diff(request.start_ns) as f32).max(0.0);
                 }
             }
         }

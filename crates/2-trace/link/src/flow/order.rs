@@ -55,6 +55,11 @@ impl Order {
         }
     }
 
+    /// All that is saved of it.
+    pub fn factors(&mut self) -> impl Iterator<Item = &mut f32> {
+        self.tables.iter_mut().flatten().map(|cell| &mut cell.factor)
+    }
+
     pub fn fit(&mut self) {
         if self.fresh < self.due {
             return;

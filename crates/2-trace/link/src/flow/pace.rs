@@ -47,12 +47,10 @@ const fn wait_bin(slow_ns: i64) -> u8 {
 
 impl Pace {
     /// From the gaps after an arrival and after a return. The shorter count, since either may be of waits.
-    pub fn follow(&mut self, reactions: [&Curve; 2], is_young: bool) {
+    pub fn follow(&mut self, reactions: [&Curve; 2]) {
         let median_ns = reactions[0].quantile_ns(0.5).min(reactions[1].quantile_ns(0.5));
         let own_ns = reactions[0].own_median_ns().min(reactions[1].own_median_ns()).unwrap_or(0).min(FIRST_GAPS_NS_MAX);
-        // A young plan must not take background work in, so it counts nothing as prompt. But that would lose a slow process's
-        // own calls for good.
-        self.typical_ns = if is_young { own_ns * i64::from(own_ns > BRISK_NS) } else { own_ns.max(median_ns) };
+        self.typical_ns = own_ns.max(median_ns);
         [self.slow_bin, self.wait_bin] =
             limits(if self.pipelined_share() > TURNS_SHARE_MIN { median_ns } else { BRISK_NS });
     }

@@ -353,7 +353,8 @@ impl Flow {
     ) -> ([f32; 2], f32) {
         let (graph, node) = (&self.graph, &self.graph.nodes[id]);
         let (others, returned_ns) = (&graph.labels[id][1 - SIDE], graph.gates[node.gate].at_ns);
-        let outliving = self.model.classes[node.class].outliving.leaning_on(0.1, 1.0) + 0.003;
+        let outliving =
+            self.model.classes[node.class].outliving.leaning_on(0.1, 1.0) + if node.is_hedged { 0.5 } else { 0.003 };
         // Until it has been visited from the future, that side does not know of its name.
         let is_new = id + 1 == graph.attached().end && node.owner().0 == NONE;
         if SIDE == FUTURE {

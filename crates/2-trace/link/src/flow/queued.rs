@@ -17,7 +17,7 @@ const FALSE_START_NS: i64 = SECOND_NS;
 #[derive(Default)]
 pub struct Queued {
     pub backlog: Backlog,
-    clock: Clock,
+    pub clock: Clock,
     /// By the span of each input that has queued. The time is `NEVER_NS` while it waits.
     taken: FxHashMap<Slot, (SpanId, i64)>,
 }

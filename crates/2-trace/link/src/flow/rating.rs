@@ -6,10 +6,11 @@
 use rustc_hash::FxHashMap;
 
 use super::decide::Link;
-use super::graph::RequestId;
+use super::graph::{Node, RequestId};
 use super::measure::Signs;
 use super::pace::Pace;
 use super::plans::{Class, Method};
+use super::ring::NONE;
 use super::signs::{LinkSigns, ProcessSigns, RequestSigns, WholeSigns};
 use super::{Flow, weights};
 use crate::health::{Health, kept_over};
@@ -23,6 +24,11 @@ const MEMORY_COUNT: f32 = 100.0;
 const EXPERIENCE_MAX: (u64, u64) = (1000, 5000);
 const MEMORY_OUTPUTS: f32 = 1000.0;
 const COUNT_FORGOTTEN: f32 = 3e-3;
+/// The most for a call that may as well be background work, and for what the signs are known to overrate.
+const GUESS_MAX: f32 = 0.6;
+const UNSURE_MAX: f32 = 0.88;
+const LOOP_CALLS_MIN: usize = 32;
+const BLURRED_OUTLOOK_MAX: f32 = 0.8;
 const BREAKS_MAX: f32 = 0.2;
 const NEW_METHOD_REQUESTS: u64 = 20;
 
@@ -88,6 +94,20 @@ pub struct Ratings {
 }
 
 impl Rater {
+    /// For a model that has seen so many requests of each method.
+    pub fn after(requests: impl Iterator<Item = (Method, u64)>) -> Self {
+        let methods = FxHashMap::from_iter(requests.map(|(method, count)| (method, (Record::default(), count))));
+        Rater { process: (Record::default(), methods.values().map(|it| it.1).sum()), methods, ..Rater::default() }
+    }
+
+    pub fn requests(&self) -> u64 {
+        self.process.1
+    }
+
+    pub fn requests_of(&self, method: Method) -> u64 {
+        self.methods.get(&method).map_or(0, |it| it.1)
+    }
+
     /// Call it once a round.
     pub fn pass(&mut self, elapsed_ns: f32, backlog: i64) {
         let kept = kept_over(elapsed_ns);
@@ -159,6 +179,7 @@ impl Rater {
 
 impl Flow {
     pub(super) fn rate(&mut self, id: RequestId, links: &[Link], signs: Signs, window: &Window) -> Ratings {
+        let is_in_blur = self.has_waiting_crowd() && self.outlook < BLURRED_OUTLOOK_MAX;
         let (graph, rater, request) = (&self.graph, &mut self.rater, &self.graph.requests[id]);
         let (process, (method, count)) = (rater.process.0, rater.methods[&request.method]);
         let lost_calls = process.lost_calls / (process.requests + 1.0);
@@ -170,6 +191,22 @@ impl Flow {
             let least = links.iter().copied().fold(1.0, f32::min);
             return Ratings { whole: self.coverage.rate_request(least, links.len(), signs.missed_calls), links };
         }
+        let is_traded = calls().next().is_some_and(|first| first.clues.request != id && first.contested > 0.5);
+        // Two loops on one connection look alike in any order that the engine may have learned.
+        let is_crossed = |call: &Node| {
+            (call.guess < 1.0 || links.len() < LOOP_CALLS_MIN)
+                && call.clues.naming == 0
+                && self.model.classes.has_shared_loops(call.class)
+        };
+
+        let by_rivals = if is_in_blur && calls().all(|call| call.clues.request != id)
+            || calls().any(is_crossed)
+            || is_traded && graph.is_in_burst(id, 2 * self.model.plans.pace.typical_ns)
+        {
+            UNSURE_MAX
+        } else {
+            1.0
+        };
         let of_process = rater.process_signs(&self.model.plans.pace).values();
         let of_request = RequestSigns {
             lost_calls: log_share(lost_calls),
@@ -196,9 +233,20 @@ impl Flow {
             crate::rating::trail::note(!call.is_anchor, call.ticket.id, &signs.values());
             let by_queue = if self.pools.had_queue(call.at_ns) { self.pools.confidence_max() } else { 1.0 };
             let by_queue = by_queue.min(by_backlog);
+            let traits = &self.model.classes[call.class];
+            let follows_wait = call.is_unprompted || traits.unprompted.leaning_on(0.0, 1.0) > 0.7;
+            let by_wait = match follows_wait && !traits.is_bound() {
+                _ if call.sleeper != NONE => GUESS_MAX,
+                true if traits.is_mostly_loose() && !self.waits.are_fixed(call.class) => GUESS_MAX,
+                true if traits.lessons < NEW_METHOD_REQUESTS => UNSURE_MAX,
+                _ => 1.0,
+            };
             let by_signs = || shared.plus(signs.values(), &weights::LINK_BY_LINK).probability();
-            let confidence = if call.is_anchor { by_audit(call.class) } else { by_signs().min(by_queue) };
-            rater.health.note_link(confidence);
+            let confidence = if call.is_anchor { by_audit(call.class) } else { by_signs().min(by_queue).min(by_wait) };
+            // Background work that is adopted is not among the calls that have a parent to be found.
+            if confidence > UNSURE_MAX || !traits.is_mostly_background() {
+                rater.health.note_link(confidence);
+            }
             (least, errors) = (least.min(confidence), errors + 1.0 - confidence);
             if call.is_anchor { confidence } else { stake.limit(confidence) }
         }));
@@ -218,7 +266,7 @@ impl Flow {
         let odds = weights::WHOLE_BASE
             .plus(of_process, &weights::WHOLE_BY_PROCESS)
             .plus(of_request, &weights::WHOLE_BY_REQUEST);
-        let whole = odds.plus(whole, &weights::WHOLE_BY_WHOLE).probability().min(least);
+        let whole = odds.plus(whole, &weights::WHOLE_BY_WHOLE).probability().min(least).min(by_rivals);
         Ratings { whole: Stake::of_whole(links.len(), accuracy).limit(whole), links }
     }
 }

@@ -7,6 +7,9 @@ use super::pools::{Candidate, weight_in_queue};
 
 /// A call's sibling may leave this long after it, even if its reply has come by then.
 const SIBLING_NS_MAX: i64 = 500_000;
+/// A state shares its chances among its triggers, though a call may both have a sibling and lead on when it returns.
+/// So a return counts for more, by this much times the share of such steps.
+const BRANCH_FACTOR: f32 = 4.0;
 /// What follows a call in its packet, or after its wait in a queue, may be anyone's.
 const HELD_FACTOR: f32 = 0.002;
 /// For each microsecond: the density of the time that it takes to hand over a connection.
@@ -62,7 +65,28 @@ impl Reaction {
         } else if stance.gate != node.gate {
             it.later += plans.waits(state, Trigger::Returned, 0);
         }
+        if !is_open(gate) {
+            it.add_branch(graph, plans, stance, at_ns, output);
+        }
         it
+    }
+
+    /// Adds the earlier call that came back last as a trigger.
+    fn add_branch(&mut self, graph: &Graph, plans: &mut Plans, stance: &Stance, at_ns: i64, output: &Output) {
+        let branches =
+            (0..).zip(&stance.branches).map_while(|(place, it)| Some((place, it.state, graph.gates.get(it.gate)?)));
+        let back = branches.filter(|(.., gate)| gate.missing == 0 && gate.at_ns <= at_ns);
+        let Some((place, state, cause)) = back.max_by_key(|(.., gate)| gate.at_ns) else { return };
+        let (state, bin) = (if cause.failed { plans.after_failure(state) } else { state }, bin(at_ns - cause.at_ns));
+        let (chance, weight) = plans.weigh(state, output, Trigger::Returned, at_ns - cause.at_ns);
+        let weight = weight * (1.0 + BRANCH_FACTOR * plans.branching_share());
+        if weight > self.arc.weight {
+            self.arc =
+                Arc { trigger: Trigger::Returned, branch: Some(place), follows_failure: cause.failed, bin, ..self.arc };
+            (self.state, self.chance, self.since, self.cause) = (state, chance, cause.opened, cause.node);
+        }
+        self.arc.weight += weight;
+        self.soon += plans.waits(state, Trigger::Returned, bin);
     }
 
     /// The same by its place in the queue, if the output has left one.

@@ -4,7 +4,7 @@ use reqpath_records::Name;
 use rustc_hash::FxHashMap;
 
 use super::Model;
-use super::plans::{BACKGROUND, Class, START, Trigger};
+use super::plans::{BACKGROUND, Class, Place, START, Trigger};
 use crate::report::REPORTED_PER_REQUEST_MIN;
 use crate::{GapQuantiles, PlanReport, StepReport};
 
@@ -12,7 +12,14 @@ pub fn describe_plans(model: &Model) -> Vec<PlanReport> {
     let (plans, classes) = (&model.plans, &model.classes);
     let names: FxHashMap<Class, Name> = classes.calls.iter().map(|(key, &class)| (class, key.0)).collect();
     let mut steps = Vec::from_iter(plans.steps().filter(|step| step.0.method != BACKGROUND && step.3 > 0.0));
-    steps.sort_by_key(|&(place, class, ..)| (place.method, place.class.wrapping_add(1), class));
+    // Steps that differ only in their earlier history are shown as one, with the gaps of the commonest.
+    let key = |it: &(Place, Class, Trigger, f32, _)| (it.0.method, it.0.class.wrapping_add(1), it.1, it.2 as u8);
+    steps.sort_by(|a, b| key(a).cmp(&key(b)).then(b.3.total_cmp(&a.3)));
+    steps.dedup_by(|step, first| {
+        let is_like = key(step) == key(first);
+        first.3 += if is_like { step.3 } else { 0.0 };
+        is_like
+    });
     let mut methods = Vec::from_iter(&classes.methods);
     methods.sort_by_key(|method| method.1);
     let describe = |(&name, &method): (&Name, _)| {

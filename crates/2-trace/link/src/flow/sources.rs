@@ -2,7 +2,7 @@
 
 use super::Flow;
 use super::frontier::{Entry, enter, sample};
-use super::graph::{Arc, Node, NodeId, PAST};
+use super::graph::{Arc, Node, NodeId, PAST, RequestId};
 use super::order::{Context, context};
 use super::pipelined::between_packets;
 use super::plans::{FIRST_CALL, Output, Trigger, set_of};
@@ -16,6 +16,8 @@ const CROWDING: f32 = 1e-6;
 const AWAKE_MIN_MAX: f32 = 0.2;
 /// A node dozes once it has been passed over so often, and has waited so long.
 const OVERTAKEN_MAX: u8 = 4;
+/// Plans give next to no weight to so long a wait.
+const SLEEPER_FACTOR: f32 = 1e4;
 const NEW_PARTS: usize = 2;
 /// How many nodes on either side are asked for the connection that they reuse.
 const REUSE_REACH: usize = 8;
@@ -96,6 +98,9 @@ impl Flow {
                 }
             }
             self.waits.due(&target.node).into_iter().for_each(|input| self.add_source(input, target, sources));
+        }
+        for place in 0..self.hedges.due.len() {
+            self.add_source(self.hedges.due[place].0, target, sources);
         }
         for place in 0..self.pools.near.len() {
             self.add_source(self.pools.near[place].node, target, sources);
@@ -178,6 +183,14 @@ impl Flow {
         let on_thread = self.evidence.follow_thread(target.id, &target.node);
         self.add_source(on_thread, target, sources);
         let (request, most) = self.graph.nodes.get(clues.kin).map_or((clues.request, 16), |kin| (kin.owner().0, 4));
+        self.add_holders(request, most, target, sources);
+        self.add_source(target.node.sleeper, target, sources);
+        if self.has_few_hosts(&target.node) {
+            self.add_holders(target.node.newest, 2, target, sources);
+        }
+    }
+
+    fn add_holders(&mut self, request: RequestId, most: usize, target: &Target, sources: &mut Sources) {
         let mut list = self.graph.requests.get(request).map_or(NONE, |request| request.holders);
         for _ in 0..most {
             let Some(&(holder, rest)) = self.graph.cells.get(list) else { break };
@@ -274,6 +287,10 @@ impl Flow {
                 let planned = source.best.arc.weight;
                 source.factor *= by_wait(self.graph.gates[input.gate].at_ns, planned) / planned;
             }
+            if let Some((_, density)) = self.hedges.due.iter().find(|due| due.0 == source.node) {
+                source.factor *= 1.0 + density / (by_order * source.best.arc.weight);
+            }
+            source.factor *= if source.node == target.node.sleeper { SLEEPER_FACTOR } else { 1.0 };
             source.timed *= source.in_packet * source.offer * source.count;
             source.bid *= source.factor * source.offer;
             source.rank *= source.factor * source.offer;

@@ -8,8 +8,9 @@ use std::collections::VecDeque;
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use rustc_hash::FxHashMap;
 
-use super::graph::{Node, NodeId};
+use super::graph::{Graph, Node, NodeId};
 use super::plans::Class;
+use super::ring::NONE;
 use crate::share::Share;
 use crate::ties::{Anchor, Prior, Ties};
 
@@ -21,6 +22,7 @@ const PRIOR: Prior = Prior {
     odds: 0.03,
     odds_min: 1e-3,
 };
+const QUIET_MEMORY_NS: f32 = 3e9;
 const INPUTS_MAX: usize = 64;
 /// A class teaches at most this often.
 const LESSON_NS: u64 = 10 * MILLISECOND_NS as u64;
@@ -43,13 +45,17 @@ struct Waited {
 
 #[derive(Default)]
 pub struct Waits {
+    /// Of the time: that in which an output would not pass for prompt.
+    pub quiet: Share,
     /// The latest.
     inputs: VecDeque<(i64, NodeId)>,
     classes: FxHashMap<Class, Waited>,
 }
 
 impl Waits {
-    pub fn note_input(&mut self, id: NodeId, at_ns: i64) {
+    pub fn note_input(&mut self, id: NodeId, at_ns: i64, prompt_ns: i64) {
+        let gap_ns = self.quiet_ns(at_ns).clamp(0, SECOND_NS);
+        self.quiet.add_fading(gap_ns as f32, (gap_ns - prompt_ns).max(0) as f32, QUIET_MEMORY_NS);
         self.inputs.drain(..self.inputs.len().saturating_sub(INPUTS_MAX - 1));
         self.inputs.push_back((at_ns, id));
     }
@@ -118,5 +124,24 @@ impl Waits {
             }
             _ => planned,
         })
+    }
+}
+
+/// The requests that have been renewed after a call of a class that no other method makes. Their waits are too long to be
+/// learned, so another such call is guessed to be that of the one that has waited longest.
+#[derive(Default)]
+pub struct Sleepers(VecDeque<(Class, NodeId)>);
+
+impl Sleepers {
+    pub fn add(&mut self, class: Class, arrival: NodeId) {
+        self.0.drain(..self.0.len().saturating_sub(INPUTS_MAX - 1));
+        self.0.push_back((class, arrival));
+    }
+
+    pub fn take_longest(&mut self, class: Class, graph: &Graph) -> NodeId {
+        self.0.retain(|it| graph.nodes.get(it.1).is_some_and(|arrival| !graph.requests[arrival.clues.request].is_over));
+        let places = (0..self.0.len()).filter(|&place| self.0[place].0 == class);
+        let longest = places.min_by_key(|&place| graph.gates[graph.nodes[self.0[place].1].gate].at_ns);
+        longest.and_then(|place| self.0.remove(place)).map_or(NONE, |it| it.1)
     }
 }

@@ -52,7 +52,7 @@ pub const LINK_BY_LINK: [[f32; WAYS]; 14] = [
     [0.00, 0.00, 0.00, 0.00, 0.00, 0.00, 0.00, 0.00], // class_lost_calls
 ];
 
-pub const LINK_BASE: LogOdds = LogOdds([-0.62, -8.30, -0.96, -0.03, -9.04, -12.15, -22.13, -8.36]);
+pub const LINK_BASE: LogOdds = LogOdds([-0.87, -8.55, -1.21, -0.28, -9.29, -12.40, -22.38, -8.61]);
 
 pub const WHOLE_BY_PROCESS: [[f32; WAYS]; 9] = [
     [0.01, 0.00, 0.58, 0.00, 0.00, 0.00, 0.17, 0.00], // youth

@@ -24,7 +24,7 @@ const PRIOR: Prior = Prior {
     odds: 0.01,
     odds_min: 1e-3,
 };
-const LESSONS_PER_ROUND_MAX: usize = 16;
+const LESSONS_PER_ROUND_MAX: usize = 32;
 const MEMORY_ROUNDS: f32 = 200.0;
 const SEQUEL_SHARE_MIN: f32 = 0.3;
 /// The share of waiters that is assumed among late calls, before the class's share of background work is added.

@@ -2,13 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::beat::Beats;
 use super::sharpen;
 use super::trouble::Trouble;
+use crate::timers::beat::Beats;
 
 /// Any call may be one whose request was never recorded.
 pub const LONE_SHARE_MIN: f32 = 0.002;
-const PROVEN_CALLS_MIN: f32 = 10.0;
 const MEMORY_CALLS_MAX: f32 = 2000.0;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -41,16 +40,6 @@ impl Callee {
     /// Whether one that nobody claims is likelier to be background work than to have lost its request.
     pub fn may_be_background(&self) -> bool {
         self.lone + 1.0 > 0.3 * self.decided
-    }
-
-    /// Unlike `is_background`, it does not wait for many.
-    pub fn is_mostly_lone(&self) -> bool {
-        self.lone >= 0.5 * self.decided
-    }
-
-    /// Whether requests have taken its few calls, which may yet prove to be a timer's.
-    pub fn is_unproven(&self) -> bool {
-        self.decided < PROVEN_CALLS_MIN && !self.is_mostly_lone()
     }
 
     pub fn is_unseen(&self) -> bool {

@@ -5,7 +5,6 @@ use super::state::Choice;
 
 /// The ordered pass expects no rarer step.
 const EXPECTED_PROBABILITY_MIN: f32 = 0.03;
-const LAST_PROBABILITY_MIN: f32 = 0.97;
 
 /// Sets of classes are made of their bits.
 #[derive(Clone, Copy, Default)]
@@ -20,13 +19,11 @@ pub struct Habits {
     pub sibling_share: f32,
     pub sibling_reach_ns: f32,
     pub has_own_gaps: bool,
-    /// The request nearly always responds as soon as its calls are back.
-    pub is_last: bool,
 }
 
 impl Habits {
     pub fn of(choices: &[Choice]) -> Self {
-        let (mut habits, mut responds) = (Habits::default(), 0.0);
+        let mut habits = Habits::default();
         for choice in choices {
             let (step, probability) = (choice.step, choice.probability);
             let bit_if = |is_common: bool| if is_common || step.is_aside { step.class.bit() } else { 0 };
@@ -35,13 +32,12 @@ impl Habits {
                 habits.prompt |= bit_if(!choice.is_unusual());
                 habits.expected |= bit_if(probability > EXPECTED_PROBABILITY_MIN);
                 habits.prompt_share += probability;
-                responds += if step.class.is_response() { probability } else { 0.0 };
             } else if step.trigger == Trigger::Sibling && !choice.is_unusual() {
                 habits.siblings |= step.class.bit();
                 habits.sibling_share += if step.is_aside { 0.0 } else { probability };
                 habits.sibling_reach_ns = habits.sibling_reach_ns.max(choice.reach_ns);
             }
         }
-        Habits { is_last: responds > LAST_PROBABILITY_MIN, ..habits }
+        habits
     }
 }

@@ -1,6 +1,5 @@
 //! All that is learned about one process, by expectation-maximisation on the matcher's own beliefs.
 
-pub mod beat;
 mod callee;
 mod counts;
 pub mod delays;
@@ -129,9 +128,9 @@ pub struct Model {
     /// It was just restored with its delays, for a matcher that will redo the last few seconds.
     #[serde(skip)]
     pub is_resumed: bool,
-    /// The cheap matcher has been proven on it, and has not handed its process back.
+    /// It was last used in a haze.
     #[serde(skip)]
-    pub is_routine: bool,
+    pub is_hazy: bool,
     #[serde(skip)]
     pub spells: Spells,
     #[serde(skip)]
@@ -152,7 +151,7 @@ impl Default for Model {
             is_strict: false,
             delays,
             is_resumed: false,
-            is_routine: false,
+            is_hazy: false,
             spells,
             unseen_trouble,
         };
@@ -200,22 +199,8 @@ impl Model {
         self.evidence.add(is_final);
     }
 
-    /// The share of the other's requests whose methods this one is as familiar with.
-    pub fn share_known_of(&self, other: &Model) -> f32 {
-        let is_known =
-            |(name, theirs): &&(Name, Evidence)| self.methods.get(*name).is_some_and(|own| own.seen >= theirs.seen);
-        let known: f32 = other.methods.entries.iter().filter(is_known).map(|(_, evidence)| evidence.seen).sum();
-        (known + 1.0) / (other.evidence.seen + 1.0)
-    }
-
     pub fn is_cold(&self) -> bool {
         self.evidence.seen < COLD_MAX
-    }
-
-    /// Whether its plans are simple, and no timer calls what requests call.
-    pub fn is_plain(&self) -> bool {
-        let mut callees = self.callees.entries.iter().map(|(_, callee)| callee);
-        self.plans.are_plain() && callees.all(|callee| callee.beats.beats.is_empty() || callee.is_mostly_lone())
     }
 
     pub fn is_young(&self) -> bool {
@@ -374,6 +359,7 @@ impl Model {
             evidence: self.evidence,
             revisions: self.revisions,
             delays: self.delays,
+            is_hazy: self.is_hazy,
             ..Model::default()
         }
     }
@@ -388,12 +374,6 @@ impl Model {
         if kept.iter().any(Option::is_some) {
             self.plans.fit(&self.shapes, |method| kept[usize::from(method.0)]);
         }
-    }
-
-    /// Refits everything now, and carries on with this share of the evidence.
-    pub fn refit(&mut self, kept: f32) {
-        self.fit_shared(kept);
-        self.plans.fit(&self.shapes, |_| Some(kept));
     }
 
     fn fit_shared(&mut self, kept: f32) {

@@ -20,9 +20,6 @@ const SPECIFIC_STATES_MAX: usize = 12_000;
 const DEPTH_MAX: u8 = 14;
 /// A step leads to a specific state once it has been taken this often.
 const SPECIFIC_COUNT_MIN: f32 = 4.0;
-/// Plain plans make no more calls than this on average, since two long loops can trade theirs unseen.
-const PLAIN_CALLS_MAX: f32 = 6.5;
-const ODD_SHARE_MAX: f32 = 0.004;
 
 /// The event of a request that sets off its next message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,16 +168,6 @@ impl Plans {
                 state = specific.map_or(general, |specific| self.find_or_add(specific, Some(general)));
             }
         }
-    }
-
-    /// Whether requests make few calls, and hardly any is a hedge or follows one return while other calls are out.
-    pub fn are_plain(&self) -> bool {
-        let (mut calls, mut responses, mut odd) = (0.0, 0.0, 0.0);
-        for Row { step, count, is_slow, .. } in self.states.iter().flat_map(|state| &state.rows) {
-            *if step.class.is_response() { &mut responses } else { &mut calls } += count;
-            odd += if step.trigger != Trigger::Join && (step.trigger.is_input() || *is_slow) { *count } else { 0.0 };
-        }
-        calls <= PLAIN_CALLS_MAX * responses && odd <= ODD_SHARE_MAX * (calls + responses)
     }
 
     /// Leaves each step's gaps with at most this much evidence.

@@ -174,17 +174,6 @@ impl State {
             .then(|| self.choices.iter().find(|choice| choice.step.class == step.class && choice.step == step))?
     }
 
-    /// The step to this class that is awaited and the one that is not, likeliest first.
-    #[inline]
-    pub fn steps(&self, trigger: Trigger, class: Class) -> impl Iterator<Item = &Choice> {
-        self.choices.iter().filter(move |choice| choice.step.class == class && choice.step.trigger == trigger)
-    }
-
-    #[inline]
-    pub fn step(&self, trigger: Trigger, class: Class) -> Option<&Choice> {
-        self.steps(trigger, class).next()
-    }
-
     pub fn visits(&self) -> f32 {
         self.counts.iter().map(|(_, count)| *count).chain(self.rows.iter().map(|row| row.count)).sum()
     }

@@ -278,9 +278,15 @@ impl Window {
         self.forget_decided();
     }
 
-    /// Whether some call has been given the fate of another.
-    pub fn has_attached_calls(&self) -> bool {
-        !self.followers.is_empty()
+    /// Takes back the links of requests that have yet to leave, for an engine that must see their whole paths.
+    pub fn reopen_links(&mut self) {
+        for request in 0..self.held.len() {
+            for (call, _) in mem::take(&mut self.held[request].calls) {
+                let held = &mut self.held[call as usize];
+                (held.fate, held.head, held.forgotten) = (Fate::Undecided, None, false);
+                self.tally.linked_calls -= 1;
+            }
+        }
     }
 
     /// Gives a call the fate of an undecided one.

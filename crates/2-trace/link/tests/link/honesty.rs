@@ -213,7 +213,7 @@ fn nineteen_in_twenty_of_them_are_left_alone_on_any_seed() {
     }
 }
 
-pub fn waiting_beside_background_work(seed: u64) -> Process {
+fn waiting_beside_background_work(seed: u64) -> Process {
     let (mut process, mut at_ns) = (Process::new(seed), EPOCH_NS);
     while at_ns < EPOCH_NS + ms(6e4) {
         at_ns = process.serve_one("GET /poll", at_ns, |handler| handler.wait(300.0)) + ms(0.5);
@@ -223,6 +223,11 @@ pub fn waiting_beside_background_work(seed: u64) -> Process {
         process.background("query", at_ns);
     }
     process
+}
+
+#[test]
+fn background_calls_beside_requests_that_only_wait_are_left_alone() {
+    assert_at_least(waiting_beside_background_work(0).link().percent(), 90.0);
 }
 
 #[test]
@@ -277,9 +282,9 @@ fn bursts_that_begin_after_a_process_has_settled_are_doubted_too() {
     }
 }
 
-/// Bursts of eight get under 90% of links. Returns the share of the time in which they are flagged.
+/// Bursts of ten get under 90% of links. Returns the share of the time in which they are flagged.
 fn flagged_share_in_bursts_with_parallel_calls() -> f64 {
-    let processes = [0, 1, 2, 3].map(|seed| with_bursts(seed, 0.0, 8, call_in_parallel));
+    let processes = [0, 1, 2, 3].map(|seed| with_bursts(seed, 0.0, 10, call_in_parallel));
     let mean = |of: fn(&Process) -> f64| processes.iter().map(of).sum::<f64>() / 4.0;
     assert!(mean(|process| process.link().percent_right_during(10.0..50.0)) < 90.0, "they were to be hard");
     mean(|process| process.flagged_share_from(10.0))

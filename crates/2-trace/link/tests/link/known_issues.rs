@@ -67,9 +67,3 @@ fn known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged() {
     assert_at_least(process.link().percent_right_during(10.0..20.0), 97.0);
     assert!(flagged < 0.1, "flagged in {flagged} of its rounds");
 }
-
-#[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_background_calls_beside_requests_that_only_wait_are_left_alone() {
-    assert_at_least(crate::honesty::waiting_beside_background_work(0).link().percent(), 90.0);
-}

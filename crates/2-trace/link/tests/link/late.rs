@@ -327,8 +327,7 @@ fn a_known_job_that_begins_to_wait_and_then_calls_at_once_is_in_no_sure_link() {
 }
 
 #[test]
-#[should_panic(expected = "surely adopted")]
-fn known_issue_a_job_that_always_waits_and_then_calls_at_once_is_in_no_sure_link() {
+fn a_job_that_always_waits_and_then_calls_at_once_is_in_no_sure_link() {
     let process = with_a_job_behind_a_full_pool(0.0..100.0, 0.3..0.6);
     assert!(percent_adopted(&process, &process.link(), 0.9) < 10.0, "surely adopted");
 }

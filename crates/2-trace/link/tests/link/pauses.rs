@@ -76,6 +76,7 @@ fn a_request_that_answers_on_a_rare_call_after_a_wait_is_not_certain_without_it(
 #[test]
 fn no_request_of_a_hurried_crowd_is_certain_without_its_call() {
     let mut process = Process::new(4);
+    process.gap_ms = 0.5;
     serve_shop(&mut process, 2500.0, 0.0..8.0);
     let mut linker = HostLinker::new(process.spans[0].instance.host(), Options::default());
     linker.set_effort(0.2);

@@ -1,4 +1,4 @@
-//! The cheap matcher takes over a settled process, and hands it back when that changes.
+//! The flow has a settled process to itself.
 
 use rand::Rng;
 use reqpath_link::{HostLinker, Library, Options};
@@ -19,24 +19,24 @@ fn settled_process(seed: u64) -> Process {
     process
 }
 
-/// Whether the cheap matcher had the process after each batch, and all the fragments.
+/// Whether the flow had the process to itself after each batch, and all the fragments.
 fn replay(batches: &[Batch]) -> (Vec<bool>, Vec<Fragment>) {
     let (mut linker, mut fragments) = (HostLinker::new("host".into(), Options::default()), Vec::new());
     let step = |batch| {
         fragments.extend(linker.step(batch, &Library::default()).fragments);
         assert_eq!(linker.reports()[0].matcher_failures, 0);
-        linker.routines() == 1
+        linker.searches() == 0
     };
     (batches.chunks(1).map(step).collect(), fragments)
 }
 
 #[test]
-fn a_settled_process_is_taken_over_and_its_sure_requests_leave_in_the_step_that_brings_them() {
+fn a_settled_process_needs_no_search_and_its_sure_requests_leave_in_the_step_that_brings_them() {
     let process = settled_process(1);
     assert_at_least(process.link().percent_right_during(4.0..8.0), 99.0);
     let (mut linker, batches) = (HostLinker::new("host".into(), Options::default()), process.batches());
     batches[..16].chunks(1).for_each(|batch| _ = linker.step(batch, &Library::default()));
-    assert_eq!(linker.routines(), 1);
+    assert_eq!(linker.searches(), 0);
     let linked = linker.step(&batches[16..17], &Library::default());
     let ended = batches[16].spans.iter().filter(|span| span.kind == Kind::Server);
     let left = ended.clone().filter(|request| linked.fragments.iter().any(|it| it.head().id == request.id));
@@ -44,28 +44,28 @@ fn a_settled_process_is_taken_over_and_its_sure_requests_leave_in_the_step_that_
 }
 
 #[test]
-fn a_process_that_moves_needs_no_new_proof() {
+fn a_process_that_moves_needs_no_search() {
     let process = settled_process(2);
     let restored = HostLinker::restore("host".into(), Options::default(), &process.link().linker.save()).unwrap();
-    assert_eq!(restored.routines(), 1);
+    assert_eq!(restored.searches(), 0);
     assert_at_least(process.link_with(restored, &Library::default()).percent_right_during(0.0..1.0), 98.5);
 }
 
 #[test]
-fn a_deploy_hands_the_process_back_until_its_new_plans_have_settled() {
+fn a_process_needs_no_search_once_the_plans_of_a_deploy_have_settled() {
     let mut process = Process::new(3);
     serve(&mut process, ["token", "query"], 0.0..5.0);
     process.serve("GET /order", 400.0, 5.0..16.0, |handler| {
         handler.fan_out(&["rates", "query", "stock"], 20.0);
         handler.call("audit", 20.0);
     });
-    let (routines, _) = replay(&process.batches());
-    assert!(routines[19] && routines[20..28].contains(&false) && routines[62], "{routines:?}");
+    let (alone, _) = replay(&process.batches());
+    assert!(alone[19] && alone[62], "{alone:?}");
     assert_at_least(process.link().percent_right_during(8.0..16.0), 98.0);
 }
 
 #[test]
-fn every_span_leaves_once_whatever_befalls_the_records_of_a_routine() {
+fn every_span_leaves_once_whatever_befalls_the_records_of_a_settled_process() {
     let damages: [fn(&mut Span, i64); 6] = [
         |span, _| span.end_ns = None,
         |span, _| span.end_ns = Some(span.start_ns - ms(5.0)),
@@ -85,30 +85,14 @@ fn every_span_leaves_once_whatever_befalls_the_records_of_a_routine() {
                 }
             }
         }
-        let (routines, fragments) = replay(&batches);
-        assert!(routines[19], "seed {seed}");
+        let (alone, fragments) = replay(&batches);
+        assert!(alone[19], "seed {seed}");
         let mut left = Vec::from_iter(fragments.iter().flat_map(Fragment::spans).map(|span| span.id));
         let mut given = Vec::from_iter(batches.iter().flat_map(|batch| &batch.spans).map(|span| span.id));
         left.sort_unstable();
         given.sort_unstable();
         assert!(left == given, "seed {seed}");
     }
-}
-
-#[test]
-fn a_hurried_host_is_quicker_to_trust_the_cheap_matcher() {
-    let mut process = Process::new(4);
-    process.serve("GET /order", 100.0, 0.0..12.0, |handler| handler.fan_out(&["stock", "quote"], 30.0));
-    let batches_before_routine = |effort: f32| {
-        let mut linker = HostLinker::new("host".into(), Options::default());
-        linker.set_effort(effort);
-        let is_routine = |batch| {
-            linker.step(batch, &Library::default());
-            linker.routines() == 1
-        };
-        process.batches().chunks(1).position(is_routine).unwrap()
-    };
-    assert!(batches_before_routine(0.5) + 8 < batches_before_routine(1.0));
 }
 
 #[test]

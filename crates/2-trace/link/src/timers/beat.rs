@@ -106,6 +106,11 @@ impl Beat {
         self.moved_by((from_ns - self.window_ns()[1]).div_euclid(self.period_ns) + 1)
     }
 
+    /// The first that is due from this time on.
+    pub fn next_from(self, from_ns: i64) -> Beat {
+        self.moved_by((from_ns - self.due_ns).div_euclid(self.period_ns) + 1)
+    }
+
     fn moved_by(self, turns: i64) -> Beat {
         let errors = if self.pacing == Pacing::Fixed { turns.abs() as f32 } else { (turns.abs() as f32).sqrt() };
         let spread_ns = self.spread_ns.hypot(errors * self.wander_ns);
@@ -117,6 +122,13 @@ impl Beat {
         let early_ns = 12.0 * self.spread_ns;
         [-early_ns, early_ns + 10.0 * HELD_UP_NS]
             .map(|ns| self.due_ns + (ns as i64).clamp(-self.period_ns / 2, self.period_ns / 2))
+    }
+
+    /// That the call comes later than this.
+    pub fn survival(self, at_ns: i64) -> f32 {
+        let late_ns = (at_ns - self.due_ns) as f32;
+        let tail = |scale_ns: f32| 0.5 - (late_ns / scale_ns).atan() / std::f32::consts::PI;
+        (1.0 - HELD_UP_SHARE) * tail(self.spread_ns) + HELD_UP_SHARE * (2.0 * tail(HELD_UP_NS)).min(1.0)
     }
 
     pub fn density(self, start_ns: i64) -> f32 {

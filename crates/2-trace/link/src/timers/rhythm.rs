@@ -4,12 +4,11 @@ use std::collections::VecDeque;
 
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
-use super::event::Event;
-use crate::model::beat::{JITTER_NS_MIN, Pacing, Tick, cauchy};
+use super::beat::{JITTER_NS_MIN, Pacing, Tick, cauchy};
 
 const STRAYS_MAX: usize = 128;
 /// A call is remembered if it is this likely to have no owner. A rhythm is tried only through two that are likelier.
-const WEIGHT_MIN: f32 = 0.03;
+pub const WEIGHT_MIN: f32 = 0.03;
 const ANCHOR_WEIGHT_MIN: f32 = 0.3;
 /// Each round, this many new calls are tried as a tick, each with this many as the one before.
 const ANCHORS_MAX: usize = 8;
@@ -55,28 +54,13 @@ fn roundness(wait_ns: i64, jitter_ns: f32) -> f32 {
 }
 
 impl Rhythms {
-    /// Takes calls in order, each as if it had at least this chance of having no request. One no later than the last
-    /// is ignored, so a call may be given again.
-    pub fn observe<'a>(&mut self, calls: impl Iterator<Item = &'a Event>, unclaimed_min: f32) {
+    /// Takes calls in order, each with its chance of having no owner. One no later than the last is ignored, so a call may be given again.
+    pub fn observe(&mut self, calls: impl IntoIterator<Item = (Tick, f32)>) {
         let observed_ns = self.observed_ns;
-        for call in calls.filter(|call| call.start_ns > observed_ns) {
+        for (call, weight) in calls.into_iter().filter(|(call, _)| call.start_ns > observed_ns) {
             self.observed_ns = call.start_ns;
-            let weight = call.unclaimed().max(unclaimed_min) * (1.0 - call.timer_bid / call.reserve);
-            if weight > WEIGHT_MIN {
-                self.strays.push_back(Stray { call: call.as_tick(0), weight });
-            }
+            self.strays.extend((weight > WEIGHT_MIN).then_some(Stray { call, weight }));
         }
-        self.tidy(observed_ns);
-    }
-
-    /// Takes a call that has been given no parent.
-    pub fn observe_lone(&mut self, call: Tick) {
-        let observed_ns = std::mem::replace(&mut self.observed_ns, call.start_ns);
-        self.strays.push_back(Stray { call, weight: 1.0 });
-        self.tidy(observed_ns);
-    }
-
-    fn tidy(&mut self, observed_ns: i64) {
         let elapsed_ns = self.observed_ns.saturating_sub(observed_ns) as f32;
         self.vain_pairs = (self.vain_pairs - VAIN_PAIRS_PER_NS * elapsed_ns).max(0.0);
         self.strays.drain(..self.strays.len().saturating_sub(STRAYS_MAX));

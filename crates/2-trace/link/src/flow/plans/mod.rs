@@ -1,11 +1,16 @@
 //! What the requests of each method do next, and how soon: a Markov chain over their messages.
 
+mod saved;
+
 use std::sync::LazyLock;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::gaps::{Curve, Table, lognormal};
 use super::pace::Pace;
+use crate::share::Share;
+pub use saved::SavedPlans;
 
 /// A method of requests, from one.
 pub type Method = u16;
@@ -59,6 +64,10 @@ const NEW_CLASS: f32 = 0.3;
 const PIPELINED_NOVELTY: f32 = 0.15;
 const KNOWN_STEPS_MIN: f32 = 8.0;
 const LIKELY_MIN: f32 = 0.004;
+const BRANCHING_SHARE_MIN: f32 = 0.05;
+const BRANCHING_MEMORY: f32 = 2000.0;
+/// Nor does it show a call that ends a wait. That may come whenever the state acts at all.
+const WAITED_NOVELTY: f32 = 0.1;
 const FADE: f32 = 0.82;
 /// Of states, steps and curves together, each counted by its size in about 100 bytes.
 const SIZE_MAX: usize = 300_000;
@@ -75,8 +84,13 @@ static PRIORS: LazyLock<[Table; ROWS]> = LazyLock::new(|| {
     [lognormal(60.0, 1.3, 3e-4), after_input, after_input, lognormal(3000.0, 2.5, 1e-2)]
 });
 
+/// Whether a curve is a state's or a step's, and not the process's.
+fn is_own(curve: CurveId) -> bool {
+    curve as usize >= ROWS * COLUMNS
+}
+
 /// A place in a plan.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Place {
     pub method: Method,
     /// The classes that were last sent side by side. They leave in any order, so they are a set.
@@ -179,11 +193,18 @@ impl State {
         }
     }
 
+    fn note_if_usual(&mut self, class: Class, step: &Step) {
+        if step.by_trigger[Trigger::Joined as usize] > self.usual.1 {
+            self.usual = (class, step.by_trigger[Trigger::Joined as usize]);
+        }
+    }
+
     fn recount(&mut self) {
         let ([sent, joined, returned], prior) = (self.by_trigger, NOVELTY - self.priors[0]);
         let per_send = (sent + self.rests + NOVELTY).recip();
         let per_other = per_send * (self.rests + prior) / (joined + returned + self.stops + prior);
-        self.per_count = [per_send, per_other, per_other];
+        // A call that has a sibling may still lead on when it returns.
+        self.per_count = [per_send, per_other, per_other.max(per_send.min((returned + prior).recip()))];
     }
 }
 
@@ -208,6 +229,8 @@ pub struct Step {
     curves: [CurveId; 3],
     /// By `Output::naming`.
     namings: [f32; 3],
+    /// By trigger: how often it was taken, however little that taught.
+    taken: [f32; 3],
 }
 
 /// An output, as plans see it.
@@ -220,6 +243,8 @@ pub struct Output {
     pub count: f32,
     /// How often its class shares a packet, or zero if it shares a value.
     pub pipelining: f32,
+    /// Its class follows waits, and sets off responses.
+    pub ends_waits: bool,
     /// Whether it shares no value, one with a request, or one with a call; and one over how often its class does so.
     pub naming: usize,
     pub naming_rarity: f32,
@@ -233,6 +258,8 @@ pub struct Lesson {
     /// How much it counts for the gaps, and for the plan.
     pub belief: f32,
     pub weight: f32,
+    /// How many steps it stands for.
+    pub taken: f32,
 }
 
 #[derive(Clone)]
@@ -245,13 +272,15 @@ pub struct Plans {
     /// The process's own come first.
     curves: Vec<Curve>,
     pub pace: Pace,
+    /// Of all steps: those after a return while other calls were out.
+    branching: Share,
 }
 
 impl Default for Plans {
     fn default() -> Self {
         let curves = (0..ROWS * COLUMNS).map(|id| Curve::new(&PRIORS[id / COLUMNS])).collect();
         let (states, state_ids, steps, habits) = Default::default();
-        Plans { states, state_ids, steps, habits, curves, pace: Pace::default() }
+        Plans { states, state_ids, steps, habits, curves, pace: Pace::default(), branching: Share::default() }
     }
 }
 
@@ -265,8 +294,12 @@ impl std::ops::Index<StateId> for Plans {
 }
 
 impl Plans {
+    pub fn size(&self) -> usize {
+        2 * self.states.len() + self.steps.len() + 10 * self.curves.len()
+    }
+
     pub fn is_overgrown(&self) -> bool {
-        2 * self.states.len() + self.steps.len() + 10 * self.curves.len() > SIZE_MAX
+        self.size() > SIZE_MAX
     }
 
     pub fn state_at(&mut self, place: Place) -> StateId {
@@ -349,7 +382,12 @@ impl Plans {
         };
         let naming =
             (step.namings[output.naming] * output.naming_rarity + 1.0) / (step.namings.iter().sum::<f32>() + 1.0);
-        let new = |at: usize| (novel * state.per_count[at] + PIPELINED_NOVELTY * output.pipelining) * state.priors[at];
+        let new = |at: usize| {
+            (novel * state.per_count[at]
+                + PIPELINED_NOVELTY * output.pipelining
+                + WAITED_NOVELTY * f32::from(output.ends_waits))
+                * state.priors[at]
+        };
         let parts = [0, 1, 2].map(|at| [new(at), step.by_trigger[at] * state.per_count[at]]);
         let column = usize::from(output.class < FIRST_CALL);
         Outlook {
@@ -358,29 +396,36 @@ impl Plans {
             next: step.next,
             chances: parts.map(|[novel, known]| novel + known),
             weights: parts.map(|parts| parts.map(|part| part * naming)),
-            curves: TRIGGERS.map(|it| [(COLUMNS * place.row(it) + column) as CurveId, step.curves[it as usize]]),
+            curves: TRIGGERS.map(|it| {
+                [
+                    if output.ends_waits {
+                        state.curves[it as usize]
+                    } else {
+                        (COLUMNS * place.row(it) + column) as CurveId
+                    },
+                    step.curves[it as usize],
+                ]
+            }),
         }
     }
 
     /// Returns the state that the step leads to, and how often it has.
     pub fn learn(&mut self, output: &Output, lesson: Lesson) -> (StateId, f32) {
-        let Lesson { state: id, trigger, bin, belief, weight } = lesson;
+        let Lesson { state: id, trigger, bin, belief, weight, taken } = lesson;
         let (class, next) = (output.class, if output.class < FIRST_CALL { id } else { self.next(id, output, trigger) });
+        self.branching.add_fading(taken, taken * f32::from(trigger == Trigger::Returned), BRANCHING_MEMORY);
+        self.note_habit(self[id].place.method, class, weight);
         let step = self.steps.entry((id, class)).or_default();
         step.next[usize::from(trigger != Trigger::Sent)] = Some(next);
         let state = &mut self.states[id as usize];
         let (row, trigger) = (state.place.row(trigger), trigger as usize);
-        for class in [class, START] {
-            *self.habits.entry((state.place.method, class)).or_default() += weight;
-        }
         state.by_trigger[trigger] += weight;
         state.recount();
         step.by_trigger[trigger] += weight;
+        step.taken[trigger] += taken;
         step.namings[output.naming] += weight;
         state.note_if_likely(class, step);
-        if step.by_trigger[Trigger::Joined as usize] > state.usual.1 {
-            state.usual = (class, step.by_trigger[Trigger::Joined as usize]);
-        }
+        state.note_if_usual(class, step);
         if bin >= self.pace.wait_bin {
             let lead = state.awaited.1.min(20.0) + if state.awaited.0 == class { belief } else { -belief };
             state.awaited = if lead > 0.0 { (state.awaited.0, lead) } else { (class, -lead) };
@@ -391,7 +436,7 @@ impl Plans {
             if bin < self.pace.wait_bin {
                 self.curves[general].add(bin, belief, &PRIORS[row]);
             }
-            if (*own as usize) < ROWS * COLUMNS {
+            if !is_own(*own) {
                 if count < 0.9 {
                     *own = general as CurveId;
                     continue;
@@ -405,6 +450,12 @@ impl Plans {
         (next, step.by_trigger[trigger])
     }
 
+    fn note_habit(&mut self, method: Method, class: Class, weight: f32) {
+        for class in [class, START] {
+            *self.habits.entry((method, class)).or_default() += weight;
+        }
+    }
+
     pub fn calls_per_request(&self, method: Method, class: Class) -> f32 {
         let count = |class| self.habits.get(&(method, class)).copied().unwrap_or(0.0);
         count(class) / (count(RESPONSE) + count(FAILED_RESPONSE) + 1.0)
@@ -415,13 +466,27 @@ impl Plans {
         self.calls_per_request(method, START) > 1.5
     }
 
-    pub fn follow_pace(&mut self, is_young: bool) {
-        self.pace.follow([1, 2].map(|row| &self.curves[COLUMNS * row + EITHER]), is_young);
+    pub fn follow_pace(&mut self) {
+        self.pace.follow([1, 2].map(|row| &self.curves[COLUMNS * row + EITHER]));
     }
 
     pub fn learn_rest(&mut self, id: StateId, weight: f32) {
         self.states[id as usize].rests += weight;
         self.states[id as usize].recount();
+    }
+
+    /// Whether requests often go on while some of their calls are out.
+    pub fn has_branches(&self) -> bool {
+        self.branching_share() > BRANCHING_SHARE_MIN
+    }
+
+    pub fn branching_share(&self) -> f32 {
+        self.branching.leaning_on(0.0, 10.0)
+    }
+
+    /// Nearly all reactions to a reply come within this time.
+    pub fn long_gap_ns(&self) -> i64 {
+        self.curves[COLUMNS * 2 + EITHER].quantile_ns(0.98)
     }
 
     pub fn learn_stop(&mut self, id: StateId, weight: f32) {
@@ -432,10 +497,19 @@ impl Plans {
     /// Old counts fade, so that a wrong first plan does not last.
     pub fn fade(&mut self) {
         let fade = |count: &mut f32| *count = if *count > 1e-6 { *count * FADE } else { 0.0 };
-        self.steps.values_mut().flat_map(|step| step.by_trigger.iter_mut().chain(&mut step.namings)).for_each(fade);
+        self.steps
+            .values_mut()
+            .flat_map(|step| step.by_trigger.iter_mut().chain(&mut step.namings).chain(&mut step.taken))
+            .for_each(fade);
         self.habits.values_mut().for_each(fade);
         for state in &mut self.states {
             state.by_trigger.iter_mut().chain([&mut state.stops, &mut state.rests]).for_each(fade);
+        }
+        self.recount();
+    }
+
+    fn recount(&mut self) {
+        for state in &mut self.states {
             state.recount();
             state.likely = [0; 2];
         }
@@ -446,7 +520,7 @@ impl Plans {
     pub fn steps(&self) -> impl Iterator<Item = (Place, Class, Trigger, f32, &Curve)> {
         self.steps.iter().flat_map(move |(&(id, class), step)| {
             let curve = move |trigger: Trigger| &self.curves[step.curves[trigger as usize] as usize];
-            TRIGGERS.map(|trigger| (self[id].place, class, trigger, step.by_trigger[trigger as usize], curve(trigger)))
+            TRIGGERS.map(|trigger| (self[id].place, class, trigger, step.taken[trigger as usize], curve(trigger)))
         })
     }
 }
