@@ -79,9 +79,13 @@ impl Callee {
 
     /// The kind of request that may have sent a call for which no response was found, and the probability that one did.
     pub fn far_cause(&self) -> Option<(ResponseKind, f32)> {
-        let own_share = 1.0 - self.waiters.chance_of_idle_timer();
-        let tied = || own_share * (1.0 - self.ties.background_share()).max(ECHOED_SHARE_MIN);
-        self.source.map(|it| (it.kind, it.belief * if self.has_late_calls() { tied() } else { 1.0 }))
+        let Source { kind, belief, .. } = self.source?;
+        let share = match 1.0 - self.ties.background_share() {
+            _ if !self.has_late_calls() => 1.0,
+            tied @ ECHOED_SHARE_MIN.. => tied * (1.0 - self.waiters.chance_of_idle_timer()),
+            _ => ECHOED_SHARE_MIN,
+        };
+        Some((kind, belief * share))
     }
 
     pub fn note_sequel(&mut self, excess: f32) {

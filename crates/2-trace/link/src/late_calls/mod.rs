@@ -129,6 +129,13 @@ impl LateCalls {
         for fragment in fragments {
             match fragment {
                 Fragment::Lone { call, why: Parentless::Background } if !call.is_blind_mark() => lone.push(call),
+                // An engine that is flooded with such calls ceases to take them for background work.
+                Fragment::Lone { call, why: Parentless::NotFound } => {
+                    if let Some(callee) = self.callees.get_mut(&call.method).filter(|it| it.source.is_some()) {
+                        callee.echo.note(clamp_time(call.start_ns));
+                        self.watched_until_ns = self.watermark_ns + WATCH_NS;
+                    }
+                }
                 Fragment::Detached { call, cause, .. } => {
                     if let Some(callee) = self.callees.get_mut(&call.span.method) {
                         callee.note_detached(&call.span, self.responses.trailed(&call.span, *cause));
@@ -214,13 +221,15 @@ impl LateCalls {
     }
 
     fn doubt_lone(&mut self, fragment: &mut Fragment) {
-        if let Fragment::Lone { call, why: why @ Parentless::Background } = fragment
+        if let Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::NotFound) } = fragment
             && let Some((kind, belief)) = self.callees.get(&call.method).and_then(Callee::far_cause)
             && parentless(belief) != Parentless::Background
         {
-            *why = parentless(belief);
             self.responders.entry(kind).or_default().errors.add(0.0, belief);
-            self.errors.add(0.0, belief);
+            if *why == Parentless::Background {
+                *why = parentless(belief);
+                self.errors.add(0.0, belief);
+            }
         }
     }
 
