@@ -330,6 +330,11 @@ fn long_requests_whose_calls_follow_no_event_are_not_sure_without_them() {
 }
 
 #[test]
+fn most_of_their_calls_are_linked() {
+    assert_at_least(with_reports().link().percent_right(|call| call.method.as_str() == "row"), 60.0);
+}
+
+#[test]
 fn not_even_the_first_long_requests_are_sure_without_their_calls() {
     assert_eq!(sure_but_robbed_reports(&with_reports(), 0.0..80.0), 0);
 }
