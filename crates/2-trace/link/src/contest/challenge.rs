@@ -184,9 +184,14 @@ impl Contest {
         let is_proven = score.is_flow_better()
             || round.horizon.watermark_ns - began_ns >= CHALLENGE_NS / 2
                 && self.leading_model().is_some_and(has_caught_up);
+        let accuracy = self.expected_accuracy();
+        let least = if accuracy > CROWDED_CONTENT_MIN && is_crowded(round) {
+            CROWDED_CONTENT_MIN
+        } else {
+            accuracy - SHORTFALL_MAX
+        };
         let is_ahead = score.lead_of(true) > score.noise() && score.compared >= CALLS_MIN;
-        self.needs_flow()
-            || is_ahead && is_proven && self.flow.expected_accuracy() > self.expected_accuracy() - SHORTFALL_MAX
+        self.needs_flow() || is_ahead && is_proven && self.flow.expected_accuracy() > least
     }
 
     /// If it does, it is charged to the budget, unless the flow's doubt has merely passed.

@@ -112,7 +112,7 @@ impl Traits {
 
     /// Whether something other than matching shows that requests make its calls.
     pub fn is_bound(&self) -> bool {
-        self.is_held || self.presence.is_bound() || self.ends_waits()
+        self.is_held || self.presence.is_bound() && !self.is_prompt() || self.ends_waits()
     }
 
     pub fn note_state(&mut self, state: StateId, count: f32, weight: f32) {

@@ -30,7 +30,7 @@ const LESSON_NS: i64 = 10 * MILLISECOND_NS;
 /// A class is watched until it has had no stray for this long.
 const WATCHED_NS: i64 = 20 * SECOND_NS;
 /// How much likelier than chance a delay must make a call.
-const DUE_WEIGHT_MIN: f32 = 2.0;
+const DUE_WEIGHT_MIN: f32 = 1.0;
 
 #[derive(Default)]
 struct Watch {

@@ -24,8 +24,9 @@ const FIRST_NODES: usize = 256;
 /// The share of background work that any class starts with, and the share of strays at which half of them are believed.
 const BACKGROUND_PRIOR: f32 = 2.9e-5;
 const BACKGROUND_HALF: f32 = 0.3;
-/// The share that a rare class starts with, or one whose calls are observed when requests make them.
-const RARE_BACKGROUND: f32 = 0.003;
+/// The share that a rare class starts with, and one whose calls are observed when requests make them.
+const RARE_BACKGROUND: f32 = 0.03;
+const UNOBSERVED_BACKGROUND: f32 = 0.003;
 /// A rule is taken to miss at least the first share of calls. Up to the second, its silence says something.
 const MISSED_MIN: f32 = 0.02;
 const MISSED_MAX: f32 = 0.1;
@@ -137,7 +138,7 @@ impl Flow {
         } else {
             BACKGROUND_PRIOR + of_rarity
         };
-        (if missed < MISSED_MAX { RARE_BACKGROUND } else { prior } + earned) / missed
+        (if missed < MISSED_MAX { UNOBSERVED_BACKGROUND } else { prior } + earned) / missed
     }
 
     /// Whether one of a few requests must have made a call, however long it has waited.
@@ -290,7 +291,8 @@ impl Flow {
             let state = if follows_failure { plans.after_failure(state) } else { state };
             let is_retry = follows_failure && from.class == node.class;
             let call = if node.message == Message::Call || from.message == Message::Arrival { node } else { from };
-            let is_bound = self.model.classes[call.class].presence.is_bound();
+            let is_bound =
+                self.model.classes[call.class].presence.is_bound() && !self.model.classes[call.class].is_prompt();
             // Beside a last wait that counted for little, background work that fits by chance would seem a common step.
             let is_last_wait = node.message == Message::Response
                 && gap >= wait_bin

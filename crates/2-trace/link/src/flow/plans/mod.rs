@@ -385,7 +385,7 @@ impl Plans {
         let new = |at: usize| {
             (novel * state.per_count[at]
                 + PIPELINED_NOVELTY * output.pipelining
-                + WAITED_NOVELTY * f32::from(output.ends_waits))
+                + WAITED_NOVELTY * f32::from(output.ends_waits && place.class != output.class))
                 * state.priors[at]
         };
         let parts = [0, 1, 2].map(|at| [new(at), step.by_trigger[at] * state.per_count[at]]);
