@@ -185,8 +185,9 @@ impl Contest {
             || round.horizon.watermark_ns - began_ns >= CHALLENGE_NS / 2
                 && self.leading_model().is_some_and(has_caught_up);
         let accuracy = self.expected_accuracy();
-        let least = if accuracy > CROWDED_CONTENT_MIN && is_crowded(round) {
-            CROWDED_CONTENT_MIN
+        // The flow is modest about long requests.
+        let least = if is_crowded(round) && !has_long_requests(round) {
+            accuracy.min(CROWDED_CONTENT_MIN)
         } else {
             accuracy - SHORTFALL_MAX
         };

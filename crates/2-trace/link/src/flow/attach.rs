@@ -24,7 +24,7 @@ const CLAIMED_UNSEEN_SHARE: f32 = 0.03;
 /// A call is as likely as not a stray if its predecessors bid this share of its class's rate.
 const STRAY_SHARE: f32 = 0.1;
 /// It may be a hedge if its prompt ones bid less than this.
-const HEDGE_STRAY_SHARE: f32 = 0.2;
+const HEDGE_STRAY_SHARE: f32 = 0.05;
 /// The share of a stance's weight that may come from predecessors which were not looked at.
 const LEAK_SHARE: f32 = 0.00066;
 /// The least shares of all the weight that earn an edge, a stance, and a part in a stance.
@@ -172,7 +172,7 @@ impl Flow {
         }
         let quick = sources.all.iter().filter(|it| it.best.arc.bin < bin(HEDGE_NS_MIN)).map(|it| it.bid);
         if !target.node.is_anchor && quick.sum::<f32>() * interval_us < HEDGE_STRAY_SHARE {
-            self.hedges.learn(&target.node, &self.graph, interval_us);
+            self.hedges.learn(&target.node, &self.graph);
         }
         if !self.label(id, is_clear, sum) {
             let kept = sources.all.iter().filter(|source| source.rank > least).map(|source| source.node);

@@ -66,19 +66,30 @@ impl Reaction {
             it.later += plans.waits(state, Trigger::Returned, 0);
         }
         if !is_open(gate) {
-            it.add_branch(graph, plans, stance, at_ns, output);
+            it.add_branch(graph, plans, node, stance, at_ns, output);
         }
         it
     }
 
     /// Adds the earlier call that came back last as a trigger.
-    fn add_branch(&mut self, graph: &Graph, plans: &mut Plans, stance: &Stance, at_ns: i64, output: &Output) {
+    fn add_branch(
+        &mut self,
+        graph: &Graph,
+        plans: &mut Plans,
+        node: &Node,
+        stance: &Stance,
+        at_ns: i64,
+        output: &Output,
+    ) {
         let branches =
             (0..).zip(&stance.branches).map_while(|(place, it)| Some((place, it.state, graph.gates.get(it.gate)?)));
         let back = branches.filter(|(.., gate)| gate.missing == 0 && gate.at_ns <= at_ns);
         let Some((place, state, cause)) = back.max_by_key(|(.., gate)| gate.at_ns) else { return };
         let (state, bin) = (if cause.failed { plans.after_failure(state) } else { state }, bin(at_ns - cause.at_ns));
         let (chance, weight) = plans.weigh(state, output, Trigger::Returned, at_ns - cause.at_ns);
+        // A hedged request goes on when either call returns.
+        let weight = weight
+            + if node.is_hedged { plans.weigh(state, output, Trigger::Joined, at_ns - cause.at_ns).1 } else { 0.0 };
         let weight = weight * (1.0 + BRANCH_FACTOR * plans.branching_share());
         if weight > self.arc.weight {
             self.arc =
