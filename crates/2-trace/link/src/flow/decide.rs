@@ -142,9 +142,7 @@ impl Flow {
                 && self.graph.nodes.get(request.response).is_some_and(|it| it.class == RESPONSE)
         };
         let can_take = |request: &Request| {
-            !request.has_left
-                && !(is_awaited && has_answered_before(request))
-                && (!is_loose || request.end_ns != NEVER_NS)
+            !(request.has_left || is_awaited && has_answered_before(request) || is_loose && request.end_ns == NEVER_NS)
         };
         let stays = |owner: &(RequestId, f32)| self.graph.requests.get(owner.0).is_some_and(can_take);
         let is_prompt =
