@@ -14,7 +14,8 @@ use crate::horizon::Horizon;
 use crate::share::Share;
 use crate::window::{Changes, Window};
 
-/// An audit lasts until it has had both the time and the calls. With fewer calls than the last it gives no verdict.
+/// An audit lasts until it has had both the time and the calls. The last are enough if timing surely agrees with the rule, and
+/// with fewer it gives no verdict.
 const AUDIT_NS: Range<i64> = 2 * SECOND_NS..120 * SECOND_NS;
 const AUDIT_CALLS: u64 = 1500;
 const CALLS_MIN: u64 = 100;
@@ -77,7 +78,9 @@ impl Audit {
         let lasted_ns = now_ns - it.began_ns;
         let least_ns =
             if self.contradicted.leaning_on(0.0, 1.0) > SUSPECT_SHARE_MIN { SUSPECT_NS } else { AUDIT_NS.start };
-        let is_done = lasted_ns >= least_ns && self.calls >= AUDIT_CALLS;
+        let unconfirmed = self.doubt.leaning_on(0.0, 1.0) + self.contradicted.leaning_on(0.0, 1.0);
+        let calls = if unconfirmed < CONTRADICTED_MIN[0] { CALLS_MIN } else { AUDIT_CALLS };
+        let is_done = lasted_ns >= least_ns && self.calls >= calls;
         if is_done || round.horizon.is_final || !(0..AUDIT_NS.end).contains(&lasted_ns) {
             let rest_ns = (REST_FACTOR * lasted_ns.clamp(0, AUDIT_NS.end)) << self.audits;
             (self.rest_ns, self.audits) = (now_ns..now_ns + rest_ns, DOUBLINGS_MAX.min(self.audits + 1));
