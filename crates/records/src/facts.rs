@@ -1,6 +1,6 @@
 //! The optional fields of a span, which every format carries by tag.
 //!
-//! To add one, declare it in [`Facts`] and append it to `REPEATING` or to `NUMBERS`. Call records, trace lines,
+//! To add one, declare it in [`Facts`] and append it to `repeating!` or to `numbers!`. Call records, trace lines,
 //! batches, checkpoints, messages and segments then carry it, and a reader that does not know it skips it.
 
 use std::str::FromStr;
@@ -60,6 +60,7 @@ impl Facts {
     }
 
     /// Without those that only serve to build the tree.
+    #[inline]
     pub fn stored(self) -> Facts {
         Facts { observed: None, made_lag_us: None, ..self }
     }
@@ -68,128 +69,216 @@ impl Facts {
 type Intern<'a> = &'a dyn Fn(&str) -> Result<Name, DecodeError>;
 
 /// A field with few values, which formats keep in a dictionary.
-struct Repeating {
-    /// Writes nothing if the field is absent.
-    write: fn(&Facts, &mut Writer),
-    read: fn(&mut Facts, &mut Reader, Intern) -> Result<(), DecodeError>,
+trait Repeats: Sized {
+    fn write(self, out: &mut Writer);
+    fn read(input: &mut Reader, intern: Intern) -> Result<Self, DecodeError>;
 }
+
+macro_rules! repeats {
+    ($($word:ty),+) => {$(
+        repeats!($word => |out: &mut Writer, word| out.0.push(word as u8), |input, _| (input.fixed(1)? as u8).into());
+    )+};
+    ($type:ty => $write:expr, |$input:pat_param, $intern:pat_param| $read:expr) => {
+        impl Repeats for $type {
+            fn write(self, out: &mut Writer) {
+                $write(out, self)
+            }
+
+            fn read($input: &mut Reader, $intern: Intern) -> Result<Self, DecodeError> {
+                Ok($read)
+            }
+        }
+    };
+}
+
+repeats!(Protocol, Outcome, Exchange, Rule);
+repeats!(Endpoint => Writer::endpoint, |input, _| input.endpoint()?);
+repeats!(Name => Writer::name, |input, intern| intern(input.text()?)?);
+repeats!(Labels => |out: &mut Writer, it: Labels| out.name(it.name()), |input, intern| {
+    Labels::of_name(intern(input.text()?)?)
+});
 
 macro_rules! repeating {
-    ($field:ident) => {
-        repeating!($field, |out: &mut Writer, word| out.0.push(word as u8), |input, _| (input.fixed(1)? as u8).into())
-    };
-    ($field:ident, $write:expr, |$input:pat_param, $intern:pat_param| $read:expr) => {
-        Repeating {
-            write: |facts, out| facts.$field.into_iter().for_each(|value| $write(out, value)),
-            read: |facts, $input, $intern| {
-                facts.$field = Some($read);
+    ($($tag:literal $field:ident: $type:ty),+) => {
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+        struct Repeating {
+            $($field: Option<$type>),+
+        }
+
+        impl Repeating {
+            #[inline(always)]
+            fn of(facts: &Facts) -> Self {
+                Repeating { $($field: facts.$field),+ }
+            }
+
+            #[inline(always)]
+            fn set_in(&self, facts: &mut Facts) {
+                $(facts.$field = self.$field;)+
+            }
+
+            fn write(&self, out: &mut Writer) {
+                $(self.$field.into_iter().for_each(|value| out.section($tag, |out| value.write(out)));)+
+            }
+
+            fn read(&mut self, tag: usize, input: &mut Reader, intern: Intern) -> Result<(), DecodeError> {
+                match tag {
+                    $($tag => self.$field = Some(Repeats::read(input, intern)?),)+
+                    _ => {}
+                }
                 Ok(())
-            },
+            }
         }
     };
 }
 
-/// A field's tag is its place here.
-const REPEATING: [Repeating; 7] = [
-    repeating!(protocol),
-    repeating!(outcome),
-    repeating!(exchange),
-    repeating!(observed_by),
-    repeating!(real_peer, Writer::endpoint, |input, _| input.endpoint()?),
-    repeating!(statement, Writer::name, |input, intern| intern(input.text()?)?),
-    repeating!(labels, |out: &mut Writer, it: Labels| out.name(it.name()), |input, intern| Labels::of_name(intern(
-        input.text()?
-    )?)),
-];
-
-/// A field that differs from span to span, as a number. Both functions are given the span's id.
-struct Number {
-    take: fn(&mut Facts, u64) -> Option<i64>,
-    set: fn(&mut Facts, u64, i64),
-    is_hash: bool,
+repeating! {
+    0 protocol: Protocol, 1 outcome: Outcome, 2 exchange: Exchange, 3 observed_by: Rule, 4 real_peer: Endpoint,
+    5 statement: Name, 6 labels: Labels
 }
 
-macro_rules! number {
-    ([$($field:tt)+], $to:expr, $from:expr) => {
-        Number {
-            take: |facts, id| facts.$($field)+.take().map(|value| $to(value, id)),
-            set: |facts, id, number| facts.$($field)+ = Some($from(number, id)),
-            is_hash: false,
+/// A field that differs from span to span. Both functions are given the span's id.
+trait Number {
+    const IS_HASH: bool = false;
+    fn to_number(self, id: SpanId) -> i64;
+    fn of_number(number: i64, id: SpanId) -> Self;
+}
+
+impl Number for i32 {
+    fn to_number(self, _: SpanId) -> i64 {
+        self.into()
+    }
+
+    fn of_number(number: i64, _: SpanId) -> Self {
+        number as i32
+    }
+}
+
+impl Number for SpanId {
+    fn to_number(self, id: SpanId) -> i64 {
+        id.0.wrapping_sub(self.0) as i64
+    }
+
+    fn of_number(back: i64, id: SpanId) -> Self {
+        SpanId(id.0.wrapping_sub(back as u64))
+    }
+}
+
+impl Number for Fingerprint {
+    const IS_HASH: bool = true;
+
+    #[inline]
+    fn to_number(self, _: SpanId) -> i64 {
+        self.bits() as i64
+    }
+
+    #[inline]
+    fn of_number(number: i64, _: SpanId) -> Self {
+        Fingerprint::of(number as u64)
+    }
+}
+
+fn holds_hash<T: Number>(_: Option<T>) -> bool {
+    T::IS_HASH
+}
+
+macro_rules! numbers {
+    ($($tag:literal [$($field:tt)+]),+) => {
+        const NUMBERS: usize = [$($tag),+].len();
+
+        impl Facts {
+            /// Those that it has, with their tags, in order. `id` is its span's.
+            #[inline(always)]
+            pub fn for_each_number(&self, id: SpanId, mut take: impl FnMut(usize, i64)) {
+                for tag in tags(self.number_tags()) {
+                    let value = match tag {
+                        $($tag => self.$($field)+.map(|value| value.to_number(id)),)+
+                        _ => None,
+                    };
+                    take(tag, value.unwrap_or(0));
+                }
+            }
+
+            /// A bit for each.
+            #[inline(always)]
+            fn number_tags(&self) -> u64 {
+                0 $(| u64::from(self.$($field)+.is_some()) << $tag)+
+            }
+
+            #[inline(always)]
+            fn set_number(&mut self, id: SpanId, tag: usize, number: i64) {
+                match tag {
+                    $($tag => self.$($field)+ = Some(Number::of_number(number, id)),)+
+                    _ => {}
+                }
+            }
         }
-    };
-    (fingerprint $($field:tt)+) => {
-        Number {
-            is_hash: true,
-            ..number!([$($field)+], |key: Fingerprint, _| key.bits() as i64, |number, _| Fingerprint::of(number as u64))
+
+        impl Form {
+            /// Such a number cannot be packed, but often repeats within a trace.
+            #[inline]
+            pub fn is_hash(tag: usize) -> bool {
+                (0 $(| u64::from(holds_hash(Facts::default().$($field)+)) << $tag)+) >> tag & 1 == 1
+            }
         }
-    };
-    ($field:ident) => {
-        number!([$field], |value, _| i64::from(value), |number, _| number as _)
     };
 }
 
-/// A field's tag is its place here.
-const NUMBERS: [Number; 11] = [
-    number!([observed], |SpanId(other), id: u64| id.wrapping_sub(other) as i64, |back, id: u64| SpanId(
-        id.wrapping_sub(back as u64)
-    )),
-    number!(start_lag_us),
-    number!(end_lag_us),
-    number!(fingerprint message_key),
-    number!(fingerprint ids.0[0]),
-    number!(fingerprint ids.0[1]),
-    number!(fingerprint ids.0[2]),
-    number!(fingerprint ids.0[3]),
-    number!(fingerprint ids.0[4]),
-    number!(fingerprint ids.0[5]),
-    number!(made_lag_us),
-];
+numbers! {
+    0 [observed], 1 [start_lag_us], 2 [end_lag_us], 3 [message_key], 4 [ids.0[0]], 5 [ids.0[1]], 6 [ids.0[2]],
+    7 [ids.0[3]], 8 [ids.0[4]], 9 [ids.0[5]], 10 [made_lag_us]
+}
 
 /// What many spans' facts have in common: the repeating fields, and which numbers they have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Form {
-    repeating: Facts,
     /// A bit for each tag.
     numbers: u64,
+    repeating: Repeating,
 }
 
 impl Form {
     pub const TAGS: usize = u64::BITS as usize;
+    /// This build writes no others.
+    pub const KNOWN_TAGS: usize = NUMBERS;
 
-    /// Such a number cannot be packed, but often repeats within a trace.
-    #[inline]
-    pub fn is_hash(tag: usize) -> bool {
-        NUMBERS[tag].is_hash
+    #[inline(always)]
+    pub fn of(facts: &Facts) -> Form {
+        Form { numbers: facts.number_tags(), repeating: Repeating::of(facts) }
     }
 
     /// A span's form, and its numbers with their tags, in order.
     #[inline]
     pub fn split(span: &Span) -> (Form, impl Iterator<Item = (usize, i64)> + use<>) {
-        let (mut form, mut values) = (Form { repeating: span.facts, numbers: 0 }, [0; NUMBERS.len()]);
-        for (tag, field) in NUMBERS.iter().enumerate() {
-            if let Some(value) = (field.take)(&mut form.repeating, span.id.0) {
-                (form.numbers, values[tag]) = (form.numbers | 1 << tag, value);
-            }
-        }
+        let (form, mut values) = (Form::of(&span.facts), [0; NUMBERS]);
+        span.facts.for_each_number(span.id, |tag, value| values[tag] = value);
         (form, tags(form.numbers).map(move |tag| (tag, values[tag])))
     }
 
     /// The reverse of [`split`](Self::split). It asks for each of its numbers by tag, unknown ones too.
     #[inline]
-    pub fn fill<E>(&self, id: SpanId, mut number: impl FnMut(usize) -> Result<i64, E>) -> Result<Facts, E> {
-        let mut facts = self.repeating;
+    pub fn fill<E>(&self, id: SpanId, number: impl FnMut(usize) -> Result<i64, E>) -> Result<Facts, E> {
+        let mut facts = Facts::default();
+        self.fill_in(&mut facts, id, number).map(|()| facts)
+    }
+
+    /// The same in place, for facts that have no number yet.
+    #[inline(always)]
+    pub fn fill_in<E>(
+        &self,
+        facts: &mut Facts,
+        id: SpanId,
+        mut number: impl FnMut(usize) -> Result<i64, E>,
+    ) -> Result<(), E> {
+        self.repeating.set_in(facts);
         for tag in tags(self.numbers) {
-            let value = number(tag)?;
-            NUMBERS.get(tag).into_iter().for_each(|field| (field.set)(&mut facts, id.0, value));
+            facts.set_number(id, tag, number(tag)?);
         }
-        Ok(facts)
+        Ok(())
     }
 
     pub fn write(&self, out: &mut Writer) {
         out.number(self.numbers);
-        for (tag, field) in (0..).zip(&REPEATING) {
-            out.section(tag, |out| (field.write)(&self.repeating, out));
-        }
+        self.repeating.write(out);
         out.end_sections();
     }
 
@@ -200,14 +289,13 @@ impl Form {
     pub(crate) fn read_with(input: &mut Reader, intern: Intern) -> Result<Form, DecodeError> {
         let mut form = Form { numbers: input.number()?, ..Form::default() };
         while let Some((tag, mut section)) = input.section()? {
-            if let Some(field) = REPEATING.get(tag) {
-                (field.read)(&mut form.repeating, &mut section, intern)?;
-            }
+            form.repeating.read(tag, &mut section, intern)?;
         }
         Ok(form)
     }
 }
 
+#[inline(always)]
 fn tags(mut bits: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let tag = (bits != 0).then(|| bits.trailing_zeros() as usize)?;
@@ -244,7 +332,8 @@ impl Fingerprint {
 
     #[inline]
     pub fn bits(self) -> u64 {
-        self.0.iter().fold(0, |bits, &byte| bits << 8 | u64::from(byte))
+        let [a, b, c, d, e, f] = self.0;
+        u64::from_be_bytes([0, 0, a, b, c, d, e, f])
     }
 }
 
@@ -272,6 +361,7 @@ pub struct Ids([Option<Fingerprint>; Ids::MAX]);
 impl Ids {
     pub const MAX: usize = 6;
 
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Fingerprint> + use<> {
         self.0.into_iter().flatten()
     }

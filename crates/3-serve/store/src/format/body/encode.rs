@@ -28,11 +28,6 @@ pub(crate) struct EncodedPart {
 pub(crate) fn encode_part(traces: &[&Trace], mut visit: impl FnMut(usize)) -> EncodedPart {
     let spans: usize = traces.iter().map(|trace| trace.spans.len()).sum();
     let mut encoder = Encoder { packer: Packer::with_capacity(spans * VALUES_PER_SPAN), ..Encoder::default() };
-    let has_facts = traces
-        .iter()
-        .flat_map(|trace| &trace.spans)
-        .any(|placed| !placed.span.facts.is_empty() || placed.callee.is_some());
-    encoder.facts = has_facts.then(FactsEncoder::default);
     let likeness = |(at, trace): (usize, &&Trace)| {
         (trace.root().span.method.stable_hash(), trace.root().span.instance.stable_hash(), at)
     };
@@ -85,7 +80,7 @@ impl Tree {
 #[derive(Default)]
 struct Encoder {
     packer: Packer,
-    facts: Option<FactsEncoder>,
+    facts: FactsEncoder,
     headers: Numbering<Header>,
     operations: Numbering<Operation>,
     services: Numbering<Name>,
@@ -127,7 +122,7 @@ impl Encoder {
 
     fn end_trace(&mut self) {
         self.packer.mark();
-        self.facts.iter_mut().for_each(FactsEncoder::end_trace);
+        self.facts.end_trace();
         self.service_traces.end_trace();
         self.operation_traces.end_trace();
         self.instance_traces.end_trace();
@@ -195,7 +190,7 @@ impl Encoder {
         let frame = Frame::new(at, shape, instance, placed.start_ns, shift_ns);
         self.endpoints(span, &frame);
         self.numbers(span, &frame);
-        self.facts.iter_mut().for_each(|facts| facts.span(placed, shape.operation, instance));
+        self.facts.span(placed, shape.operation, instance);
         placed.inference.iter().for_each(|inference| self.inference(inference, &frame));
         frame
     }
@@ -272,7 +267,7 @@ impl Encoder {
     /// `turns` says for each trace when it was encoded.
     fn finish(self, turns: &[usize]) -> EncodedPart {
         let instance_names = self.instances.iter().map(|(instance, _)| instance.name());
-        let (packed, facts) = (self.packer.finish(), self.facts.map(|facts| facts.finish(instance_names)));
+        let (packed, facts) = (self.packer.finish(), self.facts.has_any().then(|| self.facts.finish(instance_names)));
         let mut methods = Numbering::default();
         let operation =
             |(operation, service): (&Operation, u32)| (service, methods.number(operation.method), operation.kind);

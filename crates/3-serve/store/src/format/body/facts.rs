@@ -2,7 +2,7 @@
 //! knows nothing of them does not look.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{Callee, Facts, Form, Name, PlacedSpan, Span};
+use reqpath_records::{Callee, Facts, Form, Name, PlacedSpan};
 use serde::{Deserialize, Serialize};
 
 use super::labels::{LabelsDictionary, LabelsEncoder};
@@ -12,6 +12,7 @@ use crate::format::{Corrupt, read_page, write_page};
 
 /// A hash that is among the last so many of its trace is written as its place there.
 const RECALLED_MAX: usize = 16;
+const FIRST_FORMS_MAX: usize = 8;
 
 /// What one of an operation's values is. The numbers are tags.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -21,6 +22,18 @@ enum Field {
     /// For a hash: how far back it was written, or zero if it follows.
     Recall(u8),
     Labels,
+}
+
+impl Field {
+    #[inline(always)]
+    fn place(self) -> usize {
+        match self {
+            Field::Form => 0,
+            Field::Labels => 1,
+            Field::Number(tag) => 2 + 2 * usize::from(tag),
+            Field::Recall(tag) => 3 + 2 * usize::from(tag),
+        }
+    }
 }
 
 type Context = (u32, Field);
@@ -42,9 +55,19 @@ pub(super) struct FactsEncoder {
     contexts: Numbering<Context>,
     forms: Numbering<(Form, Option<Callee>)>,
     forms_by_operation: Menus<u32>,
+    operations: Vec<OfOperation>,
     labels: LabelsEncoder,
     /// Of this trace.
     hashes: Vec<i64>,
+}
+
+/// Spares most spans every look-up by hash.
+#[derive(Default)]
+struct OfOperation {
+    /// The start of its menu.
+    first_forms: Vec<(Form, Option<Callee>)>,
+    /// By [`Field::place`].
+    contexts: [Option<u32>; 2 + 2 * Form::KNOWN_TAGS],
 }
 
 pub(super) struct EncodedFacts {
@@ -55,21 +78,37 @@ pub(super) struct EncodedFacts {
 
 impl FactsEncoder {
     pub fn span(&mut self, PlacedSpan { span, callee, .. }: &PlacedSpan, operation: u32, instance: u32) {
-        let (form, numbers) = Form::split(&Span { facts: Facts { labels: None, ..span.facts.stored() }, ..*span });
-        let mut put = |field, value: i64| self.packer.put(self.contexts.number((operation, field)), value);
-        put(Field::Form, self.forms_by_operation.place(operation, self.forms.number((form, *callee))).into());
-        put(Field::Labels, self.labels.place(instance, span.facts.labels).into());
-        for (tag, value) in numbers {
+        let facts = Facts { labels: None, ..span.facts.stored() };
+        if self.operations.len() <= operation as usize {
+            self.operations.resize_with(operation as usize + 1, OfOperation::default);
+        }
+        let (OfOperation { first_forms, contexts }, form) =
+            (&mut self.operations[operation as usize], Form::of(&facts));
+        let place = first_forms.iter().position(|known| known.0 == form && known.1 == *callee).unwrap_or_else(|| {
+            first_forms.extend((first_forms.len() < FIRST_FORMS_MAX).then_some((form, *callee)));
+            self.forms_by_operation.place(operation, self.forms.number((form, *callee))) as usize
+        });
+        let mut context = |field: Field| {
+            *contexts[field.place()].get_or_insert_with(|| number_anew(&mut self.contexts, (operation, field)))
+        };
+        self.packer.put(context(Field::Form), place as u32);
+        self.packer.put(context(Field::Labels), self.labels.place(instance, span.facts.labels));
+        facts.for_each_number(span.id, |tag, value| {
             if Form::is_hash(tag) {
                 let back = self.hashes.iter().rev().take(RECALLED_MAX).position(|&earlier| earlier == value);
-                put(Field::Recall(tag as u8), back.map_or(0, |back| back as i64 + 1));
+                self.packer.put(context(Field::Recall(tag as u8)), back.map_or(0, |back| back as i64 + 1));
                 if back.is_some() {
-                    continue;
+                    return;
                 }
                 self.hashes.push(value);
             }
-            put(Field::Number(tag as u8), value);
-        }
+            self.packer.put(context(Field::Number(tag as u8)), value);
+        });
+    }
+
+    /// Whether any span had a fact or a callee.
+    pub fn has_any(&self) -> bool {
+        self.forms.list.iter().any(|form| *form != (Form::default(), None)) || self.labels.has_any()
     }
 
     pub fn end_trace(&mut self) {
@@ -91,6 +130,11 @@ impl FactsEncoder {
         };
         EncodedFacts { page: write_page(&page, &[]), bytes: packed.bytes, ends: packed.ends }
     }
+}
+
+#[cold]
+fn number_anew(contexts: &mut Numbering<Context>, context: Context) -> u32 {
+    contexts.number(context)
 }
 
 impl EncodedFacts {

@@ -26,8 +26,12 @@ impl LabelsEncoder {
         self.0.place(instance, labels)
     }
 
+    pub fn has_any(&self) -> bool {
+        self.0.lists.iter().flatten().any(Option::is_some)
+    }
+
     pub fn finish(self, instance_names: impl Iterator<Item = Name>) -> LabelsDictionary {
-        if self.0.lists.iter().flatten().all(Option::is_none) {
+        if !self.has_any() {
             return LabelsDictionary::default();
         }
         let mut texts = Numbering::default();
