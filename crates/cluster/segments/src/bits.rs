@@ -19,6 +19,29 @@ pub(crate) fn bit_length(value: u64) -> u32 {
     u64::BITS - value.leading_zeros()
 }
 
+/// The plain build has no quick shift by a variable on x86-64.
+#[inline(always)]
+fn shifted(value: u64, bits: u32) -> u64 {
+    static POWERS: [u64; 64] = {
+        let (mut powers, mut bit) = ([0; 64], 0);
+        while bit < powers.len() {
+            (powers[bit], bit) = (1 << bit, bit + 1);
+        }
+        powers
+    };
+    value.wrapping_mul(POWERS[bits as usize % POWERS.len()])
+}
+
+/// With its length, if one step can write it.
+#[inline(always)]
+fn short_code(value: u64, bits: u32, open: bool) -> Option<(u64, u32)> {
+    let excess = (value << 1 | 1).ilog2().saturating_sub(bits);
+    let (marker, kept_bits) = (u32::from(open), bits + excess.saturating_sub(1));
+    let kept = value & (shifted(1, kept_bits) - 1);
+    let (code, total) = (shifted(shifted(kept, marker) | u64::from(marker), excess), excess + marker + kept_bits);
+    (total <= STEP_BITS && value.cast_signed() >= 0).then_some((code, total))
+}
+
 impl BitWriter {
     /// Call it before writing so many values, and one `align`.
     #[inline]
@@ -49,17 +72,34 @@ impl BitWriter {
     /// `bits + 1` bits if the value fits in `bits`, which is then at most 63, and two more for each doubling.
     #[inline(always)]
     pub fn write(&mut self, value: u64, bits: u32, open: bool) {
-        let excess = bit_length(value).saturating_sub(bits);
-        let (marker, kept_bits) = (u32::from(open), bits + excess.saturating_sub(1));
-        let total = excess + marker + kept_bits;
-        if total <= STEP_BITS {
-            self.short(((value & ((1 << kept_bits) - 1)) << marker | u64::from(marker)) << excess, total);
-        } else {
-            std::hint::cold_path();
-            self.long(0, excess);
-            self.long(marker.into(), marker);
-            self.long(value, kept_bits);
+        self.write_all(std::iter::once((value, bits, open)));
+    }
+
+    /// [Writes](Self::write) each value, with its bits and whether it is open. There must be room for all.
+    #[inline(always)]
+    pub fn write_all(&mut self, values: impl Iterator<Item = (u64, u32, bool)>) {
+        // In registers, since each step waits for the one before.
+        let (mut length, mut pending, mut pending_bits) = (self.length, self.pending, self.pending_bits);
+        for (value, bits, open) in values {
+            if let Some((code, code_bits)) = short_code(value, bits, open) {
+                let (word, total) = (pending | shifted(code, pending_bits), pending_bits + code_bits);
+                self.bytes[length..][..8].copy_from_slice(&word.to_le_bytes());
+                (length, pending, pending_bits) = (length + total as usize / 8, word >> (total & !7), total % 8);
+            } else {
+                (self.length, self.pending, self.pending_bits) = (length, pending, pending_bits);
+                self.write_long(value, bits, open);
+                (length, pending, pending_bits) = (self.length, self.pending, self.pending_bits);
+            }
         }
+        (self.length, self.pending, self.pending_bits) = (length, pending, pending_bits);
+    }
+
+    #[cold]
+    fn write_long(&mut self, value: u64, bits: u32, open: bool) {
+        let excess = bit_length(value).saturating_sub(bits);
+        self.long(0, excess);
+        self.long(open.into(), open.into());
+        self.long(value, bits + excess.saturating_sub(1));
     }
 
     /// Pads to a whole byte, and returns the bytes written so far.

@@ -71,11 +71,16 @@ impl Seen {
     }
 }
 
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct Value {
+    value: i64,
+    context: u32,
+}
+
 #[derive(Default)]
 pub struct Packer {
-    values: Vec<i64>,
-    contexts: Vec<u32>,
-    seen: Vec<Seen>,
+    values: Vec<Value>,
     /// Indexes into `values`.
     marks: Vec<usize>,
 }
@@ -89,23 +94,13 @@ pub struct Packed {
 
 impl Packer {
     pub fn with_capacity(values: usize) -> Self {
-        Packer { values: Vec::with_capacity(values), contexts: Vec::with_capacity(values), ..Packer::default() }
+        Packer { values: Vec::with_capacity(values), ..Packer::default() }
     }
 
     /// Contexts are small numbers.
-    #[inline]
+    #[inline(always)]
     pub fn put(&mut self, context: u32, value: impl Into<i64>) {
-        let value = value.into();
-        if context as usize >= self.seen.len() {
-            self.seen.resize(context as usize + 1, Seen::NOTHING);
-        }
-        let seen = &mut self.seen[context as usize];
-        seen.min = seen.min.min(value);
-        seen.max = seen.max.max(value);
-        seen.count += 1;
-        seen.coarse &= value % COARSE_UNIT == 0;
-        self.values.push(value);
-        self.contexts.push(context);
+        self.values.push(Value { value: value.into(), context });
     }
 
     /// Ends a run of values, so that the next run can be read alone.
@@ -124,23 +119,50 @@ impl Packer {
         self.pack(false)
     }
 
-    fn pack(mut self, may_be_open: bool) -> Packed {
-        for (&context, &value) in self.contexts.iter().zip(&self.values) {
-            let seen = &mut self.seen[context as usize];
-            seen.bit_lengths += u64::from(bit_length(value.wrapping_sub(seen.min) as u64));
-            seen.at_min += u32::from(value == seen.min);
+    fn find_ranges(&self) -> Vec<Seen> {
+        let mut all = Vec::new();
+        for &Value { value, context } in &self.values {
+            if context as usize >= all.len() {
+                std::hint::cold_path();
+                all.resize(context as usize + 1, Seen::NOTHING);
+            }
+            let seen = &mut all[context as usize];
+            (seen.min, seen.max, seen.count) = (seen.min.min(value), seen.max.max(value), seen.count + 1);
+            seen.coarse &= value % COARSE_UNIT == 0;
         }
-        let codes: Vec<Code> = self.seen.iter().map(|seen| seen.fit(may_be_open)).collect();
+        all
+    }
+
+    /// Also drops the values of constant contexts, which take no bits.
+    fn find_lengths(&mut self, all: &mut [Seen]) {
+        let (values, mut start, mut kept) = (&mut self.values[..], 0, 0);
+        for mark in &mut self.marks {
+            for index in std::mem::replace(&mut start, *mark)..*mark {
+                let entry @ Value { value, context } = values[index];
+                let seen = &mut all[context as usize];
+                seen.bit_lengths += u64::from(bit_length(value.wrapping_sub(seen.min) as u64));
+                seen.at_min += u32::from(value == seen.min);
+                values[kept] = entry;
+                kept += usize::from(seen.min < seen.max);
+            }
+            *mark = kept;
+        }
+    }
+
+    fn pack(mut self, may_be_open: bool) -> Packed {
+        let mut seen = self.find_ranges();
+        self.find_lengths(&mut seen);
+        let codes: Vec<Code> = seen.iter().map(|seen| seen.fit(may_be_open)).collect();
         let (mut writer, mut start, mut ends) = (BitWriter::default(), 0, Vec::with_capacity(self.marks.len()));
         for end in self.marks {
             writer.make_room(end - start);
             // Neighbours' codes differ at random, so nothing here branches on them.
-            for (&context, &value) in self.contexts[start..end].iter().zip(&self.values[start..end]) {
+            writer.write_all(self.values[start..end].iter().map(|&Value { value, context }| {
                 let code = codes[context as usize];
                 let (shift, factor) = DIVISIONS[usize::from(code.coarse)];
                 let distance = (value >> shift).wrapping_mul(factor).wrapping_sub(code.base) as u64;
-                writer.write(distance, code.bits.into(), code.open);
-            }
+                (distance, code.bits.into(), code.open)
+            }));
             start = end;
             ends.push(writer.align() as u32);
         }
