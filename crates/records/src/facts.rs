@@ -366,8 +366,9 @@ impl Ids {
         self.0.into_iter().flatten()
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
-        self.iter().next().is_none()
+        self.0.iter().all(Option::is_none)
     }
 
     /// Says whether it now holds the id, which a full one may not.

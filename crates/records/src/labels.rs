@@ -59,12 +59,15 @@ impl Labels {
 
     /// For a list of instances. A pod is mostly named as its instance is, and without that a service's texts repeat.
     pub fn stored_text(labels: Option<Self>, instance: Name) -> String {
-        let pairs = labels.into_iter().flat_map(Self::iter);
-        let line = |(key, value)| {
-            let value = if key == Self::POD && value == instance.as_str() { "" } else { value };
-            [key, "=", value, "\n"]
-        };
-        pairs.flat_map(line).collect()
+        let (text, mut start) = (labels.map_or("", |labels| labels.0.as_str()), 0);
+        for end in memchr::memchr_iter(SEPARATOR as u8, text.as_bytes()) {
+            let pod = text[start..end].strip_prefix(Self::POD).and_then(|rest| rest.strip_prefix('='));
+            if pod == Some(instance.as_str()) {
+                return [&text[..end - instance.as_str().len()], &text[end..]].concat();
+            }
+            start = end + 1;
+        }
+        text.into()
     }
 
     /// An empty value stands for the instance's name.

@@ -28,6 +28,7 @@ mod trouble;
 mod uncovered;
 mod view;
 mod vocabulary;
+pub mod warm;
 
 pub use batch::{Batch, ClockAnchor};
 pub use breakdown::Breakdown;

@@ -1,13 +1,11 @@
 //! Most letters lead to memory that was last touched seconds ago. Asking for it for many letters before handling any
 //! lets the processor wait for all of it at once, where handling them in turn would wait for each.
 
-use branches::prefetch_read_data;
+pub(crate) use reqpath_records::warm::{warm, warm_from, warm_interned};
 
 /// How many fragments or alarms are warmed, and then handled, at a time.
 pub(crate) const CHUNK: usize = 32;
-const CACHE_LINE_BYTES: usize = 64;
 const ROOM_BYTES: usize = 192;
-const NEAREST_CACHE: i32 = 0;
 
 /// How many pointers lie between an item and the memory that is asked for. Those nearer must have been warmed before.
 pub(crate) type Depth = i32;
@@ -23,34 +21,12 @@ macro_rules! warm_in_depth {
 }
 pub(crate) use warm_in_depth;
 
-/// For the entry of a name or an instance.
-#[inline(always)]
-pub(crate) fn warm_interned(entry: *const u8) {
-    prefetch_read_data::<_, NEAREST_CACHE>(entry);
-}
-
 /// A fresh list points nowhere, and asking for that takes a walk through the page tables.
 #[inline(always)]
 pub(crate) fn warm_first<T>(list: &[T], count: usize) {
     if !list.is_empty() {
         warm(&list[..list.len().min(count)]);
     }
-}
-
-/// Asks for all of a value, and does not wait for it.
-#[inline(always)]
-pub(crate) fn warm<T: ?Sized>(value: &T) {
-    warm_from(value, size_of_val(value));
-}
-
-/// The same for some bytes from the value's start, which may reach past its end.
-#[inline(always)]
-pub(crate) fn warm_from<T: ?Sized>(value: &T, bytes: usize) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    for line in 0..bytes.div_ceil(CACHE_LINE_BYTES) {
-        prefetch_read_data::<_, NEAREST_CACHE>(start.wrapping_add(line * CACHE_LINE_BYTES));
-    }
-    prefetch_read_data::<_, NEAREST_CACHE>(start.wrapping_add(bytes.saturating_sub(1)));
 }
 
 /// Asks for the room that a buffer will grow into next, since a write to cold memory holds up the reads behind it.

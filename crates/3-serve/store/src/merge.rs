@@ -147,9 +147,13 @@ impl Merger {
     fn end_part(&mut self) {
         if !self.traces.is_empty() {
             let traces: Vec<&Trace> = self.traces.iter().collect();
-            let part = encode_part(&traces, |_| ());
+            let part = encode_part(&traces, |at| {
+                if self.thin {
+                    self.draft.index(traces[at], &self.rows[at].summary, at);
+                }
+            });
             if self.thin {
-                self.draft.describe(&part, &traces, &self.rows);
+                self.draft.describe(&part);
             }
             self.draft.add_part(&part, std::mem::take(&mut self.rows));
             self.traces.clear();

@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::body::{EncodedPart, encode_part};
 use super::head::{Extent, Head, Part, RollupPage, RowPage};
 use super::index::{Field, Postings, Term};
-use super::keys::{KeyList, keys_of, prefix_of};
+use super::keys::KeyList;
 use super::packing::Numbering;
 use super::rows::{ROWS_PER_PAGE, Row, encode_rows};
 use super::write_page;
@@ -38,10 +38,11 @@ pub(crate) fn encode_segment(traces: &[&Trace], summarize: impl Fn(&Trace) -> Tr
     let part = encode_part(traces, |at| {
         let summary = summarize(traces[at]);
         draft.cells.add(traces[at], &summary);
+        draft.index(traces[at], &summary, at);
         rows[at] = Some(Row { summary, sequence: 0, sealed_ns: None, part: 0, body: 0..0 });
     });
     let rows: Vec<Row> = rows.into_iter().flatten().collect();
-    draft.describe(&part, traces, &rows);
+    draft.describe(&part);
     draft.add_part(&part, rows);
     draft.finish()
 }
@@ -65,17 +66,22 @@ impl Draft {
         Draft { bytes: Vec::with_capacity(bytes), ..Draft::default() }
     }
 
-    /// Enters the part that is added next in the index and the lists of operations and hosts.
-    pub fn describe(&mut self, part: &EncodedPart, traces: &[&Trace], rows: &[Row]) {
-        let (first_row, postings) = (self.rows.len() as u32, &mut self.postings);
-        for (number, (trace, row)) in (first_row..).zip(traces.iter().zip(rows)) {
-            postings.add_summary(&row.summary, number);
-            trace.caused_by.into_iter().for_each(|cause| postings.add(Term::cause(cause.span), number));
-            keys_of(trace).for_each(|key| self.keys.add(prefix_of(key), number));
-            for callee in trace.spans.iter().filter_map(|placed| placed.callee) {
-                postings.add(Term::new(Field::Callee, callee.member().instance.name().stable_hash()), number);
+    /// Enters a trace in the index, by its place in the part that is added next.
+    pub fn index(&mut self, trace: &Trace, summary: &TraceSummary, place: usize) {
+        let (row, postings) = ((self.rows.len() + place) as u32, &mut self.postings);
+        postings.add_summary(summary, row);
+        trace.caused_by.into_iter().for_each(|cause| postings.add(Term::cause(cause.span), row));
+        for placed in &trace.spans {
+            self.keys.add_span(&placed.span, row);
+            if let Some(callee) = placed.callee {
+                postings.add(Term::new(Field::Callee, callee.member().instance.name().stable_hash()), row);
             }
         }
+    }
+
+    /// Enters the part that is added next in the index and the lists of operations and hosts.
+    pub fn describe(&mut self, part: &EncodedPart) {
+        let (first_row, postings) = (self.rows.len() as u32, &mut self.postings);
         let mut add = |term, rows: &[u32]| postings.add_all(term, rows.iter().map(|row| first_row + row));
         for (service, rows) in &part.services {
             add(Term::new(Field::Service, service.stable_hash()), rows);

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use reqpath_records::{Fingerprint, Trace};
+use reqpath_records::{Fingerprint, Span, Trace};
 
 use super::Corrupt;
 use super::packing::{Codes, Packer};
@@ -30,7 +30,12 @@ pub(crate) fn prefixes_of(keys: &[Fingerprint]) -> Vec<Prefix> {
 
 /// With repeats.
 pub(crate) fn keys_of(trace: &Trace) -> impl Iterator<Item = Fingerprint> {
-    trace.spans.iter().flat_map(|placed| placed.span.facts.ids.iter().chain(placed.span.facts.message_key))
+    trace.spans.iter().flat_map(|placed| keys_of_span(&placed.span))
+}
+
+#[inline]
+fn keys_of_span(span: &Span) -> impl Iterator<Item = Fingerprint> {
+    span.facts.ids.iter().chain(span.facts.message_key)
 }
 
 /// Whether a page can hold one of these sorted prefixes.
@@ -43,6 +48,14 @@ pub(crate) fn may_hold(page: &Prefixes, wanted: &[Prefix]) -> bool {
 pub(crate) struct KeyList(Vec<u64>);
 
 impl KeyList {
+    #[inline]
+    pub fn add_span(&mut self, span: &Span, row: u32) {
+        // Most have none, and making the iterator costs more than asking.
+        if !span.facts.ids.is_empty() || span.facts.message_key.is_some() {
+            keys_of_span(span).for_each(|key| self.add(prefix_of(key), row));
+        }
+    }
+
     #[inline]
     pub fn add(&mut self, prefix: Prefix, place: u32) {
         let entry = u64::from(prefix) << 32 | u64::from(place);

@@ -1,3 +1,4 @@
+use reqpath_records::warm::warm;
 use reqpath_records::{Inference, Instance, Kind, Name, PlacedSpan, Span, Trace};
 use rustc_hash::FxHashMap;
 
@@ -33,7 +34,9 @@ pub(crate) fn encode_part(traces: &[&Trace], mut visit: impl FnMut(usize)) -> En
     };
     let order = sorted(traces.iter().enumerate().map(likeness));
     let (mut tree, mut path) = Default::default();
-    for &(.., at) in &order {
+    for (turn, &(.., at)) in order.iter().enumerate() {
+        encoder.next_spans = order.get(turn + 1).map_or(&[][..], |&(.., next)| &traces[next].spans).iter();
+        order.get(turn + 2).into_iter().for_each(|&(.., later)| warm(traces[later]));
         visit(at);
         encoder.trace(traces[at], &mut tree, &mut path);
     }
@@ -78,7 +81,9 @@ impl Tree {
 }
 
 #[derive(Default)]
-struct Encoder {
+struct Encoder<'a> {
+    /// Of the next trace, which has left the cache since it was sealed. One is asked for with each span of this.
+    next_spans: std::slice::Iter<'a, PlacedSpan>,
     packer: Packer,
     facts: FactsEncoder,
     headers: Numbering<Header>,
@@ -98,7 +103,7 @@ struct Encoder {
     instance_traces: Occurrences,
 }
 
-impl Encoder {
+impl Encoder<'_> {
     fn trace(&mut self, trace: &Trace, tree: &mut Tree, path: &mut Vec<Frame>) {
         tree.load(&trace.spans);
         self.header(trace, !tree.depth_first);
@@ -107,6 +112,7 @@ impl Encoder {
             if !tree.depth_first {
                 self.packer.put(OfPart::Place as u32, at);
             }
+            self.next_spans.next().into_iter().for_each(warm);
             let frame = self.enter(&trace.spans, at, tree.nodes[at as usize], path.last());
             path.push(frame);
             at = tree.nodes[at as usize].first_child;
