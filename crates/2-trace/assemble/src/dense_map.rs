@@ -16,7 +16,7 @@ const SLOTS_MIN: usize = 8;
 const EMPTY: u32 = u32::MAX;
 
 pub(crate) trait Key: Copy + Eq {
-    /// What is hashed. It must follow no pointer.
+    /// What is hashed. It should follow no pointer.
     fn identity(self) -> impl Hash;
 }
 

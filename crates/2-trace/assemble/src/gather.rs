@@ -26,7 +26,7 @@ use crate::reasons::Gap;
 use crate::shelf::{Answer, Held, Label, Marks, Shelf};
 use crate::tree::PackedTree;
 use crate::warm::{CHUNK, Depth, warm, warm_first, warm_in_depth};
-use crate::wire::{Core, Glossary, PieceParts, read_delivery, write_details};
+use crate::wire::{Core, Glossary, PieceParts, read_delivery};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
@@ -288,7 +288,7 @@ impl Gatherer {
                 let start = out.0.len();
                 let (base, shared_bytes) = post.encoder.write_core(span, out);
                 let core = start..out.0.len();
-                write_details(span, inference, previous.get_or_insert(base), out);
+                post.encoder.write_details(span, inference, previous.get_or_insert(base), out);
                 post.stub(Core { span, bytes: &out.0[core] }, Spot { home, span: number }, end_ns);
                 head_shared_bytes.get_or_insert(shared_bytes);
             }

@@ -163,6 +163,7 @@ impl<'a> Reader<'a> {
         Ok(octets)
     }
 
+    #[inline(always)]
     pub fn endpoint(&mut self) -> Result<Endpoint, DecodeError> {
         Ok(Endpoint { octets: self.address()?, port: self.fixed(2)? as u16 })
     }

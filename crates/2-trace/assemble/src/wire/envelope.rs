@@ -4,7 +4,7 @@
 //!
 //! - a kind of part, or values at the end of a part that is postcard;
 //! - a kind of [letter](super::letters), with its length;
-//! - [extra bytes](super::span) on a span.
+//! - [extra bytes](super::span) on a span, or a fact that is no hash.
 //!
 //! Any other change needs a new [`FORMAT`] and a new level in the catalog, which keeps the seats on nodes of one level.
 

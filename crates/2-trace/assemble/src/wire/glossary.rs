@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use reqpath_records::{DecodeError, Endpoint, Instance, Kind, Labels, Name, Seat, Seats, Span};
+use reqpath_records::{DecodeError, Endpoint, Form, Instance, Kind, Labels, Name, Seat, Seats, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
@@ -42,6 +42,8 @@ pub(crate) enum Entry {
     /// With the service that serves or calls it, and whether it was read.
     Method(u32, Use, bool),
     Labels(u32, Labels),
+    /// The previous release is never sent this either.
+    Form(u32, #[serde(with = "form_as_bytes")] Form),
 }
 
 /// A service, its side and a method.
@@ -57,6 +59,30 @@ impl Key for Use {
 impl Key for SiteKey {
     fn identity(self) -> impl Hash {
         (self.0.as_ptr(), self.1, self.2.map(|labels| labels.name().as_ptr()))
+    }
+}
+
+/// Only a query's form follows a pointer.
+impl Key for Form {
+    fn identity(self) -> impl Hash {
+        self
+    }
+}
+
+mod form_as_bytes {
+    use reqpath_records::Form;
+    use reqpath_records::wire::{Reader, Writer};
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(form: &Form, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut out = Writer::default();
+        form.write(&mut out);
+        serializer.serialize_bytes(&out.0)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Form, D::Error> {
+        Form::read(&mut Reader(Deserialize::deserialize(deserializer)?)).map_err(D::Error::custom)
     }
 }
 
@@ -76,6 +102,7 @@ pub(crate) struct Glossary {
     /// Each site's address and server's port once more, close together.
     usual_ends: Vec<Endpoint>,
     methods: Vec<Name>,
+    forms: Vec<Form>,
 }
 
 fn define<T: Copy>(values: &mut Vec<T>, number: u32, value: T) {
@@ -99,6 +126,7 @@ impl Glossary {
                 Entry::Labels(number, labels) => {
                     self.sites.get_mut(number as usize).into_iter().for_each(|(_, site)| site.labels = Some(labels));
                 }
+                Entry::Form(number, form) => define(&mut self.forms, number, form),
                 Entry::Method(number, (service, kind, method), is_read) => {
                     define(&mut self.methods, number, method);
                     roles.note_work(service, (kind, is_read.then_some(method)));
@@ -115,6 +143,11 @@ impl Glossary {
     #[inline]
     pub(super) fn usual_end(&self, site: u32) -> Result<&Endpoint> {
         self.usual_ends.get(site as usize).ok_or(UNDEFINED)
+    }
+
+    #[inline]
+    pub(super) fn form(&self, number: u64) -> Result<&Form> {
+        self.forms.get(number as usize).ok_or(UNDEFINED)
     }
 
     #[inline]
@@ -157,6 +190,7 @@ const JUST_USED: i64 = i64::MAX;
 pub(crate) struct Encoder {
     sites: Numbers<SiteKey, Usual>,
     methods: Numbers<Use, ()>,
+    forms: Numbers<Form, ()>,
     log: Log,
     /// How many entries had been made when each seat was last told.
     told: FxHashMap<Seat, u64>,
@@ -233,6 +267,11 @@ impl Encoder {
     }
 
     #[inline]
+    pub(super) fn form_number(&mut self, form: Form) -> u32 {
+        self.forms.get_or_define(form, |number| self.log.add(Entry::Form(number, form))).0
+    }
+
+    #[inline]
     pub(super) fn site_of(&mut self, span: &Span) -> (u32, &Usual) {
         let key @ (instance, kind, labels) = site_key_of(span);
         self.sites.get_or_define(key, |number| {
@@ -254,8 +293,10 @@ impl Encoder {
     pub fn sweep(&mut self, now_ns: i64, stale_ns: i64) {
         self.sites.sweep(now_ns, stale_ns);
         self.methods.sweep(now_ns, stale_ns);
+        self.forms.sweep(now_ns, stale_ns);
         self.log.entries.retain(|&(_, entry)| match entry {
             Entry::Site(number, _) | Entry::Labels(number, _) => self.sites.taken.contains(number as usize),
+            Entry::Form(number, _) => self.forms.taken.contains(number as usize),
             Entry::Method(number, ..) => self.methods.taken.contains(number as usize),
         });
     }

@@ -169,7 +169,7 @@ impl<'a> Parcel<'a> {
                     mail.callees.push(read_rare(&mut Reader(input.take(length)?))?);
                 }
                 OTHER if field > FACTS => skip_unknown(input)?,
-                OTHER if field == FACTS => self.facts = Some(Form::read(input)?.fill(SpanId(0), |_| input.signed())?),
+                OTHER if field == FACTS => (self.facts, input.0) = read_facts(Reader(input.0))?,
                 OTHER if field == SEALED_STUB => mail.sealed_calls.push(self.read_stub(input, None)?),
                 STUB if self.facts.is_none()
                     && let Some((method, core)) = PlainStub::read_core(input, self.glossary)? =>
@@ -216,6 +216,11 @@ impl<'a> Parcel<'a> {
         let (spot, fragment_end_ns) = latest.read_standing(input, *from, number)?;
         Ok(Stub { span, spot: Some(spot), fragment_end_ns })
     }
+}
+
+/// The reader is passed on by value, so that the caller can keep it in registers.
+fn read_facts(mut input: Reader<'_>) -> Result<(Option<Facts>, &[u8])> {
+    Ok((Some(Form::read(&mut input)?.fill(SpanId(0), |_| input.signed())?), input.0))
 }
 
 impl Latest {

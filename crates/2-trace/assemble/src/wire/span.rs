@@ -3,13 +3,14 @@
 //! A core opens with what both sides of a call usually agree on, so a callee can be sent to its root without that part.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{DecodeError, Endpoint, Facts, Inference, Kind, Name, RunnerUp, Span, SpanId};
+use reqpath_records::{DecodeError, Endpoint, Facts, Fingerprint, Form, Inference, Kind, Name, RunnerUp, Span, SpanId};
 
 use super::glossary::{Site, Usual};
 use super::{Encoder, Glossary, Result, read_change, skip_unknown, write_change};
 
 /// Two IPv4 addresses, or two neighbours in IPv6, differ only after this many bytes.
 const PREFIX_BYTES: usize = 12;
+const HASH_BYTES: usize = size_of::<Fingerprint>();
 /// In place of the difference between a peer's address and its site's, which is written plus one.
 const FAR_PEER: u64 = 0;
 /// Confidences are rounded to one part in this many, ten times finer than they are stored.
@@ -225,38 +226,54 @@ pub(super) fn begin_at(span: &mut Span, start_ns: i64) {
     (span.start_ns, span.end_ns) = (start_ns, span.end_ns.map(|duration_ns| start_ns.wrapping_add(duration_ns)));
 }
 
-/// `previous` is the span before it in its fragment, or its site's base.
-#[inline]
-pub(crate) fn write_details(span: &Span, inference: Option<&Inference>, previous: &mut Base, out: &mut Writer) {
-    let (has_sizes, has_threads) = (span.req_bytes | span.resp_bytes != 0, span.thread | span.end_thread != 0);
-    let runners_up = inference.map(|inference| &inference.runners_up).filter(|runners_up| !runners_up.is_empty());
-    // Its site has the labels.
-    let facts = Facts { labels: None, ..span.facts };
-    let has_facts = !facts.is_empty();
-    // The fifth flag is for a later build: it says that a length and that many extra bytes end the details.
-    out.flags([has_sizes, has_threads, inference.is_some(), runners_up.is_some(), false, has_facts]);
-    write_change(id_less_ordinal(span), &mut previous.id_less_ordinal, out);
-    write_change(span.start_ns, &mut previous.start_ns, out);
-    write_change(span.ordinal as i64, &mut previous.ordinal, out);
-    if has_sizes {
-        out.number(span.req_bytes.into());
-        out.number(span.resp_bytes.into());
-    }
-    if has_threads {
-        out.number(span.thread.into());
-        out.number((span.thread ^ span.end_thread).into());
-    }
-    if has_facts {
-        Span { facts, ..*span }.write_facts(out);
-    }
-    if let Some(inference) = inference {
-        write_confidence(inference.confidence, out);
-    }
-    if let Some(runners_up) = runners_up {
-        out.number(runners_up.len() as u64);
-        for RunnerUp { parent, confidence } in runners_up {
-            out.signed(parent.0.wrapping_sub(span.id.0) as i64);
-            write_confidence(*confidence, out);
+impl Encoder {
+    /// `previous` is the span before it in its fragment, or its site's base.
+    #[inline]
+    pub fn write_details(&mut self, span: &Span, inference: Option<&Inference>, previous: &mut Base, out: &mut Writer) {
+        let (has_sizes, has_threads) = (span.req_bytes | span.resp_bytes != 0, span.thread | span.end_thread != 0);
+        let runners_up = inference.map(|inference| &inference.runners_up).filter(|runners_up| !runners_up.is_empty());
+        // Its site has the labels, and real peers would make too many forms.
+        let (form, real_peer) =
+            (Form::of(&Facts { labels: None, real_peer: None, ..span.facts }), span.facts.real_peer);
+        let has_facts = form != Form::default();
+        // The fifth flag is for a later build: it says that a length and that many extra bytes end the details.
+        out.flags([
+            has_sizes,
+            has_threads,
+            inference.is_some(),
+            runners_up.is_some(),
+            false,
+            has_facts,
+            real_peer.is_some(),
+        ]);
+        write_change(id_less_ordinal(span), &mut previous.id_less_ordinal, out);
+        write_change(span.start_ns, &mut previous.start_ns, out);
+        write_change(span.ordinal as i64, &mut previous.ordinal, out);
+        if has_sizes {
+            out.number(span.req_bytes.into());
+            out.number(span.resp_bytes.into());
+        }
+        if has_threads {
+            out.number(span.thread.into());
+            out.number((span.thread ^ span.end_thread).into());
+        }
+        if has_facts {
+            out.number(self.form_number(form).into());
+            span.facts.for_each_number(span.id, |tag, value| match Form::is_hash(tag) {
+                true => out.fixed(value as u64, HASH_BYTES),
+                false => out.signed(value),
+            });
+        }
+        real_peer.into_iter().for_each(|peer| out.endpoint(peer));
+        if let Some(inference) = inference {
+            write_confidence(inference.confidence, out);
+        }
+        if let Some(runners_up) = runners_up {
+            out.number(runners_up.len() as u64);
+            for RunnerUp { parent, confidence } in runners_up {
+                out.signed(parent.0.wrapping_sub(span.id.0) as i64);
+                write_confidence(*confidence, out);
+            }
         }
     }
 }
@@ -280,8 +297,13 @@ fn read_runners_up(mut input: Reader<'_>, id: SpanId) -> Result<(Box<[RunnerUp]>
 }
 
 #[inline(always)]
-pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut Span) -> Result<Option<Inference>> {
-    let [has_sizes, has_threads, is_inferred, has_runners_up, has_extra, has_facts] = input.flags()?;
+pub(super) fn read_details(
+    input: &mut Reader,
+    glossary: &Glossary,
+    previous: &mut Base,
+    span: &mut Span,
+) -> Result<Option<Inference>> {
+    let [has_sizes, has_threads, is_inferred, has_runners_up, has_extra, has_facts, has_real_peer] = input.flags()?;
     let id_less_ordinal = read_change(&mut previous.id_less_ordinal, input)?;
     begin_at(span, read_change(&mut previous.start_ns, input)?);
     span.ordinal = read_change(&mut previous.ordinal, input)? as u64;
@@ -294,9 +316,13 @@ pub(super) fn read_details(input: &mut Reader, previous: &mut Base, span: &mut S
         span.end_thread = span.thread ^ input.narrow::<u32>()?;
     }
     if has_facts {
-        let labels = span.facts.labels;
-        span.read_facts(input)?;
+        let (form, labels) = (glossary.form(input.number()?)?, span.facts.labels);
+        let number = |tag| if Form::is_hash(tag) { Ok(input.fixed(HASH_BYTES)? as i64) } else { input.signed() };
+        form.fill_in(&mut span.facts, span.id, number)?;
         span.facts.labels = labels;
+    }
+    if has_real_peer {
+        span.facts.real_peer = Some(input.endpoint()?);
     }
     let confidence = if is_inferred { Some(read_confidence(input)?) } else { None };
     let mut runners_up = Box::default();
@@ -314,7 +340,7 @@ pub(crate) fn read_spans(bytes: &[u8], glossary: &Glossary) -> Result<Vec<Span>>
     let (input, mut previous, mut spans) = (&mut Reader(bytes), None, Vec::new());
     while !input.0.is_empty() {
         let core = read_core(input, glossary, None)?;
-        read_details(input, previous.get_or_insert(core.site.usual.base), spans.push_mut(core.span()))?;
+        read_details(input, glossary, previous.get_or_insert(core.site.usual.base), spans.push_mut(core.span()))?;
     }
     Ok(spans)
 }
