@@ -129,6 +129,7 @@ fn main() {
         println!("{period}: {spans} spans, each {cpu_ns} ns of CPU and {bytes:.1} bytes of messages");
     };
     print_cost("whole run", report.spans, cluster.cpu, cluster.message_bytes);
+    println!("the seats' own loops took {:.0}% of that", 100.0 * cluster.loop_cpu.div_duration_f64(cluster.cpu));
     let is_warm = |trace: &&Trace| (warm_ns..end_ns).contains(&trace.id.assembled_ns());
     let warm_spans = cluster.sealed.iter().filter(is_warm).map(|trace| trace.spans.len()).sum();
     print_cost("once warm", warm_spans, warm_cpu, warm_bytes);

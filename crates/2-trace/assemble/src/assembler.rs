@@ -24,8 +24,9 @@ use crate::wire::letters::Parcel;
 use crate::wire::{Entry, Glossaries};
 use crate::{Backlog, ClockReport, Origin};
 
-/// Less work than this, in letters, takes one thread under 10 ms. Waking others costs more than it saves.
-const PARALLEL_WORK_MIN: usize = 40_000;
+/// Less work than this, in letters, takes one thread about 2 ms, which is not worth waking others for. A node's
+/// share of the peak is over it in each step, and would fill one thread.
+const PARALLEL_WORK_MIN: usize = 6_000;
 /// More letters to its own shards than this wait for a seat's next step, as those to other seats must.
 const EXTRA_PASS_WORK_MAX: usize = 512;
 

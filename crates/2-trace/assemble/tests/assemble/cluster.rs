@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cpu_time::ProcessTime;
+use cpu_time::{ProcessTime, ThreadTime};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -27,6 +27,8 @@ pub struct Cluster {
     pub message_delay_ns_max: i64,
     pub sealed: Vec<Trace>,
     pub cpu: Duration,
+    /// The part of it that no shard's thread took over.
+    pub loop_cpu: Duration,
     pub messages: usize,
     pub message_bytes: usize,
     /// Stubs and fragments.
@@ -69,6 +71,7 @@ impl Cluster {
             message_delay_ns_max,
             sealed,
             cpu,
+            loop_cpu: Duration::ZERO,
             messages: 0,
             message_bytes,
             resent,
@@ -219,7 +222,7 @@ impl Cluster {
         self.now_ns += step_ns;
         let now_ns = self.now_ns;
         for member in &mut self.members {
-            let began = ProcessTime::now();
+            let began = (ProcessTime::now(), ThreadTime::now());
             if member.view < self.view.number && member.notices_ns <= now_ns {
                 member.enter(&self.view);
             }
@@ -236,7 +239,7 @@ impl Cluster {
             }
             member.assembler.accept(&inputs.iter().map(|input| &input.1).collect::<Vec<_>>());
             let step = member.assembler.step(now_ns, member.horizon_ns);
-            self.cpu += began.elapsed();
+            (self.cpu, self.loop_cpu) = (self.cpu + began.0.elapsed(), self.loop_cpu + began.1.elapsed());
             self.resent += step.resent;
             member.accepted.append(&mut inputs);
             for (to, message) in step.outgoing {
@@ -272,9 +275,10 @@ impl Cluster {
         for member in &mut self.members {
             member.receipts[1].extend(receipt.clone());
             if member.view == self.view.number {
-                let (sealed, began) = (std::mem::take(&mut member.receipts[1]), ProcessTime::now());
+                let (sealed, began) =
+                    (std::mem::take(&mut member.receipts[1]), (ProcessTime::now(), ThreadTime::now()));
                 member.assembler.release(sealed);
-                self.cpu += began.elapsed();
+                (self.cpu, self.loop_cpu) = (self.cpu + began.0.elapsed(), self.loop_cpu + began.1.elapsed());
             }
         }
     }
