@@ -29,6 +29,8 @@ const STEP_GAP_MAX: Duration = Duration::from_millis(50);
 const IDLE_MAX: Duration = Duration::from_millis(200);
 /// Short steps let sending, receiving and sealing overlap with the flood of fragments that follows a backlog.
 const STEP_FRAGMENTS_PER_CORE_MAX: usize = 10_000;
+/// Freeing this many takes the loop longer than handing them to another thread.
+const FREED_APART_FRAGMENTS_MIN: usize = 500;
 /// Each release looks at every fragment that is kept, so receipts are gathered for this long.
 const RELEASE_INTERVAL: Duration = Duration::from_millis(700);
 
@@ -196,9 +198,12 @@ impl Stage {
             assembler.gather_again(&origins);
             received.into_iter().try_for_each(|(from, message)| assembler.receive(from, message))?;
             let step = assembler.step(now_ns, horizon_ns);
-            anyhow::Ok((step, kept_hosts, assembler.least_horizon_ns(), assembler.held_spans()))
+            anyhow::Ok((step, kept_hosts, assembler.least_horizon_ns(), assembler.held_spans(), linked))
         };
-        let (mut step, kept_hosts, slowest_ns, held_spans) = lane.with_assembler(work).await?;
+        let (mut step, kept_hosts, slowest_ns, held_spans, linked) = lane.with_assembler(work).await?;
+        if linked.iter().map(|linked| linked.fragments.len()).sum::<usize>() >= FREED_APART_FRAGMENTS_MIN {
+            context.platform.machine.spawn_compute(Box::new(move || drop(linked)));
+        }
         let (took, lag_ms) = (began.elapsed(), now_ns.saturating_sub(slowest_ns) / MILLISECOND_NS);
         let sent_bytes: usize = step.outgoing.iter().map(|(_, message)| message.len()).sum();
         tracing::trace!(?took, lag_ms, sent_bytes, sealed = step.sealed.len(), "assembled");
