@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ipnet::IpNet;
-use rayon::prelude::*;
 use reqpath_records::{Announced, FormerClock, KnownHost, Linked, Name, SECOND_NS, Seat, Span, Trace, View};
 use rustc_hash::FxHashMap;
 
@@ -16,6 +15,7 @@ use crate::mail::{LANES, SeqHash, Standing, place, seat_at, shard_at};
 use crate::post::{Outbox, Post};
 use crate::progress::Progress;
 use crate::shard::{Shard, letters_in};
+use crate::threads::Threads;
 use crate::warm::{CHUNK, warm, warm_interned};
 use crate::wire::envelope::{
     Envelope, FORMER_CLOCKS, HOST_RECORDS, LETTERS, LOST_CALLS, MISSING_CALLS, MalformedMessage, NEWS, PROGRESS, Part,
@@ -24,9 +24,6 @@ use crate::wire::letters::Parcel;
 use crate::wire::{Entry, Glossaries};
 use crate::{Backlog, ClockReport, Origin};
 
-/// Less work than this, in letters, takes one thread about 2 ms, which is not worth waking others for. A node's
-/// share of the peak is over it in each step, and would fill one thread.
-const PARALLEL_WORK_MIN: usize = 6_000;
 /// More letters to its own shards than this wait for a seat's next step, as those to other seats must.
 const EXTRA_PASS_WORK_MAX: usize = 512;
 
@@ -47,6 +44,7 @@ pub struct Assembler {
     tag: u16,
     fleet: Fleet,
     shards: Vec<Shard>,
+    threads: Threads,
     stay: Stay,
 }
 
@@ -138,7 +136,13 @@ impl Assembler {
     pub fn new(shards: usize, tag: u16) -> Self {
         let stay = Stay::new(Seat::default(), shards.clamp(1, LANES));
         let shard = |shard| Shard::new(Post::new(place(stay.me, shard), stay.view.clone()));
-        Assembler { tag, fleet: Fleet::new(), shards: (0..stay.own_letters.len()).map(shard).collect(), stay }
+        Assembler {
+            tag,
+            fleet: Fleet::new(),
+            shards: (0..stay.own_letters.len()).map(shard).collect(),
+            threads: Threads::default(),
+            stay,
+        }
     }
 
     /// Another that has learned as much, and holds no fragment and no progress. It will get all spans that began after
@@ -162,7 +166,7 @@ impl Assembler {
     pub fn take_seat(&mut self, me: Seat) {
         let work = self.held_spans();
         self.stay = Stay::new(me, self.shards.len());
-        for_each(self.shards.iter_mut().enumerate().collect(), work, |(number, shard)| {
+        self.threads.for_each(self.shards.iter_mut().enumerate().collect(), work, |(number, shard)| {
             shard.start_afresh(Post::new(place(me, number), self.stay.view.clone()));
         });
         self.fleet.forget_progress();
@@ -190,7 +194,7 @@ impl Assembler {
         stay.has_records_to_tell = true;
         stay.glossaries.keep_only(&view.seats);
         fleet.forget_progress();
-        for_each(shards.iter_mut().collect(), PARALLEL_WORK_MIN, |shard| {
+        self.threads.for_each(shards.iter_mut().collect(), usize::MAX, |shard| {
             shard.enter_view(view.clone(), since_view, &stay.glossaries, fleet);
         });
         for (from, message) in std::mem::take(&mut self.stay.early) {
@@ -251,7 +255,7 @@ impl Assembler {
             self.stay.own_progress.push(Progress::of(progress, unlinked_s.try_into().unwrap_or(u32::MAX)));
         }
         let work = announced.iter().map(|announced| announced.spans.len()).sum();
-        for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, spans)| {
+        self.threads.for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, spans)| {
             shard.post.stubs(spans.into_iter().flatten(), Standing::Open);
         });
     }
@@ -278,7 +282,7 @@ impl Assembler {
             }
         }
         let work = linked.iter().map(|linked| 2 * linked.fragments.len() + linked.unfinished.len()).sum();
-        for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, linked)| {
+        self.threads.for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, linked)| {
             shard.gatherer.accept(&linked, &self.fleet, &mut shard.post);
         });
     }
@@ -301,7 +305,7 @@ impl Assembler {
             sealed.get(index + CHUNK).into_iter().for_each(|(host, _)| warm_interned(host.as_ptr()));
             by_shard[self.shard_of(of_host.0)].push(of_host);
         }
-        for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, sealed)| {
+        self.threads.for_each(self.shards.iter_mut().zip(by_shard).collect(), work, |(shard, sealed)| {
             shard.gatherer.release(&sealed, self.stay.glossaries.at(shard.post.place), &mut shard.post);
         });
         self.shards.iter().flat_map(|shard| &shard.gatherer.kept).flat_map(|kept| kept.hosts()).collect()
@@ -438,10 +442,11 @@ impl Assembler {
     /// Has each shard read its letters and ring its alarms.
     fn pass(&mut self) {
         self.take_own_letters();
-        let Assembler { tag, fleet, shards, stay } = self;
+        let Assembler { tag, fleet, shards, stay, .. } = self;
         let tasks: Vec<_> = shards.iter_mut().zip(stay.parcels()).collect();
         let work = tasks.iter().map(|(shard, parcels)| shard.work(parcels, fleet)).sum();
-        for_each(tasks, work, |(shard, parcels)| shard.pass(parcels, fleet, &stay.glossaries, *tag));
+        self.threads.note_work(work, fleet.now_ns);
+        self.threads.for_each(tasks, work, |(shard, parcels)| shard.pass(parcels, fleet, &stay.glossaries, *tag));
         stay.received.clear();
         stay.clear_own_letters();
     }
@@ -520,13 +525,4 @@ impl Assembler {
 
 fn encode_unless(is_empty: bool, value: &impl serde::Serialize) -> Vec<u8> {
     if is_empty { Vec::new() } else { postcard::to_stdvec(value).expect("it serializes") }
-}
-
-/// Results come in the order of `items`, however the work was spread.
-fn for_each<T: Send, R: Send>(items: Vec<T>, work: usize, run: impl Fn(T) -> R + Send + Sync) -> Vec<R> {
-    if items.len() > 1 && work >= PARALLEL_WORK_MIN {
-        items.into_par_iter().map(run).collect()
-    } else {
-        items.into_iter().map(run).collect()
-    }
 }

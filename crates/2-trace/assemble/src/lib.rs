@@ -40,6 +40,7 @@ mod seal;
 mod services;
 mod shard;
 mod shelf;
+mod threads;
 mod tree;
 mod unread;
 mod unreported;

@@ -120,3 +120,24 @@ fn a_new_seat_is_not_told_the_names_of_long_gone_processes() {
     let bytes: usize = parts.filter(|part| part.kind == NEWS).map(|part| part.bytes.len()).sum();
     assert!(bytes < 1000, "{bytes} bytes name processes that ended a day ago");
 }
+
+#[test]
+fn every_fact_reaches_another_seat_and_a_statement_is_sent_once() {
+    let facts = serde_json::json!({
+        "protocol": "postgres", "outcome": "ok", "real_peer": "10.9.8.7:5432", "observed": "0000000000000001",
+        "statement": "SELECT a, b, c FROM orders WHERE id = ? ".repeat(9), "start_lag_us": -3, "end_lag_us": 70_000,
+        "made_lag_us": -900, "message_key": "ffffffffffff", "ids": ["000000000000", "8123456789ab"],
+        "labels": {"version": "2"},
+    });
+    let facts = serde_json::from_value(facts).unwrap();
+    let spans = [Span { facts, ..call(1)[0] }, call(2)[0], Span { facts, ..call(3)[0] }];
+    let (mut encoder, mut out, mut previous) = (Encoder::default(), Writer::default(), None);
+    for span in &spans {
+        let (base, _) = encoder.write_core(span, &mut out);
+        encoder.write_details(span, None, previous.get_or_insert(base), &mut out);
+    }
+    let (news, mut glossary) = (postcard::to_stdvec(&encoder.news_for(Seat(1))).unwrap(), Glossary::default());
+    glossary.extend(postcard::from_bytes(&news).unwrap(), &mut Default::default());
+    assert_eq!(super::read_spans(&out.0, &glossary).unwrap(), spans);
+    assert!(out.0.len() < 200);
+}
