@@ -1,4 +1,4 @@
-"""Measures what it costs a node to be one of many: its CPU time, bytes and packets, while the cluster carries a thin load.
+"""Measures what it costs a node to be one of many: its CPU time, bytes and packets, by default while the cluster carries a thin load.
 
 Run it in a network namespace of its own, whose packets it counts. The nodes use TLS, and keep their data under TMPDIR.
 """
@@ -21,12 +21,19 @@ from measure_overload import running
 LOAD = "marrowgate --seconds 60 --scale 0.1 --load 0.015"
 START_S_MAX, WARM_S, MEASURED_S = 60, 12, 10
 RATES = {
+    "reqpath_spans_in_traces_total": "spans, of all",
     "cpu_ms": "CPU ms",
+    "compute_ms": "to assemble, encode",
+    "assembling_ms": "assembler busy ms",
     "reqpath_catalog_entries_applied": "log entries",
     "reqpath_peer_catalog_bytes_total": "catalog bytes",
     "reqpath_peer_blob_bytes_total": "blob bytes",
     "reqpath_peer_fragment_bytes_total": "assembly bytes",
 }
+
+
+def cpu_ms(task: Path) -> int:
+    return 10 * sum(map(int, (task / "stat").read_text().rpartition(")")[2].split()[11:13]))
 
 
 class Cluster:
@@ -47,9 +54,13 @@ class Cluster:
 
     def figures(self, host: str) -> dict[str, float]:
         lines = (line.rsplit(" ", 1) for line in self.get(host, "/metrics").splitlines() if line.startswith("reqpath_"))
-        stat = Path(f"/proc/{self.pids[host]}/stat").read_text().rpartition(")")[2].split()
-        own = {"time": time.time(), "cpu_ms": 10 * (int(stat[11]) + int(stat[12])), "mib": int(stat[21]) >> 8}
-        return {name: float(value) for name, value in lines} | own
+        figures, process = {name: float(value) for name, value in lines}, Path(f"/proc/{self.pids[host]}")
+        figures |= {"time": time.time(), "cpu_ms": cpu_ms(process), "mib": int((process / "statm").read_text().split()[1]) >> 8}
+        figures |= {"compute_ms": 0, "assembling_ms": 1000 * figures["reqpath_assembling_seconds_total"]}
+        for thread in (process / "task").iterdir():
+            with suppress(OSError):
+                figures["compute_ms"] += cpu_ms(thread) * ((thread / "comm").read_text().strip() in ("compute", "parallel"))
+        return figures
 
     def read(self) -> tuple[list[dict[str, float]], int, float]:
         with ThreadPoolExecutor(16) as pool:
@@ -58,7 +69,7 @@ class Cluster:
         return nodes, int(values[names.index("TCPOrigDataSent")]), time.time()
 
 
-def measure(reqpath: str, count: int) -> None:
+def measure(reqpath: str, count: int, load: str) -> None:
     hosts, cores = [f"127.0.0.{node + 1}" for node in range(count)], sorted(os.sched_getaffinity(0))
     with ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -71,7 +82,7 @@ def measure(reqpath: str, count: int) -> None:
         while cluster.working() < count and time.time() < deadline:
             time.sleep(1)
         target = "--credentials", folder / "agent.credentials", "--to", ",".join(f"https://{host}:7700" for host in hosts)
-        stack.enter_context(running(cores, folder / "load.log", reqpath, "sim", *LOAD.split(), *target))
+        stack.enter_context(running(cores, folder / "load.log", reqpath, "sim", *load.split(), *target))
         time.sleep(WARM_S)
         before, packets_before, began = cluster.read()
         time.sleep(MEASURED_S)
@@ -79,18 +90,20 @@ def measure(reqpath: str, count: int) -> None:
         print(f"{count} nodes, {cluster.working()} working. A node has {median(it['mib'] for it in after):.0f} MiB, and each second:")
         for name, title in RATES.items():
             rates = [(new[name] - old[name]) / (new["time"] - old["time"]) for old, new in zip(before, after)]
-            print(f"  {title:15} {median(rates):9.0f} in the median, {max(rates):9.0f} at most")
-        print(f"  {'packets':15} {(packets - packets_before) / (ended - began) / count:9.0f} in the mean", flush=True)
+            print(f"  {title:19} {median(rates):9.0f} in the median, {max(rates):9.0f} at most")
+        print(f"  {'packets':19} {(packets - packets_before) / (ended - began) / count:9.0f} in the mean", flush=True)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--reqpath", default="target/release/reqpath")
+    parser.add_argument("--load", default=LOAD, help="the arguments of `reqpath sim`")
+    parser.add_argument("--threads", default="1", help="in each pool of a node")
     parser.add_argument("nodes", type=int, nargs="+")
     args = parser.parse_args()
-    os.environ.update(RAYON_NUM_THREADS="1", TOKIO_WORKER_THREADS="1")
+    os.environ.update(RAYON_NUM_THREADS=args.threads, TOKIO_WORKER_THREADS=args.threads)
     for count in args.nodes:
-        measure(args.reqpath, count)
+        measure(args.reqpath, count, args.load)
 
 
 if __name__ == "__main__":
