@@ -93,6 +93,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Assembly among 24,000 hosts](large-fleets.md)
 - [The worst day at full size](full-size.md)
 - [A node's work among 6 to 100](many-nodes.md)
+- [What a span costs from its fragment to its segment](span-to-segment.md)
 
 ## The cluster
 
