@@ -82,7 +82,7 @@ fn encode_tagged(forgotten: &Ledger, hosts: &[(Name, &Book)], horizon_ns: Option
         let (streams, reports) = (book.account.memo.clone(), book.work.reports.clone());
         Host { name, book, batches: book.linked.iter().chain(&book.unlinked).cloned().collect(), streams, reports }
     });
-    tagged::encode(&Part { forgotten: forgotten.clone(), horizon_ns, hosts: hosts.collect() })
+    tagged::encode_compressed(&Part { forgotten: forgotten.clone(), horizon_ns, hosts: hosts.collect() })
 }
 
 fn decode_tagged(part: &[u8]) -> Result<(Ledger, Vec<(Name, Book)>)> {
