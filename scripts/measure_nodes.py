@@ -21,7 +21,7 @@ from measure_overload import running
 LOAD = "marrowgate --seconds 60 --scale 0.1 --load 0.015"
 START_S_MAX, WARM_S, MEASURED_S = 60, 12, 10
 RATES = {
-    "reqpath_spans_in_traces_total": "spans, of all",
+    "reqpath_spans_in_traces": "spans, of all",
     "cpu_ms": "CPU ms",
     "compute_ms": "to assemble, encode",
     "assembling_ms": "assembler busy ms",
