@@ -224,6 +224,7 @@ impl Flow {
         let is_drawn = (id as u32).wrapping_mul(0x85eb_ca6b) >> 30 == 0;
         let is_mature = classes[node.class].lessons >= if is_named { MATURE_NAMED } else { MATURE };
         (node.teaches, node.stands_for) = (is_drawn || !is_mature, if is_mature { 4 } else { 1 });
+        self.evidence.note_thread(&mut node);
         self.evidence.weigh_clues(graph, &classes[node.class], &mut node);
         Target { id, node, output: classes.output(node.class, node.clues.naming) }
     }
