@@ -1,6 +1,8 @@
 //! The cluster's link and assemble stages in one process, on a recording's timeline and at full speed.
 
+use std::cmp::Reverse;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use rayon::ThreadPoolBuilder;
@@ -49,6 +51,8 @@ pub struct Summary {
 struct LinkedHost<'a> {
     feed: Feed<'a>,
     linker: HostLinker,
+    /// Its last round.
+    took: Duration,
 }
 
 /// What the linkers made of one step's batches.
@@ -119,23 +123,39 @@ fn assemble(assembler: &mut Assembler, ticks: Vec<Tick>) -> Vec<Trace> {
     sealed
 }
 
+/// A round lasts until its slowest host is done, so that one must not start last. Results are in the hosts' order.
+fn slowest_first<T: Send>(
+    hosts: &mut [LinkedHost],
+    work: impl Fn(&mut LinkedHost) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let mut results = Vec::from_iter(hosts.iter().map(|_| None));
+    let mut queue = Vec::from_iter(hosts.iter_mut().zip(&mut results));
+    queue.sort_by_key(|(host, _)| Reverse((host.took, host.feed.host.spans)));
+    queue.into_iter().par_bridge().for_each(|(host, result)| {
+        let began = Instant::now();
+        *result = Some(work(host));
+        host.took = began.elapsed();
+    });
+    results.into_iter().flatten().collect()
+}
+
 impl<'a> Linking<'a> {
     fn new(recording: &'a Recording, options: Options) -> Result<Self> {
-        let fresh = |feed: Feed<'a>| LinkedHost { linker: HostLinker::new(feed.host.name, options.link), feed };
+        let fresh = |feed: Feed<'a>| LinkedHost {
+            linker: HostLinker::new(feed.host.name, options.link),
+            took: Duration::ZERO,
+            feed,
+        };
         let (mut hosts, mut library): (Vec<_>, _) = (recording.feeds().map(fresh).collect(), Library::default());
         if !options.live {
             let bar = progress::bar("learning", hosts.len() as u64);
-            hosts
-                .par_iter_mut()
-                .with_max_len(1)
-                .try_for_each(|host| host.rehearse(&library).inspect(|()| bar.inc(1)))?;
-            for (host, feed) in hosts.iter_mut().zip(recording.feeds()) {
-                library.learn_from(&host.linker);
-                *host = LinkedHost {
-                    linker: HostLinker::restore(feed.host.name, options.link, &host.linker.save())?,
-                    feed,
-                };
-            }
+            slowest_first(&mut hosts, |host| host.rehearse(&library).inspect(|()| bar.inc(1)))?;
+            hosts.iter().for_each(|host| library.learn_from(&host.linker));
+            hosts.par_iter_mut().zip(Vec::from_iter(recording.feeds())).try_for_each(|(host, feed)| {
+                host.linker = HostLinker::restore(feed.host.name, options.link, &host.linker.save())?;
+                host.feed = feed;
+                anyhow::Ok(())
+            })?;
         }
         let timeline = recording.timeline().unwrap_or(Period { from_ns: 0, until_ns: 0 });
         let (step_ns, now_ns) = (if options.live { STEP_NS } else { BATCH_NS }, timeline.from_ns);
@@ -170,7 +190,7 @@ impl<'a> Linking<'a> {
                 .map(|&now_ns| host.link(now_ns, self.step_ns, Some(now_ns) == last_ns, &self.library))
                 .collect()
         };
-        let mut by_host: Vec<_> = self.hosts.par_iter_mut().with_max_len(1).map(link).collect::<Result<_>>()?;
+        let mut by_host = slowest_first(&mut self.hosts, link)?;
         if self.spans_cut() > cut_before {
             self.busy_ns = self.now_ns;
             self.hosts.iter().for_each(|host| self.library.learn_from(&host.linker));
