@@ -23,8 +23,8 @@ SURE, TINY, WINDOW_S = 0.9, 1e-3, 5
 LINKS_KEPT, TRACES_KEPT = 60, 4000
 #: The fit aims a little beyond the promises: for links rated sure where over 97% are right, and for the calibration errors of links and of traces.
 SURE_SHARE_MIN, ERROR_MAX = 0.91, 0.035
-#: An input in which the engine rated fewer is left out.
-REQUESTS_MIN = 1000
+#: An input in which the engine rated fewer links is left out.
+LINKS_MIN = 1000
 ROUNDS, STEPS, BATCH = 8, 2500, 1024
 
 
@@ -243,7 +243,7 @@ def main() -> None:
     parser.add_argument("--judge", action="store_true", help="keep the present weights")
     parser.add_argument("--requests", action="store_true", help="only refine those of requests, which steer no link")
     arguments = parser.parse_args()
-    arguments.folders = [it for it in arguments.folders if len(Input.read(it).requests) >= REQUESTS_MIN]
+    arguments.folders = [it for it in arguments.folders if len(Input.read(it).links) >= LINKS_MIN]
     names, file = sign_names(arguments.folders[0]), WEIGHTS[arguments.engine]
     if arguments.requests:
         link_weights, present = read_weights(file)
