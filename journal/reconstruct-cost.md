@@ -97,3 +97,13 @@ Rehearsing for 0, 2 and 4 s now links 99.11, 99.16 and 99.17% of that file, and 
 **The goal is missed.** Run alternately on three threads, `5aeb9ab` took 12.5 and 12.2 s of CPU for that file, and `a9d4376`, built without LTO, 9.7 and 10.2: 1.2 to 1.3 times as fast. On
 `production` (seed 22, 1.9M spans, one run each, half an hour apart) they took 89 and 73 s. All outside the matcher's functions is now under 3 µs a span, of which the matcher's own allocating and sorting are a part. That is over half
 of the 3.3 µs that twice the release's speed allows on `marrowgate`, and under a tenth of `production`'s 39. There the wall time is three quarters of the CPU time, probably since one host has one thread.
+
+## Why few cores are busy
+
+I sampled the runnable threads ten times a second, on 6.2 million spans of `marrowgate` at five cells and a loaded machine. Reading, assembling and writing hardly show.
+The rehearsal and each round begin with all 32 threads, and spend most of their time with one. In a replay of one cell, its busiest host takes 4.0 of the 12.3 CPU seconds of linking, and the next 0.65.
+So one process's matcher is the critical path, and the rehearsal, in which it starts cold, is about a quarter of the run.
+
+Each round now starts with the hosts that were slowest in the last. That changes no link, and can gain at most the time of the other hosts' work. It has not been timed.
+
+Four times the speed needs more: a cheaper matcher for that process, or several linkers for it, each on its own stretch of time with an overlap. Neither is done.
