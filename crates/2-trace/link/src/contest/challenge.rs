@@ -46,6 +46,7 @@ pub struct Challenge {
     ahead_ns: i64,
     /// The lead has changed.
     has_turned: bool,
+    began_in_crowd: bool,
     score: Score,
     /// The challenger's own, from its first round on.
     window: Option<Window>,
@@ -54,7 +55,14 @@ pub struct Challenge {
 impl Challenge {
     pub fn new(round: Round) -> Self {
         let began_ns = round.horizon.watermark_ns;
-        Challenge { began_ns, ahead_ns: began_ns, has_turned: false, score: Score::default(), window: None }
+        Challenge {
+            began_ns,
+            ahead_ns: began_ns,
+            has_turned: false,
+            began_in_crowd: is_crowded(round),
+            score: Score::default(),
+            window: None,
+        }
     }
 }
 
@@ -185,8 +193,8 @@ impl Contest {
             || round.horizon.watermark_ns - began_ns >= CHALLENGE_NS / 2
                 && self.leading_model().is_some_and(has_caught_up);
         let accuracy = self.expected_accuracy();
-        // The flow is modest about long requests.
-        let least = if is_crowded(round) && !has_long_requests(round) {
+        // The search is slower to find a crowd's hedges, and then gets more of them.
+        let least = if is_crowded(round) && self.flow.has_hedges() {
             accuracy.min(CROWDED_CONTENT_MIN)
         } else {
             accuracy - SHORTFALL_MAX
@@ -196,10 +204,17 @@ impl Contest {
     }
 
     /// If it does, it is charged to the budget, unless the flow's doubt has merely passed.
-    fn ends(&mut self, Challenge { score, began_ns, ahead_ns, .. }: &Challenge, round: Round) -> bool {
+    fn ends(&mut self, Challenge { score, began_ns, ahead_ns, began_in_crowd, .. }: &Challenge, round: Round) -> bool {
         let (now_ns, lead) = (round.horizon.watermark_ns, score.lead_of(!self.flow_leads));
         let lasted_ns = now_ns - began_ns;
-        if self.flow_leads && lead < 0.0 && score.compared >= CALLS_MIN && self.is_search_needless(lasted_ns, round) {
+        let model = self.search.as_ref().map(|search| &search.belief.model).filter(|_| *began_in_crowd);
+        let is_learning = model.is_some_and(|model| model.is_cold() || model.is_young() && lasted_ns < CHALLENGE_NS);
+        if self.flow_leads
+            && !is_learning
+            && lead < 0.0
+            && score.compared >= CALLS_MIN
+            && self.is_search_needless(round)
+        {
             return true;
         }
         // A flow that has begun with a wrong plan keeps it, and a new one may do better.
@@ -215,13 +230,11 @@ impl Contest {
         ends
     }
 
-    fn is_search_needless(&self, lasted_ns: i64, round: Round) -> bool {
+    fn is_search_needless(&self, round: Round) -> bool {
         if !is_crowded(round) {
             return self.flow.expected_accuracy() > CONTENT_MIN.midpoint(CROWDED_CONTENT_MIN);
         }
-        let model = self.search.as_ref().map(|search| &search.belief.model).filter(|_| has_many_calls_out(round));
-        let is_learning = model.is_some_and(|model| model.is_cold() || model.is_young() && lasted_ns < CHALLENGE_NS);
         let is_blurring = self.flow.has_just_blurred() || self.flow.outlook() < OUTLOOK_MIN;
-        self.flow.expected_accuracy() > CROWDED_CONTENT_MIN && !is_learning && !is_blurring
+        self.flow.expected_accuracy() > CROWDED_CONTENT_MIN && !is_blurring
     }
 }

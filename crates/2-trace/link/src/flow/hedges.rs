@@ -92,6 +92,10 @@ pub struct Hedges {
 }
 
 impl Hedges {
+    pub fn are_known(&self) -> bool {
+        self.watches.values().any(|watch| watch.delay.is_some())
+    }
+
     /// Call it as each output is sent.
     pub fn note_output(&mut self, id: NodeId, graph: &Graph) {
         self.due.clear();

@@ -275,6 +275,10 @@ impl Flow {
         self.round_ns != 0 && self.pools.had_queue(self.round_ns)
     }
 
+    pub fn has_hedges(&self) -> bool {
+        self.hedges.are_known()
+    }
+
     pub fn is_saturated(&self) -> bool {
         self.queued.backlog.is_standing()
     }
