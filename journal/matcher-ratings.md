@@ -39,6 +39,8 @@ The cap stays, since the inputs with hedges show that the formula alone is too s
 
 ## Not solved
 
+- Whole traces of the three runs with unread requests are still 29 to 34 points off, though Express's own requests are within 7. In the one that I looked into, complete traces were 23% exact and rated 20%.
+  Those marked `end_not_seen` were 74% exact and rated 21%. I suspect `abandoned.rs` in the proxy. In another of them the proxy's sure links were 70% right for 5 s, which is not traced.
 - Links are rated too low in loops and with gaps of 1 ms. A loop of 12 at 500 at once gets 98.8%, and only 47% are sure.
 - Links of loops of 40 at 500 at once are rated 61% and are 20% right.
 - The flow alone rates whole requests wrongly by over 10 points on four of the tests' shapes: two loops on one connection (57 too high), loops that two requests start together (18),
