@@ -18,9 +18,40 @@ const NEARER_FACTOR: i64 = 10;
 const PROMPT_NS_MAX: i64 = SECOND_NS / 500;
 /// The most that a request is rated beside such an undecided call. Most of those turn out to be another's.
 const CONFIDENCE_MAX: f32 = 0.95;
+/// The same beside any that would fill one of its pauses. Whoever claims that call now may yet let it go.
+const PAUSED_CONFIDENCE_MAX: f32 = 0.985;
+
+/// The finished calls that are undecided, and name no request.
+fn loose_calls(window: &Window) -> impl Iterator<Item = &Span> {
+    let is_loose = |span: &&Span| span.kind == Kind::Client && span.end_ns.is_some() && span.facts.observed.is_none();
+    window.undecided().map(|slot| window.span(slot)).filter(is_loose)
+}
+
+/// No request is certain while an undecided call lies within a time in which it had none out.
+fn doubt_pauses(window: &mut Window, first: usize) {
+    // By start: the earliest end among the calls from there on.
+    let mut calls_ns = Vec::from_iter(loose_calls(window).map(|call| (call.start_ns, call.last_ns())));
+    calls_ns.sort_unstable();
+    (1..calls_ns.len()).rev().for_each(|place| calls_ns[place - 1].1 = calls_ns[place - 1].1.min(calls_ns[place].1));
+    for fragment in window.fragments[first..].iter_mut().take_while(|_| !calls_ns.is_empty()) {
+        let Fragment::Request { request, calls, confidence } = fragment else { continue };
+        let mut busy_ns = request.start_ns;
+        let ends_filled_pause = |(start_ns, end_ns): (i64, i64)| {
+            let from_ns = busy_ns;
+            busy_ns = busy_ns.max(end_ns);
+            from_ns < start_ns
+                && calls_ns.get(calls_ns.partition_point(|it| it.0 < from_ns)).is_some_and(|it| it.1 <= start_ns)
+        };
+        let own_ns = calls.iter().map(|call| (call.span.start_ns, call.span.last_ns()));
+        if *confidence > PAUSED_CONFIDENCE_MAX && own_ns.chain([(request.last_ns(), 0)]).any(ends_filled_pause) {
+            *confidence = PAUSED_CONFIDENCE_MAX;
+        }
+    }
+}
 
 /// For the fragments from `first` on. The process may take `reach_ns` to react.
 pub fn doubt_beside_undecided(window: &mut Window, first: usize, reach_ns: i64) {
+    doubt_pauses(window, first);
     if window.len() > CROWD_SPANS_MIN {
         return;
     }
@@ -45,8 +76,7 @@ pub fn doubt_beside_undecided(window: &mut Window, first: usize, reach_ns: i64) 
 
 /// The end and start of each undecided call that followed no message of a span which is still in the window, in order.
 fn unprompted_calls_ns(window: &Window, reach_ns: i64) -> Vec<(i64, i64)> {
-    let is_loose = |span: &&Span| span.kind == Kind::Client && span.end_ns.is_some() && span.facts.observed.is_none();
-    let calls = window.undecided().map(|slot| window.span(slot)).filter(is_loose);
+    let calls = loose_calls(window);
     let mut calls_ns = Vec::from_iter(calls.map(|call| (clamp_time(call.last_ns()), clamp_time(call.start_ns))));
     let spans = window.unreleased().take_while(|_| !calls_ns.is_empty()).map(|slot| window.span(slot));
     let mut times_ns = Vec::from_iter(spans.flat_map(|span| [span.start_ns, span.last_ns()].map(clamp_time)));

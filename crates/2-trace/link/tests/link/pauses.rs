@@ -73,6 +73,30 @@ fn a_request_that_answers_on_a_rare_call_after_a_wait_is_not_certain_without_it(
     }
 }
 
+/// The call fits a rival that is still open, until that one shows how it ends.
+#[test]
+fn a_request_is_not_certain_while_a_call_that_would_fill_its_pause_is_undecided() {
+    let (mut process, mut paused) = (Process::new(2), Vec::new());
+    for number in 0..600 {
+        let at_ns = EPOCH_NS + number * ms(250.0) + process.about_ns(20.0);
+        let request = process.spans.len();
+        process.serve_one("GET /bill", at_ns, |handler| handler.now_ns += ms(8.0));
+        if number % 100 == 99 {
+            process.add_call(request, "stock", at_ns + ms(1.0), at_ns + ms(3.0));
+            process.serve_one("GET /order", at_ns + ms(0.85), |handler| handler.now_ns += ms(1500.0));
+            paused.push(process.spans[request].id);
+        } else {
+            process.serve_one("GET /order", at_ns + ms(50.0), |handler| {
+                handler.call("stock", 2.0);
+                handler.wait(1000.0);
+            });
+        }
+    }
+    let outcome = process.link();
+    let certain = Vec::from_iter(outcome.requests_from(0.0).filter(|it| it.1 > 0.99).map(|it| it.0.id));
+    assert!(certain.len() > 400 && !paused.iter().any(|it| certain.contains(it)), "{} are certain", certain.len());
+}
+
 #[test]
 fn no_request_of_a_hurried_crowd_is_certain_without_its_call() {
     let mut process = Process::new(4);
