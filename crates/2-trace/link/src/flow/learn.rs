@@ -174,6 +174,8 @@ impl Flow {
     pub(super) fn is_idle(&self, edge: &Edge) -> bool {
         let [Some(from), Some(to)] = edge.ends.map(|id| self.graph.nodes.get(id)) else { return false };
         let gap_ns = to.at_ns.saturating_sub(self.graph.gates[from.gate].at_ns);
+        // A call that leaves while the last is still out has waited since that was sent.
+        let gap_ns = if gap_ns < 0 && to.is_unprompted { to.at_ns - from.at_ns } else { gap_ns };
         gap_ns > IDLE_GAPS_MIN * self.model.plans.pace.typical_ns && self.weakness(edge) > IDLE_WEAKNESS_MIN
     }
 
