@@ -57,11 +57,13 @@ impl Watch {
     /// The strays that have this lag, beyond those that chance may give it.
     fn excess(&self, Delay { lag_ns, tolerance_ns }: Delay) -> f32 {
         let (mut hits, mut expected, mut variance) = (0.0, 0.0, 0.0);
+        // A flank that reached below zero would be partly empty, and make chance seem rare.
+        let flank = FLANK_TOLERANCES.min(lag_ns / tolerance_ns).max(2);
         for lags_ns in &self.strays {
             let below = |until_ns: i64| lags_ns.partition_point(|&it| it < until_ns);
             let [near, around] =
-                [1, FLANK_TOLERANCES].map(|it| below(lag_ns + it * tolerance_ns) - below(lag_ns - it * tolerance_ns));
-            let chance = 1.0 - (-((around - near) as f32) / (FLANK_TOLERANCES - 1) as f32).exp();
+                [1, flank].map(|it| below(lag_ns + it * tolerance_ns) - below(lag_ns - it * tolerance_ns));
+            let chance = 1.0 - (1.0 - 1.0 / flank as f32).powi(around as i32);
             (hits, expected, variance) =
                 (hits + f32::from(near > 0), expected + chance, variance + chance * (1.0 - chance));
         }
@@ -77,7 +79,7 @@ impl Watch {
     }
 
     fn find_delay(&self) -> Option<Delay> {
-        let lags_ns = self.strays[..TRIED_STRAYS].iter().flatten();
+        let lags_ns = self.strays[..TRIED_STRAYS].iter().flatten().filter(|&&lag_ns| lag_ns >= HEDGE_NS_MIN);
         let delays = lags_ns.flat_map(|&lag_ns| TOLERANCES_NS.map(|tolerance_ns| Delay { lag_ns, tolerance_ns }));
         let scored = delays.chain(self.delay).map(|delay| (delay, self.excess(delay))).filter(|it| it.1 > HITS_MIN);
         scored.max_by(|a, b| a.1.total_cmp(&b.1).then(b.0.tolerance_ns.cmp(&a.0.tolerance_ns))).map(|it| it.0)
@@ -128,7 +130,7 @@ impl Hedges {
         watch.stray_ns = call.at_ns;
         watch.out.retain(|it| is_out(it.1, graph));
         let lags_ns = watch.out.iter().take(TRIED_MAX).rev().map(|it| call.at_ns - it.0);
-        watch.strays.push(lags_ns.filter(|&lag_ns| lag_ns >= HEDGE_NS_MIN).collect());
+        watch.strays.push(lags_ns.collect());
         if watch.strays.len() == SAMPLE_STRAYS {
             let found = watch.find_delay().map(|delay| watch.centred(delay));
             watch.misses = if found.is_some() { 0 } else { watch.misses.saturating_add(1) };

@@ -340,8 +340,13 @@ impl Flow {
     fn learn_class(&mut self, node: &Node, linked: f32) {
         let background = node.verdict.background;
         let origin = if self.shows_background_work(node.class) { background.min(1.0 - linked).max(0.0) } else { 0.0 };
-        let was_loose = self.model.classes[node.class].loose.leaning_on(0.0, 1.0) > LOOSE_SHARE_MIN;
-        let looseness = self.looseness(node, origin * f32::from(was_loose));
+        let traits = &self.model.classes[node.class];
+        // Those that pass for an unseen request's count too, or the share could stay too low for any to be background work.
+        let untaken = match traits.is_prompt() && traits.loose.part > 0.5 {
+            true => (1.0 - linked).max(0.0),
+            false => origin * f32::from(traits.loose.leaning_on(0.0, 1.0) > LOOSE_SHARE_MIN),
+        };
+        let looseness = self.looseness(node, untaken);
         // As many again come just after some input, by chance.
         let looseness = looseness / self.waits.quiet.leaning_on(1.0, 1.0).max(QUIET_SHARE_MIN);
         // In a crowd that waits they all do, but then no request stands out.
