@@ -85,3 +85,23 @@ Seed 401805 had a request at 0.991 without its only call, which followed a wait 
 | Doubt every request that answers just after any undecided call's return | 3,490 requests of `marrowgate`, of which 3 lacked a call. That would only have hidden the one |
 | Give such a request a larger share of an unwanted call | No effect on the seed |
 | Doubt it only if nothing prompted that call's start either | Kept. About 116 requests of `marrowgate`, none of which lacked a call, so 0.95 is a precaution and no estimate |
+
+An overload test then showed a request at 0.994 that answered 5 ms after its call, which the engine held and later let go. So no request is now rated over 0.985 while
+an undecided call lies within a time in which it had none out. That touches 16,800 requests of `marrowgate`'s 743,000 spans, and lowers its traces' mean rating by 0.2 points.
+It too is a precaution, and finds no link. That overload was not run again; a generated process shows the same fault.
+
+## Row 111 again, once the flow led every process
+
+Twenty new seeds had one with 91% left alone at 100 requests a second, and three at 400 had 46 to 93%.
+
+| tried | at 400 a second |
+| --- | --- |
+| Count a call as loose though the last one is still out | 87 to 94%. Kept |
+| Refuse a call between two waits when deciding | 73 to 94%, on six seeds. Dropped |
+| Let steps after five typical gaps teach little | 69 to 94%. Dropped |
+| Count untaken calls as loose from the first adopted one on | It ended a trap below the threshold at 100 a second, but gave 60 to 94%. Kept |
+| **The cause:** background calls passed for hedges. Chance was measured on flanks that reached below the least lag of 3 ms, and so were partly empty | 93 to 96% |
+
+Eighty runs on new seeds then left 95 to 100% alone, at 1 to 100 requests a second. Six at 400 left 92 to 95%.
+
+The flow now keeps the two loops too, and gets 74% while it says 88%. The search got 78%.

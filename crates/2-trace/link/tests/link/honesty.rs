@@ -213,6 +213,13 @@ fn nineteen_in_twenty_of_them_are_left_alone_on_any_seed() {
     }
 }
 
+/// About one in twenty can trade places with a request's own call at this rate.
+#[test]
+fn in_a_busy_process_they_pass_for_no_hedges() {
+    let process = waiting_after_a_call(5004, 400.0, 1200);
+    assert_at_least(process.link().percent_right(|call| process.truth[&call.id].is_none()), 92.0);
+}
+
 fn waiting_beside_background_work(seed: u64) -> Process {
     let (mut process, mut at_ns) = (Process::new(seed), EPOCH_NS);
     while at_ns < EPOCH_NS + ms(6e4) {
