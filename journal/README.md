@@ -62,6 +62,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Tying late, unread and waiting calls to their events](matcher-ties.md)
 - [Calls between pauses, starved event loops, and an oracle](matcher-pauses.md)
 - [Pipelined calls, and rating a starved event loop](matcher-pipelined.md)
+- [The flow goes first, and the cheap matcher goes](matcher-first-engine.md)
 - [Ratings and thread ids, once the flow leads](matcher-ratings.md)
 - [Far calls, adopted calls and polls](matcher-echo.md)
 - [The passes after the engines](matcher-passes.md)

@@ -68,6 +68,8 @@ except `ledger`, which fell from 93% to 90% in the flow alone. The flow alone no
 
 ## Not solved
 
+[A later entry](matcher-first-engine.md) takes up the first of these.
+
 - **The flow is not the first engine, and nothing was deleted.** It still lacks order in a burst, fixed delays, timers, branches, hedges, queues for cores and threads, and a saved model.
   The Go process gains from more edges and softer exclusion, which harm real Go. So try setting them for each node, by how much weight its edges leave out.
 - Where calls are observed in part, the search is no longer asked, though it was half a point better on two services.
