@@ -1,7 +1,7 @@
 # What a span costs from its fragment to its segment
 
 **Problem.** One more span should cost 2.35 µs outside linking, half of `f070e7d`'s. Assembly, segments and merging were 3.3 of the 4.7, and spans have gained facts, ids and labels since.
-A seat must also assemble 620,000 spans a second with no single loop as its limit. **Halving is not shown.** Encoding fell by a third, and assembly by a twentieth.
+A seat must also assemble 620,000 spans a second with no single loop as its limit. **Both are missed.** On real nodes assembly and encoding together fell from 3.4 to 3.1 µs a span, and at that rate a lone node's assembler is busy all the time.
 
 ## Where it went
 
@@ -36,8 +36,24 @@ The last row is within the noise, though the functions that it aimed at lost abo
 
 With that threshold a seat's own loop keeps 16% of the work, and 11% among 2,400 hosts. Since the threads add a tenth, it applies only above about 300,000 spans a second on a seat.
 
+## On real nodes
+
+`scripts/measure_nodes.py` with `production --probes --labels`, alternately on a quiet 32-core AMD EPYC machine, in seconds 22 to 34. These are mean costs, not marginal ones, and `f070e7d` was not run beside them.
+
+| | `672564c3` | with these changes |
+| --- | --- | --- |
+| Three nodes of 8 threads, `--scale 0.2`, 640,000 spans a second: µs a span on the threads that assemble and encode | 3.35; 4.01; 3.44 | 3.11; 3.09; 2.98 |
+| The assembler is busy, % | 48; 56; 48 | 49; 47; 45 |
+| Bytes a span between assemblers | 52.0; 53.0; 52.8 | 50.2; 50.1; 50.5 |
+| One node of 16 threads, 2,400 hosts, `--load 0.2`: thousand spans sealed a second | 676; 668; 674 | 657; 595; 609 |
+| µs a span on those threads | 5.5; 5.3; 4.1 | 5.8; 5.8; 5.3 |
+| The assemblers of its two lanes are busy, % | 123; 124; 85 | 110; 102; 94 |
+
+The lone node held 13 to 20 GB, so it was probably still behind from its cold start. It sealed fewer spans after the changes, and each cost more. Its backlog was not recorded, so that may be a loss from the lower threshold for threads.
+
 ## Not solved
 
+- A lone seat takes a pass for each level of a tree, and most of those are too small for threads. Its loop was not profiled. Try the old threshold first.
 - Spans are still decoded into traces of about 290 bytes a span, which have left the cache when they are encoded. Packing straight from the pieces would save that, but the first failure, the receipt and the roll-ups all read traces.
 - Reading a letter takes about 60 ns, probably because each number's place depends on the one before. Widths in one opening word would need a new format.
 - The packer makes three passes. Codes kept from the last commit would need one, and an escape for values that do not fit.
