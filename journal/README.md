@@ -27,6 +27,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [A fingerprint of every batch](fingerprints.md)
 - [Spans that may be in traces already](suspects.md)
 - [An agent's present goes ahead of its backlog](shipping-ahead.md)
+- [Where the bytes between nodes go](bytes-between-nodes.md)
 - [A service's name comes only from a place that holds one](service-names.md)
 - [Seven more protocols, and statements](more-protocols.md)
 - [Following a request through a queue](queues.md)
@@ -43,6 +44,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [A second engine, and a contest between the two](matcher-flow.md)
 - [Observed parents: keeping, auditing and cheaply linking them](matcher-observed.md)
 - [What the flow has taken over from the search](matcher-ports.md)
+- [Why the flow lost bursts, and what it took from the search](matcher-order.md)
 - [Following a process that changes](matcher-deploys.md)
 - [Evidence names a request, and order breaks ties](matcher-evidence.md)
 - [A margin over the promise: connections and a trellis](matcher-haze.md)
@@ -92,6 +94,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [The urgent first, and no more work under overload](urgent-first.md)
 - [Deadlines, flow control and lag apart, and the present ahead of a backlog](present-first.md)
 - [An overload of nodes that have whole cores](overload.md)
+- [One express lane that skips, and what share of an overload can be in time](skipping.md)
 - [Assembly among 24,000 hosts](large-fleets.md)
 - [The worst day at full size](full-size.md)
 - [A node's work among 6 to 100](many-nodes.md)
