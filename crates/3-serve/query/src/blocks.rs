@@ -41,6 +41,9 @@ impl Node {
             }
             join_all(asked).await.into_iter().flatten().for_each(|part| sum.merge(part));
         }
+        if self.add_up_received(&mut sum.outcome).await.is_err() {
+            return Summed::default();
+        }
         self.count("blocks_summed", sum.blocks.len() as u64);
         sum
     }

@@ -64,10 +64,19 @@ impl Backend for Cluster {
     }
 
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
-        let outcome = self.share_out(task, &segments, Vec::new()).await;
+        let mut outcome = self.share_out(task, &segments, Vec::new()).await;
+        if let Err(cause) = self.0.add_up_received(&mut outcome).await {
+            outcome = all_unread(&segments, &cause);
+        }
         self.0.count("query_segments_unread", outcome.segments_unread() as u64);
         outcome
     }
+}
+
+fn all_unread(segments: &[Segment], cause: &str) -> Outcome {
+    let mut outcome = Outcome::default();
+    segments.iter().for_each(|segment| outcome.add_unread(segment, cause));
+    outcome
 }
 
 impl Node {
@@ -139,11 +148,7 @@ impl Cluster {
             Some(peer) => self.run_there_or_elsewhere(peer, task, segments, passed_over).await,
             None => self.0.run(task, segments).await,
         };
-        outcome.unwrap_or_else(|cause| {
-            let mut outcome = Outcome::default();
-            segments.iter().for_each(|segment| outcome.add_unread(segment, &cause));
-            outcome
-        })
+        outcome.unwrap_or_else(|cause| all_unread(segments, &cause))
     }
 
     async fn run_there_or_elsewhere(

@@ -131,6 +131,18 @@ impl Node {
         Ok(outcome)
     }
 
+    /// Every node sends nearly every cell of a roll-up, so this is most of the asking node's work.
+    pub(crate) async fn add_up_received(&self, outcome: &mut Outcome) -> Result<(), String> {
+        let mut adding = JoinSet::new();
+        for share in outcome.take_received(LANES_MAX) {
+            adding.spawn_on(owned(async { share.add_up() }), &self.runtime());
+        }
+        while let Some(sum) = adding.join_next().await {
+            outcome.merge(sum.map_err(|_| FAILED)?.map_err(|cause| cause.to_string())?);
+        }
+        Ok(())
+    }
+
     /// Decoding takes milliseconds between reads, which would hold up ingest on the node's own async threads.
     pub(crate) fn runtime(&self) -> Handle {
         static THREADS: OnceLock<Runtime> = OnceLock::new();

@@ -12,7 +12,7 @@ use super::sieve::Probe;
 use crate::format::draft::sorted;
 use crate::format::index::{Field, Term, Terms};
 use crate::format::rows::{Row, Selection};
-use crate::rollup::{Cells, Window};
+use crate::rollup::{Cells, Received, Window};
 use crate::{
     About, Bounds, Coverage, Filter, KeyQuery, Operation, Partial, Run, SearchCursor, Segment, SegmentTable,
     TraceSummary,
@@ -83,7 +83,7 @@ pub struct Outcome {
     /// How many a sample was drawn from.
     #[serde(default)]
     pub(super) passed: u64,
-    pub(super) cells: Cells,
+    pub(crate) cells: Cells,
     /// Each with the times of the segments that have it.
     pub(super) operations: FxHashMap<Operation, Bounds>,
     /// The segments that could not be read, and why.
@@ -113,6 +113,11 @@ impl Outcome {
 
     pub fn segments_unread(&self) -> usize {
         self.unread.len()
+    }
+
+    /// Roll-ups from other nodes arrive packed. Their sums must be merged back in before this is read.
+    pub fn take_received(&mut self, shares: usize) -> Vec<Received> {
+        Received::take(&mut self.cells, shares)
     }
 
     pub fn merge(&mut self, other: Outcome) {

@@ -10,6 +10,7 @@ mod tally;
 mod window;
 
 use crate::figures::{Listener, Site, is_probe, is_web};
+use bytes::Bytes;
 use reqpath_records::{Kind, Member, Name, Reason, SECOND_NS, Trouble};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ use tally::Tally;
 
 pub use calls::Calls;
 pub use members::{MemberStep, Requests, VersionStep};
+pub use pages::Received;
 pub use spread::{Spread, Spreads};
 pub(crate) use window::Window;
 
@@ -91,6 +93,8 @@ enum Fact {
 pub(crate) struct Cells {
     groups: FxHashMap<Group, FxHashMap<Fact, Tally>>,
     scratch: Scratch,
+    /// Other nodes' pages that are not in `groups` yet, each with its place in its answer.
+    received: Vec<(usize, Bytes)>,
 }
 
 impl Origin {
@@ -173,6 +177,7 @@ impl Scope<'_> {
 
 impl Cells {
     pub fn merge(&mut self, other: Cells) {
+        self.received.extend(other.received);
         for (group, mut more) in other.groups {
             let facts = self.groups.entry(group).or_default();
             if facts.len() < more.len() {

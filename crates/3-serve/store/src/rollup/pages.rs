@@ -9,11 +9,11 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Cells, Detail, Fact, Group, Scope, Tally};
-use crate::Bounds;
 use crate::format::draft::sorted;
 use crate::format::names::Names;
 use crate::format::packing::{Codes, Numbering, Packer, Unpacker};
 use crate::format::{Corrupt, read_page, write_page};
+use crate::{Bounds, Outcome};
 
 /// A page ends with the group that reaches this many cells.
 const PAGE_CELLS: usize = 30_000;
@@ -65,6 +65,7 @@ enum Field {
 
 impl Cells {
     pub fn encode(&self) -> Vec<(Detail, Bounds, Vec<u8>)> {
+        assert!(self.received.is_empty());
         let mut groups: Vec<_> = self.groups.iter().collect();
         groups.sort_unstable_by_key(|&(group, _)| group);
         let mut cells = 0;
@@ -110,9 +111,27 @@ impl Serialize for Cells {
 
 impl<'de> Deserialize<'de> for Cells {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (pages, mut cells) = (Vec::<Bytes>::deserialize(deserializer)?, Cells::default());
-        pages.iter().try_for_each(|page| cells.add_page(page, &Scope::Everything)).map_err(serde::de::Error::custom)?;
-        Ok(cells)
+        let pages = Vec::<Bytes>::deserialize(deserializer)?;
+        Ok(Cells { received: pages.into_iter().enumerate().collect(), ..Cells::default() })
+    }
+}
+
+/// Some of the pages that other nodes have sent.
+pub struct Received(Vec<Bytes>);
+
+impl Received {
+    /// Every node's answer is in order of time, so the shares have few groups in common, and merge quickly.
+    pub(crate) fn take(cells: &mut Cells, shares: usize) -> Vec<Received> {
+        let mut pages = std::mem::take(&mut cells.received);
+        pages.sort_by_key(|&(place, _)| place);
+        let shares = pages.chunks(pages.len().div_ceil(shares).max(1));
+        shares.map(|share| Received(share.iter().map(|(_, page)| page.clone()).collect())).collect()
+    }
+
+    pub fn add_up(self) -> Result<Outcome, Corrupt> {
+        let mut sum = Outcome::default();
+        self.0.iter().try_for_each(|page| sum.cells.add_page(page, &Scope::Everything))?;
+        Ok(sum)
     }
 }
 

@@ -119,6 +119,7 @@ impl Window {
     }
 
     pub fn answer(&self, cells: &Cells, partial: Option<Partial>) -> Rollup {
+        assert!(cells.received.is_empty());
         let mut sums = Sums::new(self.steps);
         for (group, facts) in &cells.groups {
             let is_request = match group.origin {
