@@ -59,6 +59,10 @@ impl Handling {
         self.worker == send.end_thread || self.worker.min(send.end_thread) == 0
     }
 
+    fn share_left(self, at_ns: i64) -> f32 {
+        1.0 - self.chance_within([i64::MIN, at_ns])
+    }
+
     /// That it made a message within these times, if it had not before and did at some time.
     pub fn chance_within(self, [from_ns, until_ns]: [i64; 2]) -> f32 {
         let (start_ns, end_ns) = (self.times_ns[0].max(from_ns), self.times_ns[1]);
@@ -106,12 +110,15 @@ impl Stamps {
             let rivals = rivals.filter(|request| request.owner.times_ns[0] < times_ns[1]);
             let weighed = Vec::from_iter(rivals.map(|request| (weight(request), request)));
             let sum: f32 = weighed.iter().map(|(weight, _)| weight).sum();
+            // The choice supposes that each request makes a message before its end. The confidence must hold without that.
+            let unsupposed = |weight: f32, request: &Request| weight * request.owner.handling.share_left(times_ns[0]);
+            let unsupposed_sum: f32 = weighed.iter().map(|(weight, request)| unsupposed(*weight, request)).sum();
             // Of equals, the one that ends first.
             let (weight, best) =
                 weighed.into_iter().rev().filter(|it| it.0 > 0.0).max_by(|a, b| a.0.total_cmp(&b.0))?;
-            let confidence = weight / sum;
+            let confidence = (weight / sum).min(unsupposed(weight, best) / unsupposed_sum);
             best.made += 1.0;
-            self.rates.entry(best.method).or_default()[1] += confidence;
+            self.rates.entry(best.method).or_default()[1] += weight / sum;
             Some((send, Owner { confidence, ..best.owner }))
         };
         sends.into_iter().filter_map(place).collect()

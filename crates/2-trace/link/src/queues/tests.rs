@@ -50,7 +50,7 @@ fn one_that_names_none_goes_to_a_request_that_was_open_when_it_was_made() {
     let requests = times_ms.map(|[start_ms, end_ms]| span(Kind::Server, start_ms * MS, end_ms * MS));
     let found = follow(&requests, &[send(40, None, Some(11)), send(41, None, Some(16)), send(42, None, Some(25))]);
     assert_eq!((found[0], found[2]), (Some((requests[0].id, CONFIDENCE)), None));
-    assert!(found[1].is_some_and(|(id, sure)| [requests[1].id, requests[2].id].contains(&id) && sure < 0.61));
+    assert!(found[1].is_some_and(|(id, sure)| [requests[1].id, requests[2].id].contains(&id) && sure < 0.51));
     // The matcher's own choice stands if it is possible.
     assert_eq!(follow(&requests, &[send(40, None, Some(35))]), [Some((requests[3].id, 0.5))]);
 }
