@@ -61,7 +61,13 @@ fn a_process_needs_no_search_once_the_plans_of_a_deploy_have_settled() {
     });
     let (alone, _) = replay(&process.batches());
     assert!(alone[19] && alone[62], "{alone:?}");
-    assert_at_least(process.link().percent_right_during(8.0..16.0), 98.0);
+    let outcome = process.link();
+    let is_sure = |call: &Span| outcome.links.get(&call.id).is_some_and(|(_, link)| link.confidence >= 0.9);
+    for second in 5..8 {
+        let is_counted = |call: &Span| (call.start_ns - EPOCH_NS) / SECOND_NS == second && is_sure(call);
+        assert_at_least(outcome.percent_right(is_counted), 95.0);
+    }
+    assert_at_least(outcome.percent_right_during(8.0..16.0), 98.0);
 }
 
 #[test]

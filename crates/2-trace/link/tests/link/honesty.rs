@@ -298,6 +298,15 @@ fn flagged_share_in_bursts_with_parallel_calls() -> f64 {
 }
 
 #[test]
+fn bursts_of_eight_with_parallel_calls_are_linked_well_or_flagged() {
+    let processes = [0, 1, 2, 3].map(|seed| with_bursts(seed, 0.0, 8, call_in_parallel));
+    let mean = |of: fn(&Process) -> f64| processes.iter().map(of).sum::<f64>() / 4.0;
+    let right = mean(|process| process.link().percent_right_during(10.0..50.0));
+    let flagged = mean(|process| process.flagged_share_from(10.0));
+    assert!(right >= 90.0 || flagged >= 0.95, "{right}% are right, and it is flagged in {flagged} of its rounds");
+}
+
+#[test]
 fn bursts_of_requests_with_parallel_calls_are_flagged() {
     assert_at_least(100.0 * flagged_share_in_bursts_with_parallel_calls(), 95.0);
 }

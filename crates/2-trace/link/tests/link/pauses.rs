@@ -99,16 +99,23 @@ fn a_request_is_not_certain_while_a_call_that_would_fill_its_pause_is_undecided(
 
 #[test]
 fn no_request_of_a_hurried_crowd_is_certain_without_its_call() {
-    let mut process = Process::new(4);
-    process.gap_ms = 0.5;
-    serve_shop(&mut process, 2500.0, 0.0..8.0);
-    let mut linker = HostLinker::new(process.spans[0].instance.host(), Options::default());
-    linker.set_effort(0.2);
-    let outcome = process.link_with(linker, &Library::default());
-    let victims = std::collections::BTreeSet::from_iter(outcome.fragments.iter().filter_map(|it| match it {
-        Fragment::Lone { call, why: Parentless::NotFound } => process.truth[&call.id],
-        _ => None,
-    }));
-    let certain = outcome.requests_from(0.0).filter(|it| it.1 > 0.99 && victims.contains(&it.0.id)).count();
-    assert!(victims.len() >= 5 && certain == 0, "{certain} of {} are certain without a call", victims.len());
+    // Only the longer gaps are sure to lose calls.
+    for (gap_ms, victims_min) in [(0.15, 0), (0.5, 5)] {
+        let mut process = Process::new(4);
+        process.gap_ms = gap_ms;
+        serve_shop(&mut process, 2500.0, 0.0..8.0);
+        let mut linker = HostLinker::new(process.spans[0].instance.host(), Options::default());
+        linker.set_effort(0.2);
+        let outcome = process.link_with(linker, &Library::default());
+        let victims = std::collections::BTreeSet::from_iter(outcome.fragments.iter().filter_map(|it| match it {
+            Fragment::Lone { call, why: Parentless::NotFound } => process.truth[&call.id],
+            _ => None,
+        }));
+        let certain = outcome.requests_from(0.0).filter(|it| it.1 > 0.99 && victims.contains(&it.0.id)).count();
+        assert!(
+            victims.len() >= victims_min && certain == 0,
+            "{certain} of {} are certain without a call",
+            victims.len()
+        );
+    }
 }
