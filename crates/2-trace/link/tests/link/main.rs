@@ -2,6 +2,7 @@
 
 mod accuracy;
 mod blind;
+mod bursts;
 mod clocks;
 mod confidence;
 mod contest;
