@@ -281,7 +281,12 @@ fn a_warm_process_that_saturates_and_recovers() {
 
 #[test]
 fn the_flow_alone_follows_queues_for_a_core_and_for_threads() {
-    for (runtime, least) in [(Runtime::InOrder, 80.0), (Runtime::Pool(160), 95.0)] {
+    for (runtime, least) in [
+        (Runtime::InOrder, 98.0),
+        (Runtime::Backwards, 97.0),
+        (Runtime::LevelTriggered, 85.0),
+        (Runtime::Pool(160), 95.0),
+    ] {
         let (process, options) = (Server::run(60, runtime, &SURGE), Options { matcher: Matcher::Flow });
         let outcome = process.link_with(HostLinker::new("host".into(), options), &Library::default());
         assert_at_least(outcome.percent_right_during(2.0..7.0), least);
