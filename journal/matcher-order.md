@@ -57,13 +57,37 @@ Handshakes and interpolated gaps gave about 0.2 points each, 48 edges 0.5, a thi
 
 ## Queues for cores and threads
 
-The search's follower of queues needs no links, so it moved to `backlog` and gives the flow its times of reading. The figures are from the tests' generator, which the search passes.
+The search's follower of queues needs no links, so it moved to `backlog` and gives the flow its times of reading. At first that did poorly, and we blamed the follower's rough times.
+Flatter gaps, other margins and wider bounds did not mend it. The wrong links showed the cause: a saturated process keeps a steady number of calls out, which passed for a full pool, and that broke its fan-outs.
 
-| a surge to 1.25 of capacity | the flow | the test's floor |
+| the flow alone | at first | with no false pool | to match |
+| --- | --- | --- | --- |
+| the tests' surge: in order; each poll backwards; level-triggered; threads | 89; 83; 64; 99.4 | 99.4; 98.9; 94.1; 99.8 | floors of 98; 98; 85; 95 |
+| the same in order, from a cold start | 89 | 100 | a floor of 97 |
+| `saturated` from a cold start: nginx; Node; Go | 94; 52; 0.5 | 99.9; 93.5; 85.7 | the search's 95.6; 95.0; 85.6 |
+
+Other changes to the flow lie between those columns. This one by itself took the surge's worst half second from 62 to 100%. No real saturated service was replayed.
+
+**The search still uses the follower too.** Without it, a process that the search led as it saturated got 10 to 75% on a core, since a cold flow that starts in mid-queue learns no plan. It can go once the flow keeps its model while it does not lead.
+
+## Cost
+
+The accuracy was bought: on the Go process the flow went from 70 to 120 µs a span, against the search's 200 to 290. An output there has 34 sources and 10 edges, and is visited six times.
+
+| change | µs a span | links |
 | --- | --- | --- |
-| a pool of threads | 99.4 | 95 |
-| in order; each poll backwards; level-triggered | 88.6; 83.2; 64.2 | 98; 98; 85 |
-| in order, from a cold start | 89.0 | 97 |
+| Roots for powers, the lag only after a neighbour has changed, faint edges seldom weighed, fewer vain watches for a queue. Not measured apart | about 120 to 85 or 100 | The same. It waits for the known bugs to be closed |
+| Faint edges carry no labels; faint labels are dropped; fewer bridges | each about a tenth less | The same on Go, but a crowd found its hedges late and lost a point. Not kept |
+| Only edges over 0.1 teach | a tenth less | Up to 1.7 points more in the first 9 s, but a hopeless process said 60% and got 51%. Not kept |
+| A tolerance of 0.12 for 0.067; 8 labels | a tenth less | 2 to 3 points less; 0.6 to 1.6 |
+| Fewer lessons; a narrower scan; higher thresholds for edges | no clear gain | up to a point less |
 
-From a cold start on `saturated`, the flow went from 0.1 to 94% for nginx, from 56 to 98% for the pool and from 0.2 to 52% for Node. It still learns no plan for Go. **The search wins on queues for cores.**
-The follower dates each input four outputs early. One output gave the flow 4 to 10 points more in the surges, and was not tried on the search, which shares it.
+The profile is then flat: no function has over 2.5% by its own lines. The flow alone costs about 13 µs a span on the storm with evidence, and 4.3 with probes. **The aim of 6 is missed.**
+
+## Not solved
+
+- **The search is still asked about the Go process.** The flow alone got 91.0, 91.3 and 91.8% on the new seeds 911 to 913, but with the two cheaper settings above. Without them it got 89.2, **69.8** and 91.2%.
+  In the bad run the plan never learned its loop of writes, and the flow said 51%. The same spans with the rounds shifted got 90.3%. So a cold start is still bistable.
+  Leaving crowds with shared values to the flow took the storm from 22 to 15 µs a span, for 0.2 points. It waits until a flow can leave a wrong plan.
+- **A slowdown.** When the gaps of `incident`'s Java process grow tenfold, the flow gets 10 to 20% and the search 81%. Forgetting all gaps at once and learning as if young gave 20 to 35%.
+- Real Go: 97.9% against 98.6% after 5 s, and 96.4% against 98.2% with them. The flow rates the simulated Go process ten points too low.
