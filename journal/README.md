@@ -67,6 +67,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [The flow goes first, and the cheap matcher goes](matcher-first-engine.md)
 - [Ratings and thread ids, once the flow leads](matcher-ratings.md)
 - [Far calls, adopted calls and polls](matcher-echo.md)
+- [Claims on undecided calls, in place of three caps](matcher-claims.md)
 - [The passes after the engines](matcher-passes.md)
 - [Calls that no plan accounts for](matcher-unplanned.md)
 - [A call that waited belongs to the request that waited](matcher-waiting.md)

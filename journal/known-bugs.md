@@ -69,7 +69,7 @@ or **limit**, where two truths leave the same evidence.
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
 | 93 | A request is sure without its optional call | said | A call with no taker [detains and doubts](matcher-ties.md#calls-with-no-taker) the requests around it, in every engine. `a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it`. Nor is one certain [while a rival still claims such a call](matcher-echo.md#a-last-call-that-is-still-undecided) |
-| 93 | A request is sure without its optional call | said; open | A call with no taker [detains and doubts](matcher-ties.md#calls-with-no-taker) the requests around it, in every engine. `a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it`. **Open:** a request can leave sure [while its call is still held](bugs/sure-request-without-its-held-call.md) |
+| 93 | A request is sure without its optional call | said; open | A call with no taker [detains and doubts](matcher-ties.md#calls-with-no-taker) the requests around it, in every engine. `a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it`. One also waits [while its call is still held](bugs/sure-request-without-its-held-call.md). **Open:** [a few still leave sure](matcher-claims.md#not-solved) |
 | 107 | Under 90% at 500 requests at once | right with probes; said | `the_loops_of_a_saturated_process_are_right_and_sure`. From timing, [the flow](matcher-flow.md) passes 90% on a loop of 12 and a fan-out to 50. No matcher can on like calls or a call before a wait: `twins.rs`. On a loop of 40 and slow reactions, [an oracle with the true model gets under 30%](matcher-pauses.md#an-oracle-for-rows-107-and-118), which is no proof. They are flagged |
 | 108 | Late calls pass for background work | right or said; limit; open | `late_calls_are_linked_after_the_first_few`, and with probes from the first. [At any lag](matcher-echo.md#calls-at-any-lag-108): `calls_that_come_minutes_or_hundreds_of_responses_late_are_linked`, `far_calls_that_cannot_be_linked_are_no_sure_background_work`. The first calls, and those of steady periodic requests, [have twins](matcher-ties.md#two-truths-with-the-same-evidence). **Open:** if only some requests call and the lag varies by seconds, detection takes about three times as long as the twin lasts, and up to half of the calls pass as sure |
 | 109 | A right event loop is flagged | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
@@ -171,5 +171,5 @@ The review should have come first. It ran nothing, so these scenarios are not re
 | D | A second long cut during an overtaking leaves a period of loss in the status, though the backlog arrives whole | `books/ahead.rs` |
 | E | A skip of the express lane parts a late call from its request | `express.rs` |
 
-**Two caps on confidence keep the fault judge quiet, and not users.** The judge objects to a missing call above 0.99, and users read 0.9 as sure. The caps in `lost_calls.rs` and `orphans.rs` lie between.
-The remedy is to hold a request until its calls are decided, or to lower it by its share of each, and to judge the matcher's misses by calibration.
+**The caps on confidence that kept the fault judge quiet are gone.** A request now [waits for a call that could be its own, or takes its share](matcher-claims.md).
+The judge still objects to a missing call only above 0.99, where users read 0.9 as sure. It should judge the matcher's misses by calibration.

@@ -35,7 +35,7 @@ Inputs with few but long requests had been left out of every fit by a floor on t
 By input that was from none to 0.6%, and 1 and 2.2% with hedges. So it is a limit and no estimate, and costs a request one point at most.
 
 It is also exactly the fault tests' threshold for a request that lacks a call with `parent_not_found`. In a crowd that loses calls, that check can thus hardly fail.
-The cap stays, since the inputs with hedges show that the formula alone is too sure there.
+The cap stayed, since the inputs with hedges show that the formula alone is too sure there. It was later [replaced by an estimate](matcher-claims.md).
 
 ## Not solved
 

@@ -15,6 +15,7 @@
 //!    (`belief`, with its `model`) finds each request's whole paths. It is dearer, and wins where dozens of calls start within one gap.
 //! 4. Each link gets a calibrated `rating`. Calls that came after their request had left are then found (`late_calls`, `queues`),
 //!    and requests that may lack a call are doubted (`holders`, `abandoned`, `blind`, `lost_calls`, `orphans`).
+//!    One that has `claims` on undecided calls first waits for them.
 //!
 //! What has been `learned` is `saved` with checkpoints, and lent to a service's other instances by the `library`.
 //!
@@ -28,6 +29,7 @@ mod belief;
 mod bidding;
 mod blind;
 mod bracket;
+mod claims;
 mod clock;
 mod containment;
 mod contest;

@@ -1,0 +1,53 @@
+# Claims on undecided calls, in place of three caps
+
+## The problem
+
+An open request can believe in any call, and let it go once it ends. The request that made the call has often left by then, sure and without it.
+Three caps had been added, each after a fault test failed: 0.99 in a crowd that loses calls, and 0.95 and 0.985 beside undecided calls.
+The fault judge objects above 0.99 and users read 0.9 as sure, so the caps helped only the judge. In the generated cases below, 96% of the requests that lost a call were sure.
+
+## The design
+
+`claims/` runs after either engine. A decided request claims each undecided call within one of its pauses.
+
+- **The share.** The learned plans have already failed on such a call, so they are not asked. A gap's density is taken as the inverse of its length. A claim weighs the two gaps around the call against the one pause,
+  times the odds that the method makes one more such call. The rival is the nearest undecided input and output. Background work weighs by the rate of lone calls.
+- **Holding.** A sure request with a share of a tenth stays until the call is decided, for up to 1 s after its end. It counts for progress and is announced like any held span.
+- **Leaving first.** It is lowered by its share, times the part of earlier claims on that callee which stood. That learned factor keeps calm processes sure.
+- **Crowds.** A request there has mostly swapped a call, and has no pause. `lost_calls.rs` now gives each 0.15 of the recent lost calls per request. The factor is `unwanted`'s for a request with no sign, and was not fitted here.
+
+The least odds of one more call, 0.05, are no measurement. I chose them so that a method that has never been seen to call still passes
+`a_request_is_not_certain_while_a_call_that_would_fill_its_pause_is_undecided`, which by my arithmetic needs about 0.03.
+
+Holding inside the engines could give the request its call back, and not just doubt. It would be needed in both and across a change of leader, and was not tried.
+
+## Figures
+
+Short requests, of which 2% make a call, beside long ones that always make it. Ten seeds of 30 s each; the first row is `a_short_request_is_seldom_sure_without_a_call_that_a_long_one_lets_go`.
+
+| | lost a call | of those, sure: caps | claims | all sure requests: caps | claims |
+| --- | --- | --- | --- | --- | --- |
+| 10 long requests a second | 106 | 101 | 4 | 11,456 | 11,348 |
+| the same, with no wait before the call | 70 | 66 | 0 | 11,696 | 11,625 |
+| 40 a second | 93 | 91 | 13 | 20,175 | 20,085 |
+
+By `replay --robbed`, from timing alone, at scale 0.02. Each is one run, with caps and then with claims. The share of right links did not change.
+
+| | `marrowgate`, 12 s | `marrowgate`, seed 7, 30 s | `production` with an incident, 10 s |
+| --- | --- | --- | --- |
+| sure traces, % | 63.7, 63.4 | 69.5, 69.4 | 69.7, 69.4 |
+| traces' calibration error | 3.2, 2.9 | 2.3, 2.0 | 4.8, 4.8 |
+| a trace's wait in the linker, median, ms | 570, 575 | 560, 566 | 357, 357 |
+| the same, p99 | 933, 943 | 931, 944 | 915, 918 |
+| lost calls of sure requests | 8, 8 | 13, 13 | 9, 3 |
+| of requests over 0.99 | 0, 0 | 0, 0 | 0, 0 |
+
+Holding from a share of 0.02 found no more in the first run, and took its p99 to 1,114 ms.
+
+## Not solved
+
+- `marrowgate`'s misses are untouched. In the first run all eight are in one process's first second, rated 0.91 to 0.97.
+- A missing parallel call lies in no pause, and gets no claim.
+- The request is doubted, and does not get its call.
+- Inputs with hedges were 1 to 2.2% wrong under the cap of 0.99, and were not measured again.
+- The fault judge allows no miss above 0.99, which a calibrated matcher will sometimes have. With the caps gone, that check can fail again.
