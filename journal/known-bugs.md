@@ -68,7 +68,6 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 93 | A request is sure without its optional call | said | A call with no taker [detains and doubts](matcher-ties.md#calls-with-no-taker) the requests around it, in every engine. `a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it`. Nor is one certain [while a rival still claims such a call](matcher-echo.md#a-last-call-that-is-still-undecided) |
 | 93 | A request is sure without its optional call | said; open | A call with no taker [detains and doubts](matcher-ties.md#calls-with-no-taker) the requests around it, in every engine. `a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it`. One also waits [while its call is still held](bugs/sure-request-without-its-held-call.md). **Open:** [a few still leave sure](matcher-claims.md#not-solved) |
 | 107 | Under 90% at 500 requests at once | right with probes; said | `the_loops_of_a_saturated_process_are_right_and_sure`. From timing, [the flow](matcher-flow.md) passes 90% on a loop of 12 and a fan-out to 50. No matcher can on like calls or a call before a wait: `twins.rs`. On a loop of 40 and slow reactions, [an oracle with the true model gets under 30%](matcher-pauses.md#an-oracle-for-rows-107-and-118), which is no proof. They are flagged |
 | 108 | Late calls pass for background work | right or said; limit; open | `late_calls_are_linked_after_the_first_few`, and with probes from the first. [At any lag](matcher-echo.md#calls-at-any-lag-108): `calls_that_come_minutes_or_hundreds_of_responses_late_are_linked`, `far_calls_that_cannot_be_linked_are_no_sure_background_work`. The first calls, and those of steady periodic requests, [have twins](matcher-ties.md#two-truths-with-the-same-evidence). **Open:** if only some requests call and the lag varies by seconds, detection takes about three times as long as the twin lasts, and up to half of the calls pass as sure |
@@ -79,7 +78,6 @@ or **limit**, where two truths leave the same evidence.
 | 113 | Rare late calls are not linked | right | [Ties](matcher-ties.md). `rare_late_calls_are_linked_beside_a_job_that_calls_far_more_often` |
 | 116 | Timers pass for late calls | right; limit | `a_ping_after_idle_seconds_costs_requests_no_confidence`. For the first few pings, and a flush, [two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 117 | An overloaded pool loses links | right | [A waiter was forgotten at each pause](matcher-ties.md#the-pool). `an_overloaded_pool_keeps_nine_links_in_ten_through_long_pauses` |
-| 118 | Loops on one connection, and polling | right; limit | `requests_that_poll_for_a_minute_keep_their_calls` with probes, and `they_keep_them_from_the_start` from timing. On two loops [no matcher can expect 90%](matcher-echo.md#two-loops-on-one-connection-118): `two_loops_on_one_connection_fit_other_truths` sums over every truth and gets 88%. This one gets 74%, and is flagged |
 | 118 | Loops on one connection, and polling | right; said | `requests_that_poll_for_a_minute_keep_their_calls` with probes, and `they_keep_them_from_the_start` from timing. On two loops [no matcher can expect 90%](matcher-echo.md#two-loops-on-one-connection-118): `two_loops_on_one_connection_fit_other_truths` sums over every truth and gets 88%. This one gets 78%, which is no limit, and is flagged. Polls get 64 to 99% in their first minute |
 | N7 | Lone calls of a cold process are sure | said | They say `parent_not_found`. `no_call_of_a_short_capture_of_a_saturated_process_passes_for_background_work` |
 | N8 | Traces are rated too high | open | A starved Express is within 3 points from timing alone. With evidence it was 18 to 26 too high, and is now within 10.8 on nine recordings, of which eight were fitted or tuned on. **Open:** the shop's other rows in `docs/reference/accuracy.md` show up to 27.6, and were not measured again. [Figures](matcher-pipelined.md). `starved-evidence` in `.ci/checks/accuracy` holds it to 10 |
