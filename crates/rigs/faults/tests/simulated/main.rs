@@ -28,6 +28,9 @@ use reqpath_records::Trace;
 use reqpath_records::status::Ledger;
 use reqpath_sim::{Options, Workload};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// After the ten seconds in which a new cluster learns its fleet.
 const WARM: Duration = Duration::from_secs(15);
 

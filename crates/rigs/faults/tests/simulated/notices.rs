@@ -84,14 +84,21 @@ fn told(scenario: &Scenario) -> Told {
     told_with(scenario, async |_| Ok(()))
 }
 
+/// In turn, so many runs would outlast all other tests.
+fn side_by_side<T: Send>(cases: impl Iterator<Item = T>, run: impl Fn(T) + Sync) {
+    let run = &run;
+    std::thread::scope(|scope| cases.for_each(|case| drop(scope.spawn(move || run(case)))));
+}
+
 /// Roll-ups have steps of 10 s, so the onsets are spread over one.
 #[test]
 fn failures_and_slowness_alone_are_told_within_half_a_minute() {
-    for (effect, onset_s) in (30..40).map(|onset_s| (SLOW, onset_s)).chain([(FAILING, 31), (FAILING, 38)]) {
+    let cases = (30..40).map(|onset_s| (SLOW, onset_s)).chain([(FAILING, 31), (FAILING, 38)]);
+    side_by_side(cases, |(effect, onset_s)| {
         let told = told(&shop(onset_s, onset_s + 75, [onset_s, onset_s + 30], effect, &[]));
         assert_eq!((&told.notices[..], told.repeats), (&ONCE.map(String::from)[..], 0));
         assert!((0.0..NOTICE_S_MAX).contains(&(told.times_s[0] - onset_s as f64)), "{told:?}");
-    }
+    });
 }
 
 #[test]
@@ -109,12 +116,13 @@ const OF_LEADERS: [Fault; 7] = {
 /// Before the incident is declared, while it goes on, and before its end is told.
 #[test]
 fn an_incident_is_told_once_whatever_becomes_of_the_leader() {
-    for (seed, (fault, at_s)) in (1..).zip(OF_LEADERS.into_iter().flat_map(|it| [21, 32, 70].map(|at_s| (it, at_s)))) {
+    let cases = OF_LEADERS.into_iter().flat_map(|it| [21, 32, 70].map(|at_s| (it, at_s)));
+    side_by_side((1..).zip(cases), |(seed, (fault, at_s))| {
         let told = told(&shop(seed, 140, [20, 65], FAILING, &[Strike::at_worst(fault, at_s * SECOND, 25 * SECOND)]));
         assert_eq!(told.notices, ONCE);
         assert!(told.repeats == 0 && told.times_s[1] > 65.0, "{told:?}");
         assert!(fault == Fault::RestartAll || told.times_s[0] < 20.0 + NOTICE_S_MAX, "{told:?}");
-    }
+    });
 }
 
 #[test]
@@ -146,16 +154,15 @@ fn the_clusters_own_faults_are_no_incident() {
 #[test]
 fn a_second_incident_is_told_while_the_first_goes_on_whether_it_is_graver_or_not() {
     let seconds = ["error_chance = 0.15", "error_chance = 0.5", "error_chance = 1", "waits = 10"];
-    for (seed, (first, second)) in
-        (1..).zip([FAILING, SLOW].into_iter().flat_map(|it| seconds.map(|second| (it, second))))
-    {
+    let cases = [FAILING, SLOW].into_iter().flat_map(|it| seconds.map(|second| (it, second)));
+    side_by_side((1..).zip(cases), |(seed, (first, second))| {
         let effects = format!(r#"{first}, {{ service = "index", after_s = 40, {second} }}"#);
         let strikes = Vec::from_iter((seed % 3 == 0).then(|| Strike::at_worst(Fault::Kill, 60 * SECOND, 5 * SECOND)));
         let mut told = told(&shop(seed, 185, [22, 135], &effects, &strikes));
         told.notices[2..].sort();
         assert_eq!(told.notices, ["firing billing", "firing index", "resolved billing", "resolved index"]);
         assert!(told.times_s[1] < 62.0 + NOTICE_S_MAX && told.times_s[2] > 135.0, "{told:?}");
-    }
+    });
 }
 
 #[test]
