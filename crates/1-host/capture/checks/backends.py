@@ -80,7 +80,9 @@ class Comparison:
     def tshark(self, port: int, dissector: str, field: str, only: str) -> list[tuple[int, str]]:
         """Each value of a field, with the time of the packet that completed its message."""
         fields = ("-Y", f"{field} && {only}", "-T", "fields", "-e", "frame.time_epoch", "-e", field)
-        lines = run("tshark", "-n", "-r", self.pcap, "-d", f"tcp.port=={port},{dissector}", *fields).splitlines()
+        # Two cores may send one socket's packets out of order, and by default tshark does not wait for the earlier.
+        reading = ("-o", "tcp.reassemble_out_of_order:TRUE", "-d", f"tcp.port=={port},{dissector}")
+        lines = run("tshark", "-n", "-r", self.pcap, *reading, *fields).splitlines()
         rows = [line.split("\t") for line in lines]
         return [(int(seconds.replace(".", "")), value) for seconds, values in rows for value in values.split(",")]
 
