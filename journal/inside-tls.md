@@ -89,6 +89,13 @@ Plain repetition could not show that: 600 connections had no mark on either buil
 The same stops gave an unread Java client 6 marks in 76 uploads. Java cuts each 16 KiB of a body into a full record and one of 55 bytes, and a pause of 50 ms after a short record may end a message that gets no answer.
 It offers no ALPN, so nothing on its connection rules that out. Other connections to the same server do. With that knowledge 88 uploads had no mark. Allowing the mark in the check was the other option.
 
+## A burst
+
+Of 40 sightings of 100 gRPC calls with 4.4 MB each way, one had only 66 calls, and no mark. Two limits lay under that size; I did not find out which it had met.
+A direction kept 2 MiB of text that was ahead of its packets, and the probes copied no long text while 4 MiB waited in their ring.
+Waiting text now shares the connections' 40 MiB, and is the first to go when that is full. The ring has 12 MiB for it, at 16 MiB more of resident memory, since it is mapped twice.
+Streams that are lost all the same now leave a mark. Before, they passed for the rest of an open request.
+
 ## Not solved
 
 - **Stripped rustls,** and its versions other than 0.23. A compiler that orders `OutboundPlainMessage` otherwise would leave its writes unread, though the status says that it is read.

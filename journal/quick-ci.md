@@ -44,7 +44,6 @@ On `2e2322a3` that took 923 s, with dependencies built and tools cached: builds 
 
 ## Not solved
 
-- `.ci/checks/backends` often fails when it may use many cores. Once FastCGI's end differed from tshark's by 11 µs. In three of five runs of `privacy.py` its last gRPC call never came; in the one that was looked at, 16 MB of that burst were unparsed. Reordered packets are a guess.
 - The sweeps of seeds each start a thread for every core, beside the other tests, and stretch the single long tests to 300 s. They could have a test each, and half of them could move to `.ci/full`.
 - The code is compiled twice with optimisation, for tests and for the release.
 - The last two stages use under half of their cores, and the whole is still over 15 minutes.

@@ -24,7 +24,21 @@ to a frozen server must show.
 ## A chance match
 
 Checking the length of MySQL's greeting would mend one match. Any recogniser can be wrong, so a parser now has to prove itself with two calls.
-Until then, three turns of one end that stop inside a message drop it, with a mark. Openings are not looked for once a connection's real opening has been seen.
+Until then, three turns of one end that it cannot frame drop it, with a mark. Openings are not looked for once a connection's real opening has been seen.
+
+At first a turn that stopped inside a message counted too. That lost whole connections whose ends speak at once: 100 gRPC calls of 4.4 MB in all, on a new connection,
+went unread in 33 of 80 sightings. The guesses were a full ring and reordered packets. Both were wrong: no packet was dropped, and each such connection had at most one call before its `TCP` spans.
+An echoed upload in HTTP/1 and a pipeline in Redis were open to the same.
+
+| Option, all but the last on paper | Verdict |
+| --- | --- |
+| Trust HTTP/2's preface | Mends one protocol, and only from a connection's start |
+| A turn ends only with a pause, or with a packet that has not crossed the other end's | On loopback nothing crosses, and a chance match may take turns as fast |
+| Excuse a message whose head the parser has checked | Chosen. Only MySQL takes any bytes for a head, and its ends do take turns |
+
+Then 240 of 240 were read whole. [One more of the 80](inside-tls.md#a-burst) had another cause.
+
+The same check once had FastCGI's end 11 µs from tshark's. That came again in 1 call of 2,000, and in none of them once tshark was told to reassemble segments that come out of order, as the agent does.
 
 ## Marks
 

@@ -274,8 +274,13 @@ impl<I: Identity> Tracker<I> {
         was_busy
     }
 
-    /// Frees an eighth of the memory. Hoarders go first, then those with no call open.
+    /// Frees an eighth of the memory. Waiting plain text goes first, then hoarders, then those with no call open.
     fn evict(&mut self) {
+        for connection in self.connections.values_mut() {
+            self.load.remove(connection);
+            connection.conversation.shed_plaintext();
+            self.load.add(connection);
+        }
         let rank = |connection: &Connection| {
             let is_modest = connection.memory_bytes() < MEMORY_BYTES_MAX / 32;
             let is_busy = connection.conversation.open_calls().next().is_some();

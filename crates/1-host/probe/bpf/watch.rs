@@ -22,8 +22,8 @@ map!(LOST: PER_CPU_ARRAY<u32, u64>, 1);
 
 /// The kernel's `PROC_PID_INIT_INO`. Every task has an id there.
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
-/// About 75,000 events.
-const RING_BYTES: u32 = 8 << 20;
+/// About 150,000 events.
+const RING_BYTES: u32 = 16 << 20;
 pub const COPIED_BYTES_MAX: u64 = 64 << 10;
 /// A longer copy is mostly of a body, and gives way to those that name calls.
 const HEAD_BYTES_MAX: u64 = 4096;
@@ -216,7 +216,7 @@ pub unsafe fn emit(event: &Event) -> Option<()> {
 /// Bytes give way to events, so that a bulk transfer costs only its own calls their names.
 #[inline(always)]
 pub unsafe fn has_room_for_bytes() -> bool {
-    waiting_bytes() < u64::from(RING_BYTES / 4 * 3)
+    waiting_bytes() < u64::from(RING_BYTES / 8 * 7)
 }
 
 #[inline(always)]
@@ -248,7 +248,7 @@ pub unsafe fn emit_copy(event: &Event, address: u64) -> Option<()> {
             }
         };
     }
-    if !has_room_for_bytes() || (len > HEAD_BYTES_MAX && waiting_bytes() > u64::from(RING_BYTES / 2)) {
+    if !has_room_for_bytes() || (len > HEAD_BYTES_MAX && waiting_bytes() > u64::from(RING_BYTES / 4 * 3)) {
         return emit(event);
     }
     let (record, bytes) = reserve!(64, 256, 1024, 2048, 4096, 16_384, COPIED_BYTES_MAX);

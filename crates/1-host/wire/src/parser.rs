@@ -111,6 +111,11 @@ pub(crate) trait Parser: Send {
     /// This end has closed or reset the connection.
     fn end(&mut self, _role: Role, _how: Breakdown, _calls: &mut Calls) {}
 
+    /// Whether other protocols' bytes are nearly always invalid as a head. If not, its ends must take turns.
+    fn checks_heads(&self) -> bool {
+        true
+    }
+
     /// Whether its server speaks first.
     fn greets(&self) -> bool {
         false

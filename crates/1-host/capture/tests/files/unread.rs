@@ -3,6 +3,7 @@
 use reqpath_records::{Exchange, Kind, Outcome, Span};
 
 use crate::databases::mysql;
+use crate::http2::{Encoder, PREFACE, frame};
 use crate::opaque::{data, hello, hellos, record, tls13};
 use crate::recording::{CLIENT, Flag, OK, Recording, SERVER, get};
 
@@ -104,4 +105,33 @@ fn leave_to_send_a_body_is_no_response_inside_tls() {
     let mut recording = tls13(&["http/1.1"]);
     (0..2).for_each(|_| _ = recording.ask(data(400)).answer(data(17 + 25)).ask(data(900)).answer(data(300)));
     assert_eq!(recording.read().durations_ms(Kind::Client), [3, 3]);
+}
+
+#[test]
+fn ends_that_speak_at_once_from_their_first_call_on_are_no_chance_match() {
+    let body = [b'x'; 50_000];
+    let with_body = |head: &str, tail: &str| [head.as_bytes(), &body, tail.as_bytes()].concat();
+    let stream = |fields: &[_]| [Encoder::default().headers(1, 0, fields), frame(0, 1, 1, &body)].concat();
+    for (request, response, calls) in [
+        (
+            [PREFACE, &stream(&[(":method", "POST"), (":path", "/echo")])].concat(),
+            stream(&[(":status", "200")]),
+            &["POST /echo 200 ok"][..],
+        ),
+        (
+            with_body("POST /echo HTTP/1.1\r\nContent-Length: 50000\r\n\r\n", ""),
+            with_body("HTTP/1.1 200 OK\r\nContent-Length: 50000\r\n\r\n", ""),
+            &["POST /echo 200 ok"],
+        ),
+        (
+            with_body("*2\r\n$3\r\nGET\r\n$1\r\na\r\n*3\r\n$3\r\nSET\r\n$1\r\nb\r\n$50000\r\n", "\r\n"),
+            with_body("$50000\r\n", "\r\n+OK\r\n"),
+            &["GET 0 ok", "SET 0 ok"],
+        ),
+    ] {
+        let mut recording = Recording::connected();
+        request.chunks(1448).zip(response.chunks(1448)).for_each(|(up, down)| _ = recording.ask(up).answer(down));
+        assert_eq!(recording.read().calls(), calls);
+        assert!(!is_marked(&recording));
+    }
 }

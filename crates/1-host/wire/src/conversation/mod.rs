@@ -25,7 +25,7 @@ use crate::{Call, Chunk, Findings, Position, Role, Side};
 const PROTOCOL_BYTES: usize = 256;
 
 /// Any bytes can pass for a protocol by chance. A parser that has not read this many calls is dropped once an end
-/// has finished that many turns in a row in the middle of a message.
+/// has had that many turns in a row that do not fit it.
 const PROVING_CALLS: u8 = 2;
 const MISFITS_MAX: u8 = 3;
 
@@ -225,12 +225,15 @@ impl Conversation {
 
     /// Drops a parser that was chosen by a chance match.
     fn review_protocol(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
-        let State::Reading { framers, unproven_calls: 1.., misfits, .. } = &mut self.state else { return };
+        let State::Reading { parser, framers, unproven_calls: 1.., misfits } = &mut self.state else { return };
         let last = if from == self.client { Role::Server } else { Role::Client } as usize;
         if chunk.missing > 0 {
             *misfits = [0; 2];
         } else if self.last_speaker == Some(from.other()) {
-            misfits[last] = if framers[last].is_between_units() { 0 } else { misfits[last] + 1 };
+            // Both ends may speak at once, so one that is in the middle of a sound message has not finished its turn.
+            let fits =
+                if parser.checks_heads() { framers[last].is_in_step() } else { framers[last].is_between_units() };
+            misfits[last] = if fits { 0 } else { misfits[last] + 1 };
         }
         if misfits[last] >= MISFITS_MAX && self.protocol != Protocol::Tls {
             let mut calls = calls_at(&mut self.open, &mut self.probation, findings, chunk.time_ns);

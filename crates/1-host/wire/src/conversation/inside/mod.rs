@@ -96,6 +96,11 @@ impl Conversation {
         self.inside = Some(inside);
     }
 
+    /// Frees memory, at the cost of the names that are in long texts.
+    pub fn shed_plaintext(&mut self) {
+        self.inside.iter_mut().flat_map(|inside| &mut inside.directions).for_each(Overlay::shed);
+    }
+
     /// Whether it may carry calls that give no spans, if its plain text tells.
     pub(super) fn is_unread_inside(&self) -> Option<bool> {
         let inside = self.inside.as_ref()?;

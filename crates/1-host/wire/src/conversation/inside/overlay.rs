@@ -15,7 +15,10 @@ const OVERHEADS_BYTES: [u32; 4] = [17, 16, 24, 33];
 const BLOCK_OVERHEADS_BYTES: std::ops::RangeInclusive<u32> = 21..=84;
 /// No library cuts a write into smaller records (RFC 6066, 4).
 const FRAGMENT_BYTES_MIN: u32 = 512;
-const WAITING_BYTES_MAX: usize = 2 << 20;
+/// Plain text comes at once, and its packets only as they are sent and their turn comes.
+const WAITING_BYTES_MAX: usize = 16 << 20;
+/// A longer text is mostly of a body.
+const HEAD_BYTES_MAX: usize = 4096;
 /// A longer hole is a count that the probe has begun anew.
 const HOLE_BYTES_MAX: u32 = 1 << 24;
 
@@ -67,6 +70,13 @@ impl Overlay {
         }
         self.waiting_bytes += text.heap_bytes();
         self.waiting.push_back(text);
+    }
+
+    /// Keeps only the sizes of the long texts that wait.
+    pub fn shed(&mut self) {
+        for text in self.waiting.iter_mut().filter(|text| text.bytes.len() > HEAD_BYTES_MAX) {
+            self.waiting_bytes -= std::mem::take(&mut text.bytes).len();
+        }
     }
 
     pub fn heap_bytes(&self) -> usize {

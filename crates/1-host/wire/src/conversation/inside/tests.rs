@@ -278,3 +278,32 @@ fn plain_text_that_fits_no_record_gives_no_panic_and_bounded_memory() {
         assert!(line.conversation.open_calls().len() == 0 && line.conversation.heap_bytes() < 5 << 20, "seed {seed}");
     }
 }
+
+/// A POST to `/` in HTTP/2, which fills a record.
+fn upload(stream: u32) -> Vec<u8> {
+    let id = stream.to_be_bytes();
+    [&[0, 0, 2, 1, 4][..], &id, &[0x83, 0x84, 0, 0x3f, 0xec, 0, 1], &id, &[b'x'; 0x3fec]].concat()
+}
+
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+
+#[test]
+fn a_burst_whose_plain_text_is_megabytes_ahead_of_its_packets_is_read() {
+    let mut line = Line::new(CLIENT);
+    line.say(CLIENT, PREFACE);
+    (0..300).for_each(|number| line.show(CLIENT, &upload(2 * number + 1), false));
+    line.send(CLIENT, 300 << 14);
+    assert_eq!((line.conversation.open_calls().len(), line.findings.losses.unparsed_bytes), (300, 0));
+}
+
+#[test]
+fn streams_whose_plain_text_is_lost_leave_a_mark_though_others_are_open() {
+    let mut line = Line::new(CLIENT);
+    line.say(CLIENT, &[PREFACE, &upload(1)].concat());
+    line.show(CLIENT, &upload(3), false);
+    line.conversation.shed_plaintext();
+    line.send(CLIENT, 1 << 14);
+    line.say(CLIENT, &upload(5));
+    assert!(line.findings.finished.iter().any(|call| call.exchange == Exchange::Unread));
+    assert_eq!(line.conversation.open_calls().len(), 2);
+}

@@ -267,6 +267,10 @@ impl Parser for Mysql {
         true
     }
 
+    fn checks_heads(&self) -> bool {
+        false
+    }
+
     fn resumes(&self, role: Role, bytes: &[u8], turned: bool) -> bool {
         match role {
             Role::Client if turned => matches!(bytes, [_, _, _, 0, ..]) || self.greeted,
