@@ -345,8 +345,9 @@ impl Conversation {
                 let framer = &mut framers[role as usize];
                 rest = framer.feed(parser.as_mut(), role, chunk, turned, &mut calls);
                 *unproven_calls = unproven_calls.saturating_sub(calls.finished);
-                // With a call open, they may be the rest of its request.
-                calls.has_unread |= role == Role::Client && chunk.seen && !framer.is_in_step() && calls.open.is_empty();
+                // With a call open, they may be the rest of its request. Streams begin at any time.
+                let may_hold_calls = calls.open.is_empty() || self.protocol == Protocol::Http2;
+                calls.has_unread |= role == Role::Client && chunk.seen && !framer.is_in_step() && may_hold_calls;
             }
             State::Sniffing { .. } | State::Ignoring => calls.count_unparsed(chunk.wire_bytes()),
         }

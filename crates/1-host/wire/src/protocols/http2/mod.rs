@@ -287,8 +287,6 @@ impl Parser for Http2 {
         let direction = &mut self.directions[role as usize];
         direction.decoder.forget();
         (direction.block, direction.ending) = (None, None);
-        // Any number of streams may have begun in them. A packet that was missed is declared as a loss.
-        calls.has_unread |= role == Role::Client && packet_seen;
         if role == Role::Server {
             // Any stream may have ended in the lost bytes. If there is only one, it is taken to have.
             if packet_seen && calls.open.len() == 1 {
