@@ -250,7 +250,7 @@ def main() -> None:
         write_weights(file, names, link_weights, fit_requests(arguments.folders, link_weights, present))
     elif not arguments.judge:
         link_weights = fit_links(arguments.folders, (names[0] + names[1] + names[3]).index("doubt"))
-        write_weights(file, names, link_weights, fit_requests(arguments.folders, link_weights, None))
+        write_weights(file, names, link_weights, fit_requests(arguments.folders, link_weights, read_weights(file)[1]))
     for source in map(Input.read, arguments.folders):
         print(judge(source, *read_weights(file)), flush=True)
 

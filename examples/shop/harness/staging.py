@@ -84,7 +84,7 @@ def stage_incident(incident: Incident, program: Path, seed: int, out: Path, reco
         (out / "logs").mkdir()
         for log in folder.glob("*.log"):
             lines = log.read_text(errors="replace").splitlines(keepends=True)
-            told = [line for line in lines if not line.startswith(("call ", "seen ", "held ", "visit "))]
+            told = [line for line in lines if not line.startswith(("call ", "seen ", "held ", "refused ", "visit "))]
             (out / "logs" / log.name).write_text("".join(told[:200] + told[200:][-20:]))
         shutil.copy(folder / "hosts", out / "logs")
 
@@ -130,6 +130,9 @@ class Staging:
         about = incident.name, incident.about, incident.culprit, seed
         result = Run(*about, onset_ns, asked_ns, before, during, *overviews, names, why_void(incident, before, during))
         if self.taps:
+            # The proxies log a request only once it has ended, or its customer has left.
+            customers.stop()
+            time.sleep(1)
             evidence = self.keep(result, out, score)
             if score:
                 result.core_wait = waiting_ns / running_ns

@@ -1,8 +1,9 @@
 """Who really called whom, found without reqpath.
 
 Each call carries a new random mark, and its caller logs `call PARENT MARK`, so nothing on the wire ties the two. Marks
-are found in a recording of the packets or, under TLS, in the server's line `seen PROTOCOL CLIENT TIME MARK`. Queries
-carry no mark: their caller logs `held PARENT CLIENT FROM UNTIL`, and pgbouncer passes them on byte for byte.
+are found in a recording of the packets or, under TLS, in the server's line `seen PROTOCOL CLIENT TIME MARK`. A refused
+connection has its caller's line `refused CLIENT TIME MARK`. Queries carry no mark: their caller logs
+`held PARENT CLIENT FROM UNTIL`, and pgbouncer passes them on byte for byte.
 """
 
 import re
@@ -62,6 +63,7 @@ class Evidence:
         }
         self.parents: dict[str, str] = {}
         self.seen: list[tuple[str, int, str]] = []
+        self.refused: list[tuple[str, int, str]] = []
         self.held: list[tuple[str, str, int, int]] = []
         for words in logged(folder):
             match words:
@@ -69,6 +71,8 @@ class Evidence:
                     self.parents[mark] = parent
                 case ["seen", "HTTP/1.1", client, time_ns, mark]:
                     self.seen.append((client, int(time_ns), mark))
+                case ["refused", client, time_ns, mark]:
+                    self.refused.append((client, int(time_ns), mark))
                 case ["held", parent, client, from_ns, until_ns]:
                     self.held.append((parent, client, int(from_ns), int(until_ns)))
 
@@ -106,6 +110,8 @@ class Truth:
         for span in self.spans:
             if span["method"] != "connect":
                 self.by_client[span["kind"], ends(span)[0]].append(span)
+            elif span["kind"] == "client":
+                self.by_client["connect", ends(span)[0]].append(span)
         self.marks = self.find_marks()
         served = (span for span in self.spans if span["kind"] == "server" and span["id"] in self.marks)
         self.requests = {(span["host"], self.marks[span["id"]]): span["id"] for span in served}
@@ -122,6 +128,9 @@ class Truth:
                 if span and port_of(ends(span)[1]) in TLS_PORTS:
                     # Where an agent has run two turns together, the second has no span.
                     marks.setdefault(span["id"], mark)
+        for client, time_ns, mark in self.evidence.refused:
+            if span := last_begun(self.by_client["connect", client], time_ns):
+                marks[span["id"]] = mark
         return marks
 
     def find_queries(self) -> Iterator[tuple[str, int]]:

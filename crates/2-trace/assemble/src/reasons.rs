@@ -65,12 +65,15 @@ impl From<Gap> for Reason {
     }
 }
 
-/// The probability that a tree with this reason has all its spans and links.
-pub(crate) fn chance_of_wholeness(reason: &Reason) -> f32 {
+/// The probability that a tree is exact, from what it would be without this reason.
+pub(crate) fn confidence_despite(confidence: f32, reason: &Reason) -> f32 {
     match reason.code.as_str() {
-        "late" => 1.0,
+        "late" => confidence,
+        // The matcher has weighed the calls that such a request loses, and lost records have their own reasons.
+        // But it may go on, so it is never sure.
+        "end_not_seen" => confidence.min(0.89),
         // These say that it cannot be told.
-        "peer_unproven" | "agent_dropped" | "calls_missing" | "end_not_seen" => 0.5,
+        "peer_unproven" | "agent_dropped" | "calls_missing" => 0.5 * confidence,
         _ => 0.0,
     }
 }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use crate::fleet::Fleet;
 use crate::mail::Beyond;
 use crate::placement::Placement;
-use crate::reasons::{Gap, chance_of_wholeness};
+use crate::reasons::{Gap, confidence_despite};
 use crate::tree::{PackedTree, Pieces};
 use crate::unread::name_unread_ends;
 use crate::wire::Glossaries;
@@ -225,7 +225,7 @@ fn take_confidence(spans: &mut [PlacedSpan], reasons: &[Reason], shared: &mut Ve
         shared.extend(call.map(|call| (request.span.id, call)));
     }
     let of_root = spans[0].inference.as_ref().map_or(1.0, |link| link.confidence);
-    of_requests.probability() * of_root * reasons.iter().map(chance_of_wholeness).product::<f32>()
+    reasons.iter().fold(of_requests.probability() * of_root, confidence_despite)
 }
 
 fn is_inside((start_ns, end_ns): (i64, Option<i64>), request: &PlacedSpan) -> bool {

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use reqpath_records::{Fragment, SECOND_NS, SpanId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::engine::{Engine, Round};
 use crate::flow::Flow;
@@ -71,7 +71,7 @@ impl Audit {
         it.window.admit(round.finished, round.open, &mut changes);
         let horizon = Horizon { effort: EFFORT, ..round.horizon };
         it.flow.advance(&mut it.window, Round { changes: &changes, horizon, ..round });
-        self.judge(&std::mem::take(&mut it.window.fragments));
+        self.judge(&std::mem::take(&mut it.window.fragments), it.flow.trusts());
         if self.is_overruled {
             return Some(it.flow);
         }
@@ -90,8 +90,9 @@ impl Audit {
         None
     }
 
-    /// From the output of an engine that did not read the rule.
-    pub fn judge(&mut self, fragments: &[Fragment]) {
+    /// From the output of an engine that did not read the rule. A flow's `trusts` stand for its confidences.
+    pub fn judge(&mut self, fragments: &[Fragment], trusts: &[(SpanId, f32)]) {
+        let trusts = FxHashMap::from_iter(trusts.iter().copied());
         for fragment in fragments {
             let Fragment::Request { calls, .. } = fragment else {
                 fragment.head().facts.observed.into_iter().for_each(|_| self.note(0.0, false));
@@ -102,7 +103,8 @@ impl Audit {
                 let Some(named) = call.span.facts.observed else { continue };
                 // A hot key makes timing sure, and says less than a probe does.
                 let follows_value = call.span.shares.is_some_and(|other| own.contains(&other));
-                self.note(call.inference.confidence, !own.contains(&named) && !follows_value);
+                let trust = trusts.get(&call.span.id).copied().unwrap_or(call.inference.confidence);
+                self.note(trust, !own.contains(&named) && !follows_value);
             }
         }
         let [doubt, contradicted] = [self.doubt, self.contradicted].map(|share| share.leaning_on(0.0, 1.0));

@@ -5,7 +5,7 @@ import { json } from "node:stream/consumers";
 
 import { createClient } from "redis";
 
-import { StatusError, TIMEOUT_MS } from "./staging.js";
+import { logRefusal, StatusError, TIMEOUT_MS } from "./staging.js";
 
 const agent = new http.Agent({ keepAlive: true, maxFreeSockets: 1024 });
 
@@ -17,6 +17,7 @@ const agent = new http.Agent({ keepAlive: true, maxFreeSockets: 1024 });
 export function call(url, mark, method = "GET") {
   return new Promise((resolve, reject) => {
     const request = http.request(url, { method, agent, timeout: TIMEOUT_MS, headers: { "x-mark": mark } });
+    logRefusal(request, mark);
     request.on("timeout", () => request.destroy(new StatusError(504)));
     request.on("error", reject).end();
     request.on("response", (response) => {

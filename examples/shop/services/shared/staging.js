@@ -50,3 +50,19 @@ export async function staged(request, handle) {
   await strike(request.url ?? "", true);
   return answer;
 }
+
+/**
+ * A call whose connection is refused never sends its mark, so the log gives its port.
+ * @param {import("node:http").ClientRequest} request
+ * @param {string} mark
+ */
+export function logRefusal(request, mark) {
+  request.once("socket", (socket) => {
+    const watch = () => {
+      const client = `${socket.localAddress}:${socket.localPort}`;
+      const log = () => process.stdout.write(`refused ${client} ${Date.now() + 1}000000 ${mark}\n`);
+      socket.once("error", log).once("connect", () => socket.off("error", log));
+    };
+    if (socket.connecting) socket.once("lookup", () => process.nextTick(watch));
+  });
+}

@@ -180,7 +180,8 @@ impl Engine for Contest {
             }
         }
         if self.audit.is_overruled() {
-            self.audit.judge(&window.fragments[earlier_fragments..]);
+            self.audit
+                .judge(&window.fragments[earlier_fragments..], if self.flow_leads { self.flow.trusts() } else { &[] });
         }
     }
 

@@ -22,6 +22,8 @@ type Answer = (Option<SpanId>, f32);
 pub struct Score {
     /// The calls that only one has decided.
     pending: FxHashMap<SpanId, Answer>,
+    /// The flow's, in its links that have yet to leave.
+    pub trusts: FxHashMap<SpanId, f32>,
     pub compared: u64,
     /// Of those: the ones that the search gave a parent.
     pub search_links: u64,
@@ -36,7 +38,9 @@ pub struct Score {
 impl Score {
     pub fn note(&mut self, fragments: &[Fragment], are_flows: bool) {
         for fragment in fragments {
-            let mut compare = |call: &Span, answer: Answer| {
+            let mut compare = |call: &Span, (parent, confidence): Answer| {
+                let trust = if are_flows { self.trusts.remove(&call.id) } else { None };
+                let answer = (parent, parent.and(trust).unwrap_or(confidence));
                 let Some(other) = self.pending.remove(&call.id) else {
                     self.pending.insert(call.id, answer);
                     return 0.0;

@@ -162,6 +162,9 @@ impl Flow {
             ambiguity: calls().map(|call| call.ambiguity).sum(),
             lost_calls: 0.0,
             missed_calls: missed,
+            buffered_calls: calls()
+                .filter(|call| call.is_pipelined && call.clues.request != id && call.clues.kin == NONE)
+                .count() as f32,
         };
         let dead_ends = calls().zip(&of_links).map(|(call, signs)| call.ambiguity * signs.dead_end * signs.unnamed);
         let whole = WholeSigns {

@@ -49,6 +49,7 @@ mod ring;
 mod saved;
 mod signs;
 mod sources;
+mod steering;
 mod timers;
 mod waits;
 mod weights;
@@ -57,7 +58,7 @@ mod workers;
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
-use reqpath_records::{MILLISECOND_NS, SECOND_NS};
+use reqpath_records::{MILLISECOND_NS, SECOND_NS, SpanId};
 
 use crate::PlanReport;
 use crate::engine::{Engine, Round};
@@ -257,6 +258,11 @@ impl Flow {
             beliefs.add(1.0, call.owner().1.max(call.verdict.background));
         }
         beliefs.leaning_on(1.0, OUTLOOK_CALLS as f32 / 8.0)
+    }
+
+    /// The calls that it linked in its last round, each with its trust in that link.
+    pub fn trusts(&self) -> &[(SpanId, f32)] {
+        &self.rater.trusts
     }
 
     pub fn has_just_blurred(&self) -> bool {

@@ -2,7 +2,9 @@
 //!
 //! Beliefs weigh the rivals that have edges, under a model that may be wrong. What they cannot see leaves `signs`, which one
 //! formula weighs. Its `weights` are fitted by `scripts/fit_ratings.py` to recordings whose truth is known.
+//! No confidence changes a link, so they can be fitted at any time. What the matcher itself goes by is in `steering`.
 
+use reqpath_records::SpanId;
 use rustc_hash::FxHashMap;
 
 use super::decide::Link;
@@ -12,7 +14,7 @@ use super::pace::Pace;
 use super::plans::{Class, Method};
 use super::ring::NONE;
 use super::signs::{LinkSigns, ProcessSigns, RequestSigns, WholeSigns};
-use super::{Flow, weights};
+use super::{Flow, steering, weights};
 use crate::health::{Health, kept_over};
 use crate::rating::stake::Stake;
 use crate::rating::{log_count, log_odds_against, log_share};
@@ -43,6 +45,7 @@ pub struct Record {
     pub ambiguity: f32,
     pub lost_calls: f32,
     pub missed_calls: f32,
+    pub buffered_calls: f32,
 }
 
 impl Record {
@@ -50,9 +53,10 @@ impl Record {
         Record { requests: 1.0, links: links as f32, ..Record::default() }
     }
 
-    fn sums(&mut self) -> [&mut f32; 8] {
-        let Record { requests, links, doubt, breaks, weakness, ambiguity, lost_calls, missed_calls } = self;
-        [requests, links, doubt, breaks, weakness, ambiguity, lost_calls, missed_calls]
+    fn sums(&mut self) -> [&mut f32; 9] {
+        let Record { requests, links, doubt, breaks, weakness, ambiguity, lost_calls, missed_calls, buffered_calls } =
+            self;
+        [requests, links, doubt, breaks, weakness, ambiguity, lost_calls, missed_calls, buffered_calls]
     }
 
     fn add(&mut self, mut other: Record) {
@@ -75,7 +79,11 @@ impl Record {
 
 #[derive(Default)]
 pub struct Rater {
+    /// By trust, and by the confidences that users get.
     pub health: Health,
+    reported: Health,
+    /// Of the links that were made in this round.
+    pub trusts: Vec<(SpanId, f32)>,
     /// Each with all the requests that there have been.
     process: (Record, u64),
     methods: FxHashMap<Method, (Record, u64)>,
@@ -112,6 +120,8 @@ impl Rater {
     pub fn pass(&mut self, elapsed_ns: f32, backlog: i64) {
         let kept = kept_over(elapsed_ns);
         self.health.pass(elapsed_ns);
+        self.reported.pass(elapsed_ns);
+        self.trusts.clear();
         self.backlog += (1.0 - kept) * (backlog.max(0) as f32 + 1e-3 - self.backlog);
         let methods = self.methods.values_mut().chain([&mut self.process]).map(|it| &mut it.0);
         methods.chain(self.classes.values_mut()).for_each(|record| record.fade(kept));
@@ -151,6 +161,7 @@ impl Rater {
 
     pub fn note_lost_call(&mut self, class: Class) {
         self.health.note_lost_call();
+        self.reported.note_lost_call();
         self.process.0.lost_calls += 1.0;
         self.classes.entry(class).or_default().lost_calls += 1.0;
     }
@@ -199,14 +210,10 @@ impl Flow {
                 && self.model.classes.has_shared_loops(call.class)
         };
 
-        let by_rivals = if is_in_blur && calls().all(|call| call.clues.request != id)
+        let has_hidden_rivals = is_in_blur && calls().all(|call| call.clues.request != id)
             || calls().any(is_crossed)
-            || is_traded && graph.is_in_burst(id, 2 * self.model.plans.pace.typical_ns)
-        {
-            UNSURE_MAX
-        } else {
-            1.0
-        };
+            || is_traded && graph.is_in_burst(id, 2 * self.model.plans.pace.typical_ns);
+        let by_rivals = if has_hidden_rivals { UNSURE_MAX } else { 1.0 };
         let of_process = rater.process_signs(&self.model.plans.pace).values();
         let of_request = RequestSigns {
             lost_calls: log_share(lost_calls),
@@ -219,9 +226,13 @@ impl Flow {
         .values();
         let shared =
             weights::LINK_BASE.plus(of_process, &weights::LINK_BY_PROCESS).plus(of_request, &weights::LINK_BY_REQUEST);
+        let shared_trust =
+            steering::BASE.plus(of_process, &steering::BY_PROCESS).plus(of_request, &steering::BY_REQUEST);
+        let reported_accuracy = rater.reported.expected_accuracy();
         let (accuracy, mut least, mut errors) = (rater.health.expected_accuracy(), 1.0_f32, 0.0);
         let by_backlog = self.queued.backlog.confidence_max(request.ticket.slot, window);
-        let stake = Stake::of(links.len(), count < NEW_METHOD_REQUESTS, accuracy);
+        let [trusted_stake, stake] =
+            [accuracy, reported_accuracy].map(|it| Stake::of(links.len(), count < NEW_METHOD_REQUESTS, it));
         let links = Vec::from_iter(calls().zip(signs.links).map(|(call, signs)| {
             let class = rater.classes[&call.class];
             let signs = LinkSigns {
@@ -229,6 +240,9 @@ impl Flow {
                 class_lost_calls: class.per_call(class.lost_calls),
                 ..signs
             };
+            let trust = shared_trust.plus(signs.values(), &steering::BY_LINK).probability();
+            let signs =
+                LinkSigns { distrust: log_odds_against(trust), process_distrust: log_share(1.0 - accuracy), ..signs };
             #[cfg(feature = "signs")]
             crate::rating::trail::note(!call.is_anchor, call.ticket.id, &signs.values());
             let by_queue = if self.pools.had_queue(call.at_ns) { self.pools.confidence_max() } else { 1.0 };
@@ -241,14 +255,22 @@ impl Flow {
                 true if traits.lessons < NEW_METHOD_REQUESTS => UNSURE_MAX,
                 _ => 1.0,
             };
-            let by_signs = || shared.plus(signs.values(), &weights::LINK_BY_LINK).probability();
-            let confidence = if call.is_anchor { by_audit(call.class) } else { by_signs().min(by_queue).min(by_wait) };
+            let fitted = shared.plus(signs.values(), &weights::LINK_BY_LINK).probability();
+            let [trust, confidence] =
+                [trust, if has_hidden_rivals { fitted.min(trusted_stake.limit(trust)) } else { fitted }].map(
+                    |by_signs| if call.is_anchor { by_audit(call.class) } else { by_signs.min(by_queue).min(by_wait) },
+                );
             // Background work that is adopted is not among the calls that have a parent to be found.
-            if confidence > UNSURE_MAX || !traits.is_mostly_background() {
-                rater.health.note_link(confidence);
+            if trust > UNSURE_MAX || !traits.is_mostly_background() {
+                rater.health.note_link(trust);
+                rater.reported.note_link(confidence);
             }
-            (least, errors) = (least.min(confidence), errors + 1.0 - confidence);
-            if call.is_anchor { confidence } else { stake.limit(confidence) }
+            (least, errors) = (least.min(confidence), errors + 1.0 - trust);
+            if call.is_anchor {
+                return confidence;
+            }
+            rater.trusts.push((call.ticket.id, trusted_stake.limit(trust)));
+            stake.limit(confidence)
         }));
         let strays = (1.0 - accuracy) * process.links / (process.requests + 1.0);
         let whole = WholeSigns {
@@ -258,6 +280,10 @@ impl Flow {
             shortfall: log_share(rater.shortfall(request.method, calls().map(|call| call.class))),
             all_links: log_share(errors),
             method_missed_calls: log_share(method.missed_calls / (method.requests + 1.0)),
+            served: f32::from(!links.is_empty() || request.ticket.span(window).is_none_or(|it| it.end_ns.is_some())),
+            method_length: log_share(method.links / (method.requests + 1.0)),
+            method_buffered_calls: log_share(method.buffered_calls / (method.requests + 1.0)),
+            buffered_calls: log_share(process.buffered_calls / (process.requests + 1.0)),
             ..signs.whole
         }
         .values();

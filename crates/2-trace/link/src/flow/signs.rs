@@ -71,6 +71,9 @@ signs! {
         pipelined,
         class_doubt,
         class_lost_calls,
+        /// The odds against it by the flow's trust, and the share of the process's calls that are wrong by that.
+        distrust,
+        process_distrust,
     }
 }
 
@@ -92,5 +95,12 @@ signs! {
         all_links,
         /// The mean of `missed_calls` in its method.
         method_missed_calls,
+        /// It has a call or a response. One with neither may not have been read yet.
+        served,
+        /// The mean number of calls in its method, and of those that were pipelined and name no request.
+        method_length,
+        method_buffered_calls,
+        /// The same for each request of the process.
+        buffered_calls,
     }
 }
