@@ -26,8 +26,8 @@ or **limit**, where two truths leave the same evidence.
 | 81 | A power loss or lost spool is not counted | limit | Counted up to the last sync; later spans leave no evidence, and lie in a gap. [Agents' runs](agent-runs.md) |
 | 82 | A reverted agent loses spans uncounted | right; said where fingerprints are missing; limit with a restore | [Fingerprints](fingerprints.md). `they_are_counted_as_captured_if_the_agent_restarts_before_that_answer`, `each_span_of_every_copy_is_stored_once_…`. Where they are missing it is said, as `unverified_repeats` |
 | 83 | Stored spans are counted as lost | right; said where fingerprints are missing | `no_span_of_a_copy_is_both_stored_and_counted`. Without them `unverified_repeats` is an upper bound: `copies_with_lost_answers_…` |
-| Beside 82 | Spans that were in no batch at a snapshot are stored once for each copy | right; open | [They are looked for in the traces](suspects.md). `spans_that_were_in_no_batch_at_a_snapshot_are_stored_and_counted_once`. **Open:** services' request counts have each copy, so has the ledger once the first copy's trace has expired, and [scenario C](#what-a-review-reopened) |
-| K4 | Spans are stored or counted twice after a write-off | right for one write-off; open | [The same](suspects.md). `repeats_from_…_a_wide_write_off_double_nothing` doubled spans in 10 of 24 seeds before. It now gives up 146 to 253 spans there, against 54 to 90, and a restarted agent's whole backlog. **Open:** [scenarios A and B](#what-a-review-reopened) |
+| Beside 82 | Spans that were in no batch at a snapshot are stored once for each copy | right; said | [They are looked for in the traces](suspects.md). `spans_that_were_in_no_batch_at_a_snapshot_are_stored_and_counted_once`, its three `also_if_…` with an overtaking, and `services_count_such_a_request_once`. Once those traces have expired, `the_ledger_says_how_many_it_may_count_twice_…`. All use a model of the agent |
+| K4 | Spans are stored or counted twice after a write-off | right | [The same](suspects.md). `repeats_from_…_a_wide_write_off_double_nothing` doubled spans in 10 of 24 seeds before. It now gives up 146 to 253 spans there, against 54 to 90. [Scenarios A and B](#what-a-review-reopened) have tests of the books. `a_backlog_that_was_never_sent_outlasts_its_agents_restart_…`. [What stays](suspects.md#what-stays) takes further faults beside the write-off |
 | 95 | A prompt agent is called silent | right | The status: `a_repeat_after_a_lost_checkpoint_…`. The reasons had [two other causes](seed-sweeps.md#the-nine) |
 | 104 | A late agent shows as prompt | right | `a_watermark_from_the_future_says_nothing_of_how_far_a_host_has_come`, and every batch now has an anchor |
 | 105 | A new host's first spans are misdated | right | `one_answer_dates_what_every_run_of_its_boot_has_cut` |
@@ -160,7 +160,7 @@ or **limit**, where two truths leave the same evidence.
 ## What a review reopened
 
 The list was called closed on its authors' evidence, and work on speed began. A model that had written none of it then read the closures, and found that several went too far.
-The review should have come first. It ran nothing. Tests have since reproduced A to D, and their mends are not merged yet.
+The review should have come first. It ran nothing. Tests have since reproduced A to D, and [they are mended](suspects.md#beside-a-present-that-goes-ahead).
 
 | | Scenario | Where |
 | --- | --- | --- |
