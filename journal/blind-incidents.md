@@ -36,4 +36,3 @@ They ran once after the redesigns, on a loaded machine, and found two regression
 
 - The scripts have not run three times, nor with their controls.
 - A job that blocks Redis is put on its caller's network, with a hedge.
-- A receiver that was up for 25 s between two outages got no retry in that time.

@@ -21,7 +21,7 @@ use crate::v1::IncidentView;
 
 const LOOK_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
-const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(8);
 /// Alertmanager forgets its alerts when it restarts, and wants them repeated. That sends no second notification.
 const REPEAT_AFTER: Duration = Duration::from_secs(30);
 /// An alert that is not repeated ends by itself after this long, as when the cluster is gone.
