@@ -76,8 +76,10 @@ pub trait Machine: Send + Sync + 'static {
         std::time::Duration::ZERO
     }
 
-    /// The next bulk job links this many spans. A simulation, in which work takes no time, goes by that.
-    fn foresee_linking(&self, _spans: u64) {}
+    /// The next bulk job links this many spans. A simulation, in which work takes no time, returns what it charges for that.
+    fn foresee_linking(&self, _spans: u64) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
 
     /// Runs CPU-bound work off the async threads. Inside it, rayon's parallel iterators use the machine's cores.
     fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>);

@@ -133,7 +133,7 @@ pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
     for job in &jobs {
         inputs.push(job.look_up(context, fetched.by_ref().take(job.pieces().count()).collect()).await);
     }
-    context.platform.machine.foresee_linking(jobs.iter().map(Job::spans).sum());
+    let charges = Vec::from_iter(jobs.iter().map(|job| context.platform.machine.foresee_linking(job.spans())));
     let run_all = move || {
         let (began, library) = (Instant::now(), shared.library.copy());
         let run = |(job, input): (Job, anyhow::Result<(Bodies, Known)>)| match input {
@@ -153,7 +153,11 @@ pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
         shared.busy.linking.add(began.elapsed());
         done
     };
-    context.platform.compute_bulk(run_all).await
+    let mut all_done: Vec<Done> = context.platform.compute_bulk(run_all).await;
+    for (done, charge) in all_done.iter_mut().zip(charges) {
+        done.output.iter_mut().for_each(|output| output.effort.took += charge);
+    }
+    all_done
 }
 
 impl Linker {

@@ -49,9 +49,8 @@ use crate::books::{Book, Books, Stored};
 use crate::lane::Lane;
 
 const TURN_INTERVAL_MAX: Duration = Duration::from_millis(50);
-/// Waking a thread costs as much as linking a few spans, so small hosts share a task. The other lane waits while one
-/// lasts, so within these bounds it has a tenth of a second of the seat's traffic.
-const TASK_SPANS: (u64, u64) = (200, 2_000);
+/// Waking a thread costs as much as linking a few spans, so small hosts share a task, up to one step's time.
+const TASK_SPANS: f32 = 2_000.0;
 const TASK_HOSTS_MAX: usize = 64;
 const UNACCEPTED_FRAGMENTS_PER_CORE_MAX: usize = 100_000;
 /// A seat whose middle host has waited this long is short of time as a whole.
@@ -241,8 +240,6 @@ fn choose(
     }
     let Books { hosts, leaving, seats, spares, .. } = books;
     let is_leaving = |host| !leaving.is_empty() && leaving.contains(&Group::of(host));
-    let spans_per_s: f32 = hosts.values().map(|book| book.work.pace.spans_per_s()).sum();
-    let task_spans = (spans_per_s as u64 / 10).clamp(TASK_SPANS.0, TASK_SPANS.1);
     let due = hosts.iter_mut().filter(|(host, book)| book.is_due(grant, seats, is_leaving(**host)));
     let mut due: Vec<(&Name, &mut Book)> = due.collect();
     // A host that the horizon has passed through its own fault gets the threads that the others leave.
@@ -254,20 +251,20 @@ fn choose(
     let mut waits_ns = Vec::from_iter(due.iter().map(|(_, book)| book.waited_ns()));
     waits_ns.sort_unstable();
     let effort_max = hurry.effort_max(now.instant, lane.context.busy_times()[0], &waits_ns, cores);
-    let (mut tasks, mut spans) = (Vec::<Vec<Job>>::new(), task_spans);
+    let (mut tasks, mut filled) = (Vec::<Vec<Job>>::new(), 1.0);
     for (&host, book) in due {
         let is_hot = book.work.pace.is_hot();
-        if is_hot || spans >= task_spans || tasks.last().is_some_and(|jobs| jobs.len() >= TASK_HOSTS_MAX) {
+        if is_hot || filled >= 1.0 || tasks.last().is_some_and(|jobs| jobs.len() >= TASK_HOSTS_MAX) {
             if tasks.len() == room {
                 break;
             }
             tasks.push(Vec::new());
-            spans = if is_hot { task_spans } else { 0 };
+            filled = f32::from(is_hot);
         }
         let mut job = book.begin(host, grant, skips_ns, seats, is_leaving(host));
         job.effort = job.effort.min(effort_max);
         job.linker.spares = spares.clone().map(|spares| (host, spares));
-        spans += job.spans();
+        filled += (job.spans() as f32 / TASK_SPANS).max(book.work.pace.steps_for(job.spans()));
         tasks.last_mut().expect("one was added").push(job);
     }
     tasks

@@ -134,8 +134,9 @@ impl Pace {
         self.spans * 1e9 / self.covered_ns.max(BATCH_NS as f32)
     }
 
-    pub fn fills_a_step(&self, spans: u64) -> bool {
-        spans as f32 * self.took_ns > STEP_COST_NS_MAX * self.spans.max(1000.0)
+    /// How long these would take, in steps.
+    pub fn steps_for(&self, spans: u64) -> f32 {
+        spans as f32 * self.took_ns / (STEP_COST_NS_MAX * self.spans.max(1000.0))
     }
 
     pub fn effort_max(&self, spans: u64) -> f32 {

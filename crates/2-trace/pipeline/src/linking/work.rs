@@ -231,7 +231,7 @@ impl Book {
             let is_at_skip = batches.last().is_some_and(|last| last.reach_ns() >= within_ns.end);
             let is_full = batches.first().is_some_and(|first| batch.cut_ns.saturating_sub(first.cut_ns) >= STEP_NS_MAX);
             // Long steps cost less, and while all hosts queue it hardly matters who waits for whom.
-            let is_costly = self.work.pace.fills_a_step(spans) && !now.is_overloaded;
+            let is_costly = self.work.pace.steps_for(spans) > 1.0 && !now.is_overloaded;
             if is_at_skip || is_full || spans >= STEP_SPANS_MAX || is_costly {
                 break;
             }

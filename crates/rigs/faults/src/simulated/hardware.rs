@@ -70,11 +70,12 @@ impl Machine for Hardware {
         self.inner.machine.cores()
     }
 
-    fn foresee_linking(&self, spans: u64) {
+    fn foresee_linking(&self, spans: u64) -> Duration {
         let dials = &mut *self.dials.lock();
         dials.spans_linked += spans;
         let takes = dials.time_to_link_a_span * spans as u32;
         dials.linking_until = dials.linking_until.max(Some(Instant::now())).map(|free_at| free_at + takes);
+        takes
     }
 
     fn spawn_compute(&self, work: Box<dyn FnOnce() + Send>) {
