@@ -10,7 +10,7 @@ use crate::State;
 /// An express lane whose batches wait this long on some seat needs all the time that there is.
 const EXPRESS_DELAY_NS_MAX: i64 = SECOND_NS;
 /// A lane is level with the present after its start and each skip. In an overload it has fallen behind again by then.
-const AFTER_SKIP_NS: i64 = 3 * SECOND_NS;
+const AFTER_SKIP_NS: Range<i64> = -SECOND_NS / 2..3 * SECOND_NS;
 /// A host that has yet to reach an older one could bring nothing in time.
 const SKIPS_KEPT: usize = 3;
 
@@ -118,7 +118,7 @@ impl State {
     /// The main lanes give way meanwhile. One that has not been heard yet is short too, since each begins in the past.
     pub fn is_express_short(&self) -> bool {
         let keeping_up = |slice| self.pacings(Some(slice)).filter(|(_, it)| it.delay_ns <= EXPRESS_DELAY_NS_MAX);
-        let has_skipped = self.skips_ns.iter().any(|skip| self.now.time_ns < skip.end + AFTER_SKIP_NS);
+        let has_skipped = self.skips_ns.iter().any(|skip| AFTER_SKIP_NS.contains(&(self.now.time_ns - skip.end)));
         self.slice().is_some_and(|slice| has_skipped || keeping_up(slice).count() < self.roster.seated().count())
     }
 
