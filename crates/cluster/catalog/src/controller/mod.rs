@@ -18,6 +18,8 @@ use self::spread::{Item, Spread};
 use crate::{Decision, Node, State, Worker};
 
 const WEIGH_INTERVAL_NS: i64 = 7 * SECOND_NS;
+/// Seats tell their costs at different times, so a change of load looks uneven until each has told again.
+const CONFIRM_AFTER_NS: i64 = 4 * SECOND_NS;
 /// In millionths of a core. Moving hosts is worth it when it takes a tenth off the busiest seat, and that is this busy.
 const BUSY: u64 = 250_000;
 const GAIN_PERCENT_MIN: u64 = 10;
@@ -33,6 +35,7 @@ pub struct Controller {
     health: Health,
     slices: Slices,
     weigh_due_ns: Option<i64>,
+    seemed_uneven: bool,
     draining_since_ns: BTreeMap<Seat, i64>,
     /// The catalog's counts, and the seats that take work, when all was last found to be in its place.
     settled: Option<(u64, u64, Takers)>,
@@ -131,12 +134,13 @@ impl Controller {
         let (busy, idle): (Vec<_>, Vec<_>) = groups.partition(|group| group.cost > 0);
         let is_calm = weighs && is_unchanged && state.groups.iter().all(|(_, holding)| holding.heir.is_none());
         // Each move opens an epoch, and so would end a slice.
-        let is_uneven = is_calm && !state.has_backlog() && {
+        let seems_uneven = is_calm && !state.has_backlog() && {
             let mut trial = Spread::of(takers, busy.iter().copied());
             let before = trial.peak();
             trial.settle(true);
             before > BUSY && trial.peak() * 100 < before * (100 - GAIN_PERCENT_MIN)
         };
+        let is_uneven = seems_uneven && self.seemed_uneven;
         decision.groups = Spread::of(takers, busy.into_iter()).settle(has_newcomer || is_uneven);
         decision
             .groups
@@ -144,7 +148,8 @@ impl Controller {
 
         let is_settled = is_unchanged && decision.sectors.is_empty() && decision.groups.is_empty();
         if weighs || !is_settled {
-            self.weigh_due_ns = Some(now_ns + WEIGH_INTERVAL_NS);
+            self.seemed_uneven = seems_uneven && !is_uneven;
+            self.weigh_due_ns = Some(now_ns + if self.seemed_uneven { CONFIRM_AFTER_NS } else { WEIGH_INTERVAL_NS });
         }
         self.settled = is_settled.then_some(situation);
     }
