@@ -27,8 +27,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use reqpath_catalog::{Backlog, Group, Pacing};
 use reqpath_link::Library;
@@ -127,12 +127,16 @@ fn fronts_ns(pacing: &Pacing) -> impl Iterator<Item = i64> {
 pub(crate) async fn run(lane: Arc<Lane>) -> Result<()> {
     let (mut running, mut announcing, mut told) = (FuturesUnordered::new(), FuturesUnordered::new(), None);
     let (mut hurry, mut credit) = (Hurry::new(Instant::now(), lane.context.busy_times()[0]), Credit::default());
+    let mut in_flight = 0.0;
     let mut skips_ns = Vec::from_iter(lane.slice.map(|slice| i64::MIN..slice.from_ns));
     loop {
         let (done, announcement): (Vec<Done>, Option<Announcement>) = tokio::select! {
             biased;
             Some(announcement) = announcing.next() => (Vec::new(), Some(announcement)),
-            Some(done) = running.next() => (done, None),
+            Some((done, size)) = running.next() => {
+                in_flight = if running.is_empty() { 0.0 } else { in_flight - size };
+                (done, None)
+            }
             _ = timeout(TURN_INTERVAL_MAX, lane.link_now.notified()) => (Vec::new(), None),
         };
         let (others, books) = (Others::read(&lane), &mut *lane.books.lock());
@@ -157,9 +161,12 @@ pub(crate) async fn run(lane: Arc<Lane>) -> Result<()> {
         let spans_per_s = books.hosts.values().map(|book| book.work.pace.spans_per_s()).sum();
         let grant = credit.grant(lane.held_spans(), spans_per_s, fronts_ns, now);
         // Each task first reads its batches, so a few more than the cores keep those busy.
-        let room = (lane.context.cores() * 3 / 2 + 1).saturating_sub(running.len());
+        let room = (lane.context.cores() * 3 / 2 + 1) as f32 - in_flight;
         let tasks = choose(&lane, books, &mut hurry, &grant, &skips_ns, room);
-        running.extend(tasks.into_iter().map(|jobs| job::run(&lane.context, jobs)));
+        for (jobs, filled) in tasks {
+            in_flight += size(filled);
+            running.push(job::run(&lane.context, jobs).map(move |done| (done, size(filled))));
+        }
         let median_ns = others.median_ns.unwrap_or(if now.is_express { now.slowest_ns } else { now.time_ns });
         let announcements = choose_announcements(&lane, books, &pacing, median_ns, now);
         announcing.extend(announcements.into_iter().map(|announcement| announcement.make(&lane.context)));
@@ -224,18 +231,23 @@ fn publish(lane: &Lane, books: &Books, mut pacing: Pacing, told: &Pacing, now: M
     }
 }
 
-/// The jobs to start now, in at most `room` tasks.
+/// The room that a task takes. A few small ones that wait for a thread must not keep all later batches out.
+fn size(filled: f32) -> f32 {
+    filled.clamp(0.25, 1.0)
+}
+
+/// The tasks to start now, each with how full it is.
 fn choose(
     lane: &Lane,
     books: &mut Books,
     hurry: &mut Hurry,
     grant: &Grant,
     skips_ns: &[Range<i64>],
-    room: usize,
-) -> Vec<Vec<Job>> {
+    room: f32,
+) -> Vec<(Vec<Job>, f32)> {
     let (cores, now) = (lane.context.cores(), grant.now);
     let is_backed_up = lane.unaccepted_fragments.load(Relaxed) > UNACCEPTED_FRAGMENTS_PER_CORE_MAX * cores;
-    if room == 0 || is_backed_up || lane.sealing.is_backed_up() {
+    if room < 0.5 || is_backed_up || lane.sealing.is_backed_up() {
         return Vec::new();
     }
     let Books { hosts, leaving, seats, spares, .. } = books;
@@ -251,21 +263,21 @@ fn choose(
     let mut waits_ns = Vec::from_iter(due.iter().map(|(_, book)| book.waited_ns()));
     waits_ns.sort_unstable();
     let effort_max = hurry.effort_max(now.instant, lane.context.busy_times()[0], &waits_ns, cores);
-    let (mut tasks, mut filled) = (Vec::<Vec<Job>>::new(), 1.0);
+    let mut tasks = Vec::<(Vec<Job>, f32)>::new();
     for (&host, book) in due {
         let is_hot = book.work.pace.is_hot();
-        if is_hot || filled >= 1.0 || tasks.last().is_some_and(|jobs| jobs.len() >= TASK_HOSTS_MAX) {
-            if tasks.len() == room {
+        if is_hot || tasks.last().is_none_or(|(jobs, filled)| *filled >= 1.0 || jobs.len() >= TASK_HOSTS_MAX) {
+            if room - (tasks.len() as f32) < 0.5 {
                 break;
             }
-            tasks.push(Vec::new());
-            filled = f32::from(is_hot);
+            tasks.push((Vec::new(), f32::from(is_hot)));
         }
         let mut job = book.begin(host, grant, skips_ns, seats, is_leaving(host));
         job.effort = job.effort.min(effort_max);
         job.linker.spares = spares.clone().map(|spares| (host, spares));
-        filled += (job.spans() as f32 / TASK_SPANS).max(book.work.pace.steps_for(job.spans()));
-        tasks.last_mut().expect("one was added").push(job);
+        let (jobs, filled) = tasks.last_mut().expect("one was added");
+        *filled += (job.spans() as f32 / TASK_SPANS).max(book.work.pace.steps_for(job.spans()));
+        jobs.push(job);
     }
     tasks
 }
