@@ -17,9 +17,9 @@ use self::slices::Slices;
 use self::spread::{Item, Spread};
 use crate::{Decision, Node, State, Worker};
 
-const WEIGH_INTERVAL_NS: i64 = 7 * SECOND_NS;
-/// Seats tell their costs at different times, so a change of load looks uneven until each has told again.
-const CONFIRM_AFTER_NS: i64 = 4 * SECOND_NS;
+/// Seats tell their costs at different times, so a change of load looks uneven until each has told again. So groups
+/// move only when two weighings in a row call for it.
+const WEIGH_INTERVAL_NS: i64 = 4 * SECOND_NS;
 /// In millionths of a core. Moving hosts is worth it when it takes a tenth off the busiest seat, and that is this busy.
 const BUSY: u64 = 250_000;
 const GAIN_PERCENT_MIN: u64 = 10;
@@ -149,7 +149,7 @@ impl Controller {
         let is_settled = is_unchanged && decision.sectors.is_empty() && decision.groups.is_empty();
         if weighs || !is_settled {
             self.seemed_uneven = seems_uneven && !is_uneven;
-            self.weigh_due_ns = Some(now_ns + if self.seemed_uneven { CONFIRM_AFTER_NS } else { WEIGH_INTERVAL_NS });
+            self.weigh_due_ns = Some(now_ns + WEIGH_INTERVAL_NS);
         }
         self.settled = is_settled.then_some(situation);
     }
