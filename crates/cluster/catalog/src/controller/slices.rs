@@ -33,6 +33,8 @@ const STRETCH_NS_MIN: i64 = 2 * SECOND_NS;
 const NOTICE_NS: i64 = 5 * SECOND_NS / 4;
 /// A skip ends this long before the lane should reach it, so that it has work at once.
 const HEAD_START_NS: i64 = 5 * SECOND_NS / 4;
+/// A new lane's front shows nothing for about this long, whatever its speed.
+const START_NS: i64 = 3 * SECOND_NS / 4;
 /// A shorter skip hardly pays for its edges. Before a longer one, the lane would be too far behind for its traces to be in time.
 const SKIP_NS: (i64, i64) = (2 * SECOND_NS, 6250 * MILLISECOND_NS);
 /// An overload may end at any time, and the present must be seen soon after.
@@ -129,7 +131,8 @@ fn plan_skip(state: &State, slice: Slice) -> Option<SliceOrder> {
         [.., before, last] => (before.end, last.start - before.end),
         _ => (began_ns, 0),
     };
-    let slowness = (now_ns - since_ns.max(slice.opened_ns)) as f64 / (earlier_ns + front_ns - began_ns) as f64;
+    let slowness =
+        (now_ns - since_ns.max(slice.opened_ns + START_NS)) as f64 / (earlier_ns + front_ns - began_ns) as f64;
     let from_ns = front_ns + NOTICE_NS;
     let until_ns = now_ns + ((NOTICE_NS as f64 * slowness) as i64 - HEAD_START_NS).min(SKIP_AHEAD_NS_MAX);
     let is_due = until_ns >= (began_ns + FINAL_WITHIN_NS).clamp(from_ns + SKIP_NS.0, from_ns + SKIP_NS.1);
