@@ -34,7 +34,8 @@ const NOTICE_NS: i64 = 5 * SECOND_NS / 4;
 /// A skip ends this long before the lane should reach it, so that it has work at once.
 const HEAD_START_NS: i64 = 5 * SECOND_NS / 4;
 /// A new lane's front shows nothing for about this long, whatever its speed.
-const START_NS: i64 = 3 * SECOND_NS / 4;
+const START_NS: i64 = SECOND_NS;
+const FIRST_HEAD_START_NS: i64 = HEAD_START_NS - START_NS;
 /// A shorter skip hardly pays for its edges. Before a longer one, the lane would be too far behind for its traces to be in time.
 const SKIP_NS: (i64, i64) = (2 * SECOND_NS, 6250 * MILLISECOND_NS);
 /// An overload may end at any time, and the present must be seen soon after.
@@ -92,14 +93,16 @@ impl Slices {
         }
         let open = |back_ns| Some(SliceOrder::Open { from_ns: now.time_ns - back_ns });
         // The main lane keeps what it can still bring in time.
-        let is_late = |it: &Backlog| it.is_awaited && it.front_ns < now.time_ns - FINAL_WITHIN_NS;
+        let is_late = |it: &&Backlog| it.is_awaited && it.front_ns < now.time_ns - FINAL_WITHIN_NS;
+        let late = state.backlogs(None).filter(is_late).map(|it| it.hosts.len() as u32).sum::<u32>();
+        let active = state.pacings(None).map(|(_, it)| it.active).sum();
         match slice {
             _ if !state.settings.has_third_level() => None,
-            None if was_cut_short => open(if self.is_overloaded { HEAD_START_NS / 2 } else { OVERLAP_NS }),
+            None if was_cut_short => open(if self.is_overloaded { FIRST_HEAD_START_NS } else { OVERLAP_NS }),
             None if !is_main_behind || lasted_ns < OPEN_AFTER_NS => None,
-            None if state.backlogs(None).any(is_late) => open(OPEN_AFTER_NS),
-            None => open(HEAD_START_NS / 2).filter(|_| lag_ns >= self.lag_ns),
-            Some(it) if is_behind(state, slice) && self.is_hopeless(state, it) => open(HEAD_START_NS / 2),
+            None if late * BEHIND_ONE_IN >= active => open(OPEN_AFTER_NS),
+            None => open(FIRST_HEAD_START_NS).filter(|_| late > 0 || lag_ns >= self.lag_ns),
+            Some(it) if is_behind(state, slice) && self.is_hopeless(state, it) => open(FIRST_HEAD_START_NS),
             Some(it) if is_behind(state, slice) => plan_skip(state, it),
             Some(_) if is_main_behind || self.is_overloaded || lasted_ns < CLOSE_AFTER_NS => None,
             Some(slice) if now.time_ns - slice.from_ns > CLOSED_SLICE_NS_MAX => open(OVERLAP_NS),
