@@ -63,6 +63,19 @@ Three nodes with a shared core each, in a build with debug assertions, under a l
 | 860,000, with matchers that were flushed at each skip and then given empty batches | 2.3 to 2.8 | 28, 10, 4, 0, 0, 15, 16% |
 | 645,000, without that | 2.5 to 2.9, then 1.3 | 41, 31, 37, 32, 29%. Then a node lost its seat, and none were in time |
 
+On a quiet 32-core AMD EPYC virtual machine, release builds then took 690,000 spans a second from 768 hosts, three clusters side by side. The disk allowed 2 minutes, and not 5.
+
+| Build | In time, in each 10 s | Worst sliding 10 s | Verdict |
+| --- | --- | --- | --- |
+| `46ca3e88`, with an incident from second 70 to 100 | 32, 24, 42, 40, 45, 38, 43, 5, 3, 8, 20, 23% | 2% | 7.5 s |
+| `1a8cb11c`, the same | 39, 31, 42, 48, 44, 50, 54, 13, 4, 10, 27, 43% | 0% | 8.6 s |
+| `1a8cb11c`, no incident | 47, 21, 50, 78, 56, 44, 62, 51, 39, 41, 52, 51% | 15% | |
+
+**The third is still missed in the first slice,** whose matchers start from saved models, and in the incident. After the overload the skips cost 4 to 6 s more, which new slices did not.
+
+The capacity is rough. In 40 s at 345,000, 430,000 and 520,000 spans a second, the new build had 47 to 100%, 16 to 73% and 27 to 53% in time. No lower load was run, nor the old build at these.
+So a slight overload loses far more than it must: a slice defers the main lane's last seconds and starts every matcher again.
+
 ## A slow node that kept its seat
 
 With zones 60 ms apart, a node with 7% of a core made 1.2 to 15% of all traces late. The changes for overloads were suspected, wrongly. A line from the controller for each look showed that
