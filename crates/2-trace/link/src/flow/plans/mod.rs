@@ -62,6 +62,9 @@ const UNHABITUAL: f32 = 0.02;
 const NEW_CLASS: f32 = 0.3;
 /// Timing hardly shows that a plan lacks a pipelined call. So such a step keeps this weight, however well its state is known.
 const PIPELINED_NOVELTY: f32 = 0.15;
+/// The least chance of repeating a call of which a method makes so many. Or a few requests could keep all the repeats.
+const LOOP_NOVELTY: f32 = 0.03;
+const LOOP_CALLS_MIN: f32 = 1.5;
 const KNOWN_STEPS_MIN: f32 = 8.0;
 const LIKELY_MIN: f32 = 0.004;
 const BRANCHING_SHARE_MIN: f32 = 0.05;
@@ -382,8 +385,12 @@ impl Plans {
         };
         let naming =
             (step.namings[output.naming] * output.naming_rarity + 1.0) / (step.namings.iter().sum::<f32>() + 1.0);
+        let may_loop = output.class == place.class
+            && !(place.failed || place.is_in_run() || place.method == BACKGROUND)
+            && self.calls_per_request(place.method, output.class) > LOOP_CALLS_MIN;
         let new = |at: usize| {
             (novel * state.per_count[at]
+                + LOOP_NOVELTY * f32::from(may_loop && at == Trigger::Joined as usize)
                 + PIPELINED_NOVELTY * output.pipelining
                 + WAITED_NOVELTY * f32::from(output.ends_waits && place.class != output.class))
                 * state.priors[at]
