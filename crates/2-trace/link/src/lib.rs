@@ -23,7 +23,6 @@
 
 mod abandoned;
 mod aftermath;
-mod audit;
 mod backlog;
 mod belief;
 mod bidding;

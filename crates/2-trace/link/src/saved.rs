@@ -61,7 +61,11 @@ pub fn decode(bytes: &[u8]) -> Result<Saved, RestoreError> {
             let (idle_ns, rest): (Vec<i64>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
             let (_, rest): (Vec<bool>, _) = postcard::take_from_bytes(rest).unwrap_or_default();
             let (has_had_anchor, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            let (flows, hazes): (Flows, Vec<bool>) = postcard::from_bytes(rest).unwrap_or_default();
+            let (flows, hazes): (Flows, Vec<bool>) = match postcard::take_from_bytes(rest) {
+                Ok((parts, [])) => parts,
+                _ if rest.is_empty() => Default::default(),
+                _ => return Err(RestoreError::Damaged),
+            };
             models.iter_mut().zip(hazes).for_each(|((_, model), is_hazy)| model.is_hazy = is_hazy);
             let callees = models.iter_mut().flat_map(|(_, model)| &mut model.callees.entries);
             callees.zip(beats).for_each(|((_, callee), beats)| callee.beats = beats);

@@ -16,9 +16,10 @@ const CROWDED_CONTENT_MIN: f32 = 0.97;
 const CONTENT_MIN: f32 = 0.9;
 const HURRIED_CONTENT_MIN: f32 = 0.8;
 const POOR_MAX: f32 = 0.7;
-/// The same for its outlook, in a crowd.
+/// The same for its outlook in a crowd, and for that while the search is already running.
 const OUTLOOK_MIN: f32 = 0.8;
-/// Outside a crowd the search has nothing to add once this share of the calls share a value.
+const CLEAR_OUTLOOK_MIN: f32 = 0.9;
+/// The search adds little once this share of the calls share a value.
 const NAMED_SHARE_MAX: f32 = 0.1;
 /// With more spans for each request, the search does worse than the flow even in a haze.
 const SHORT_SPANS_MAX: usize = 8;
@@ -84,6 +85,11 @@ fn has_many_calls_out(round: Round) -> bool {
     is_crowded(round) && round.open.iter().filter(|span| span.kind == Kind::Client).nth(CROWD_MIN).is_some()
 }
 
+fn has_named_calls(round: Round) -> bool {
+    let calls = round.finished.iter().chain(round.open).filter(|span| span.kind == Kind::Client);
+    calls.clone().filter(|call| call.shares.is_some()).count() as f32 > NAMED_SHARE_MAX * calls.count() as f32
+}
+
 fn has_long_requests(round: Round) -> bool {
     round.finished.len() > SHORT_SPANS_MAX * round.finished.iter().filter(|span| span.kind == Kind::Server).count()
 }
@@ -113,14 +119,20 @@ impl Contest {
             || !is_tried && round.finished.iter().filter(|it| it.kind == Kind::Client).count() as u64 > CALLS_MIN;
         let is_unready = self.search.is_none() && (has_many_calls_out(round) || is_crowded(round) && starts_busy());
         let has_pool = self.flow.has_queue() && !self.flow.is_saturated();
-        !has_pool
-            && !self.flow.is_pipelining()
-            && (!is_hurried && (is_unready || starts_queue) || is_in_doubt && !is_resting)
+        let is_named =
+            self.flow.named_share() >= NAMED_SHARE_MAX || !is_tried && is_crowded(round) && has_named_calls(round);
+        let suits_flow =
+            has_pool || self.flow.is_pipelining() || is_named && self.flow_leads && !self.flow.is_saturated();
+        let is_wanted = !is_hurried && (is_unready || starts_queue) || is_in_doubt && !is_resting;
+        is_wanted && !suits_flow || is_tried && self.flow_leads && self.is_flow_poor() && !is_resting
     }
 
     /// Call it after a round that the flow had to itself. The search must meet a slowdown at once, or it takes the new gaps for new plans.
     pub(super) fn meet_slowdown(&mut self, window: &Window, round: Round) -> Option<Challenge> {
-        let is_due = self.flow.has_just_blurred() && !round.horizon.is_hurried() && has_many_calls_out(round);
+        let is_due = self.flow.has_just_blurred()
+            && !round.horizon.is_hurried()
+            && has_many_calls_out(round)
+            && !self.needs_flow();
         let (search, mut copy) = (self.search.as_mut().filter(|_| is_due)?, window.clone());
         search.advance(&mut copy, Round { changes: &Changes::default(), ..round });
         Some(Challenge { window: Some(copy), ..Challenge::new(round) })
@@ -157,7 +169,12 @@ impl Contest {
 
     /// Behind a full pool the search stays sure after its count has slipped. Nor can it learn a call that lies in a buffer until the turn ends.
     fn needs_flow(&self) -> bool {
-        self.flow.has_proven_queue() || self.flow.is_pipelining()
+        (self.flow.has_proven_queue() || self.flow.is_pipelining()) && !self.is_flow_poor()
+    }
+
+    /// Then nothing spares it a challenge, since what it believes of its process may be wrong too.
+    fn is_flow_poor(&self) -> bool {
+        self.flow.expected_accuracy() < POOR_MAX
     }
 
     fn search_wins(&self, Challenge { score, has_turned, .. }: &Challenge, round: Round) -> bool {
@@ -192,7 +209,8 @@ impl Contest {
         };
         let is_proven = score.is_flow_better()
             || round.horizon.watermark_ns - began_ns >= CHALLENGE_NS / 2
-                && self.leading_model().is_some_and(has_caught_up);
+                && self.leading_model().is_some_and(has_caught_up)
+                && !(is_crowded(round) && self.is_blurring());
         let accuracy = self.expected_accuracy();
         // The search is slower to find a crowd's hedges, and then gets more of them.
         let least = if is_crowded(round) && self.flow.has_hedges() {
@@ -235,7 +253,11 @@ impl Contest {
         if !is_crowded(round) {
             return self.flow.expected_accuracy() > CONTENT_MIN.midpoint(CROWDED_CONTENT_MIN);
         }
-        let is_blurring = self.flow.has_just_blurred() || self.flow.outlook() < OUTLOOK_MIN;
-        self.flow.expected_accuracy() > CROWDED_CONTENT_MIN && !is_blurring
+        self.flow.expected_accuracy() > CROWDED_CONTENT_MIN && !self.is_blurring()
+    }
+
+    /// A crowd's requests may last for seconds, and until they end the score knows nothing of a slowdown.
+    fn is_blurring(&self) -> bool {
+        self.flow.has_just_blurred() || self.flow.outlook() < CLEAR_OUTLOOK_MIN
     }
 }

@@ -2,14 +2,15 @@
 //!
 //! The engine that does not lead runs beside the other now and then, on a copy of its window. The search leads while it is
 //! clearly surer of the calls on which the two differ. Only the flow reads what probes observe, so such a process is its
-//! alone, unless the `audit` finds the probes wrong.
+//! alone, unless the `audit` finds the probes wrong. A flow that is lost, and that the search does not relieve, faces a new one in a `trial`.
 
+mod audit;
 mod challenge;
 mod score;
+mod trial;
 
 use reqpath_records::{Kind, Name};
 
-use crate::audit::Audit;
 use crate::engine::{Engine, Round};
 use crate::flow::Flow;
 use crate::learned::{Experience, Learned};
@@ -17,7 +18,9 @@ use crate::search::Search;
 use crate::share::Share;
 use crate::window::Window;
 use crate::{Matcher, PlanReport};
+use audit::Audit;
 use challenge::{Budget, Challenge};
+use trial::Trials;
 
 /// A process is cold until it has served this many.
 const COLD_REQUESTS_MAX: f32 = 1000.0;
@@ -37,6 +40,7 @@ pub struct Contest {
     /// Of the recent calls: those whose parent was observed.
     observed: Share,
     audit: Audit,
+    trials: Trials,
 }
 
 impl Contest {
@@ -50,6 +54,7 @@ impl Contest {
             budget: Budget::default(),
             observed: Share::default(),
             audit: Audit::default(),
+            trials: Trials::default(),
         };
         model.into_iter().for_each(|model| contest.adopt(model));
         contest
@@ -77,7 +82,7 @@ impl Contest {
     pub fn experience(&self) -> Experience {
         match self.leading_model() {
             Some(model) => Experience { revisions: model.revisions, requests: model.evidence.seen },
-            None => Experience { revisions: 0, requests: self.flow.requests() as f32 },
+            None => Experience { revisions: self.trials.successes, requests: self.flow.requests() as f32 },
         }
     }
 
@@ -165,11 +170,18 @@ impl Contest {
 impl Engine for Contest {
     fn advance(&mut self, window: &mut Window, round: Round) {
         if self.is_observed(round) {
+            self.trials.stop();
             return self.follow_probes(window, round);
         }
         let earlier_fragments = window.fragments.len();
         if self.challenge.is_none() && !self.is_fixed && self.is_challenge_due(window, round) {
             self.challenge = Some(Challenge::new(round));
+        }
+        if !self.flow_leads {
+            self.trials.stop();
+        } else if let Some(flow) = self.trials.advance(&self.flow, round) {
+            self.flow = flow;
+            self.dismiss_challenger();
         }
         if let Some(challenge) = self.challenge.take() {
             self.challenge = self.compete(challenge, window, round);

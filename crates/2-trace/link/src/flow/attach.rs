@@ -226,7 +226,7 @@ impl Flow {
         (node.teaches, node.stands_for) = (is_drawn || !is_mature, if is_mature { 4 } else { 1 });
         self.evidence.note_thread(&mut node);
         self.evidence.weigh_clues(graph, &classes[node.class], &mut node);
-        Target { id, node, output: classes.output(node.class, node.clues.naming) }
+        Target { id, node, output: classes.output(&node) }
     }
 
     /// The more is known of an output, the less is searched.
@@ -432,7 +432,7 @@ impl Flow {
         self.evidence.note_handover(&self.graph, node, &mut self.model.classes[node.class]);
     }
 
-    /// Gives it its first labels. Returns whether it is settled.
+    /// Gives it its first labels. Returns whether both its request and its predecessor are settled.
     fn label(&mut self, id: NodeId, is_clear: bool, sum: &mut Sum) -> bool {
         let Node { message, clues, is_anchor, .. } = self.graph.nodes[id];
         if is_anchor {
@@ -442,7 +442,8 @@ impl Flow {
         }
         let node = &mut self.graph.nodes[id];
         let (owner, belief) = node.owner();
-        (node.first_owner, node.is_settled) = ((owner, belief), is_clear && belief > SETTLED_MIN);
+        let is_named = message == Message::Call && clues.is_sure() && owner == clues.request;
+        (node.first_owner, node.is_settled) = ((owner, belief), (is_clear || is_named) && belief > SETTLED_MIN);
         if node.is_settled && !is_anchor {
             for stance in node.stance_ids() {
                 let lost = if clues.request == NONE { 1.0 } else { clues.doubt };
@@ -462,7 +463,7 @@ impl Flow {
             self.undecided_calls.push(id);
             self.frontier.wake(id, None, &mut self.graph, &self.model.plans);
         }
-        self.graph.nodes[id].is_settled
+        is_clear && self.graph.nodes[id].is_settled
     }
 
     pub(super) fn end_request(&mut self, request: RequestId) {

@@ -57,7 +57,7 @@ impl Flow {
     fn best_bridge(&mut self, id: NodeId, request: RequestId, mut best_bid: f32) -> Option<(NodeId, Reaction)> {
         let (graph, model, mut best) = (&self.graph, &mut self.model, None);
         let to = &graph.nodes[id];
-        let output = model.classes.output(to.class, to.clues.naming);
+        let output = model.classes.output(to);
         let around = model.lag.around(graph, id, to.class, to.sent.inputs);
         let is_new = |from: &NodeId| {
             *from < id && graph.nodes.has(*from) && graph.edges_of(to, PAST).all(|it| it.1.ends[PAST] != *from)

@@ -3,10 +3,12 @@
 use reqpath_records::{Endpoint, Exchange, Name, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
+use super::graph::{Clues, Node};
 use super::observed::Audit;
 use super::plans::{Class, FIRST_CALL, Method, Output, RESPONSE, StateId};
 use super::presence::Presence;
 use super::saved::SavedClass;
+use super::sizes::{Echoes, Sizes};
 use super::workers::WorkerAudit;
 use crate::holders::Holders;
 use crate::share::Share;
@@ -31,6 +33,8 @@ pub const MEMORY_OUTPUTS: f32 = 10_000.0;
 pub struct Traits {
     /// Its outputs by `Output::naming`.
     namings: [f32; 3],
+    sizes: Sizes,
+    pub echoes: Echoes,
     /// How many have been learned from.
     pub lessons: u64,
     /// Of its calls: those that began background work.
@@ -96,8 +100,12 @@ impl Traits {
         self.answered.leaning_on(0.0, 0.7) > ANSWERED_SHARE_MIN && !self.is_prompt()
     }
 
+    pub fn outputs(&self) -> f32 {
+        self.namings.iter().sum()
+    }
+
     pub fn is_first(&self) -> bool {
-        self.namings.iter().sum::<f32>() <= 1.0
+        self.outputs() <= 1.0
     }
 
     pub fn is_prompt(&self) -> bool {
@@ -229,10 +237,10 @@ impl Classes {
 
     /// Of all outputs.
     pub fn share(&self, class: Class) -> f32 {
-        self[class].namings.iter().sum::<f32>() / self.outputs
+        self[class].outputs() / self.outputs
     }
 
-    pub fn count(&mut self, class: Class, naming: u8) {
+    pub fn count(&mut self, &Node { class, clues: Clues { naming, size, .. }, .. }: &Node) {
         if self.outputs > 100.0 * MEMORY_OUTPUTS {
             self.outputs /= 2.0;
             for traits in &mut self.traits {
@@ -240,6 +248,7 @@ impl Classes {
             }
         }
         self[class].namings[usize::from(naming)] += 1.0;
+        self[class].sizes.add(size, 1.0);
         self.outputs += 1.0;
     }
 
@@ -251,7 +260,7 @@ impl Classes {
     }
 
     /// For one that has been counted.
-    pub fn output(&mut self, class: Class, naming: u8) -> Output {
+    pub fn output(&mut self, &Node { class, clues: Clues { naming, size, .. }, .. }: &Node) -> Output {
         self.serial += 1;
         let (namings, naming) = (self[class].namings, usize::from(naming));
         let count: f32 = namings.iter().sum();
@@ -266,6 +275,8 @@ impl Classes {
             ends_waits: self[class].ends_waits(),
             naming,
             naming_rarity,
+            size,
+            size_rarity: self[class].sizes.rarity(size),
         }
     }
 }

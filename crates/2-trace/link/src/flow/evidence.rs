@@ -48,7 +48,14 @@ impl Evidence {
     /// For the call that is to be the next node.
     pub fn read(&mut self, call: &Span, names: &Names, graph: &mut Graph) -> Clues {
         let (id, peer) = (graph.nodes.next_id(), FxBuildHasher.hash_one(call.peer));
-        let mut clues = Clues { thread: call.thread, peer: peer as u32, family: id, youngest: id, ..Clues::default() };
+        let mut clues = Clues {
+            thread: call.thread,
+            size: call.req_bytes,
+            peer: peer as u32,
+            family: id,
+            youngest: id,
+            ..Clues::default()
+        };
         let connection = FxBuildHasher.hash_one((peer, call.local));
         clues.connection = connection as u32;
         let last = self.by_connection.insert(connection, id);

@@ -68,6 +68,8 @@ pub struct Clues {
     pub youngest: NodeId,
     /// See `Output::naming`.
     pub naming: u8,
+    /// In bytes, or zero if that is not known.
+    pub size: u32,
     pub thread: u32,
     /// The share of like outputs that its thread writes.
     pub thread_share: f32,
@@ -133,7 +135,7 @@ pub struct Node {
     pub verdict: Verdict,
     /// What the past alone said.
     pub first_owner: (RequestId, f32),
-    /// The past left no doubt of its owner, so propagation passes it by unless something contradicts that.
+    /// The past left no doubt of its owner, so propagation passes it by unless something contradicts that. Nothing can if a rare value says the same.
     pub is_settled: bool,
     /// It has left as background work.
     pub is_job: bool,
@@ -288,6 +290,7 @@ pub struct Request {
     pub end_ns: i64,
     pub method: Method,
     pub thread: u32,
+    pub size: u32,
     pub arrival: NodeId,
     pub response: NodeId,
     /// The nodes that may be its own, latest first.

@@ -185,7 +185,7 @@ impl Flow {
         let (id, graph) = (self.graph.nodes.next_id(), &mut self.graph);
         let gate = graph.gates.push(Gate { at_ns: NEVER_NS, node: id, missing: 1, ..Gate::default() });
         if node.message != Message::Arrival {
-            self.model.classes.count(node.class, node.clues.naming);
+            self.model.classes.count(&node);
         }
         self.intake.events.push_back((node.at_ns, Event::Message(id)));
         graph.nodes.push(Node { gate, ..node })
@@ -198,6 +198,7 @@ impl Flow {
             end_ns: NEVER_NS,
             method,
             thread,
+            size: span.req_bytes,
             arrival,
             ..Request::default()
         });

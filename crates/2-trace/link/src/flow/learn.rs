@@ -27,6 +27,8 @@ const BACKGROUND_HALF: f32 = 0.3;
 /// The share that a rare class starts with, and one whose calls are observed when requests make them.
 const RARE_BACKGROUND: f32 = 0.03;
 const UNOBSERVED_BACKGROUND: f32 = 0.003;
+/// A timer is found by its third call. So a rare class has this much more, over the number of its calls.
+const NEW_BACKGROUND: f32 = 0.3;
 /// A rule is taken to miss at least the first share of calls. Up to the second, its silence says something.
 const MISSED_MIN: f32 = 0.02;
 const MISSED_MAX: f32 = 0.1;
@@ -47,6 +49,7 @@ const HOSTS_MAX: usize = 2;
 const QUIET_SHARE_MIN: f32 = 0.2;
 /// Of all outputs, for a class that is seldom called.
 const ODD_SHARE_MAX: f32 = 0.03;
+const LIKE_REQUESTS_REACH: usize = 16;
 const MEMORY_LOOSE_CALLS: f32 = 1000.0;
 
 /// What timing alone foresaw of one edge.
@@ -128,8 +131,10 @@ impl Flow {
         let earned = share.powi(3) / (share.powi(2) + BACKGROUND_HALF * BACKGROUND_HALF);
         let earned = earned.max(traits.presence.free_share()).max(traits.stray_share());
         let earned = if traits.is_bound() { traits.presence.free_share() } else { earned };
-        // Among many requests, some will fit any call of a rare class.
-        let of_rarity = RARE_BACKGROUND * (1.0 - call.guess) * (traits.interval_us / RARE_INTERVAL_US).min(1.0).powi(2);
+        // Some request will fit any call of a rare class. Only one that waits alone has a better claim than a timer.
+        let rarity = (traits.interval_us / RARE_INTERVAL_US).min(1.0).powi(2);
+        let unclaimed = if call.is_unprompted { 1.0 - call.guess } else { 1.0 };
+        let of_rarity = (RARE_BACKGROUND + NEW_BACKGROUND / (traits.outputs() + 1.0)) * unclaimed * rarity;
         // The more of the requests' calls are observed, the less likely is it one of theirs that was not.
         let missed =
             if call.observed.cause.is_some() || call.is_unprobed { 1.0 } else { self.unobserved_share(call.class) };
@@ -251,7 +256,7 @@ impl Flow {
             let node = &self.graph.nodes[id];
             if node.teaches {
                 let node = self.graph.nodes[id];
-                let output = self.model.classes.output(node.class, node.clues.naming);
+                let output = self.model.classes.output(&node);
                 let looseness = self.looseness(&node, 0.0);
                 let linked = self.learn_steps(&node, &output, looseness);
                 self.learn_class(&node, linked);
@@ -271,7 +276,8 @@ impl Flow {
         {
             let (from, belief) = (&graph.nodes[edge.ends[PAST]], edge.belief);
             let Arc { stances, trigger, branch, follows_failure, has_queued, bin: gap, .. } = draw_arc(graph, edge);
-            let (gap, gap_belief) = if has_queued { (0, 0.0) } else { (gap, belief) };
+            let (gap, gap_belief) =
+                if has_queued { (0, 0.0) } else { (gap, belief * plans.pace.credence(gap, node.ambiguity)) };
             self.evidence.learn_threads(from, node, belief);
             // Requests would learn that they merely wait, unless that is believed only of a node with no other use.
             let is_rivalled = || {
@@ -321,7 +327,7 @@ impl Flow {
                 plans.learn_rest(next, weight * rest_share(graph, node, stances[FUTURE]));
             }
             if trigger == Trigger::Sent && node.message == Message::Call && from.class != node.class {
-                let first = self.model.classes.output(from.class, from.clues.naming);
+                let first = self.model.classes.output(from);
                 learn_swapped(
                     graph,
                     plans,
@@ -389,6 +395,15 @@ impl Flow {
         if let Some(owner) = graph.requests.get(node.owner().0).filter(|_| node.owner().1 > 0.5) {
             traits.outliving.add_fading(1.0, f32::from(owner.end_ns < graph.gates[node.gate].at_ns), MEMORY_OUTPUTS);
             self.evidence.audit_value(graph, node);
+            let mut earlier = (graph.requests.ids().start..node.owner().0)
+                .rev()
+                .take(LIKE_REQUESTS_REACH)
+                .map(|id| &graph.requests[id]);
+            if node.clues.size != 0
+                && let Some(other) = earlier.find(|it| it.method == owner.method)
+            {
+                traits.echoes.learn(node.clues.size, [owner, other]);
+            }
         }
     }
 

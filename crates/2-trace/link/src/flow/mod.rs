@@ -48,6 +48,7 @@ mod report;
 mod ring;
 mod saved;
 mod signs;
+mod sizes;
 mod sources;
 mod steering;
 mod timers;
@@ -190,6 +191,7 @@ impl Engine for Flow {
             self.redo_graph();
         }
         let all = (self.graph.now_ns == 0).then(|| Vec::from_iter(window.unreleased()));
+        self.model.plans.pace.is_strict = self.model.age_ns < YOUNG_NS;
         self.model.plans.follow_pace();
         if all.is_some() {
             self.whole_from_ns = if last_round_ns == 0 && window.len() > changes.admitted.len() {
@@ -375,6 +377,7 @@ impl Flow {
             timers,
             workers,
             idle,
+            mingled,
             ..
         } = std::mem::take(self);
         *self = Flow {
@@ -389,6 +392,7 @@ impl Flow {
             coverage,
             hedges,
             idle,
+            mingled,
             timers,
             workers: workers.without_nodes(),
             waits: waits.without_nodes(),

@@ -5,7 +5,7 @@
 //!
 //! A wrong rule is confidently wrong, and timing may be no better, so the audit uses a hard constraint. A call that was
 //! given to the wrong request often outlives it. So does one that was not awaited, but then nothing reacts to its reply.
-//! This only lowers confidences. A rule is given up when timing has better answers, which the crate's `audit` finds out.
+//! This only lowers confidences. A rule is given up when timing has better answers, which the contest's `audit` finds out.
 
 use reqpath_records::{Kind, Rule, Span, SpanId};
 

@@ -15,12 +15,17 @@ pub const WAIT_BIN_MIN: u8 = wait_bin(SLOW_NS_MIN);
 const FIRST_GAPS_NS_MAX: i64 = 20 * MILLISECOND_NS;
 /// With this share of pipelined outputs, a process works in turns. The long gaps of any other may well be waits.
 const TURNS_SHARE_MIN: f32 = 0.02;
+/// A strict model learns a gap less by this factor for each bin beyond the second, if it may be another request's.
+const STRICT_FACTOR: f32 = 0.7;
+const STRICT_BIN: u8 = bin(2_100_000);
 const DEFERRAL_PER_PIPELINED: f32 = 24.0;
 pub const PIPELINED_MEMORY_OUTPUTS: f32 = 1000.0;
 
 #[derive(Clone)]
 pub struct Pace {
     pub typical_ns: i64,
+    /// Long gaps let a wrong plan explain anything, and it then confirms them. So a young model is slow to believe in them.
+    pub is_strict: bool,
     /// A slow step explains nearly anything, and teaches the plan little.
     pub slow_bin: u8,
     /// A wait is a step's own, and says nothing of how fast the process is.
@@ -32,7 +37,7 @@ pub struct Pace {
 impl Default for Pace {
     fn default() -> Self {
         let [slow_bin, wait_bin] = limits(BRISK_NS);
-        Pace { typical_ns: BRISK_NS, slow_bin, wait_bin, pipelined: Share::default() }
+        Pace { is_strict: false, typical_ns: BRISK_NS, slow_bin, wait_bin, pipelined: Share::default() }
     }
 }
 
@@ -52,7 +57,16 @@ impl Pace {
         let own_ns = reactions[0].own_median_ns().min(reactions[1].own_median_ns()).unwrap_or(0).min(FIRST_GAPS_NS_MAX);
         self.typical_ns = own_ns.max(median_ns);
         [self.slow_bin, self.wait_bin] =
-            limits(if self.pipelined_share() > TURNS_SHARE_MIN { median_ns } else { BRISK_NS });
+            limits(if !self.is_strict && self.pipelined_share() > TURNS_SHARE_MIN { median_ns } else { BRISK_NS });
+    }
+
+    /// How much it learns from the gap before an output. In a packet no order of sending can be taken for plain.
+    pub fn credence(&self, bin: u8, ambiguity: f32) -> f32 {
+        if !self.is_strict {
+            return 1.0;
+        }
+        let doubt = if self.pipelined_share() > TURNS_SHARE_MIN { 1.0 } else { ambiguity };
+        STRICT_FACTOR.powf(doubt * f32::from(bin.saturating_sub(STRICT_BIN)))
     }
 
     pub fn note_output(&mut self, is_pipelined: bool) {

@@ -202,12 +202,12 @@ impl Flow {
     }
 
     fn update<const SIDE: usize>(&mut self, id: NodeId, sum: &mut Sum) {
-        let Node { message, is_anchor, .. } = self.graph.nodes[id];
+        let Node { message, clues, is_anchor, is_settled, .. } = self.graph.nodes[id];
         if self.graph.nodes[id].is_pipelined {
             self.graph.follow_packet(id, SIDE);
         }
-        let change =
-            if is_anchor || message != Message::Call { 0.0 } else { LABEL_CHANGE_WORTH * self.pull::<SIDE>(id, sum) };
+        let is_fixed = is_anchor || is_settled && clues.is_sure() || message != Message::Call;
+        let change = if is_fixed { 0.0 } else { LABEL_CHANGE_WORTH * self.pull::<SIDE>(id, sum) };
         if message != Message::Response {
             self.graph.push::<FUTURE>(&self.model.plans, id, (SIDE == PAST).then_some(change));
         }
@@ -366,7 +366,9 @@ impl Flow {
                 (graph.stance(node, *place), others.get(*request, *place), graph.vigour(*request, id));
             let by_name = if [NONE, *request].contains(&node.clues.request) { 1.0 } else { node.clues.doubt };
             let fit = graph.requests.get(*request).map_or(1.0, |request| {
-                self.evidence.fit(request, node) * if request.end_ns < returned_ns { outliving } else { 1.0 }
+                self.evidence.fit(request, node)
+                    * self.model.classes[node.class].echoes.fit(request, node.clues.size)
+                    * if request.end_ns < returned_ns { outliving } else { 1.0 }
             });
             *belief = match SIDE {
                 PAST => {

@@ -104,3 +104,17 @@ fn threads_that_belong_to_connections_cost_the_flow_nothing() {
     println!("{with} {without}");
     assert_at_least(with, without - 0.5);
 }
+
+#[test]
+fn the_flow_gains_by_calls_that_grow_with_their_requests() {
+    let mut process = Process::new(9);
+    process.gap_ms = 6.0;
+    process.serve("GET /item", 300.0, 0.0..8.0, |handler| {
+        let digits = handler.process.rng.random_range(1..=6);
+        handler.request().req_bytes = 90 + digits;
+        handler.call("query", 5.0).req_bytes = 40 + digits;
+    });
+    let with_sizes = process.flow().percent_right_during(4.0..8.0);
+    process.spans.iter_mut().for_each(|span| span.req_bytes = 0);
+    assert_at_least(with_sizes, process.flow().percent_right_during(4.0..8.0) + 30.0);
+}

@@ -25,6 +25,7 @@ mod pauses;
 mod periodic;
 mod pipelined;
 mod process;
+mod recovery;
 mod restarts;
 mod reuse;
 mod rivals;

@@ -135,6 +135,11 @@ impl Process {
         self.link_with(HostLinker::new("host".into(), Options::default()), &Library::default())
     }
 
+    /// With the flow alone.
+    pub fn flow(&self) -> Outcome<'_> {
+        self.link_with(HostLinker::new("host".into(), Options { matcher: Matcher::Flow }), &Library::default())
+    }
+
     /// With the search alone, for tests of its own means.
     pub fn search(&self, library: &Library) -> Outcome<'_> {
         self.link_with(HostLinker::new("host".into(), Options { matcher: Matcher::Search }), library)

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::gaps::{Curve, Table, lognormal};
 use super::pace::Pace;
+use super::sizes::Sizes;
 use crate::share::Share;
 pub use saved::SavedPlans;
 
@@ -232,6 +233,7 @@ pub struct Step {
     curves: [CurveId; 3],
     /// By `Output::naming`.
     namings: [f32; 3],
+    sizes: Sizes,
     /// By trigger: how often it was taken, however little that taught.
     taken: [f32; 3],
 }
@@ -251,6 +253,9 @@ pub struct Output {
     /// Whether it shares no value, one with a request, or one with a call; and one over how often its class does so.
     pub naming: usize,
     pub naming_rarity: f32,
+    /// The same for its size.
+    pub size: u32,
+    pub size_rarity: f32,
 }
 
 /// One step that was taken.
@@ -385,7 +390,10 @@ impl Plans {
         };
         let naming =
             (step.namings[output.naming] * output.naming_rarity + 1.0) / (step.namings.iter().sum::<f32>() + 1.0);
+        let naming = naming * step.sizes.ratio(output.size, output.size_rarity);
+        // A young model has seen more calls than responses, whatever its requests do.
         let may_loop = output.class == place.class
+            && !self.pace.is_strict
             && !(place.failed || place.is_in_run() || place.method == BACKGROUND)
             && self.calls_per_request(place.method, output.class) > LOOP_CALLS_MIN;
         let new = |at: usize| {
@@ -431,6 +439,7 @@ impl Plans {
         step.by_trigger[trigger] += weight;
         step.taken[trigger] += taken;
         step.namings[output.naming] += weight;
+        step.sizes.add(output.size, weight);
         state.note_if_likely(class, step);
         state.note_if_usual(class, step);
         if bin >= self.pace.wait_bin {
@@ -508,6 +517,7 @@ impl Plans {
             .values_mut()
             .flat_map(|step| step.by_trigger.iter_mut().chain(&mut step.namings).chain(&mut step.taken))
             .for_each(fade);
+        self.steps.values_mut().for_each(|step| step.sizes.fade(FADE));
         self.habits.values_mut().for_each(fade);
         for state in &mut self.states {
             state.by_trigger.iter_mut().chain([&mut state.stops, &mut state.rests]).for_each(fade);

@@ -71,7 +71,7 @@ impl Plans {
             let mut state = State { stops: *stops, rests: *rests, awaited: *awaited, curves, ..plans[id].clone() };
             for &SavedStep { class, by_trigger, namings, taken, ref curves } in steps {
                 let curves = plans.restore_curves(curves, *place, usize::from(class < FIRST_CALL));
-                let step = Step { next: [None; 2], by_trigger, curves, namings, taken };
+                let step = Step { by_trigger, curves, namings, taken, ..Step::default() };
                 state.by_trigger.iter_mut().zip(by_trigger).for_each(|(all, own)| *all += own);
                 state.note_if_usual(class, &step);
                 plans.note_habit(place.method, class, by_trigger.iter().sum());

@@ -129,3 +129,17 @@ fn calls_whose_requests_were_not_recorded_are_not_taken_for_a_timer() {
             .collect();
     assert_at_least(100.0 * lost.iter().filter(|&&is_lost| is_lost).count() as f64 / lost.len() as f64, 90.0);
 }
+
+#[test]
+fn the_first_tick_is_mostly_left_alone_by_a_lone_request_that_has_a_call_out() {
+    let is_left_alone = |&seed: &u64| {
+        let mut process = Process::new(seed);
+        let mut now_ns = EPOCH_NS;
+        while now_ns < EPOCH_NS + 2 * SECOND_NS {
+            now_ns = process.serve_one("GET /item", now_ns + ms(1.0), |handler| _ = handler.call("query", 60.0));
+        }
+        process.background("flags", EPOCH_NS + SECOND_NS);
+        process.link().is_right(process.spans.last().unwrap().id)
+    };
+    assert_at_least((0..100).filter(is_left_alone).count() as f64, 90.0);
+}

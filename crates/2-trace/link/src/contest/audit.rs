@@ -8,11 +8,11 @@ use std::ops::Range;
 use reqpath_records::{Fragment, SECOND_NS, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::engine::{Engine, Round};
+use super::trial::Understudy;
+use crate::engine::Round;
 use crate::flow::Flow;
 use crate::horizon::Horizon;
 use crate::share::Share;
-use crate::window::{Changes, Window};
 
 /// An audit lasts until it has had both the time and the calls. The last are enough if timing surely agrees with the rule, and
 /// with fewer it gives no verdict.
@@ -35,15 +35,9 @@ const DOUBT_MAX: [f32; 2] = [0.07, 0.2];
 /// The same for the share of calls on which it contradicts the rule, beyond those that it expects to miss.
 const CONTRADICTED_MIN: [f32; 2] = [0.05, 0.0];
 
-struct Auditor {
-    flow: Box<Flow>,
-    window: Window,
-    began_ns: i64,
-}
-
 #[derive(Default)]
 pub struct Audit {
-    auditor: Option<Auditor>,
+    auditor: Option<Understudy>,
     audits: u32,
     rest_ns: Range<i64>,
     /// The observed calls that timing has decided; those that it expects to have missed; and those that it expects the rule to have.
@@ -63,15 +57,11 @@ impl Audit {
         let now_ns = round.horizon.watermark_ns;
         let is_first = self.audits == 0 && !round.horizon.is_hurried() && round.open.len() >= FIRST_OPEN_MIN;
         if self.auditor.is_none() && (is_needed || is_first) && !self.rest_ns.contains(&now_ns) {
-            let auditor =
-                Auditor { flow: Box::new(Flow::default().blind_if(true)), window: Window::default(), began_ns: now_ns };
-            *self = Audit { auditor: Some(auditor), audits: self.audits, ..Audit::default() };
+            *self = Audit { auditor: Some(Understudy::new(true, now_ns)), audits: self.audits, ..Audit::default() };
         }
-        let (mut it, mut changes) = (self.auditor.take()?, Changes::default());
-        it.window.admit(round.finished, round.open, &mut changes);
-        let horizon = Horizon { effort: EFFORT, ..round.horizon };
-        it.flow.advance(&mut it.window, Round { changes: &changes, horizon, ..round });
-        self.judge(&std::mem::take(&mut it.window.fragments), it.flow.trusts());
+        let mut it = self.auditor.take()?;
+        it.advance(Round { horizon: Horizon { effort: EFFORT, ..round.horizon }, ..round });
+        self.judge(&it.window.fragments, it.flow.trusts());
         if self.is_overruled {
             return Some(it.flow);
         }
