@@ -32,7 +32,6 @@ impl Belief {
         self.explain_strays();
         self.explain_waits();
         (0..self.tracks.len()).for_each(|place| self.shorten(place, window));
-        self.guess_for_long_requests(window);
         if self.searches != searches {
             self.rank_claims();
         }
@@ -46,7 +45,6 @@ impl Belief {
         if leaving.iter().any(|&place| self.board[self.tracks[place].request].failed) {
             self.board.gather_failures();
         }
-        self.adopt_if_alone(window, !leaving.is_empty());
         leaving.into_iter().for_each(|place| self.release(place, window));
         let first = window.fragments.len();
         self.send_off(window);

@@ -5,7 +5,6 @@ use super::board::Witness;
 use super::event::Event;
 use super::haze::Haze;
 use super::presence::Presence;
-use super::prompts::Prompts;
 use super::strays::Strays;
 use super::timer::Timers;
 use super::waits::Landings;
@@ -51,11 +50,8 @@ pub struct Lane {
     pub affinity: Affinity,
     pub timers: Timers,
     pub presence: Presence,
-    pub prompts: Prompts,
     pub strays: Strays,
     pub landings: Landings,
-    /// Of its calls that were given to long requests for want of anything better.
-    pub unconfirmed_guesses: u32,
     /// Of its calls that are background work: those that another follows.
     pub continued: Share,
     pub bracket: Option<Bracket>,
@@ -115,11 +111,9 @@ impl Lane {
         self.strays.prompted.leaning_on(0.05, 4.0).max(self.strays.led_share).max(self.presence.bound_share()).min(0.99)
     }
 
-    /// Whether requests have shown that they make its calls, even if those were first taken for background work: the
-    /// requests of this method, or of any.
-    pub fn is_confirmed(&self, method: Option<Method>) -> bool {
-        self.presence.background_risk() < CONFIRMED_RISK_MAX
-            || self.landings.methods().any(|seen| method.is_none_or(|method| method == seen))
+    /// Whether requests have shown that they make its calls, even if those were first taken for background work.
+    pub fn is_confirmed(&self) -> bool {
+        self.presence.background_risk() < CONFIRMED_RISK_MAX || self.landings.are_seen()
     }
 
     /// Calls that plainly follow inputs are not background work, however few of them are explained so far.

@@ -5,7 +5,6 @@ use reqpath_records::{Inference, MILLISECOND_NS, Parentless, SECOND_NS};
 use super::Belief;
 use super::decide::UNDECIDED_NS_MAX;
 use super::event::Event;
-use super::guess::GUESS_CONFIDENCE;
 use super::lane::{Lane, place_from};
 use crate::horizon::Horizon;
 use crate::window::{Slot, Window};
@@ -17,6 +16,8 @@ const PATIENCE_NS: i64 = 6 * SECOND_NS;
 /// A tick is learned from at this age, just before its call can be let go.
 const TICK_SETTLED_NS: i64 = 440 * MILLISECOND_NS;
 const FAILURES_TRIED_MAX: usize = 32;
+/// Of a link that no path supports, and only the want of a rival speaks for.
+const GUESS_CONFIDENCE: f32 = 0.7;
 /// Among many requests, some will fit any call of a rare class. So however sure they are, it may be a timer's.
 const RARE_SHARE_MAX: f32 = 0.05;
 const RARE_RATE_PER_NS_MAX: f32 = 1e-8;
@@ -81,7 +82,7 @@ impl Belief {
             let callee = self.model.callee_mut(call.class);
             let (had_no_claim, is_tick) = (call.unclaimed() > 0.5, call.is_tick());
             let lane = &self.board.lanes[usize::from(call.class.0)];
-            let is_bound = lane.presence.bound_share() > 0.5 || lane.is_confirmed(None);
+            let is_bound = lane.presence.bound_share() > 0.5 || lane.is_confirmed();
             let is_likely_lone = !call.is_within_request || (is_tick || callee.is_background()) && !is_bound;
             let patience_ns = if is_likely_lone { BACKGROUND_PATIENCE_NS } else { PATIENCE_NS };
             let is_unwanted = is_unclaimed && horizon.watermark_ns - call.end_ns > patience_ns;
@@ -110,17 +111,17 @@ impl Belief {
 
     fn learn_timers(&mut self, window: &Window, horizon: Horizon) {
         let Some(&(_, slot)) = self.board.offers.first() else { return };
-        let (instance, unguessed_ns) = (window.span(slot).instance, self.unguessed_from_ns());
+        let instance = window.span(slot).instance;
         let due_ns = horizon.watermark_ns - TICK_SETTLED_NS;
         for (lane, (_, callee)) in self.board.lanes.iter_mut().zip(&mut self.model.callees.entries) {
             // A request that adopts a rare call may leave with it at once.
             let is_rare = is_rare(lane);
             let (until_ns, unclaimed_min) =
                 if is_rare { (horizon.watermark_ns, RARE_UNCLAIMED) } else { (due_ns, 0.0) };
-            let offers = &lane.offers[..lane.place_from(until_ns.min(unguessed_ns))];
+            let offers = &lane.offers[..lane.place_from(until_ns)];
             let calls = offers.iter().map(|&(_, slot)| &self.board.events[slot as usize]);
-            let is_unguessed = |call: &&Event| !call.decided || is_rare && call.start_ns > due_ns - SECOND_NS;
-            lane.timers.observe(calls.filter(is_unguessed).filter(|call| !call.follows_arrival()), unclaimed_min);
+            let is_free = |call: &&Event| !call.decided || is_rare && call.start_ns > due_ns - SECOND_NS;
+            lane.timers.observe(calls.filter(is_free).filter(|call| !call.follows_arrival()), unclaimed_min);
             lane.timers.learn(due_ns, horizon.watermark_ns, &lane.offers, &mut self.board.events);
             lane.timers.save(&mut callee.beats, instance);
         }

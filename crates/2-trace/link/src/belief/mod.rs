@@ -24,7 +24,6 @@ mod ending;
 mod event;
 mod false_start;
 mod fan_outs;
-mod guess;
 mod handover;
 mod haze;
 mod hedges;

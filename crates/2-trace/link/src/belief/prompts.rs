@@ -1,12 +1,10 @@
 //! Finds the calls that only one event can have set off, without any matching.
 //!
-//! In a quiet process most calls come just after one input, with nothing else near. Chance does that to a quarter of the calls
-//! at most, so a class in which it is the rule shows its causes whatever the plans say.
+//! In a quiet process most calls come just after one input, with nothing else near.
 
 use reqpath_records::{Kind, MILLISECOND_NS};
 
 use super::Belief;
-use crate::share::Share;
 use crate::window::{Changes, Window, clamp_time};
 
 const GAP_NS_MAX: i64 = 5 * MILLISECOND_NS;
@@ -14,20 +12,6 @@ const GAP_NS_MAX: i64 = 5 * MILLISECOND_NS;
 const RIVAL_GAPS_MIN: i64 = 4;
 /// A round with more spans has too many rivals to be worth the look.
 const SPANS_MAX: usize = 128;
-const MEMORY_CALLS: f32 = 200.0;
-/// Of the calls that break their class's rule: the share taken to seem to keep it.
-const CHANCE_SHARE: f32 = 0.5;
-
-/// For one class: the share of its calls that had no sole cause.
-#[derive(Default)]
-pub struct Prompts(Share);
-
-impl Prompts {
-    /// That a call's sole cause did not set it off.
-    pub fn risk(&self) -> f32 {
-        CHANCE_SHARE * self.0.leaning_on(0.5, 1.0)
-    }
-}
 
 impl Belief {
     /// Gives each new call the time of its sole cause, if it has one. Call it once the round's spans are on the board.
@@ -57,8 +41,6 @@ impl Belief {
                 _ => None,
             };
             self.board[call].sole_cause_ns = cause_ns;
-            let class = usize::from(self.board[call].class.0);
-            self.board.lanes[class].prompts.0.add_fading(1.0, f32::from(cause_ns.is_none()), MEMORY_CALLS);
         }
         self.last_events.copy_from_slice(&events[events.len() - 2..]);
     }

@@ -6,7 +6,6 @@ use super::board::Board;
 use super::cursor::Cursor;
 use super::effort::Scope;
 use super::event::NEVER_NS;
-use super::guess::Guessed;
 use super::lattice::Lattice;
 use crate::model::{Method, Model};
 use crate::window::Slot;
@@ -35,7 +34,6 @@ pub struct Track {
     /// It was obvious, and needed no further search, when last looked at.
     pub is_content: bool,
     pub was_checked_for_waits: bool,
-    pub guessed: Guessed,
     pub has_left: bool,
 }
 
@@ -51,7 +49,6 @@ impl Track {
             request,
             method,
             turn,
-            guessed: Guessed::default(),
             root,
             lattice,
             is_truncated,

@@ -30,7 +30,7 @@ const DEVIATIONS: f32 = 3.0;
 // Pairs are for a class in general, and for one that follows no input promptly, and so has no likelier cause.
 /// A class's strays are named once this share of those near a method's responses are shown to set them off.
 const SHOWN_SHARE_MIN: [f32; 2] = [0.4, 0.25];
-/// One clear case confirms a guess.
+/// One clear case is enough.
 const SEEN_RETURNS_MIN: f32 = 0.7;
 const CONFIDENCE_MIN: f32 = 0.5;
 const BOUND_SHARE_MIN: f32 = 0.7;
@@ -53,10 +53,9 @@ impl Landings {
         self.0.remove(&method);
     }
 
-    /// The methods whose responses have followed such a return, and clearly more often than they have preceded one.
-    pub fn methods(&self) -> impl Iterator<Item = Method> {
-        let seen = self.0.iter().filter(|(_, [before, after])| *before > SEEN_RETURNS_MIN + DEVIATIONS * after);
-        seen.map(|(&method, _)| method)
+    /// Whether some method's responses have followed such a return, and clearly more often than they have preceded one.
+    pub fn are_seen(&self) -> bool {
+        self.0.values().any(|[before, after]| *before > SEEN_RETURNS_MIN + DEVIATIONS * after)
     }
 
     /// The least share of those before that set the response off.
@@ -113,9 +112,7 @@ impl Belief {
             |request: Slot| !(self.board.lane(call).affinity.is_unprompted() && self.board[request].is_open());
         let leaders = self.leaders[call as usize].iter().filter(|(request, _)| is_heard(*request));
         let (event, claimed) = (&self.board[call], leaders.map(|it| it.1).sum::<f32>());
-        // The polls of a long request pass for a timer's ticks until it has ended.
-        let is_tick = event.is_tick() && self.board.lane(call).unconfirmed_guesses == 0;
-        let is_spoken_for = event.decided || is_tick || event.follows_background() || event.follows_arrival();
+        let is_spoken_for = event.decided || event.is_tick() || event.follows_background() || event.follows_arrival();
         claimed < CLAIMED_MAX && !is_spoken_for && !event.is_named()
     }
 

@@ -46,10 +46,6 @@ impl Callee {
         self.decided == 0.0
     }
 
-    pub fn was_ever_lone(&self) -> bool {
-        self.lone > 0.0
-    }
-
     pub fn observe(&mut self, was_lone: bool) {
         let kept = 1.0 - 1.0 / (20.0 + 0.5 * self.decided).min(MEMORY_CALLS_MAX);
         self.decided = self.decided * kept + 1.0;

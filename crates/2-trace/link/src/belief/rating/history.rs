@@ -43,8 +43,6 @@ pub struct History {
     classes: Vec<ClassHistory>,
     /// Of all classes.
     pub unwanted: Share,
-    /// The same with the calls that pass for background work, though they began within a request and are no timer's.
-    pub unclaimed: Share,
     /// The calls given no parent though their class mostly has one, for each request.
     pub leftovers: Share,
     /// A moving average of the open requests, less the open calls.
@@ -81,7 +79,7 @@ impl History {
         let classes = self.classes.iter_mut().flat_map(|it| [&mut it.doubt, &mut it.contested, &mut it.unwanted]);
         methods
             .chain(classes)
-            .chain([&mut self.unwanted, &mut self.unclaimed, &mut self.leftovers])
+            .chain([&mut self.unwanted, &mut self.leftovers])
             .for_each(|share| share.fade_down_to(kept, MEMORY_COUNT));
     }
 

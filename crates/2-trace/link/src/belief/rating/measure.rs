@@ -57,10 +57,6 @@ impl Belief {
             let event = &self.board[call];
             if !event.decided {
                 let is_wanted = event.is_named() || event.follows_arrival() || event.unclaimed() < 0.5;
-                self.rater
-                    .history
-                    .unclaimed
-                    .add(1.0, f32::from(!is_wanted && event.is_within_request && !event.is_tick()));
                 self.rater.history.note_call(event.class, !is_wanted && !self.is_background_work(call));
             }
         }
@@ -136,7 +132,6 @@ impl Belief {
                 history.note_decided(board[head].class, false);
                 rivals += self.rater.supports[head as usize].rivals;
                 if board[head].start_ns >= self.rater.counted_ns {
-                    history.unclaimed.add(1.0, 0.0);
                     history.note_call(board[head].class, false);
                 }
             }

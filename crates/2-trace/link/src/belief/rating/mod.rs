@@ -4,12 +4,12 @@
 //! out of the beam, or a whole run of links shifted by one. But each of those leaves `signs`, in the request and in the
 //! `history` of its method and its calls. One formula (`odds`) turns them into a probability, with `weights` that
 //! `scripts/fit_ratings.py` fits to recordings whose truth is known. Where a process can be imitated, a `mock` of it
-//! measures what the formula leaves. In a quiet process a link may be surer by `exclusion`. No rating changes a link.
+//! measures what the formula leaves. No rating changes a link.
 
 mod bursts;
 mod correction;
-mod exclusion;
 mod history;
+mod loose;
 mod measure;
 mod mock;
 pub mod signs;
@@ -138,7 +138,6 @@ impl Belief {
             .plus(of_process.values(), &weights::LINK_BY_PROCESS)
             .plus(signs.values(), &weights::LINK_BY_REQUEST);
         let (mut least, of_order) = (1.0_f32, self.queue.confidence_max(request, window));
-        let by_exclusion = self.rate_by_exclusion(request, window);
         for place in 0..window.links_of(request).len() {
             let (call, Inference { confidence: belief, .. }) = window.links_of(request)[place];
             let head = window.head_of(call);
@@ -151,7 +150,6 @@ impl Belief {
                 trades.discount(of_order * confidence).min(trades.limit(self.board[head].start_ns))
             };
             let confidence = confidence.min(self.limit_by_presence(head, request));
-            let confidence = confidence.max(by_exclusion.get(place).copied().unwrap_or(0.0));
             #[cfg(feature = "signs")]
             crate::rating::trail::note(!self.rater.is_unheard, window.span(call).id, &link_signs.values());
             least = least.min(confidence);
@@ -177,21 +175,9 @@ impl Belief {
         let confidence = odds.plus(whole.values(), &weights::WHOLE_BY_WHOLE).probability();
         // A request is no surer than any of its links, nor than its own path.
         let of_path = (1.0 + whole.path.exp()).recip().max(whole.pathless);
-        // If every call has found a request, and each of this one's can be no other's, it has just its own.
-        let is_whole = !by_exclusion.is_empty() && signs.misfits == 0.0;
-        let of_rest =
-            (1.0 - signs.missed_calls.exp()) * (1.0 - self.rater.history.unclaimed.leaning_on(0.5, 1.0)).powi(3);
-        let excluded = if is_whole { of_rest.max(0.0) * by_exclusion.iter().product::<f32>() } else { 0.0 };
         // Each wrong link is a call that another request lacks, however sure that one is of its own.
         let of_others = 1.0 - LACKING_PER_DOUBT * signs.method_doubt.exp();
-        self.rater
-            .self_check
-            .corrections
-            .requests
-            .apply(confidence.min(of_path))
-            .min(of_others)
-            .max(excluded)
-            .min(least)
+        self.rater.self_check.corrections.requests.apply(confidence.min(of_path)).min(of_others).min(least)
     }
 
     fn signs_of_link(&mut self, head: Slot, request: Slot, belief: f32, is_folded: bool) -> LinkSigns {
