@@ -84,6 +84,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Sealing on full links](full-links.md)
 - [A lost checkpoint](lost-checkpoints.md)
 - [Freeing the names of departed pods](freeing-names.md)
+- [Calls that are parted from their requests](parted-calls.md)
 - [Completeness by declared coverage](coverage.md)
 - [Assembly in a large fleet](cohorts.md)
 
