@@ -9,7 +9,7 @@ use super::strays::Strays;
 use super::timer::Timers;
 use super::waits::Landings;
 use crate::bracket::Bracket;
-use crate::model::{Callee, LONE_SHARE_MIN, Method, sharpen};
+use crate::model::{Callee, LONE_SHARE_MIN, sharpen};
 use crate::share::Share;
 use crate::window::Slot;
 
