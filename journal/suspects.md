@@ -99,6 +99,9 @@ Four cases were left. Each has a scene on a simulated cluster, which was run wit
 | Put "unsent as of now" into each frame | On paper. It needs no extra write and is never untrue. But it says nothing of the time after the last frame, so it fails if the pack is lost later |
 | **A note of its own, changed before the batches leave** | **Chosen.** One synced write for each shipment of a backlog, and none in steady running. The previous release removes it as a torn file, so a rollback leaves no stale one |
 
+A review then pointed at a host whose greeting and batches were all in lost packs. It had no book, so its receipts were passed over, and its repeat was stored again: 97 spans of 50.
+Every host that the catalog knows now gets a book when a pack is lost.
+
 The first scene for the note passed without it. With every agent cut off the feed stands still, so a lost checkpoint doubts nothing after the cut. Half of the agents must go on.
 
 In the exchanged case the snapshot may lie anywhere in the backlog, and the look-up reads all of that time. It is dropped once the backlog is in, since a branch then dates the snapshot to seconds.
@@ -110,6 +113,7 @@ In the exchanged case the snapshot may lie anywhere in the backlog, and the look
   at about 3 bytes for every id and every reference to one. Giving a branch other ids in the cluster would store spans otherwise than they were sent. No real machine was copied.
 - The look-up reads whole segments: seconds of the whole cluster's traces for each reverted host, and up to a minute's after a lost checkpoint. Its cost at the peak was not measured.
 - A node that crashes within a checkpoint's interval of releasing withheld requests leaves them to be released again. They are then in its last scrape and in its heir's.
-- A host whose greeting and all batches were in lost packs has no book to keep the period in.
-- A note is untrue on an old copy of a disk, and on one that failed from before a shipment until the crash. Its batches are looked for in the traces all the same. If their pack, its receipts and some of those traces are written off, a span from a lost trace is stored anew, and counted twice. An old disk and a reboot leave the same evidence there.
-- Copies are not looked for until an upgrade is finished.
+- **A limit.** A disk's note says that a backlog was never sent, and packs, receipts and traces of a later time are written off. Either the host rebooted, and the lost blobs held other hosts' spans. Or it shipped that backlog into them, and is back with an old copy of its disk.
+  The cluster and the shipment are the same, unless a remaining trace has one of its spans. The backlog is stored, so in the second case the ledger counts spans twice. Giving it up would lose all of it in the first, far likelier case.
+  A disk that fails from before a shipment until a crash is such an old copy. There is no test of either.
+- Until an upgrade is finished, copies are stored and counted as `possible_copies`. The earlier form of a pack has neither anchors nor the chain, so it cannot date the snapshot. A node of `f070e7d` counts nothing.
