@@ -36,6 +36,10 @@ pub enum Action {
     Seal,
     /// The socket sends what `task` has sealed from `parent` on, at `ack`. That cipher's first byte is at `seq`.
     Tie,
+    /// It has given a message to a producer of Kafka's, or else a callback to the event loop that reads `socket`.
+    Enqueue,
+    /// That loop has read the wake-ups so far.
+    Dequeue,
 }
 
 /// Whose tasks an event names.
@@ -101,6 +105,10 @@ pub struct Traits {
     pub has_event_loop: bool,
     /// Threads that call, and neither read nor answer a request.
     pub has_helpers: bool,
+    /// An event loop that sends messages, in another thread than its first.
+    pub has_sending_loop: bool,
+    /// It sends records to Kafka.
+    pub has_producer: bool,
 }
 
 /// What is watched in a network namespace.
@@ -151,6 +159,7 @@ pub struct Layout {
     pub python_context: u64,
     pub python_thread_id: u64,
     pub is_tokio: u64,
+    pub reports_wakeups: u64,
     /// Only its connecting and closing is reported.
     pub is_muted: u64,
 }

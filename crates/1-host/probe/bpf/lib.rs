@@ -11,6 +11,7 @@ mod go;
 mod kernel;
 mod machine;
 mod node;
+mod outbox;
 mod payload;
 mod python;
 mod rustls;

@@ -5,7 +5,7 @@ use crate::abi::{Action, Event};
 use crate::kernel::{Context, TYPED, UNTYPED, ktime_get_boot_ns, load, offset, read};
 use crate::machine::*;
 use crate::watch::{Read, Task, emit};
-use crate::{dns, node, payload, program, tcp, tls, unix};
+use crate::{dns, node, outbox, payload, program, tcp, tls, unix};
 
 /// `MSG_OOB`, `MSG_PEEK` and `MSG_ERRQUEUE` take nothing from the stream.
 const BESIDE_STREAM: u64 = 0x2003;
@@ -38,7 +38,10 @@ pub const fn mapped([a, b, c, d]: [u8; 4]) -> [u8; 16] {
 #[inline(always)]
 unsafe fn describe<const T: bool>(task: Task, sock: u64, action: Action, len: u32, event: &mut Event) -> Option<()> {
     let is_tcp = tcp::is_tcp::<T>(sock);
-    (is_tcp || unix::is_watched(task, sock)).then_some(())?;
+    if !is_tcp && !unix::is_watched(task, sock) {
+        outbox::see_wakeup(task, sock, action, len, event);
+        return None;
+    }
     task.begin(event, action)?;
     event.len = len;
     if is_tcp { tcp::describe::<T>(task, sock, event) } else { unix::describe(sock, event) }

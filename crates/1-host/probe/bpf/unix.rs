@@ -37,6 +37,11 @@ pub unsafe fn is_watched(task: Task, sock: u64) -> bool {
     peer != 0 && is_server(sock) != is_server(peer)
 }
 
+#[inline(always)]
+pub unsafe fn is_pair(sock: u64) -> bool {
+    read::<u16>(sock, Family) == AF_UNIX && !is_server(sock) && !is_server(read(sock, UnixPeer))
+}
+
 /// A client that can hear no answer, as when a service's output goes to the journal.
 #[inline(always)]
 unsafe fn is_log(sock: u64) -> bool {

@@ -152,7 +152,7 @@ sys.stdin.read()";
         let mut python = python.args(["-c", CALLER]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         python.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         let (runtime, plan) =
-            Runtime::of(python.id(), reqpath_probe::Traits { has_event_loop: true, has_helpers: false }).unwrap();
+            Runtime::of(python.id(), reqpath_probe::Traits { has_event_loop: true, ..Default::default() }).unwrap();
         assert_eq!(runtime, Runtime::Python);
         let outcome = probes.follow(&plan.unwrap());
         python.wait().unwrap();

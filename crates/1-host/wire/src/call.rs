@@ -31,6 +31,8 @@ pub struct Call {
     /// What a send to Kafka has of its key, until the answer brings the rest.
     pub(crate) batch_stamp: u64,
     pub(crate) made_lag_us: Option<i32>,
+    /// It is a send in the same batch of Kafka's as the one before it.
+    pub follows_in_batch: bool,
     pub(crate) ids: Ids,
     pub req_bytes: u32,
     pub resp_bytes: u32,

@@ -131,6 +131,7 @@ impl Findings {
             message_key: None,
             batch_stamp: 0,
             made_lag_us: None,
+            follows_in_batch: false,
             ids: Ids::default(),
             req_bytes: 0,
             resp_bytes: 0,

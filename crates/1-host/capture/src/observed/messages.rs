@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use reqpath_probe::{Action, Event};
-use reqpath_records::{Instance, Kind, Name, Span, SpanId};
+use reqpath_records::{Exchange, Instance, Kind, Name, Span, SpanId};
+use reqpath_wire::Call;
 
 use super::parents::{Act, Link};
 use crate::recent::Recent;
@@ -22,11 +23,24 @@ pub(crate) struct Message {
     pub seq: u32,
     /// In HTTP/2, and otherwise zero.
     pub stream: u32,
+    pub is_send: bool,
+    pub follows_in_batch: bool,
+    /// The start of the millisecond in which its producer stamped it.
+    pub made_ns: Option<i64>,
 }
 
 impl Message {
-    pub(super) fn of(span: &Span, stream: u32) -> Self {
-        Message { id: span.id, instance: span.instance, method: span.method, seq: span.seq, stream }
+    pub(super) fn of(span: &Span) -> Self {
+        Message {
+            id: span.id,
+            instance: span.instance,
+            method: span.method,
+            seq: span.seq,
+            stream: 0,
+            is_send: span.facts.exchange == Some(Exchange::Send),
+            follows_in_batch: false,
+            made_ns: span.facts.made_lag_us.map(|lag_us| (span.start_ns / 1000 + i64::from(lag_us)) * 1000),
+        }
     }
 }
 
@@ -46,8 +60,8 @@ fn is_before(seq: u32, other: u32) -> bool {
 
 impl Messages {
     /// A span may be placed while it is open, and again once its response has ended before `response_end`.
-    pub fn place(&mut self, span: &Span, stream: u32, response_end: Option<u32>) {
-        let request = Message::of(span, stream);
+    pub fn place(&mut self, span: &Span, call: &Call, response_end: Option<u32>) {
+        let request = Message { stream: call.stream(), follows_in_batch: call.follows_in_batch, ..Message::of(span) };
         self.kind = Some(span.kind);
         let index = self.requests.partition_point(|earlier| is_before(earlier.seq, span.seq));
         let is_new = self.latest.is_none_or(|latest| is_before(latest.seq, span.seq))

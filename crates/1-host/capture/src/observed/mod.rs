@@ -52,7 +52,10 @@ impl Observer {
         }
         if event.action == Action::Ask {
             self.queries.handle(event);
-        } else if !matches!(event.action, Action::HandOver | Action::Spawn | Action::Turn | Action::Wake) {
+        } else if !matches!(
+            event.action,
+            Action::HandOver | Action::Spawn | Action::Turn | Action::Wake | Action::Enqueue | Action::Dequeue
+        ) {
             self.sockets.handle(event);
             self.signals.handle(event, payload, &self.sockets);
         }

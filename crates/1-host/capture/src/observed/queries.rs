@@ -43,7 +43,7 @@ impl Queries {
         let askers = self.0.get_mut(query.local.port).into_iter().flatten();
         let nearest = askers.min_by_key(|asker| asker.asked_ns.abs_diff(query.start_ns));
         if let Some(asker) = nearest.filter(|asker| asker.queries.len() < WAITING_MAX) {
-            asker.queries.push_back(Message::of(query, 0));
+            asker.queries.push_back(Message::of(query));
         }
     }
 

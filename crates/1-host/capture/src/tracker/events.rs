@@ -94,7 +94,7 @@ pub(super) fn place(call: &Call, span: &Span, connection: &Connection, observer:
         let span = Span { seq: call.request_seq, ..*span };
         messages.place(
             &span,
-            call.stream(),
+            call,
             call.response_end.or(connection.numbers().next[client.other() as usize]).filter(|_| is_answered),
         );
     }

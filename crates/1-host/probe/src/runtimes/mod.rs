@@ -4,6 +4,7 @@
 
 pub(crate) mod go;
 pub(crate) mod image;
+mod kafka;
 mod node;
 mod python;
 mod python_queue;
@@ -37,6 +38,10 @@ impl Runtime {
     /// It only reads, but may take as long as a pass over the program's file.
     pub fn of(pid: u32, traits: Traits) -> Option<(Runtime, Result<Plan, Error>)> {
         let process = Process::new(pid as i32).ok()?;
-        RUNTIMES.iter().find_map(|(runtime, inspect)| Some((*runtime, inspect(&process, traits)?)))
+        let found = RUNTIMES.iter().find_map(|(runtime, inspect)| Some((*runtime, inspect(&process, traits)?)));
+        let producers = if traits.has_producer { kafka::uprobes(&process) } else { Vec::new() };
+        let bare = || (Runtime::Unknown, Ok(Plan { pid, layout: Layout::default(), uprobes: Vec::new() }));
+        let (runtime, plan) = found.or_else(|| (!producers.is_empty()).then(bare))?;
+        Some((runtime, plan.map(|plan| Plan { uprobes: [plan.uprobes, producers].concat(), ..plan })))
     }
 }

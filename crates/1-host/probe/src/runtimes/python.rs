@@ -37,6 +37,7 @@ pub(super) fn inspect(process: &Process, traits: Traits) -> Option<Result<Plan, 
         if let Some(plan) = plan.as_mut().filter(|_| traits.has_helpers) {
             plan.uprobes.extend(python_queue::uprobes(process, &image).unwrap_or_default());
         }
+        plan.iter_mut().for_each(|plan| plan.layout.reports_wakeups = traits.has_sending_loop.into());
         Some(plan.ok_or(Error::Lacks("a known version of Python")))
     })
 }

@@ -61,8 +61,13 @@ impl Ledger {
     }
 
     pub fn call(&mut self, call: &Message, work: Work) {
-        self.requests.get_mut(work.first).into_iter().for_each(|request| request.has_called = true);
+        self.note_call(work);
         self.link(call, work);
+    }
+
+    /// Has its response put to the test.
+    pub fn note_call(&mut self, work: Work) {
+        self.requests.get_mut(work.first).into_iter().for_each(|request| request.has_called = true);
     }
 
     /// Tests the rule, if it names any work.

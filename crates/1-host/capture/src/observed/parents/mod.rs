@@ -8,6 +8,7 @@
 mod ancestry;
 mod last_read;
 mod ledger;
+mod outbox;
 mod proof;
 mod tasks;
 #[cfg(test)]
@@ -21,7 +22,8 @@ use reqpath_records::{Instance, Rule, SECOND_NS, SpanId};
 
 use self::ancestry::Ancestry;
 use self::last_read::LastRead;
-use self::ledger::Ledger;
+use self::ledger::{Ledger, Work};
+use self::outbox::Outbox;
 use self::proof::Proof;
 use self::tasks::Tasks;
 use self::threads::Threads;
@@ -61,6 +63,11 @@ trait Follow {
     /// It tells the ledger of every response, and of each call whose work it can name, at once or later.
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger);
 
+    /// For a message that it gives to another thread.
+    fn sender(&mut self, _event: &Event, _ledger: &Ledger) -> Option<Work> {
+        None
+    }
+
     /// Spans are about to be reported, so links that wait for later events should be given as far as they can.
     fn pause(&mut self, _ledger: &mut Ledger) {}
 }
@@ -79,6 +86,7 @@ fn rules(runtime: Runtime) -> Vec<Box<dyn Follow>> {
 #[derive(Default)]
 struct Process {
     trials: Vec<(Box<dyn Follow>, Ledger)>,
+    outbox: Outbox,
     caller: Option<Instance>,
     traits: Traits,
     /// The threads that have read or answered a request.
@@ -103,9 +111,16 @@ impl Parents {
         }
         let Some(process) = self.processes.get_mut(&event.pid) else { return };
         process.see(event, act, messages);
-        for (follower, ledger) in &mut process.trials {
-            ledger.see(event, act, messages);
-            follower.handle(event, act, messages, ledger);
+        process.outbox.handle(event, act, messages, link);
+        match event.action {
+            Action::Enqueue => process.enqueue(event),
+            Action::Dequeue => {}
+            _ => {
+                for (follower, ledger) in &mut process.trials {
+                    ledger.see(event, act, messages);
+                    follower.handle(event, act, messages, ledger);
+                }
+            }
         }
         process.give_links(link);
     }
@@ -137,6 +152,15 @@ impl Process {
         }
     }
 
+    fn enqueue(&mut self, event: &Event) {
+        let work = self.trials.iter_mut().find_map(|(follower, ledger)| {
+            let work = follower.sender(event, ledger).filter(|it| ledger.is_open(it) && ledger.proof.holds_for(it))?;
+            ledger.note_call(work);
+            Some((work.first, follower.rule()))
+        });
+        self.outbox.enqueue(event, work);
+    }
+
     fn see(&mut self, event: &Event, act: Act, messages: &[Message]) {
         self.active_ns = event.time_ns;
         if self.runtime.replace(event.runtime) != Some(event.runtime) {
@@ -156,9 +180,11 @@ impl Process {
         self.traits.has_event_loop |= act != Act::Other && event.round > 0 && event.thread == event.pid;
         if let (Act::Call, [call, ..]) = (act, messages) {
             self.caller = Some(call.instance);
+            self.traits.has_producer |= call.made_ns.is_some();
+            self.traits.has_sending_loop |= call.is_send && event.round > 0 && event.thread != event.pid;
         }
         let steps = match event.action {
-            Action::Spawn | Action::Wake => 1,
+            Action::Spawn | Action::Wake | Action::Enqueue => 1,
             Action::Turn if event.runtime == Runtime::Tokio => POLLS_PER_TURN,
             _ => 0,
         };

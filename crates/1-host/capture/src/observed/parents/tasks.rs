@@ -119,6 +119,10 @@ impl Follow for Tasks {
         self.works.retain(|work| ledger.is_open(work));
     }
 
+    fn sender(&mut self, event: &Event, ledger: &Ledger) -> Option<Work> {
+        self.work_of(event.task, ledger)
+    }
+
     fn first_proof(&self) -> Proof {
         Proof::on_trust()
     }

@@ -4,12 +4,14 @@ use reqpath_records::Name;
 
 use super::*;
 
-/// One process's doings. A request's id is a multiple of ten, and its calls have the next ones.
+/// One process's doings. A request's id is a multiple of ten, and its calls have the next ones. The ninth is a send.
 #[derive(Default)]
 struct Story {
     parents: Parents,
     now: Event,
     stream: u32,
+    made_ns: Option<i64>,
+    is_one_batch: bool,
     links: BTreeMap<u64, u64>,
 }
 
@@ -26,7 +28,16 @@ impl Story {
         self.now = Event { action, socket, time_ns: self.now.time_ns + 1000, ..self.now };
         let instance = Instance::named("host", "web", "web-1");
         let method = |id: u64| Name::new(&format!("step {}", id % 10));
-        let message = |&id: &u64| Message { id: SpanId(id), instance, method: method(id), seq: 0, stream: self.stream };
+        let message = |&id: &u64| Message {
+            id: SpanId(id),
+            instance,
+            method: method(id),
+            seq: 0,
+            stream: self.stream,
+            is_send: id % 10 == 9,
+            follows_in_batch: self.is_one_batch,
+            made_ns: self.made_ns,
+        };
         let link = &mut |from: SpanId, (to, _): Link| _ = self.links.entry(from.0).or_insert(to.0);
         self.parents.handle(&self.now, act, &Vec::from_iter(ids.iter().map(message)), link);
         self
@@ -333,4 +344,45 @@ fn a_pools_thread_calls_for_the_thread_that_queued_its_item() {
         story.thread(1).task(0).write(a).thread(2).write(b);
     });
     assert_eq!(links, [[11, 10], [21, 20]]);
+}
+
+impl Story {
+    /// A request in a thread of its own, which gives a message away and responds.
+    fn post(&mut self, id: u64, socket: u32) -> &mut Self {
+        let round = std::mem::take(&mut self.now.round);
+        self.thread(10 + id as u32 % 100).read(id).act_together(Action::Enqueue, Act::Other, socket, &[]).write(id);
+        self.now.round = round;
+        self.thread(2)
+    }
+
+    fn send(&mut self, ids: &[u64]) -> &mut Self {
+        self.act_together(Action::Write, Act::Call, 1, ids)
+    }
+}
+
+#[test]
+fn a_record_goes_to_the_request_that_gave_one_in_its_millisecond_if_that_is_plain() {
+    let links = |is_one_batch, clock_error_ns: i64| {
+        Story { is_one_batch, ..Story::of(Runtime::Unknown) }.repeat(40, |story, a, b| {
+            story.now.time_ns += 10_000_000;
+            story.made_ns = Some(story.now.time_ns + clock_error_ns);
+            story.post(a, 0).post(b, 0).send(&[a + 9, b + 9]);
+        })
+    };
+    assert_eq!(links(true, 0), [[19, 10], [29, 20]]);
+    assert!(links(false, 0).is_empty() && links(true, 3_000_000).is_empty());
+}
+
+#[test]
+fn a_loop_sends_in_the_order_of_its_wakeups_unless_they_do_not_add_up() {
+    let links = |rounds, sends: &[u64]| {
+        Story::of(Runtime::Unknown).repeat(40, |story, a, b| {
+            story.post(a, 7).post(b, 7).round().act_together(Action::Dequeue, Act::Other, 7, &[]);
+            (0..rounds).for_each(|_| _ = story.round());
+            story.send(&Vec::from_iter(sends.iter().map(|id| a - 10 + id)));
+        })
+    };
+    assert_eq!(links(2, &[19, 29]), [[19, 10], [29, 20]]);
+    // Its tasks wait first, or one sends nothing, or a timer sends too.
+    assert!(links(4, &[29, 19]).is_empty() && links(2, &[29]).is_empty() && links(2, &[39, 19, 29]).is_empty());
 }

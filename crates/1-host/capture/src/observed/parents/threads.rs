@@ -51,6 +51,14 @@ impl Follow for Threads {
         Proof::on_trust()
     }
 
+    fn sender(&mut self, event: &Event, ledger: &Ledger) -> Option<Work> {
+        let own = self.threads.get(event.thread).and_then(|thread| thread.work_at(event));
+        match event.round {
+            0 => own.or(self.items.get(event.task).copied()),
+            _ => own.filter(|_| ledger.proof.is_earned()),
+        }
+    }
+
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {
         let is_handed_requests = self.are_handed_requests && event.round == 0 && event.task == 0;
         let first = || Thread { rounds: [event.round; 2], is_handed_requests, ..Thread::default() };

@@ -230,7 +230,7 @@ impl Walk {
                 }
             }
             if let Some(send) = calls.open.back_mut().filter(|_| role == Role::Client) {
-                send.batch_stamp = batch.stamp;
+                (send.batch_stamp, send.follows_in_batch) = (batch.stamp, index > 0);
                 send.message_key = if send.for_server { None } else { self.unconfirmed_key(&batch, delta) };
                 send.made_lag_us = record.as_ref().and_then(|record| record.made_lag_us(&batch, send.start_ns));
             }

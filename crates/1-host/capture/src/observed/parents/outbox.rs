@@ -1,0 +1,103 @@
+//! Messages that requests give to another thread, which sends many at once and often after the responses.
+//!
+//! A probe shows each being given, but not what it holds. A Kafka record is then known by its timestamp, and a message
+//! of asyncio's by its place in the line. Either must keep adding up, or it gives no links.
+
+use std::collections::VecDeque;
+
+use reqpath_probe::{Action, Event};
+use reqpath_records::{MILLISECOND_NS, SECOND_NS, SpanId};
+
+use super::proof::Credit;
+use super::{Act, KEPT, Link, Message};
+use crate::recent::Recent;
+
+/// A record that is older has no stamp.
+const LINGER_NS_MAX: i64 = 2 * SECOND_NS;
+/// After the round that reads a wake-up, one may go to making the task, one to running it, and one to a flusher.
+/// A task that sends later has waited for something, and others may have passed it.
+const ROUNDS_MAX: u32 = 3;
+const LINE_MAX: usize = 1024;
+
+/// Each entry has the work for which it was given, if a rule knows that.
+#[derive(Default)]
+pub(super) struct Outbox {
+    /// With their times, in order.
+    records: VecDeque<(i64, Option<Link>)>,
+    stamps: Credit,
+    /// By the socket that wakes each.
+    loops: Recent<u32, Loop, 16>,
+    /// Those sockets, by the thread that reads each.
+    sockets: Recent<u32, u32, 16>,
+}
+
+#[derive(Default)]
+struct Loop {
+    /// With the round that read each one's wake-up.
+    line: VecDeque<(Option<u32>, Option<Link>)>,
+    order: Credit,
+}
+
+impl Outbox {
+    pub fn enqueue(&mut self, event: &Event, work: Option<Link>) {
+        if event.socket != 0 {
+            let line = &mut self.loops.get_or_insert_with(event.socket, Loop::default).line;
+            return line.extend((line.len() < LINE_MAX).then_some((None, work)));
+        }
+        let old = self.records.partition_point(|(at_ns, _)| event.time_ns - at_ns > LINGER_NS_MAX);
+        self.records.drain(..old.max(self.records.len().saturating_sub(KEPT)));
+        let index = self.records.partition_point(|(at_ns, _)| *at_ns <= event.time_ns);
+        self.records.insert(index, (event.time_ns, work));
+    }
+
+    pub fn handle(&mut self, event: &Event, act: Act, messages: &[Message], link: &mut dyn FnMut(SpanId, Link)) {
+        if event.action == Action::Dequeue {
+            self.sockets.insert(event.thread, event.socket);
+            if let Some(it) = self.loops.get_mut(event.socket) {
+                it.drop_stale(event.round);
+                it.line.iter_mut().rev().take_while(|it| it.0.is_none()).for_each(|it| it.0 = Some(event.round));
+            }
+        } else if act == Act::Call && messages.iter().any(|message| message.is_send) {
+            match self.sockets.get_mut(event.thread).and_then(|socket| self.loops.get_mut(*socket)) {
+                Some(it) => it.send(event.round, messages, link),
+                None => self.send_records(messages, link),
+            }
+        }
+    }
+
+    /// One batch keeps its records' order. Those of one millisecond that are in several batches cannot be told apart.
+    fn send_records(&mut self, messages: &[Message], link: &mut dyn FnMut(SpanId, Link)) {
+        for sent in messages.chunk_by(|one, next| one.made_ns == next.made_ns && next.follows_in_batch) {
+            let Some(made_ns) = sent[0].made_ns else { continue };
+            let [from, until] = [made_ns, made_ns + MILLISECOND_NS]
+                .map(|bound_ns| self.records.partition_point(|(at_ns, _)| *at_ns < bound_ns));
+            let given = || self.records.range(from..until).map(|(_, work)| *work);
+            let adds_up = given().len() >= sent.len();
+            self.stamps.record(adds_up);
+            let is_plain = given().len() == sent.len() || given().all(|work| Some(work) == given().next());
+            if adds_up && is_plain && self.stamps.holds() {
+                sent.iter().zip(given()).for_each(|(send, work)| work.into_iter().for_each(|it| link(send.id, it)));
+            }
+        }
+    }
+}
+
+impl Loop {
+    fn drop_stale(&mut self, round: u32) {
+        let is_stale = |read: u32| round.wrapping_sub(read) > ROUNDS_MAX;
+        while self.line.pop_front_if(|(read, _)| read.is_some_and(is_stale)).is_some() {
+            self.order.record(false);
+        }
+    }
+
+    fn send(&mut self, round: u32, messages: &[Message], link: &mut dyn FnMut(SpanId, Link)) {
+        self.drop_stale(round);
+        for send in messages.iter().filter(|message| message.is_send) {
+            let given = self.line.pop_front();
+            self.order.record(given.is_some());
+            if let Some((_, Some(work))) = given.filter(|_| self.order.holds()) {
+                link(send.id, work);
+            }
+        }
+    }
+}

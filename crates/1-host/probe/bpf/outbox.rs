@@ -1,0 +1,32 @@
+//! Where a request gives a message to another thread, which sends it later among other requests'.
+
+use crate::abi::Field::*;
+use crate::abi::{Action, Event};
+use crate::kernel::read;
+use crate::sockets::inode;
+use crate::watch::{Task, emit, layout_of};
+use crate::{program, unix};
+
+/// asyncio's `call_soon_threadsafe` writes a byte to a pair of sockets, which the loop reads.
+#[inline(always)]
+pub unsafe fn see_wakeup(task: Task, sock: u64, action: Action, len: u32, event: &mut Event) -> Option<()> {
+    matches!(action, Action::Write | Action::Read).then_some(())?;
+    let thread = task.known_thread()?;
+    (layout_of(thread.pid)?.reports_wakeups != 0 && unix::is_pair(sock)).then_some(())?;
+    let (action, reader) = match action {
+        Action::Write if len == 1 => (Action::Enqueue, read(sock, UnixPeer)),
+        Action::Read if thread.round > 0 => (Action::Dequeue, sock),
+        _ => return None,
+    };
+    task.begin(event, action)?;
+    event.socket = inode(reader)?;
+    emit(event)
+}
+
+program! {
+    "uprobe" fn kafka_produce(task, _) {
+        let event = &mut Event::default();
+        task.begin(event, Action::Enqueue)?;
+        emit(event)
+    }
+}
