@@ -104,6 +104,6 @@ Streams that are lost all the same now leave a mark. Before, they passed for the
 - **Old HTTP/2 connections** lack their table of headers, as they do in the clear. A gRPC call that succeeds there has no outcome.
 - **A login** is one call where it is read, and one for each turn where it is not, so its later turns join nothing.
 - **A server of TLS 1.3 that refuses its client's certificate** after a read client has sent its request gives that named call, failed as `closed`, and no `handshake`.
-- **A library that is loaded after a process was probed** is not read, though the status says that the process is.
+- **A library that is loaded after a process was probed** is not read, though the status says that the process is. Its calls are `TLS` spans or marks. A review asked for proof of that, which showed that HTTP/2 with all its calls in its first 250 ms had no mark. It now has.
 - **`reqpath score`** calls a span that has taken the other end's name altered.
 - Arm64, kernels before 6.10 and the kernel's own TLS are untested.

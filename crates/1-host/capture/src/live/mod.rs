@@ -314,7 +314,9 @@ impl Capture {
                 self.evidence.tls = probing.tls.states();
             }
             Sockets::Polled(polling) => {
-                let losses = polling.hops.losses(&report.batch, &self.tracker.identity);
+                let mut losses = polling.hops.losses(&report.batch, &self.tracker.identity);
+                let spans = report.batch.spans.iter().chain(&report.batch.open);
+                losses.extend(resolvers::losses(spans, self.tracker.identity.unknown()));
                 report.batch.coverage.get_or_insert_default().losses.extend(losses);
             }
         }

@@ -131,9 +131,10 @@ impl Conversation {
 
     /// Whether it may carry calls that give no spans.
     pub fn is_unreadable(&self) -> bool {
-        if let Some(is_unread) = self.is_unread_inside() {
-            return is_unread;
-        }
+        self.is_unread_inside().unwrap_or_else(|| self.is_passed_over())
+    }
+
+    fn is_passed_over(&self) -> bool {
         self.unreadable
             || match &self.state {
                 State::Sniffing { unknown, .. } => unknown.is_passing_over(),

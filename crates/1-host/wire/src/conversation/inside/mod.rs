@@ -254,7 +254,21 @@ impl Conversation {
         }
     }
 
+    /// A multiplexed connection's marks wait for its plain text, which never comes from a library that has no uprobes.
+    fn mark_unrevealed(&mut self, until_ns: i64, findings: &mut Findings) {
+        if let Some(inside) = self.inside.as_ref().filter(|inside| !inside.is_reading)
+            && self.marked_ns.is_none()
+            && self.is_passed_over()
+            // The first may be the end of the handshake.
+            && let Some(record) = inside.directions[self.client as usize].records.log.iter().filter(|it| it.is_data()).nth(1)
+            && record.times_ns[0] <= until_ns
+        {
+            self.mark_unread(&Chunk { seq: record.seq, time_ns: record.times_ns[0], ..Chunk::default() }, findings);
+        }
+    }
+
     pub(super) fn tick_inside(&mut self, now_ns: i64, findings: &mut Findings) {
+        self.mark_unrevealed(now_ns - UNREAD_NS_MAX, findings);
         let Some(mut inside) = self.inside.take_if(|inside| inside.is_reading) else { return };
         inside.now_ns = now_ns;
         self.settle_records(&mut inside, findings);
@@ -269,6 +283,7 @@ impl Conversation {
 
     /// Gives the ending back, unless it has been dealt with.
     pub(super) fn end_inside(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) -> Option<Ending> {
+        self.mark_unrevealed(i64::MAX, findings);
         let Some(mut inside) = self.inside.take_if(|inside| inside.is_reading) else { return Some(ending) };
         let server = self.client.other();
         self.settle_records(&mut inside, findings);

@@ -307,3 +307,28 @@ fn streams_whose_plain_text_is_lost_leave_a_mark_though_others_are_open() {
     assert!(line.findings.finished.iter().any(|call| call.exchange == Exchange::Unread));
     assert_eq!(line.conversation.open_calls().len(), 2);
 }
+
+#[test]
+fn a_library_with_no_uprobes_in_a_probed_process_gives_turns_or_marks() {
+    let mut line = Line::new(CLIENT);
+    [CLIENT, SERVER].repeat(3).into_iter().for_each(|from| _ = line.send(from, 200));
+    line.wait(SECOND_NS);
+    assert_eq!(line.finished(), [("TLS", 0, None); 3]);
+
+    let offer = [&[3; 34][..], b"\0\0\x02\x13\x02\x01\0\0\x09\0\x10\0\x05\0\x03\x02h2"].concat();
+    let hello = [&[22, 3, 1, 0, offer.len() as u8 + 4, 1, 0, 0, offer.len() as u8], &offer[..]].concat();
+    for is_brief in [true, false] {
+        let mut line = Line::new(CLIENT);
+        let seq = line.seqs[0] - hello.len() as u32;
+        let chunk = Chunk { bytes: &hello, seen: true, seq, time_ns: line.now_ns, ..Chunk::default() };
+        line.conversation.feed(CLIENT, &chunk, &mut line.findings);
+        [SERVER, CLIENT, CLIENT, SERVER].into_iter().for_each(|from| _ = line.send(from, 200));
+        line.wait(MILLISECOND_NS);
+        assert!(line.findings.finished.is_empty());
+        match is_brief {
+            true => line.end(Ending::Closed(CLIENT)),
+            false => line.wait(SECOND_NS),
+        }
+        assert!(line.findings.finished.iter().any(|call| call.exchange == Exchange::Unread));
+    }
+}
