@@ -36,10 +36,14 @@ pub enum Action {
     Seal,
     /// The socket sends what `task` has sealed from `parent` on, at `ack`. That cipher's first byte is at `seq`.
     Tie,
-    /// It has given a message to a producer of Kafka's, or else a callback to the event loop that reads `socket`.
-    Enqueue,
-    /// That loop has read the wake-ups so far.
-    Dequeue,
+    /// It gives a record to a producer of Kafka's.
+    Produce,
+    /// It may be giving a callback to another thread's event loop. If so, it rouses that next.
+    Schedule,
+    /// It has written to the `socket` on which a loop waits for such callbacks.
+    Rouse,
+    /// The loop has read that.
+    Roused,
 }
 
 /// Whose tasks an event names.

@@ -14,10 +14,11 @@ pub unsafe fn see_wakeup(task: Task, sock: u64, action: Action, len: u32, event:
     let thread = task.known_thread()?;
     (layout_of(thread.pid)?.reports_wakeups != 0 && unix::is_pair(sock)).then_some(())?;
     let (action, reader) = match action {
-        Action::Write if len == 1 => (Action::Enqueue, read(sock, UnixPeer)),
-        Action::Read if thread.round > 0 => (Action::Dequeue, sock),
+        Action::Write if len == 1 => (Action::Rouse, read(sock, UnixPeer)),
+        Action::Read if thread.round > 0 => (Action::Roused, sock),
         _ => return None,
     };
+    thread.has_roused |= action == Action::Rouse;
     task.begin(event, action)?;
     event.socket = inode(reader)?;
     emit(event)
@@ -26,7 +27,17 @@ pub unsafe fn see_wakeup(task: Task, sock: u64, action: Action, len: u32, event:
 program! {
     "uprobe" fn kafka_produce(task, _) {
         let event = &mut Event::default();
-        task.begin(event, Action::Enqueue)?;
+        task.begin(event, Action::Produce)?;
+        emit(event)
+    }
+}
+
+program! {
+    /// On `PyContext_CopyCurrent`. Threads hold Python's lock there, and pass each other on their way to the write.
+    "uprobe" fn python_schedule(task, _) {
+        task.known_thread()?.has_roused.then_some(())?;
+        let event = &mut Event::default();
+        task.begin(event, Action::Schedule)?;
         emit(event)
     }
 }

@@ -62,6 +62,7 @@ pub struct Thread {
     pub round: u32,
     /// A packet of its current write waits for a neighbour's hardware address.
     pub is_held_up: bool,
+    pub has_roused: bool,
     /// It was watched as it began to exit. It leaves its namespaces before its sockets are closed.
     is_exiting: bool,
     is_announced: bool,

@@ -54,7 +54,14 @@ impl Observer {
             self.queries.handle(event);
         } else if !matches!(
             event.action,
-            Action::HandOver | Action::Spawn | Action::Turn | Action::Wake | Action::Enqueue | Action::Dequeue
+            Action::HandOver
+                | Action::Spawn
+                | Action::Turn
+                | Action::Wake
+                | Action::Produce
+                | Action::Schedule
+                | Action::Rouse
+                | Action::Roused
         ) {
             self.sockets.handle(event);
             self.signals.handle(event, payload, &self.sockets);

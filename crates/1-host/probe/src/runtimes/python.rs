@@ -10,6 +10,7 @@ use super::image::{Elf, Image, file_offset, symbol};
 use super::{Plan, python_queue};
 use crate::Error;
 use crate::abi::{Layout, Traits};
+use crate::tls::code::{Needs, cheap_place};
 
 /// `offsetof(PyThreadState, context)`, which is the same in all releases of a minor version.
 const CONTEXT_OFFSETS: [(&str, u64); 7] =
@@ -37,7 +38,13 @@ pub(super) fn inspect(process: &Process, traits: Traits) -> Option<Result<Plan, 
         if let Some(plan) = plan.as_mut().filter(|_| traits.has_helpers) {
             plan.uprobes.extend(python_queue::uprobes(process, &image).unwrap_or_default());
         }
-        plan.iter_mut().for_each(|plan| plan.layout.reports_wakeups = traits.has_sending_loop.into());
+        if let Some(plan) = plan.as_mut().filter(|_| traits.has_sending_loop)
+            && let Some(entry) = symbol(&elf, "PyContext_CopyCurrent")
+            && let Some(offset) = file_offset(&elf, cheap_place(&elf, entry, Needs::Arguments).unwrap_or(entry))
+        {
+            plan.layout.reports_wakeups = 1;
+            plan.uprobes.extend(image.uprobes([("python_schedule", offset)]));
+        }
         Some(plan.ok_or(Error::Lacks("a known version of Python")))
     })
 }

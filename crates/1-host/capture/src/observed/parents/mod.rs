@@ -64,7 +64,7 @@ trait Follow {
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger);
 
     /// For a message that it gives to another thread.
-    fn sender(&mut self, _event: &Event, _ledger: &Ledger) -> Option<Work> {
+    fn sender(&mut self, _event: &Event, _ledger: &mut Ledger) -> Option<Work> {
         None
     }
 
@@ -113,8 +113,8 @@ impl Parents {
         process.see(event, act, messages);
         process.outbox.handle(event, act, messages, link);
         match event.action {
-            Action::Enqueue => process.enqueue(event),
-            Action::Dequeue => {}
+            Action::Produce | Action::Schedule => process.enqueue(event),
+            Action::Rouse | Action::Roused => {}
             _ => {
                 for (follower, ledger) in &mut process.trials {
                     ledger.see(event, act, messages);
@@ -155,7 +155,6 @@ impl Process {
     fn enqueue(&mut self, event: &Event) {
         let work = self.trials.iter_mut().find_map(|(follower, ledger)| {
             let work = follower.sender(event, ledger).filter(|it| ledger.is_open(it) && ledger.proof.holds_for(it))?;
-            ledger.note_call(work);
             Some((work.first, follower.rule()))
         });
         self.outbox.enqueue(event, work);
@@ -184,7 +183,7 @@ impl Process {
             self.traits.has_sending_loop |= call.is_send && event.round > 0 && event.thread != event.pid;
         }
         let steps = match event.action {
-            Action::Spawn | Action::Wake | Action::Enqueue => 1,
+            Action::Spawn | Action::Wake | Action::Produce | Action::Schedule => 1,
             Action::Turn if event.runtime == Runtime::Tokio => POLLS_PER_TURN,
             _ => 0,
         };

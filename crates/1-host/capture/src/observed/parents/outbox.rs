@@ -9,7 +9,7 @@ use reqpath_probe::{Action, Event};
 use reqpath_records::{MILLISECOND_NS, SECOND_NS, SpanId};
 
 use super::proof::Credit;
-use super::{Act, KEPT, Link, Message};
+use super::{Act, KEPT, LINGERING_KEPT, Link, Message};
 use crate::recent::Recent;
 
 /// A record that is older has no stamp.
@@ -29,20 +29,37 @@ pub(super) struct Outbox {
     loops: Recent<u32, Loop, 16>,
     /// Those sockets, by the thread that reads each.
     sockets: Recent<u32, u32, 16>,
+    /// For other threads: the one that each has last roused, and whether it has just scheduled a callback.
+    givers: Recent<u32, (u32, bool), LINGERING_KEPT>,
 }
 
 #[derive(Default)]
 struct Loop {
-    /// With the round that read each one's wake-up.
-    line: VecDeque<(Option<u32>, Option<Link>)>,
+    line: VecDeque<Callback>,
     order: Credit,
+}
+
+struct Callback {
+    work: Option<Link>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Scheduled { thread: u32 },
+    Announced,
+    Seen { round: u32 },
 }
 
 impl Outbox {
     pub fn enqueue(&mut self, event: &Event, work: Option<Link>) {
-        if event.socket != 0 {
-            let line = &mut self.loops.get_or_insert_with(event.socket, Loop::default).line;
-            return line.extend((line.len() < LINE_MAX).then_some((None, work)));
+        if event.action == Action::Schedule {
+            if let Some((socket, has_scheduled)) = self.givers.get_mut(event.thread) {
+                *has_scheduled = true;
+                let stage = Stage::Scheduled { thread: event.thread };
+                self.loops.get_or_insert_with(*socket, Loop::default).push(Callback { work, stage });
+            }
+            return;
         }
         let old = self.records.partition_point(|(at_ns, _)| event.time_ns - at_ns > LINGER_NS_MAX);
         self.records.drain(..old.max(self.records.len().saturating_sub(KEPT)));
@@ -51,17 +68,34 @@ impl Outbox {
     }
 
     pub fn handle(&mut self, event: &Event, act: Act, messages: &[Message], link: &mut dyn FnMut(SpanId, Link)) {
-        if event.action == Action::Dequeue {
+        self.follow_giver(event);
+        if event.action == Action::Roused {
             self.sockets.insert(event.thread, event.socket);
             if let Some(it) = self.loops.get_mut(event.socket) {
                 it.drop_stale(event.round);
-                it.line.iter_mut().rev().take_while(|it| it.0.is_none()).for_each(|it| it.0 = Some(event.round));
+                it.advance(Stage::Announced, Stage::Seen { round: event.round });
             }
         } else if act == Act::Call && messages.iter().any(|message| message.is_send) {
             match self.sockets.get_mut(event.thread).and_then(|socket| self.loops.get_mut(*socket)) {
                 Some(it) => it.send(event.round, messages, link),
                 None => self.send_records(messages, link),
             }
+        }
+    }
+
+    fn follow_giver(&mut self, event: &Event) {
+        let roused = (event.action == Action::Rouse).then_some(event.socket);
+        let scheduled =
+            self.givers.get_mut(event.thread).and_then(|(socket, has)| std::mem::take(has).then_some(*socket));
+        let own = Stage::Scheduled { thread: event.thread };
+        match scheduled.and_then(|socket| self.loops.get_mut(socket)) {
+            Some(it) if roused == scheduled => return it.advance(own, Stage::Announced),
+            Some(it) => it.line.retain(|callback| callback.stage != own),
+            None => {}
+        }
+        if let Some(socket) = roused {
+            self.givers.insert(event.thread, (socket, false));
+            self.loops.get_or_insert_with(socket, Loop::default).push(Callback { work: None, stage: Stage::Announced });
         }
     }
 
@@ -83,11 +117,18 @@ impl Outbox {
 }
 
 impl Loop {
-    fn drop_stale(&mut self, round: u32) {
-        let is_stale = |read: u32| round.wrapping_sub(read) > ROUNDS_MAX;
-        while self.line.pop_front_if(|(read, _)| read.is_some_and(is_stale)).is_some() {
-            self.order.record(false);
-        }
+    fn push(&mut self, callback: Callback) {
+        self.line.extend((self.line.len() < LINE_MAX).then_some(callback));
+    }
+
+    fn advance(&mut self, from: Stage, to: Stage) {
+        self.line.iter_mut().filter(|callback| callback.stage == from).for_each(|callback| callback.stage = to);
+    }
+
+    fn drop_stale(&mut self, now: u32) {
+        let waiting = self.line.len();
+        self.line.retain(|it| !matches!(it.stage, Stage::Seen { round } if now.wrapping_sub(round) > ROUNDS_MAX));
+        (self.line.len()..waiting).for_each(|_| self.order.record(false));
     }
 
     fn send(&mut self, round: u32, messages: &[Message], link: &mut dyn FnMut(SpanId, Link)) {
@@ -95,7 +136,7 @@ impl Loop {
         for send in messages.iter().filter(|message| message.is_send) {
             let given = self.line.pop_front();
             self.order.record(given.is_some());
-            if let Some((_, Some(work))) = given.filter(|_| self.order.holds()) {
+            if let Some(work) = given.and_then(|callback| callback.work).filter(|_| self.order.holds()) {
                 link(send.id, work);
             }
         }

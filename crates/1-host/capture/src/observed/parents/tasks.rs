@@ -119,8 +119,8 @@ impl Follow for Tasks {
         self.works.retain(|work| ledger.is_open(work));
     }
 
-    fn sender(&mut self, event: &Event, ledger: &Ledger) -> Option<Work> {
-        self.work_of(event.task, ledger)
+    fn sender(&mut self, event: &Event, ledger: &mut Ledger) -> Option<Work> {
+        self.work_of(event.task, ledger).inspect(|work| ledger.note_call(*work))
     }
 
     fn first_proof(&self) -> Proof {

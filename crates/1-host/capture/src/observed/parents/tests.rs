@@ -348,9 +348,12 @@ fn a_pools_thread_calls_for_the_thread_that_queued_its_item() {
 
 impl Story {
     /// A request in a thread of its own, which gives a message away and responds.
-    fn post(&mut self, id: u64, socket: u32) -> &mut Self {
-        let round = std::mem::take(&mut self.now.round);
-        self.thread(10 + id as u32 % 100).read(id).act_together(Action::Enqueue, Act::Other, socket, &[]).write(id);
+    fn post(&mut self, id: u64, actions: &[Action]) -> &mut Self {
+        // As in gunicorn, it has once waited for a socket.
+        let round = std::mem::replace(&mut self.now.round, 1);
+        self.thread(10 + id as u32 % 100).read(id);
+        actions.iter().for_each(|action| _ = self.act_together(*action, Act::Other, 7, &[]));
+        self.write(id);
         self.now.round = round;
         self.thread(2)
     }
@@ -366,7 +369,7 @@ fn a_record_goes_to_the_request_that_gave_one_in_its_millisecond_if_that_is_plai
         Story { is_one_batch, ..Story::of(Runtime::Unknown) }.repeat(40, |story, a, b| {
             story.now.time_ns += 10_000_000;
             story.made_ns = Some(story.now.time_ns + clock_error_ns);
-            story.post(a, 0).post(b, 0).send(&[a + 9, b + 9]);
+            story.post(a, &[Action::Produce]).post(b, &[Action::Produce]).send(&[a + 9, b + 9]);
         })
     };
     assert_eq!(links(true, 0), [[19, 10], [29, 20]]);
@@ -377,7 +380,9 @@ fn a_record_goes_to_the_request_that_gave_one_in_its_millisecond_if_that_is_plai
 fn a_loop_sends_in_the_order_of_its_wakeups_unless_they_do_not_add_up() {
     let links = |rounds, sends: &[u64]| {
         Story::of(Runtime::Unknown).repeat(40, |story, a, b| {
-            story.post(a, 7).post(b, 7).round().act_together(Action::Dequeue, Act::Other, 7, &[]);
+            // The first also copies its context for another purpose.
+            story.post(a, &[Action::Schedule, Action::Schedule, Action::Rouse]);
+            story.post(b, &[Action::Schedule, Action::Rouse]).round().act_together(Action::Roused, Act::Other, 7, &[]);
             (0..rounds).for_each(|_| _ = story.round());
             story.send(&Vec::from_iter(sends.iter().map(|id| a - 10 + id)));
         })

@@ -51,8 +51,10 @@ impl Follow for Threads {
         Proof::on_trust()
     }
 
-    fn sender(&mut self, event: &Event, ledger: &Ledger) -> Option<Work> {
+    fn sender(&mut self, event: &Event, ledger: &mut Ledger) -> Option<Work> {
         let own = self.threads.get(event.thread).and_then(|thread| thread.work_at(event));
+        // A thread that has waited in `epoll_wait` may have nothing else to prove the rule by.
+        own.into_iter().for_each(|work| ledger.note_call(work));
         match event.round {
             0 => own.or(self.items.get(event.task).copied()),
             _ => own.filter(|_| ledger.proof.is_earned()),
