@@ -127,6 +127,9 @@ fn fronts_ns(pacing: &Pacing) -> impl Iterator<Item = i64> {
 pub(crate) async fn run(lane: Arc<Lane>) -> Result<()> {
     let (mut running, mut announcing, mut told) = (FuturesUnordered::new(), FuturesUnordered::new(), None);
     let (mut hurry, mut credit) = (Hurry::new(Instant::now(), lane.context.busy_times()[0]), Credit::default());
+    if lane.slice.is_some() {
+        hurry.start(Instant::now());
+    }
     let mut in_flight = 0.0;
     let mut skips_ns = Vec::from_iter(lane.slice.map(|slice| i64::MIN..slice.from_ns));
     loop {

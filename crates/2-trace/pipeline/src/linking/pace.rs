@@ -52,6 +52,11 @@ impl Hurry {
         Hurry { window: (now, busy), until: now }
     }
 
+    /// For a lane that is begun for lack of time. One step at full effort starts searches that go on for seconds.
+    pub fn start(&mut self, now: Instant) {
+        self.until = now + HURRY_FOR;
+    }
+
     /// The most effort for any host, given how far each of those that wait for a thread is behind, in order.
     pub fn effort_max(&mut self, now: Instant, busy: Duration, backlogs_ns: &[i64], cores: usize) -> f32 {
         let mut is_short = backlogs_ns.len() > 2 * cores && backlogs_ns[backlogs_ns.len() / 2] > QUEUED_NS_MAX;
@@ -60,7 +65,7 @@ impl Hurry {
             is_short |= (busy - before).div_duration_f32(now - began) > BUSY_SHARE_MAX;
         }
         if is_short {
-            self.until = now + HURRY_FOR;
+            self.start(now);
         }
         if now < self.until { HURRIED_EFFORT } else { 1.0 }
     }
