@@ -168,7 +168,7 @@ The review should have come first. It ran nothing. Tests have since reproduced A
 | B | A second write-off forgets the first one's period while the agent is away, and its repeat is stored again | `books/suspects.rs` |
 | C | A reverted agent with a large backlog begins a new stream before its run is seen to fork, and the spans in its memory are stored twice | `agent/src/shipper.rs` |
 | D | A second long cut during an overtaking leaves a period of loss in the status, though the backlog arrives whole | `books/ahead.rs` |
-| E | A skip of the express lane parts a late call from its request. [Reproduced and mended](parted-calls.md) | `linking/detached.rs` |
+| E | A skip of the express lane parts a late call from its request. [Reproduced and mended](parted-calls.md). **Open:** a change of the host's owner parts them too | `linking/detached.rs` |
 
 **The caps on confidence that kept the fault judge quiet are gone.** A request now [waits for a call that could be its own, or takes its share](matcher-claims.md).
 The judge still objects to a missing call only above 0.99, where users read 0.9 as sure. It should judge the matcher's misses by calibration.

@@ -17,3 +17,15 @@ Each row's figures are with only that mend turned off. With all three, every cal
 - **Give the main lane's matcher all sealed spans, and filter its output.** Each slice would be linked twice, and calls could go to requests that are final. Not built.
 - **Defer the requests instead.** A skip is known 1.25 s ahead, and a slice's end not at all. Not built.
 - **Defer every call of a class that has any late call.** This was the first form. It also caught half of the mails that the fault workload does not await, which cost 3% of a stretch's traces. Now a call that an engine linked stays, unless its class is mostly late.
+
+## Not solved
+
+The causes that were found, and all that is known of late calls, are only in memory. So any change of a host's owner parts the calls that are under way, with or without a slice.
+`known_issue_such_calls_keep_their_causes_when_their_host_changes_owner` has a new owner after the same slice:
+
+| Calls | Say `parent_not_found` | Pass as sure background work, which is wrong |
+| --- | --- | --- |
+| Outlive their requests by 0.4 s; by 3 s | 12; 35 | 0; 55 |
+| Follow the response by 0.03 s; 0.7 s; 2.5 s | 0 | 3; 12; 34 |
+
+The checkpoint should hold the classes that have detached calls. A next owner could then mark those that it leaves alone in its first seconds.

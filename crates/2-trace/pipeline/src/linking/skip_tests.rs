@@ -62,8 +62,12 @@ fn link_all(book: &mut Book, batches: &[Batch], skips_ns: &[Range<i64>]) -> Vec<
     fragments
 }
 
-/// The seconds in which calls began that lack their true cause, once the matcher has had time to learn.
 fn parted_by_skips(call_ms: [i64; 2]) -> Vec<i64> {
+    parted(call_ms, |_| ())
+}
+
+/// The seconds in which calls began that lack their true cause, once the matcher has had time to learn.
+fn parted(call_ms: [i64; 2], after_the_slice: impl FnOnce(&mut Book)) -> Vec<i64> {
     let (batches, mut main) = (traffic(call_ms), Book::default());
     let skips_ns = [i64::MIN..time_ns(20), time_ns(24)..time_ns(30), time_ns(34)..time_ns(40)];
     store(&mut main, &batches, 0..76);
@@ -77,6 +81,7 @@ fn parted_by_skips(call_ms: [i64; 2]) -> Vec<i64> {
     committed.retain(|it| is_seen(it.head()) && !matches!(it, Fragment::Unmatched { .. }));
     assert!(committed.iter().filter(|it| it.head().kind == Kind::Client).count() > 100);
     committed.iter().flat_map(Fragment::spans).for_each(|span| main.sealed.insert(span.ordinal));
+    after_the_slice(&mut main);
     main.unlinked.iter_mut().for_each(|batch| batch.marks = Marks::default());
     fragments.extend(committed.into_iter().chain(link_all(&mut main, &batches, &[])));
 
@@ -99,4 +104,11 @@ fn a_call_that_follows_its_response_keeps_its_cause_across_skips() {
 #[test]
 fn a_call_that_outlives_its_request_keeps_its_cause_across_skips() {
     assert_eq!([[-1, 400], [-1, 3000]].map(parted_by_skips), [[0; 0]; 2]);
+}
+
+#[test]
+#[should_panic(expected = "they lost their causes")]
+fn known_issue_such_calls_keep_their_causes_when_their_host_changes_owner() {
+    let parted = [[700, 705], [-1, 400]].map(|call_ms| parted(call_ms, |book| book.work = Work::default()));
+    assert_eq!(parted, [[0; 0]; 2], "they lost their causes");
 }
