@@ -97,7 +97,6 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Deadlines, flow control and lag apart, and the present ahead of a backlog](present-first.md)
 - [An overload of nodes that have whole cores](overload.md)
 - [One express lane that skips, and what share of an overload can be in time](skipping.md)
-- [Calls that are parted from their requests](parted-calls.md)
 - [Assembly among 24,000 hosts](large-fleets.md)
 - [The worst day at full size](full-size.md)
 - [A node's work among 6 to 100](many-nodes.md)

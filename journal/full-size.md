@@ -33,3 +33,19 @@ Modelled nodes had given under 2 s for an overview of 15 minutes, so the model f
 **A false incident was declared before the real one,** hedged, against `kv`. Two things met. The generator repeats one cell fifty times, so two chance failures look like a hundred, and the verdict accuses somebody in most periods.
 And the judge timed an unbroken run of accusations, whoever was accused, so a row of different hiccups passed for one lasting fault. Real fleets have such rows too. It now times each service by itself.
 The real incident was declared 26 s after its onset, as a second one.
+
+## Why the worst 5 s came before the loss
+
+Cold matchers after the take-over were suspected, wrongly. One cell on four nodes had the same dip, and 1,882 of its marked traces named one host.
+That host gave up 500 calls a second in the incident, and their callees ran for 4 s. An owner remembered 2,000 such calls for the seats that take over a sector, so 27 callees found no caller.
+They passed for calls that the agent had missed, and so every request without calls on that host was marked, among them all those of a cache.
+
+An owner now keeps 16,000, of which a checkpoint still has 2,000. A request of over a second that began before its sector moved no longer counts against its caller's host.
+`POOL=8 scripts/bench-pinned 4 2 --worst-day --probes --seed 7301 --scale 0.02`:
+
+| | In time | In the worst 5 s | `calls_missing` |
+| --- | --- | --- | --- |
+| `46ca3e88`, one run with `POOL=12` on a loaded machine | 99.07% | 82.9%, from second 49 | 502 |
+| `86ae6c20` with a hurried express lane, three runs | 99.95; 99.64; 99.90% | 99.7; 93.3; 99.1% | 0 |
+
+The 93.3% was from second 20, in a run whose virtual machine waited 540 s for its host's cores. The full size was not run again for this, so its 307 `late` and 191 `agent_dropped` are unexplained.

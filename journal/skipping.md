@@ -76,6 +76,40 @@ On a quiet 32-core AMD EPYC virtual machine, release builds then took 690,000 sp
 The capacity is rough. In 40 s at 345,000, 430,000 and 520,000 spans a second, the new build had 47 to 100%, 16 to 73% and 27 to 53% in time. No lower load was run, nor the old build at these.
 So a slight overload loses far more than it must: a slice defers the main lane's last seconds and starts every matcher again.
 
+## The first stretch
+
+Nearly every run's worst 10 s held the first stretch, for three reasons.
+
+| Cause | Mend |
+| --- | --- |
+| A new lane's front stands still for a second, which passed for slowness. One seed skipped after 2.3 s, and had 18% | That second is left out of the speed |
+| One late agent made the slice begin 1.5 s back, so the lane had worked for 8.5 s at its first skip | That takes a fifth of the hosts. Otherwise it begins 0.25 s back |
+| A new lane was not hurried. Its first step started a search in each busy process, which went on for seconds | It begins hurried |
+
+With the first two, six seeds of the test's scenario have 36, 37, 38, 38, 40 and 41% in the worst 10 s. Its floor is 34. The burst on full processors has 4,092 spans a second or more in
+each row of six seeds, against a floor of 3,350. Its worst sliding 10 s has only 2,835 to 4,713.
+
+**Cold matchers were the wrong guess.** This is linking alone, in µs a span on a loaded machine: one cell of `marrowgate`, rising from 0.18 to 0.7 of its peak, with 4 s of each 10 linked. One run.
+
+| The first stretch's matchers | Its four seconds |
+| --- | --- |
+| Saved before the rise, with a first step at full effort | 27, 16, 12, 12 |
+| The same, hurried | 15, 11, 10, 10 |
+| The main lane's own | 14, 10, 9, 10 |
+
+So handing over the main lane's matchers was not built. On real nodes the hurried start gave 5, 6 and 13% in time against 3, 6 and 12%, which is within the noise.
+
+**The incident is out of any scheduler's reach.** In that experiment a span then costs 30 µs, and 35 to 100 once searches start, though the host is hurried. With 60% more spans, twice the capacity becomes ten times.
+Skips make it worse: unbroken matchers were back at about 22 µs after 14 s, and skipping ones stayed at 35 to 90. Probably each skip ends a challenge before its budget is charged, and the next stretch starts another.
+
+**The third is still missed on real nodes.** [Three runs](../docs/reference/performance.md#overload) of `86ae6c20` with the hurried start are far worse than those above. The capacity had fallen from about 345,000 spans a second to 220,000 or less.
+Since the flow leads, `reconstruct` takes 8.6 CPU seconds for a million spans of `marrowgate`, where `46ca3e88` took 5.3. The machine was also fuller. A slight overload still loses too much.
+
+## Blame on full links
+
+A reshuffled burst on full links had 310 traces that said `agent_late` of an agent that had caught up. Its timely batches waited behind its late ones, and the backlog's cause went by the oldest. It now goes by those that are 4 s old.
+Eleven remained: the pulse that ended the backlog had overtaken the host's progress. Such a backlog now lingers for up to 3.6 s. Only that run shows the second fault.
+
 ## A slow node that kept its seat
 
 With zones 60 ms apart, a node with 7% of a core made 1.2 to 15% of all traces late. The changes for overloads were suspected, wrongly. A line from the controller for each look showed that

@@ -51,9 +51,18 @@ With that threshold a seat's own loop keeps 16% of the work, and 11% among 2,400
 
 The lone node held 13 to 20 GB, so it was probably still behind from its cold start. It sealed fewer spans after the changes, and each cost more. Its backlog was not recorded, so that may be a loss from the lower threshold for threads.
 
+That was then measured in one build, with the threshold switched alternately, in seconds 30 to 45. It stays, since it lost nothing. The ranges overlap, so no gain is shown either.
+
+| | Threads from 40,000 letters | From 6,000 on a busy seat |
+| --- | --- | --- |
+| Thousand spans sealed a second | 481; 619; 685 | 647; 696; 653 |
+| µs a span on the threads that assemble and encode | 6.5; 5.7; 4.7 | 5.9; 5.2; 5.4 |
+
+In all six the backlog's age grew by a second each second, so the node never worked off its cold start.
+
 ## Not solved
 
-- A lone seat takes a pass for each level of a tree, and most of those are too small for threads. Its loop was not profiled. Try the old threshold first.
+- A lone seat takes a pass for each level of a tree, and most of those are too small for threads. Its loop was not profiled.
 - Spans are still decoded into traces of about 290 bytes a span, which have left the cache when they are encoded. Packing straight from the pieces would save that, but the first failure, the receipt and the roll-ups all read traces.
 - Reading a letter takes about 60 ns, probably because each number's place depends on the one before. Widths in one opening word would need a new format.
 - The packer makes three passes. Codes kept from the last commit would need one, and an escape for values that do not fit.
