@@ -17,15 +17,16 @@ from numpy.typing import NDArray
 Array = NDArray[Any]
 SOURCES = Path(__file__).parent.parent / "crates/2-trace/link/src"
 WEIGHTS = {"search": SOURCES / "belief/rating/weights.rs", "flow": SOURCES / "flow/weights.rs"}
-WAYS = 8
-SURE, TINY, WINDOW_S = 0.9, 1e-3, 5
-#: Of each window's right links, and of its wrong ones, about this many are kept. So many of an input's traces are.
-LINKS_KEPT, TRACES_KEPT = 60, 4000
-#: The fit aims a little beyond the promises: for links rated sure where over 97% are right, and for the calibration errors of links and of traces.
-SURE_SHARE_MIN, ERROR_MAX = 0.91, 0.035
+WAYS, UNITS = 8, 16
+SURE, TINY = 0.9, 1e-3
+#: An input gives this many times the square root of its links, and so many of its traces.
+LINKS_KEPT, TRACES_KEPT = 40, 4000
+#: An input whose traces have a larger calibration error gets more weight.
+ERROR_MAX = 0.035
 #: An input in which the engine rated fewer links is left out.
 LINKS_MIN = 1000
 ROUNDS, STEPS, BATCH = 8, 2500, 1024
+LINK_STEPS, DECAY = 16_000, 1e-4
 
 
 @dataclass
@@ -79,27 +80,40 @@ def probability(signs: Array, weights: Array) -> Array:
     return result
 
 
+def confidence(signs: Array, weights: Array) -> Array:
+    """Of links. The last two rows of the weights are the units' base and shifts, and the last sign but one is distrust."""
+    sums = signs @ weights[:-2] + weights[-2]
+    result: Array = 1 / (1 + np.exp(signs[:, -2] + sums / np.sqrt(1 + sums**2) @ weights[-1]))
+    return result
+
+
+class Adam:
+    def __init__(self, weights: Array) -> None:
+        self.weights, self.slope, self.variance = weights, np.zeros_like(weights), np.zeros_like(weights)
+
+    def step(self, gradient: Array, rate: float) -> None:
+        self.slope += 0.1 * (gradient - self.slope)
+        self.variance += 0.01 * (gradient**2 - self.variance)
+        self.weights -= rate * self.slope / (np.sqrt(self.variance) + 1e-8)
+
+
 def calibration_error(said: Array, right: Array) -> float:
     return float(np.abs(np.bincount(np.minimum(said * 10, 9).astype(int), said - right)).sum() / len(said))
 
 
-def fit(signs: Array, right: Array, start: list[int] | Array, stress: Callable[[Array | None], Array]) -> Array:
+def fit(signs: Array, right: Array, start: Array, stress: Callable[[Array | None], Array]) -> Array:
     """Minimises the log loss by Adam. Before each round, `stress` weighs the rows by the last round's probabilities.
 
-    It starts from earlier weights, or the first ways each from the odds in one of these signs. Other ways start at random.
+    It starts from earlier weights. Ways that those leave empty start at random.
     """
     rng = np.random.default_rng(0)
     mean, spread = signs.mean(axis=0), signs.std(axis=0) + 1e-3
     scaled = np.hstack([(signs - mean) / spread, np.ones((len(signs), 1))]).astype(np.float32)
     weights = (0.3 * rng.random((scaled.shape[1], WAYS)) ** 4).astype(np.float32)
     weights[-1] = -5
-    if isinstance(start, list):
-        weights[:-1, : len(start)] = 0
-        weights[start, range(len(start))] = spread[start]
-    else:
-        is_used = start[:-1].any(axis=0)
-        weights[:, is_used] = np.vstack([start[:-1] * spread[:, None], start[-1] + mean @ start[:-1]])[:, is_used]
-    slope, variance, said = np.zeros_like(weights), np.zeros_like(weights), None
+    is_used = start[:-1].any(axis=0)
+    weights[:, is_used] = np.vstack([start[:-1] * spread[:, None], start[-1] + mean @ start[:-1]])[:, is_used]
+    adam, said = Adam(weights), None
     for turn in range(ROUNDS):
         chances = stress(said)
         for step, rows in enumerate(rng.choice(len(signs), (STEPS, BATCH), p=chances / chances.sum())):
@@ -107,47 +121,33 @@ def fit(signs: Array, right: Array, start: list[int] | Array, stress: Callable[[
             total = odds.sum(axis=1)
             gradient = scaled[rows].T @ (odds * ((right[rows] - 1 / (1 + total)) / total / BATCH)[:, None])
             gradient[:-1] += 5e-5
-            slope += 0.1 * (gradient - slope)
-            variance += 0.01 * (gradient**2 - variance)
-            weights -= 0.03 * (1 - step / STEPS) / (1 + turn / 4) * slope / (np.sqrt(variance) + 1e-8)
+            adam.step(gradient, 0.03 * (1 - step / STEPS) / (1 + turn / 4))
             weights[:-1] = np.maximum(weights[:-1], 0)
         said = probability(scaled[:, :-1], weights)
     plain = np.round(weights[:-1] / spread[:, None], 2)
     return np.vstack([plain, np.round(weights[-1] - mean @ plain, 2)]).astype(np.float32)
 
 
-def fit_links(folders: list[Path], doubt: int) -> Array:
-    parts: list[tuple[Array, Array]] = []
-    rng, instances = np.random.default_rng(0), 0
+def fit_links(folders: list[Path]) -> Array:
+    """Minimises the log loss. Weights decay, so that a link keeps its trust where the inputs say nothing."""
+    rng, parts = np.random.default_rng(0), []
     for source in map(Input.read, folders):
-        links = source.links
-        _, window = np.unique(
-            links[:, 0].astype(int) * 10_000 + (links[:, 1] // WINDOW_S).astype(int), return_inverse=True
-        )
-        kind = 2 * window + links[:, 3].astype(int)
-        stands_for = np.maximum(np.bincount(kind)[kind] / LINKS_KEPT, 1)
-        # A large window counts for more than a small one, and a fleet for more than a process, but not in proportion.
-        weight = stands_for / np.sqrt(np.bincount(window))[window]
-        weight /= np.sqrt(weight.sum())
-        kept = rng.random(len(links)) * stands_for < 1
-        columns = [links[:, 3], stands_for, weight, np.full(len(links), len(parts)), instances + links[:, 0]]
-        parts.append((source.link_signs(links[kept]), np.array(columns)[:, kept]))
-        instances += len(source.instances)
-    right, count, weight, inputs, places = np.hstack([columns for _, columns in parts])
-    instance = places.astype(int)
-    calls = np.bincount(instance, count)
-    is_good = (np.bincount(instance, count * right) > 0.97 * calls) & (calls > 500)
-
-    def stress(said: Array | None) -> Array:
-        if said is not None:
-            sure = count * (said >= SURE)
-            is_timid = is_good & (np.bincount(instance, sure) < SURE_SHARE_MIN * calls)
-            weight[is_timid[instance] & (right == 1) & (said > 0.7) & (said < 0.95)] *= 1.2
-            excess = np.bincount(inputs.astype(int), count * (said - right)) / np.bincount(inputs.astype(int), count)
-            weight[(np.abs(excess) > ERROR_MAX)[inputs.astype(int)]] *= 1.2
-        return np.array(weight)
-
-    return fit(np.vstack([signs for signs, _ in parts]), right, [doubt], stress)
+        links = rng.permutation(source.links)[: int(LINKS_KEPT * len(source.links) ** 0.5)]
+        parts.append((source.link_signs(links), links[:, 3]))
+    signs, right = (np.concatenate([part[column] for part in parts]) for column in (0, 1))
+    mean, spread = signs.mean(axis=0), np.maximum(signs.std(axis=0), 0.3)
+    scaled = np.hstack([(signs - mean) / spread, np.ones((len(signs), 1))]).astype(np.float32)
+    weights = np.vstack([rng.normal(0, 0.1, (scaled.shape[1], UNITS)), np.zeros(UNITS)]).astype(np.float32)
+    adam = Adam(weights)
+    for step in range(LINK_STEPS):
+        rows = rng.integers(len(signs), size=BATCH)
+        sums = scaled[rows] @ weights[:-1]
+        squash = 1 / np.sqrt(1 + sums**2)
+        excess = (right[rows] - 1 / (1 + np.exp(signs[rows, -2] + sums * squash @ weights[-1]))) / BATCH
+        gradient = np.vstack([scaled[rows].T @ (excess[:, None] * weights[-1] * squash**3), excess @ (sums * squash)])
+        adam.step(gradient + DECAY * weights, 0.01 * (1 - step / LINK_STEPS))
+    plain = np.round(weights[:-2] / spread[:, None], 2)
+    return np.round(np.vstack([plain, weights[-2] - mean @ plain, weights[-1]]), 2).astype(np.float32)
 
 
 def of_traces(trace: Array, said: Array, right: Array) -> tuple[Array, Array]:
@@ -155,10 +155,10 @@ def of_traces(trace: Array, said: Array, right: Array) -> tuple[Array, Array]:
     return np.exp(np.bincount(trace, np.log(said + 1e-30))), np.bincount(trace, 1 - right) == 0
 
 
-def fit_requests(folders: list[Path], link_weights: Array, start: Array | None) -> Array:
+def fit_requests(folders: list[Path], link_weights: Array, start: Array) -> Array:
     rng, parts = np.random.default_rng(0), []
     for source in map(Input.read, folders):
-        signs, ceiling = source.whole_signs(probability(source.link_signs(source.links), link_weights))
+        signs, ceiling = source.whole_signs(confidence(source.link_signs(source.links), link_weights))
         _, trace = np.unique(source.requests[:, 4], return_inverse=True)
         kept = (rng.random(trace.max() + 1) < TRACES_KEPT / trace.max())[trace]
         parts.append(
@@ -175,7 +175,7 @@ def fit_requests(folders: list[Path], link_weights: Array, start: Array | None) 
         return np.repeat(weights, sizes)
 
     signs, right = (np.concatenate([part[column] for part in parts]) for column in (0, 1))
-    fitted = fit(signs, right, [source.request_signs, source.request_signs + 1] if start is None else start, stress)
+    fitted = fit(signs, right, start, stress)
 
     def trace_error(weights: Array) -> float:
         rated = (
@@ -195,7 +195,7 @@ def fit_requests(folders: list[Path], link_weights: Array, start: Array | None) 
 
 def judge(source: Input, link_weights: Array, whole_weights: Array) -> str:
     links = source.links
-    said, right, instance = probability(source.link_signs(links), link_weights), links[:, 3], links[:, 0].astype(int)
+    said, right, instance = confidence(source.link_signs(links), link_weights), links[:, 3], links[:, 0].astype(int)
     calls = np.bincount(instance)
     is_good = (np.bincount(instance, right) > 0.97 * calls) & (calls > 500)
     timid = (is_good & (np.bincount(instance, said >= SURE) < 0.9 * calls)).sum()
@@ -217,16 +217,20 @@ def write_weights(file: Path, names: list[list[str]], link_weights: Array, whole
 
     def table(name: str, signs: list[str], weights: Array) -> str:
         rows = "".join(f"    {row(weights)}, // {sign}\n" for sign, weights in zip(signs, weights))
-        return f"pub const {name}: [[f32; WAYS]; {len(signs)}] = [\n{rows}];\n"
+        width = "UNITS" if name.startswith("LINK") else "WAYS"
+        return f"pub const {name}: [[f32; {width}]; {len(signs)}] = [\n{rows}];\n"
 
-    parts = ["//! Written by `scripts/fit_ratings.py`. Each column is one way of being wrong.\n"]
-    parts += ["#![allow(clippy::approx_constant)]\n", "use crate::rating::odds::{LogOdds, WAYS};\n"]
+    parts = ["//! Written by `scripts/fit_ratings.py`. Each column is a unit for links, or a way for a request to be wrong.\n"]
+    parts += ["#![allow(clippy::approx_constant)]\n", "use crate::rating::odds::{LogOdds, Sums, UNITS, Units, WAYS};\n"]
     for kind, own, weights in ("LINK", names[3], link_weights), ("WHOLE", names[2], whole_weights):
         tables = zip(
             ["PROCESS", "REQUEST", kind], [*names[:2], own], np.split(weights, np.cumsum([*map(len, names[:2])]))
         )
         parts += [table(f"{kind}_BY_{source}", signs, rows) for source, signs, rows in tables]
-        parts += [f"pub const {kind}_BASE: LogOdds = LogOdds({row(weights[-1])});\n"]
+        if kind == "LINK":
+            parts += [f"pub const LINK_BASE: Units = Sums({row(weights[-2])});\n"]
+            parts += [f"pub const LINK_SHIFTS: [f32; UNITS] = {row(weights[-1])};\n"]
+    parts += [f"pub const WHOLE_BASE: LogOdds = Sums({row(whole_weights[-1])});\n"]
     file.write_text("\n".join(parts))
 
 
@@ -241,16 +245,18 @@ def main() -> None:
     parser.add_argument("engine", choices=WEIGHTS)
     parser.add_argument("folders", nargs="+", type=Path)
     parser.add_argument("--judge", action="store_true", help="keep the present weights")
-    parser.add_argument("--requests", action="store_true", help="only refine those of requests, which steer no link")
+    parser.add_argument("--requests", action="store_true", help="only refine those of requests")
+    parser.add_argument("--links", action="store_true", help="only fit those of links")
     arguments = parser.parse_args()
     arguments.folders = [it for it in arguments.folders if len(Input.read(it).links) >= LINKS_MIN]
     names, file = sign_names(arguments.folders[0]), WEIGHTS[arguments.engine]
-    if arguments.requests:
-        link_weights, present = read_weights(file)
-        write_weights(file, names, link_weights, fit_requests(arguments.folders, link_weights, present))
-    elif not arguments.judge:
-        link_weights = fit_links(arguments.folders, (names[0] + names[1] + names[3]).index("doubt"))
-        write_weights(file, names, link_weights, fit_requests(arguments.folders, link_weights, read_weights(file)[1]))
+    if not arguments.judge:
+        link_weights, whole_weights = read_weights(file)
+        if not arguments.requests:
+            link_weights = fit_links(arguments.folders)
+        if not arguments.links:
+            whole_weights = fit_requests(arguments.folders, link_weights, whole_weights)
+        write_weights(file, names, link_weights, whole_weights)
     for source in map(Input.read, arguments.folders):
         print(judge(source, *read_weights(file)), flush=True)
 

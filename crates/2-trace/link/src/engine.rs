@@ -1,6 +1,6 @@
 //! What decides the spans in a process's window.
 
-use reqpath_records::Span;
+use reqpath_records::{Span, SpanId};
 
 use crate::PlanReport;
 use crate::holders::Holders;
@@ -26,6 +26,11 @@ pub trait Engine {
 
     /// The share of recent calls that are expected to have their true parent.
     fn expected_accuracy(&self) -> f32;
+
+    /// The calls that it linked in its last round, each with its trust in that link, where that is not the confidence.
+    fn trusts(&self) -> &[(SpanId, f32)] {
+        &[]
+    }
 
     fn describe_plans(&self) -> Vec<PlanReport> {
         Vec::new()

@@ -1,5 +1,7 @@
 //! `belief` as an engine.
 
+use reqpath_records::SpanId;
+
 use crate::PlanReport;
 use crate::belief::Belief;
 use crate::engine::{Engine, Round};
@@ -32,6 +34,7 @@ impl Engine for Search {
         }
         let all = is_new.then(|| Changes { admitted: window.undecided().collect(), closed: Vec::new() });
         let earlier_fragments = window.fragments.len();
+        self.belief.rater.trusts.clear();
         self.belief.hear(holders);
         self.belief.advance(window, all.as_ref().unwrap_or(changes), horizon);
         self.belief.check_self(&window.fragments[earlier_fragments..], window.tally.doubt(), horizon);
@@ -45,6 +48,10 @@ impl Engine for Search {
 
     fn expected_accuracy(&self) -> f32 {
         self.belief.expected_accuracy()
+    }
+
+    fn trusts(&self) -> &[(SpanId, f32)] {
+        &self.belief.rater.trusts
     }
 
     fn describe_plans(&self) -> Vec<PlanReport> {

@@ -39,7 +39,8 @@ pub fn write<'a>(
             }
         }
         for ((span, answer), fate) in spans().filter(|((span, _), _)| span.kind == Kind::Client) {
-            let rated = fate.parent.and_then(|parent| rows.get(&parent)).zip(outcome.signs.get(&span.id));
+            let signs = outcome.signs.get(&span.id).filter(|signs| signs.len() == sign_names[3].len());
+            let rated = fate.parent.and_then(|parent| rows.get(&parent)).zip(signs);
             calls.extend(begin(span, fate.confidence, answer.parent == fate.parent));
             calls.extend([
                 f32::from(answer.is_judged && answer.parent.is_some()),

@@ -109,7 +109,7 @@ pub struct Belief {
     waiting: Waiting,
     effort: Effort,
     teacher: Teacher,
-    rater: Rater,
+    pub rater: Rater,
     health: Health,
     relearning: Relearning,
     false_start: FalseStart,

@@ -9,7 +9,7 @@ use reqpath_records::{Fragment, SECOND_NS, SpanId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::trial::Understudy;
-use crate::engine::Round;
+use crate::engine::{Engine, Round};
 use crate::flow::Flow;
 use crate::horizon::Horizon;
 use crate::share::Share;

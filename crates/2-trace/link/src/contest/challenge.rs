@@ -149,9 +149,8 @@ impl Contest {
         self.engine(!flow_led).advance(&mut copy, Round { changes: &changes, ..round });
         self.engine(flow_led).advance(window, round);
         it.score.begin_round(self.engine(false).expected_accuracy(), is_crowded(round));
-        it.score.trusts.extend(self.flow.trusts().iter().copied());
-        it.score.note(&copy.fragments[earlier_fragments..], !flow_led);
-        it.score.note(&window.fragments[before.fragments.len()..], flow_led);
+        it.score.note(&copy.fragments[earlier_fragments..], self.engine(!flow_led).trusts(), !flow_led);
+        it.score.note(&window.fragments[before.fragments.len()..], self.engine(flow_led).trusts(), flow_led);
         if it.score.lead_of(!flow_led) > 0.0 {
             it.ahead_ns = now_ns;
         }

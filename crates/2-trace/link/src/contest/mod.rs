@@ -192,8 +192,8 @@ impl Engine for Contest {
             }
         }
         if self.audit.is_overruled() {
-            self.audit
-                .judge(&window.fragments[earlier_fragments..], if self.flow_leads { self.flow.trusts() } else { &[] });
+            let trusts = self.leader().trusts().to_vec();
+            self.audit.judge(&window.fragments[earlier_fragments..], &trusts);
         }
     }
 

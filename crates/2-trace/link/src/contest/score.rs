@@ -22,8 +22,8 @@ type Answer = (Option<SpanId>, f32);
 pub struct Score {
     /// The calls that only one has decided.
     pending: FxHashMap<SpanId, Answer>,
-    /// The flow's, in its links that have yet to leave.
-    pub trusts: FxHashMap<SpanId, f32>,
+    /// In the links that have yet to leave, by call and by whether they are the flow's.
+    trusts: FxHashMap<(SpanId, bool), f32>,
     pub compared: u64,
     /// Of those: the ones that the search gave a parent.
     pub search_links: u64,
@@ -36,10 +36,11 @@ pub struct Score {
 }
 
 impl Score {
-    pub fn note(&mut self, fragments: &[Fragment], are_flows: bool) {
+    pub fn note(&mut self, fragments: &[Fragment], trusts: &[(SpanId, f32)], are_flows: bool) {
+        self.trusts.extend(trusts.iter().map(|&(call, trust)| ((call, are_flows), trust)));
         for fragment in fragments {
             let mut compare = |call: &Span, (parent, confidence): Answer| {
-                let trust = if are_flows { self.trusts.remove(&call.id) } else { None };
+                let trust = self.trusts.remove(&(call.id, are_flows));
                 let answer = (parent, parent.and(trust).unwrap_or(confidence));
                 let Some(other) = self.pending.remove(&call.id) else {
                     self.pending.insert(call.id, answer);

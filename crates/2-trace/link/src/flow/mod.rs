@@ -53,6 +53,7 @@ mod sources;
 mod steering;
 mod timers;
 mod waits;
+#[rustfmt::skip]
 mod weights;
 mod workers;
 
@@ -229,6 +230,10 @@ impl Engine for Flow {
         self.rater.health.expected_accuracy()
     }
 
+    fn trusts(&self) -> &[(SpanId, f32)] {
+        &self.rater.trusts
+    }
+
     fn describe_plans(&self) -> Vec<PlanReport> {
         report::describe_plans(&self.model)
     }
@@ -260,11 +265,6 @@ impl Flow {
             beliefs.add(1.0, call.owner().1.max(call.verdict.background));
         }
         beliefs.leaning_on(1.0, OUTLOOK_CALLS as f32 / 8.0)
-    }
-
-    /// The calls that it linked in its last round, each with its trust in that link.
-    pub fn trusts(&self) -> &[(SpanId, f32)] {
-        &self.rater.trusts
     }
 
     pub fn has_just_blurred(&self) -> bool {

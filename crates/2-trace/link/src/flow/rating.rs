@@ -255,7 +255,7 @@ impl Flow {
                 true if traits.lessons < NEW_METHOD_REQUESTS => UNSURE_MAX,
                 _ => 1.0,
             };
-            let fitted = shared.plus(signs.values(), &weights::LINK_BY_LINK).probability();
+            let fitted = shared.plus(signs.values(), &weights::LINK_BY_LINK).calibrate(trust, &weights::LINK_SHIFTS);
             let [trust, confidence] =
                 [trust, if has_hidden_rivals { fitted.min(trusted_stake.limit(trust)) } else { fitted }].map(
                     |by_signs| if call.is_anchor { by_audit(call.class) } else { by_signs.min(by_queue).min(by_wait) },

@@ -5,7 +5,7 @@
 
 #![allow(clippy::approx_constant)]
 
-use crate::rating::odds::{LogOdds, WAYS};
+use crate::rating::odds::{LogOdds, Sums, WAYS};
 
 pub const BY_PROCESS: [[f32; WAYS]; 9] = [
     [0.00, 0.00, 0.00, 0.00, 0.00, 0.00, 0.00, 0.00], // youth
@@ -57,4 +57,4 @@ pub const BY_LINK: [[f32; WAYS]; 16] = [
     [0.00, 0.00, 0.00, 0.00, 0.00, 0.00, 0.00, 0.00], // process_distrust
 ];
 
-pub const BASE: LogOdds = LogOdds([-0.87, -8.55, -1.21, -0.28, -9.29, -12.40, -22.38, -8.61]);
+pub const BASE: LogOdds = Sums([-0.87, -8.55, -1.21, -0.28, -9.29, -12.40, -22.38, -8.61]);

@@ -65,3 +65,19 @@ fn background_calls_of_a_class_that_requests_use_leave_them_sure() {
     let sure = outcome.requests_from(30.0).filter(|(_, confidence)| *confidence >= 0.9).count();
     assert_at_least(100.0 * sure as f64 / outcome.requests_from(30.0).count() as f64, 97.0);
 }
+
+#[test]
+fn long_loops_that_cannot_be_told_apart_are_flagged_and_rated_low() {
+    let mut process = Process::new(44);
+    process.gap_ms = 0.15;
+    process.serve("GET /report", 400.0, 0.0..4.0, |handler| {
+        (0..handler.process.rng.random_range(1..=40)).for_each(|_| _ = handler.call("row", 60.0));
+    });
+    let outcome = process.link();
+    let sure_and_wrong = outcome.links.iter().filter(|(call, it)| it.1.confidence >= 0.9 && !outcome.is_right(**call));
+    assert!(outcome.percent() < 50.0, "the input is meant to be too hard");
+    assert!(sure_and_wrong.count() < outcome.links.len() / 1000);
+    assert!(process.flagged_share_from(2.0) > 0.5);
+    let error = excess_after(&process, &outcome, 0);
+    assert!(error.abs() < 15.0, "confidence is off by {error} points");
+}

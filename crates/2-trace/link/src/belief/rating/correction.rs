@@ -23,6 +23,10 @@ impl Correction {
         }
     }
 
+    pub fn is_measured(&self) -> bool {
+        self.0.iter().any(|&(count, _)| count > PRIOR_COUNT)
+    }
+
     pub fn apply(&self, confidence: f32) -> f32 {
         let change = |(step, share): (usize, f32)| share * self.0[step].1 / (self.0[step].0 + PRIOR_COUNT);
         let changed = confidence + Self::around(confidence).map(change).iter().sum::<f32>();

@@ -4,7 +4,7 @@
 //! out of the beam, or a whole run of links shifted by one. But each of those leaves `signs`, in the request and in the
 //! `history` of its method and its calls. One formula (`odds`) turns them into a probability, with `weights` that
 //! `scripts/fit_ratings.py` fits to recordings whose truth is known. Where a process can be imitated, a `mock` of it
-//! measures what the formula leaves. No rating changes a link.
+//! measures what the formula leaves. No confidence changes a link: what the matcher itself goes by is in `steering`.
 
 mod bursts;
 mod correction;
@@ -13,10 +13,12 @@ mod loose;
 mod measure;
 mod mock;
 pub mod signs;
+mod steering;
 mod swaps;
+#[rustfmt::skip]
 mod weights;
 
-use reqpath_records::Inference;
+use reqpath_records::{Inference, SpanId};
 
 use super::Belief;
 use crate::model::Method;
@@ -37,6 +39,7 @@ const EXPERIENCE_MAX: (f32, f32) = (1000.0, 5000.0);
 /// Most wrong links are trades, of which both requests know.
 const LACKING_PER_DOUBT: f32 = 0.25;
 const LACKING_PER_SHORTFALL: f32 = 0.5;
+const MEMORY_LINKS: f32 = 500.0;
 
 /// What a request's paths say for one call. Sums are weighted by belief.
 #[derive(Clone, Copy, Default)]
@@ -73,6 +76,10 @@ pub struct Rater {
     counted_ns: i64,
     bursts: Bursts,
     self_check: SelfCheck,
+    /// Of the links that were made in this round.
+    pub trusts: Vec<(SpanId, f32)>,
+    /// A moving average of by how much links' confidences exceed their trust.
+    modesty: f32,
     /// Its links are thrown away, as in a trial or a mock.
     pub is_unheard: bool,
 }
@@ -113,8 +120,9 @@ impl Belief {
                 ..signs
             };
             let links = window.links_of(request).len();
-            let stake = Stake::of(links, self.model.is_new(method), self.health.expected_accuracy());
-            let confidence = self.rate(request, (of_process, signs, whole), stake, &trades, window);
+            let stakes = [0.0, self.rater.modesty]
+                .map(|more| Stake::of(links, self.model.is_new(method), self.health.expected_accuracy() + more));
+            let confidence = self.rate(request, (of_process, signs, whole), stakes, &trades, window);
             // Calls that were lost while a request of its method had the process to itself were such requests' own.
             let confidence = confidence.min((-mean(self.rater.history.method(method).own_leftovers)).exp());
             let confidence = confidence.min(1.0 - LACKING_PER_SHORTFALL * shortfall);
@@ -129,7 +137,7 @@ impl Belief {
         &mut self,
         request: Slot,
         signs: (ProcessSigns, RequestSigns, WholeSigns),
-        stake: Stake,
+        [trusted_stake, stake]: [Stake; 2],
         trades: &Trades,
         window: &mut Window,
     ) -> f32 {
@@ -137,25 +145,39 @@ impl Belief {
         let shared = weights::LINK_BASE
             .plus(of_process.values(), &weights::LINK_BY_PROCESS)
             .plus(signs.values(), &weights::LINK_BY_REQUEST);
+        let shared_trust =
+            steering::BASE.plus(of_process.values(), &steering::BY_PROCESS).plus(signs.values(), &steering::BY_REQUEST);
+        let process_distrust = log_share(1.0 - self.health.expected_accuracy());
         let (mut least, of_order) = (1.0_f32, self.queue.confidence_max(request, window));
         for place in 0..window.links_of(request).len() {
             let (call, Inference { confidence: belief, .. }) = window.links_of(request)[place];
             let head = window.head_of(call);
             let link_signs = self.signs_of_link(head, request, belief, head != call);
-            let confidence = shared.plus(link_signs.values(), &weights::LINK_BY_LINK).probability();
-            let confidence = self.rater.self_check.corrections.links.apply(confidence);
-            let confidence = if self.board[head].is_witnessed_for(request) {
-                confidence
-            } else {
-                trades.discount(of_order * confidence).min(trades.limit(self.board[head].start_ns))
-            };
-            let confidence = confidence.min(self.limit_by_presence(head, request));
+            let by_formula = shared_trust.plus(link_signs.values(), &steering::BY_LINK).probability();
+            let by_signs = self.rater.self_check.corrections.links.apply(by_formula);
+            let link_signs =
+                LinkSigns { distrust: log_odds_against(by_signs), process_distrust, ..link_signs }.values();
             #[cfg(feature = "signs")]
-            crate::rating::trail::note(!self.rater.is_unheard, window.span(call).id, &link_signs.values());
-            least = least.min(confidence);
+            crate::rating::trail::note(!self.rater.is_unheard, window.span(call).id, &link_signs);
+            let fitted = shared.plus(link_signs, &weights::LINK_BY_LINK).calibrate(by_signs, &weights::LINK_SHIFTS);
+            // What a mock has measured on this very process beats a fit to others.
+            let fitted = if self.rater.self_check.corrections.links.is_measured() { by_signs } else { fitted };
+            let (event, by_presence) = (&self.board[head], self.limit_by_presence(head, request));
+            let [trust, confidence] = [by_signs, fitted].map(|it| {
+                let by_order = || trades.discount(of_order * it).min(trades.limit(event.start_ns));
+                by_presence.min(if event.is_witnessed_for(request) { it } else { by_order() })
+            });
             // Background work that is adopted is not among the calls that have a parent to be found.
-            self.health.note_link(1.0 - (1.0 - confidence) * (1.0 - self.board.lane(head).lone_share));
-            let confidence = if self.rater.is_unheard { confidence } else { stake.limit(confidence) };
+            self.health.note_link(1.0 - (1.0 - trust) * (1.0 - self.board.lane(head).lone_share));
+            let confidence = if self.rater.is_unheard {
+                least = least.min(trust);
+                trust
+            } else {
+                least = least.min(confidence);
+                self.rater.modesty += (confidence - trust - self.rater.modesty) / MEMORY_LINKS;
+                self.rater.trusts.push((window.span(call).id, trusted_stake.limit(trust)));
+                stake.limit(confidence)
+            };
             let link = window.link_mut(request, place);
             link.confidence = confidence;
             let room = 1.0 - confidence;
@@ -197,6 +219,7 @@ impl Belief {
             class_doubt: log_share(mean(history.doubt)),
             class_contested: log_share(mean(history.contested)),
             class_unwanted: log_share(mean(history.unwanted)),
+            ..LinkSigns::default()
         }
     }
 }

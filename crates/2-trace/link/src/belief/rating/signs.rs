@@ -78,6 +78,9 @@ signs! {
         class_doubt,
         class_contested,
         class_unwanted,
+        /// The odds against it by the search's trust, and the share of the process's calls that are wrong by that.
+        distrust,
+        process_distrust,
     }
 }
 
