@@ -123,15 +123,26 @@ pub enum Fragment {
     Unmatched { span: Span },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// In order of how likely a request is to have made the call.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Parentless {
     Background,
-    /// It is likelier background work, but a request that was open may have made it after a pause.
-    Unproven,
+    /// It passes for background work. This is the chance in percent that a request made it, after a pause or its response.
+    Unproven(u8),
     /// Some request probably made it. Nothing says that the request's record is missing.
     NotFound,
     /// Its request was listed as open, and no record of it followed.
     NotRecorded,
+}
+
+impl Parentless {
+    pub fn chance_of_request(self) -> f32 {
+        match self {
+            Parentless::Background => 0.0,
+            Parentless::Unproven(percent) => f32::from(percent) / 100.0,
+            Parentless::NotFound | Parentless::NotRecorded => 1.0,
+        }
+    }
 }
 
 /// The probability that every request of a trace has exactly its calls, from their confidences.

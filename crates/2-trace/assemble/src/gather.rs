@@ -72,9 +72,6 @@ struct Notes {
     callees: Vec<(SpanId, Callee)>,
 }
 
-/// That an unproven call is background work.
-const UNPROVEN_CONFIDENCE: f32 = 0.7;
-
 /// What the link stage already knows of a fragment's place.
 fn known_place(fragment: &Fragment) -> (Marks, Option<Gap>, Option<Cause>) {
     let instance = fragment.head().instance;
@@ -84,7 +81,7 @@ fn known_place(fragment: &Fragment) -> (Marks, Option<Gap>, Option<Cause>) {
         }
         Fragment::Lone { why, .. } => {
             let gap = match why {
-                Parentless::Background | Parentless::Unproven => None,
+                Parentless::Background | Parentless::Unproven(_) => None,
                 Parentless::NotFound => Some(Gap::ParentNotFound(instance.host())),
                 Parentless::NotRecorded => Some(Gap::ParentMissing(instance.host())),
             };
@@ -194,7 +191,7 @@ impl Gatherer {
             let home = self.hold(fragment, intact, offset_ns, post);
             self.note(home, linked.is_undated.then(|| Gap::Late.into()), None);
             self.serials.push(home.serial);
-            if let Fragment::Lone { call, why: Parentless::Background | Parentless::Unproven } = fragment {
+            if let Fragment::Lone { call, why: Parentless::Background | Parentless::Unproven(_) } = fragment {
                 self.note(home, unseen_parent(call, uncovered).filter(|_| !call.is_blind_mark()).map(Into::into), None);
             }
             let Fragment::Request { request, calls, .. } = fragment else { continue };
@@ -270,8 +267,9 @@ impl Gatherer {
                 let inference = || Inference { confidence, runners_up: shared.into_iter().collect() };
                 (request, (confidence < 1.0 || shared.is_some()).then(inference), &calls[..])
             }
-            Fragment::Lone { call, why: Parentless::Unproven } => {
-                (call, Some(Inference { confidence: UNPROVEN_CONFIDENCE, runners_up: Box::default() }), &[][..])
+            Fragment::Lone { call, why: why @ Parentless::Unproven(_) } => {
+                let confidence = 1.0 - why.chance_of_request();
+                (call, Some(Inference { confidence, runners_up: Box::default() }), &[][..])
             }
             Fragment::Lone { call, .. } => (call, None, &[][..]),
             Fragment::Detached { call, .. } => (&call.span, Some(call.inference.clone()), &[][..]),

@@ -45,7 +45,7 @@ impl Aftermath {
                         seen.delay_ns = seen.delay_ns.max(delay_ns);
                     }
                 }
-                Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::Unproven) }
+                Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::Unproven(_)) }
                     if !call.is_blind_mark() =>
                 {
                     let seen = self.calls.entry(kind(call)).or_default();

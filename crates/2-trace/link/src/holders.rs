@@ -34,7 +34,7 @@ const WORKING_NS_MAX: f32 = 15e9;
 /// So that a change shows within a few calls.
 const EVIDENCE: Range<f32> = 1e-4..1e5;
 /// A lone call is unproven from the first probability of a request, and has lost its request from the second.
-const UNPROVEN_MIN: f32 = 0.1;
+const UNPROVEN_MIN: f32 = 0.05;
 const LOST_MIN: f32 = 0.6;
 /// From this belief on, the engines are told to look among a method's requests, unless more are open than they could choose from.
 const SHOWN_MIN: f32 = 0.97;
@@ -63,7 +63,7 @@ const IRREGULAR_BY_CHANCE: f32 = 0.85;
 pub fn parentless(of_request: f32) -> Parentless {
     match of_request {
         LOST_MIN.. => Parentless::NotFound,
-        UNPROVEN_MIN.. => Parentless::Unproven,
+        UNPROVEN_MIN.. => Parentless::Unproven((100.0 * of_request).ceil() as u8),
         _ => Parentless::Background,
     }
 }
@@ -340,7 +340,7 @@ impl Holders {
 
     fn weigh_lone_calls(&mut self, fragments: &mut [Fragment], now_ns: i64) {
         let mut lone = Vec::from_iter(fragments.iter_mut().filter_map(|fragment| match fragment {
-            Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::NotFound) } => {
+            Fragment::Lone { call, why } if *why != Parentless::NotRecorded => {
                 (!call.is_blind_mark() && call.facts.exchange != Some(Exchange::Wait)).then_some((&*call, why))
             }
             _ => None,
@@ -356,7 +356,7 @@ impl Holders {
                 let prior = if is_observed && call.facts.start_lag_us.is_some() { UNLIKELY } else { 1.0 };
                 let at_ns = clamp_time(call.start_ns);
                 let why = parentless(class.weigh(at_ns, calls.len() as f32, &self.methods, prior, now_ns));
-                for call in calls.iter_mut().filter(|call| *call.1 == Parentless::Background) {
+                for call in calls.iter_mut().filter(|call| *call.1 < why) {
                     *call.1 = why;
                     self.lost.add(0.0, f32::from(why == Parentless::NotFound));
                 }

@@ -11,8 +11,10 @@ use crate::window::{Slot, Window};
 
 /// A call is unwanted if no request believes this much in it.
 pub const CLAIMED_MAX: f32 = 0.5;
-/// Where there are more, the process is known to lose calls, and all its requests are rated by that.
+/// Where there are more, the process is known to lose calls, and all its requests are rated by that. A young one has no such
+/// record, so a sample is taken, of the calls that are unwanted with the second probability.
 const CALLS_MAX: usize = 48;
+const SAMPLED_CHANCE_MIN: f32 = 0.9;
 /// With more in hand, some call has nearly always yet to be bid for.
 pub const CROWD_SPANS_MIN: usize = 1024;
 /// A candidate's weight is the calls of that class which its method usually makes, from the first of these to one. It has the
@@ -46,8 +48,12 @@ impl<C> Loose<C> {
     }
 }
 
-/// In order of start.
-pub struct Unwanted<C>(Vec<Loose<C>>);
+pub struct Unwanted<C> {
+    /// In order of start.
+    calls: Vec<Loose<C>>,
+    /// If they are a sample: how many each stands for.
+    stride: Option<usize>,
+}
 
 impl<C: Copy> Unwanted<C> {
     /// From undecided calls, each with the probability that a request will take it.
@@ -56,16 +62,22 @@ impl<C: Copy> Unwanted<C> {
             let &Span { start_ns, end_ns, method, .. } = window.span(slot);
             Some(Loose { start_ns, end_ns: end_ns?, method, class, chance: 1.0 - claimed })
         });
-        let mut calls = Vec::from_iter(finished.take(CALLS_MAX + 1));
-        calls.truncate(if calls.len() > CALLS_MAX { 0 } else { CALLS_MAX });
+        let is_young = window.tally.is_young();
+        let most = if is_young { usize::MAX } else { CALLS_MAX + 1 };
+        let (mut calls, mut stride) = (Vec::from_iter(finished.take(most)), None);
+        if calls.len() > CALLS_MAX {
+            calls.retain(|call| is_young && call.chance > SAMPLED_CHANCE_MIN);
+            let stride = *stride.insert(calls.len().div_ceil(CALLS_MAX).max(1));
+            calls = calls.into_iter().step_by(stride).collect();
+        }
         calls.sort_by_key(|call| call.start_ns);
-        Unwanted(calls)
+        Unwanted { calls, stride }
     }
 
     fn within(&self, request: &Span) -> impl Iterator<Item = (usize, &Loose<C>)> {
-        let first = self.0.partition_point(|call| call.start_ns < request.start_ns);
+        let first = self.calls.partition_point(|call| call.start_ns < request.start_ns);
         let until_ns = request.end_ns.unwrap_or(i64::MAX);
-        let calls = (first..).zip(&self.0[first..]).take_while(move |(_, it)| it.start_ns < until_ns);
+        let calls = (first..).zip(&self.calls[first..]).take_while(move |(_, it)| it.start_ns < until_ns);
         calls.filter(move |(_, call)| call.end_ns <= until_ns)
     }
 
@@ -79,6 +91,7 @@ impl<C: Copy> Unwanted<C> {
         counts: impl Fn(C) -> [f32; 2],
     ) -> bool {
         window.len() <= CROWD_SPANS_MIN
+            && self.stride.is_none()
             && self.within(request).any(|(_, call)| {
                 let [usual, own] = counts(call.class);
                 usual > USUAL_CALLS_MIN
@@ -99,8 +112,9 @@ impl<C: Copy> Unwanted<C> {
         let other_cause = |call: &Loose<C>| {
             OTHER_CAUSE_MIN + OTHER_CAUSE_PER_LONE * (lone_share(call.class) - LONE_SHARE_MIN).max(0.0)
         };
-        let (mut totals, mut claims) = (Vec::from_iter(self.0.iter().map(other_cause)), Vec::new());
-        for (place, fragment) in window.fragments.iter().enumerate().skip(first).take_while(|_| !self.0.is_empty()) {
+        let (mut totals, mut claims) = (Vec::from_iter(self.calls.iter().map(other_cause)), Vec::new());
+        for (place, fragment) in window.fragments.iter().enumerate().skip(first).take_while(|_| !self.calls.is_empty())
+        {
             let Fragment::Request { request, calls, .. } = fragment else { continue };
             for (number, call) in self.within(request) {
                 let usual = usual_calls(request.method, call.class);
@@ -122,8 +136,8 @@ impl<C: Copy> Unwanted<C> {
         }
         for claims in claims.chunk_by(|a, b| a.0 == b.0) {
             if let Fragment::Request { confidence, .. } = &mut window.fragments[claims[0].0] {
-                *confidence =
-                    confidence.min(claims.iter().map(|&(_, call, weight)| 1.0 - weight / totals[call]).product());
+                let made_none: f32 = claims.iter().map(|&(_, call, weight)| 1.0 - weight / totals[call]).product();
+                *confidence = confidence.min(made_none.powi(self.stride.unwrap_or(1) as i32));
             }
         }
     }

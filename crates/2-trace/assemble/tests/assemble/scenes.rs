@@ -564,7 +564,7 @@ fn slight_doubts_beside_the_worst_count_for_less_and_still_keep_a_trace_from_cer
 #[test]
 fn an_unproven_lone_call_is_a_complete_trace_that_is_not_sure_and_has_no_link() {
     let [call, request] = call(2, 1, 2, 1, 9);
-    let lone = Fragment::Lone { call, why: Parentless::Unproven };
+    let lone = Fragment::Lone { call, why: Parentless::Unproven(30) };
     let traces = assemble(vec![lone, Fragment::Request { request, calls: Vec::new(), confidence: 1.0 }]);
     assert!(traces[0].reasons.is_empty() && (0.6..0.8).contains(&traces[0].confidence.unwrap()));
     assert!(traces[0].spans.iter().all(|placed| placed.inference.is_none()));

@@ -153,7 +153,11 @@ fn replay(input: &Path, arguments: &Arguments) -> Result<String> {
         }
     }
     let flags = if arguments.flags { flags::report(outcomes.clone(), from_ns) } else { String::new() };
-    let robbed = if arguments.robbed { tally::robbed(outcomes.clone(), from_ns) } else { String::new() };
+    let robbed = if arguments.robbed {
+        tally::bands(outcomes.clone()) + &tally::robbed(outcomes.clone(), from_ns)
+    } else {
+        String::new()
+    };
     let traces = tally::traces(outcomes.clone());
     Ok(tally::report(&name, outcomes, from_ns, arguments.after, &arguments.by) + &traces + &flags + &robbed)
 }

@@ -99,7 +99,7 @@ impl Outcome {
                     calls.iter().for_each(|call| note(&call.span, Some(request.id), call.inference.confidence));
                 }
                 Fragment::Detached { call, cause, .. } => note(&call.span, Some(*cause), call.inference.confidence),
-                Fragment::Lone { call, why } => note(call, None, f32::from(*why == Parentless::Background)),
+                Fragment::Lone { call, why } => note(call, None, f32::from(*why <= Parentless::Unproven(10))),
                 Fragment::Unmatched { span } => panic!("the matcher of {} failed", span.instance.name()),
             }
         }
@@ -276,6 +276,25 @@ pub fn traces<'a>(hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>) -> Strin
     format!(
         "  traces: {exact:.1} exact, {said:.1} said, error {error:.1}, {sure:.1} sure, held ms p50 p90 p99 {held_ms:?}\n"
     )
+}
+
+/// For each band of sure requests: how many there are, how many their confidences allow to be inexact, and how many lack a call.
+pub fn bands<'a>(hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>) -> String {
+    let mut bands = [0.999, 0.99, 0.97, SURE].map(|least| (least, 0, 0.0, 0));
+    for (host, Outcome { fates, .. }) in hosts {
+        let wrong =
+            host.answers.iter().zip(fates).filter(|(answer, it)| answer.is_judged && answer.parent != it.parent);
+        let robbed = FxHashSet::from_iter(wrong.filter_map(|(answer, _)| answer.parent));
+        for (request, fate) in host.spans.iter().zip(fates).filter(|it| it.0.kind == Kind::Server) {
+            let Some(band) = bands.iter_mut().find(|band| fate.confidence >= band.0) else { continue };
+            band.1 += 1;
+            band.2 += 1.0 - fate.confidence;
+            band.3 += usize::from(robbed.contains(&request.id));
+        }
+    }
+    let line =
+        |(least, all, allowed, robbed)| format!("  from {least}: {robbed} of {all} lack a call, {allowed:.0} may\n");
+    bands.map(line).concat()
 }
 
 /// A line for each request that is rated sure, though a call of its own lies in it and has left with no parent.

@@ -85,22 +85,26 @@ impl Claims {
         if window.fragments.len() == first {
             return;
         }
-        let (loose, mut rivals) = (LooseCalls::of(window, first), None);
+        let (loose, mut rivals) = (LooseCalls::of(window, first, &self.record), None);
         if loose.is_empty() {
             return;
         }
         for fragment in window.fragments.split_off(first) {
             let mut claims = Vec::new();
             if let Fragment::Request { request, calls, .. } = &fragment {
-                for (call, fit) in loose.in_pauses_of(request, calls) {
+                for (call, fit) in loose.in_pauses_of(request, calls).chain(loose.beside_calls_of(request, calls)) {
                     let weight = fit * self.record.odds_of_another(request.method, calls, call.method);
                     let claimed = self.calls.entry(call.id).or_insert_with(|| Claimed {
-                        claimed_ns: now_ns,
+                        claimed_ns: i64::MIN,
                         claims: 0.0,
-                        rival: rivals.get_or_insert_with(|| Rivals::of(window)).fit(call),
-                        no_request: pauses::fit_at_random(self.record.lone_per_second(call.method)),
+                        rival: 0.0,
+                        no_request: pauses::fit_at_random(self.record.jobs_per_second(call.method)),
                         misplaced: None,
                     });
+                    // An earlier round's rival may be this very request.
+                    if claimed.claimed_ns != now_ns {
+                        claimed.rival = rivals.get_or_insert_with(|| Rivals::of(window)).fit(call);
+                    }
                     (claimed.claims, claimed.claimed_ns) = (claimed.claims + weight, now_ns);
                     claims.push(Claim { call: call.id, method: call.method, weight });
                 }
@@ -131,11 +135,8 @@ impl Claims {
                     calls.iter().for_each(|call| note(&call.span, 1.0 - call.inference.confidence, true))
                 }
                 Fragment::Detached { call, .. } => note(&call.span, 1.0 - call.inference.confidence, true),
-                Fragment::Lone { call, why: Parentless::Background | Parentless::Unproven } => note(call, 0.0, false),
-                Fragment::Lone { call, why: Parentless::NotRecorded } => note(call, 1.0, true),
-                Fragment::Lone { call, why: Parentless::NotFound } | Fragment::Unmatched { span: call } => {
-                    note(call, 1.0, false)
-                }
+                Fragment::Lone { call, why } => note(call, why.chance_of_request(), *why == Parentless::NotRecorded),
+                Fragment::Unmatched { span } => note(span, 1.0, false),
             }
         }
         for Claimant { claims, whole, .. } in &mut self.held {

@@ -5,6 +5,7 @@
 
 use reqpath_records::{Call, Fragment, Kind, Name, Parentless, SECOND_NS, Span, SpanId};
 
+use super::record::Record;
 use crate::window::{TIME_NS_MAX, Window, clamp_time};
 
 /// Shorter gaps are all alike.
@@ -13,6 +14,9 @@ const GAP_NS_MIN: f32 = 1e5;
 const LOG_RANGE: f32 = 10.0;
 /// So many calls are tried from each end of a pause. Those further in fit least.
 const NEAREST_CALLS: usize = 16;
+
+/// How much rarer a call beside another is than one in a pause. It is a guess.
+const PARALLEL_FACTOR: f32 = 0.5;
 
 #[derive(Clone, Copy)]
 pub struct Loose {
@@ -35,16 +39,19 @@ pub fn fit_at_random(per_second: f32) -> f32 {
     LOG_RANGE * per_second
 }
 
-/// The finished calls that name no request, and are undecided or have just been given up.
+/// The finished calls that name no request, and are undecided or have just been decided in doubt.
 pub struct LooseCalls {
     by_start: Vec<Loose>,
     /// Places in that list.
     by_end: Vec<usize>,
+    /// Those of classes that have lately had lone calls, by start. The engines place the other classes' parallel calls.
+    strays: Vec<Loose>,
 }
 
 impl LooseCalls {
-    pub fn of(window: &Window, first_fragment: usize) -> Self {
-        let is_lost = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::NotFound, .. });
+    pub fn of(window: &Window, first_fragment: usize, record: &Record) -> Self {
+        let is_lost =
+            |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::NotFound | Parentless::Unproven(_), .. });
         let lost = window.fragments[first_fragment..].iter().filter(is_lost).map(Fragment::head);
         let spans = window.undecided().map(|slot| window.span(slot)).chain(lost);
         let calls = spans.filter(|span| span.kind == Kind::Client && span.facts.observed.is_none());
@@ -54,7 +61,8 @@ impl LooseCalls {
         by_start.sort_unstable_by_key(|call| (call.start_ns, call.id));
         let mut by_end = Vec::from_iter(0..by_start.len());
         by_end.sort_by_key(|&place| by_start[place].end_ns);
-        LooseCalls { by_start, by_end }
+        let strays = by_start.iter().copied().filter(|call| record.loses(call.method)).collect();
+        LooseCalls { by_start, by_end, strays }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -69,6 +77,19 @@ impl LooseCalls {
             Some((clamp_time(from_ns), clamp_time(start_ns)))
         });
         pauses_ns.filter(|it| it.0 < it.1).flat_map(|(from_ns, until_ns)| self.within(from_ns, until_ns))
+    }
+
+    /// The same for those that it would have sent while another was out, or before one. Nothing need follow their return.
+    pub fn beside_calls_of(&self, request: &Span, calls: &[Call]) -> impl Iterator<Item = (Loose, f32)> {
+        let [from_ns, until_ns] = [request.start_ns, request.last_ns()].map(clamp_time);
+        let later = &self.strays[self.strays.partition_point(|call| call.start_ns < from_ns)..];
+        let early = later.iter().take(NEAREST_CALLS).take_while(move |call| call.start_ns < until_ns);
+        early.filter(move |call| call.end_ns <= until_ns).filter_map(move |&call| {
+            let begun = calls[..calls.partition_point(|it| it.span.start_ns < call.end_ns)].iter();
+            let returns_ns = begun.map(|it| clamp_time(it.span.last_ns()));
+            let input_ns = returns_ns.clone().filter(|&ns| ns <= call.start_ns).fold(from_ns, i64::max);
+            (returns_ns.max()? > call.start_ns).then(|| (call, PARALLEL_FACTOR * call.fit(input_ns, TIME_NS_MAX)))
+        })
     }
 
     fn within(&self, from_ns: i64, until_ns: i64) -> impl Iterator<Item = (Loose, f32)> {

@@ -10,6 +10,10 @@ const MEMORY_SECONDS: f32 = 60.0;
 const COUNT_MIN: f32 = 0.2;
 /// The least odds of one more call. The counts are of the matcher's own links, which lack just the rare calls.
 const ODDS_MIN: f32 = 0.05;
+/// A class with fewer lone calls for each linked one loses no more than any rating allows for.
+const LOSING_SHARE_MIN: f32 = 0.002;
+/// Even a call that is given up as not found may be background work.
+const JOB_CHANCE_MIN: f32 = 0.2;
 /// Claims are taken at face value until about this many whole calls' worth are decided. The second is how many are remembered.
 const PRIOR_CALLS: f32 = 0.5;
 const MEMORY_CALLS: f32 = 50.0;
@@ -17,6 +21,9 @@ const MEMORY_CALLS: f32 = 50.0;
 #[derive(Default)]
 struct Callee {
     lone_calls: f32,
+    /// Of those: how many no request is thought to have made.
+    jobs: f32,
+    linked_calls: f32,
     claimed_calls: f32,
     /// Of the shares that were claimed: what was left of them once the calls were decided.
     upheld: Share,
@@ -46,10 +53,15 @@ impl Record {
                     *self.requests.entry(request.method).or_default() += 1.0;
                     calls.iter().for_each(|call| *made.entry(call.span.method).or_default() += 1);
                     for (call, count) in made.drain() {
+                        self.callees.entry(call).or_default().linked_calls += count as f32;
                         *self.callers.entry((request.method, call, count)).or_default() += 1.0;
                     }
                 }
-                Fragment::Lone { call, .. } => self.callees.entry(call.method).or_default().lone_calls += 1.0,
+                Fragment::Lone { call, why } => {
+                    let callee = self.callees.entry(call.method).or_default();
+                    callee.lone_calls += 1.0;
+                    callee.jobs += (1.0 - why.chance_of_request()).max(JOB_CHANCE_MIN);
+                }
                 Fragment::Detached { .. } | Fragment::Unmatched { .. } => {}
             }
         }
@@ -63,7 +75,9 @@ impl Record {
         self.seconds /= 2.0;
         self.requests.retain(|_, count| halve(count));
         self.callers.retain(|_, count| halve(count));
-        self.callees.retain(|_, it| halve(&mut it.lone_calls) | halve(&mut it.claimed_calls));
+        self.callees.retain(|_, it| {
+            halve(&mut it.lone_calls) | halve(&mut it.jobs) | halve(&mut it.linked_calls) | halve(&mut it.claimed_calls)
+        });
     }
 
     /// That a request with these calls made one more of this method.
@@ -74,8 +88,12 @@ impl Record {
         (callers(made + 1).unwrap_or(&0.0) / alike.unwrap_or(&1.0)).clamp(ODDS_MIN, 1.0)
     }
 
-    pub fn lone_per_second(&self, method: Name) -> f32 {
-        self.callees.get(&method).map_or(0.0, |it| it.lone_calls / self.seconds.max(1.0))
+    pub fn jobs_per_second(&self, method: Name) -> f32 {
+        self.callees.get(&method).map_or(0.0, |it| it.jobs / self.seconds.max(1.0))
+    }
+
+    pub fn loses(&self, method: Name) -> bool {
+        self.callees.get(&method).is_some_and(|it| it.lone_calls > LOSING_SHARE_MIN * it.linked_calls)
     }
 
     pub fn note_outcome(&mut self, method: Name, claimed: f32, upheld: f32) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use reqpath_records::{Kind, SECOND_NS, Span};
 use rustc_hash::FxHashSet;
 
-use super::echo::{Echo, Source};
+use super::echo::{Echo, Sources};
 use super::responses::{Beat, Response, ResponseKind, Responses, Spacing, kind_of};
 use super::sequels::JOB_GAP_NS;
 use super::waiters::{Busy, Waiters};
@@ -39,6 +39,8 @@ const LONE_CALLS_HALF: f32 = 20.0;
 const CLEAR_MIN: f32 = 0.6;
 /// Ties may have found only some of the calls that echo the responses.
 const ECHOED_SHARE_MIN: f32 = 0.5;
+/// Chance ties fewer.
+const TIED_SHARE_MIN: f32 = 0.2;
 
 /// A lone call that does not go on with a job.
 struct Onset {
@@ -57,7 +59,7 @@ pub struct Callee {
     trailed_kinds: FxHashSet<ResponseKind>,
     ties: Ties<ResponseKind>,
     pub echo: Echo,
-    pub source: Option<Source>,
+    pub sources: Option<Sources>,
     /// Of its calls that lie in no request's tree: those that the matcher left alone.
     lone: Share,
     /// Of its lone calls: those that follow another lone call's return, beyond chance.
@@ -72,20 +74,28 @@ impl Callee {
         self.ties.is_any_believed()
     }
 
-    /// Where the ties look.
-    pub fn lag_ns(&self) -> i64 {
-        self.source.filter(|it| it.belief > 0.5).and_then(|it| it.lag_ns).unwrap_or(0)
+    pub fn is_tied(&self) -> bool {
+        1.0 - self.ties.background_share() >= TIED_SHARE_MIN
     }
 
-    /// The kind of request that may have sent a call for which no response was found, and the probability that one did.
-    pub fn far_cause(&self) -> Option<(ResponseKind, f32)> {
-        let Source { kind, belief, .. } = self.source?;
+    /// Where the ties look.
+    pub fn lag_ns(&self) -> i64 {
+        self.sources.as_ref().and_then(|it| it.after_response.lag_ns).unwrap_or(0)
+    }
+
+    /// The kinds of request that may have sent a call for which none was found, each with the probability that one did.
+    pub fn suspected_causes(&self) -> Vec<(ResponseKind, f32)> {
+        let Some(Sources { after_response: late, while_open }) = &self.sources else { return Vec::new() };
         let share = match 1.0 - self.ties.background_share() {
+            // Calls that are tied to the responses echo the arrivals too.
+            ..TIED_SHARE_MIN if while_open.iter().map(|it| it.1).sum::<f32>() > late.belief => {
+                return while_open.clone();
+            }
             _ if !self.has_late_calls() => 1.0,
             tied @ ECHOED_SHARE_MIN.. => tied * (1.0 - self.waiters.chance_of_idle_timer()),
             _ => ECHOED_SHARE_MIN,
         };
-        Some((kind, belief * share))
+        vec![(late.kind, late.belief * share)]
     }
 
     pub fn note_sequel(&mut self, excess: f32) {

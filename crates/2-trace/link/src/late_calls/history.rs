@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use reqpath_records::SECOND_NS;
 
-/// A bin is two to the power of its `shift` nanoseconds wide: from 4 ms to 5 hours, each four times the last.
-pub const SHIFTS: [u32; 12] = [22, 24, 26, 28, 30, 32, 34, 36, 38, 40, 42, 44];
+/// A bin is two to the power of its `shift` nanoseconds wide: from 2 ms to 5 hours.
+pub const SHIFTS: Range<u32> = 21..45;
+pub const WIDTHS: usize = (SHIFTS.end - SHIFTS.start) as usize;
 /// So many bins of each width are kept, before the time for which an engine may hold a call that nobody wants.
 pub const BINS: usize = 272;
 pub const HELD_NS: i64 = 8 * SECOND_NS;
@@ -56,11 +57,14 @@ impl History {
         self.points.iter().rev().find(is_enough).map_or(self.times_ns().start, |it| it.0)
     }
 
-    pub fn bins<const N: usize>(&self, first: i64, shift: u32) -> [f32; N] {
-        let mut counts = [0.0; N];
-        for (at_ns, count) in self.within(first << shift..(first + N as i64) << shift) {
-            counts[((at_ns >> shift) - first) as usize] += count;
+    pub fn first_from(&self, from_ns: i64) -> Option<i64> {
+        self.within(from_ns..i64::MAX).next().map(|it| it.0)
+    }
+
+    /// Adds the events to these bins, of which the first has this number.
+    pub fn count_into(&self, bins: &mut [f32], first: i64, shift: u32) {
+        for (at_ns, count) in self.within(first << shift..(first + bins.len() as i64) << shift) {
+            bins[((at_ns >> shift) - first) as usize] += count;
         }
-        counts
     }
 }

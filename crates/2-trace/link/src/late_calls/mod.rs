@@ -3,13 +3,15 @@
 //! A request leaves soon after its response, so neither matcher sees that such a call is its own, and the class passes for
 //! background work. But its calls have `ties` to the responses. Each goes to the candidate that best explains it, and later requests
 //! of that kind are only as sure as those links are. Background work that only waited for a request to end follows responses too, and
-//! is told apart by `waiters`. Responses that lie far back are found by their `echo`.
+//! is told apart by `waiters`. Responses that lie far back are found by their `echo`, and so are open requests that send a call unprompted.
 
 mod callee;
+mod correlogram;
 mod echo;
 mod history;
 mod responses;
 mod sequels;
+mod suspect;
 mod waiters;
 
 use reqpath_records::{Call, Exchange, Fragment, Inference, Kind, Name, Parentless, RunnerUp, SECOND_NS, Span, SpanId};
@@ -30,12 +32,15 @@ const WATCH_NS: i64 = 120 * SECOND_NS;
 /// They are also noted for a while after a round with at most this many spans, which costs little.
 const QUIET_SPANS_MAX: usize = 128;
 const QUIET_NS: i64 = 10 * SECOND_NS;
-/// Ties find a lag of up to this many responses, however much it varies.
+/// A lag of up to this many responses is left to the ties, once they have found one.
 const NEAR_RESPONSES: i64 = 6;
 /// Of classes, and of kinds of response.
 const NAMES_MAX: usize = 256;
 /// Shares remember about a second, or this many if that is longer.
 const MEMORY_COUNT: f32 = 40.0;
+/// Rare errors are remembered until there are so many, among at most the second number of requests.
+const MEMORY_ERRORS: f32 = 8.0;
+const MEMORY_COUNT_MAX: f32 = 500.0;
 const RUNNER_UP_MIN: f32 = 0.02;
 
 /// A process's calls of one method, of which some follow a response.
@@ -61,8 +66,23 @@ impl LateClass {
 struct Responder {
     spacing: Spacing,
     history: History,
+    arrivals: History,
+    /// Of its requests.
+    length_ns: Share,
     /// For each response: the late calls that its request is expected to lack, or to be given wrongly.
     errors: Share,
+}
+
+impl Responder {
+    /// A share that rests on one or two errors would rate the requests between them too high.
+    fn fade(&mut self, kept: f32) {
+        let requests = MEMORY_ERRORS * self.errors.all / self.errors.part.max(f32::EPSILON);
+        self.errors.fade_down_to(kept, requests.clamp(MEMORY_COUNT, MEMORY_COUNT_MAX));
+    }
+
+    fn length_ns(&self) -> i64 {
+        self.length_ns.leaning_on(0.0, f32::EPSILON) as i64
+    }
 }
 
 #[derive(Default)]
@@ -87,7 +107,7 @@ impl LateCalls {
     }
 
     pub fn classes(&self) -> impl Iterator<Item = (Name, LateClass)> {
-        let late = self.callees.iter().filter(|(_, callee)| callee.has_late_calls() || callee.source.is_some());
+        let late = self.callees.iter().filter(|(_, callee)| callee.has_late_calls() || callee.sources.is_some());
         late.map(|(&class, callee)| {
             (
                 class,
@@ -118,13 +138,14 @@ impl LateCalls {
             *self = LateCalls { responses: Responses::from(known_from_ns), ..LateCalls::default() };
         }
         self.overheard = later;
-        let kept = kept_over((watermark_ns - std::mem::replace(&mut self.watermark_ns, watermark_ns)) as f32);
+        let from_ns = std::mem::replace(&mut self.watermark_ns, watermark_ns);
         if finished.len() <= QUIET_SPANS_MAX {
             self.quiet_until_ns = watermark_ns + QUIET_NS;
         }
         let is_noting = watermark_ns < self.watched_until_ns.max(self.quiet_until_ns);
         if is_noting {
-            self.note_finished(finished, kept);
+            self.note_finished(finished, kept_over((watermark_ns - from_ns) as f32));
+            self.note_arrivals(finished.iter().chain(open).copied(), from_ns);
         } else {
             (self.responders, self.errors) = Default::default();
             self.responses = Responses::from(watermark_ns);
@@ -135,7 +156,7 @@ impl LateCalls {
         if self.callees.values().any(Callee::has_late_calls) {
             fragments.iter_mut().for_each(|fragment| self.link(fragment, tally));
         }
-        if self.callees.values().any(|callee| callee.source.is_some()) {
+        if self.callees.values().any(|callee| callee.sources.is_some()) {
             fragments.iter_mut().for_each(|fragment| self.doubt_lone(fragment));
         }
         if self.responders.values().any(|responder| responder.errors.part > 0.0) {
@@ -150,18 +171,30 @@ impl LateCalls {
         if self.responders.len() > 4 * NAMES_MAX {
             self.responders.clear();
         }
-        self.responders.values_mut().for_each(|responder| responder.errors.fade_down_to(kept, MEMORY_COUNT));
+        self.responders.values_mut().for_each(|responder| responder.fade(kept));
         requests.retain(|request| request.end_ns.is_some() && !request.is_blind_mark());
         requests.sort_by_key(|request| request.last_ns());
         for request in requests {
             let responder = self.responders.entry(kind_of(request)).or_default();
             responder.errors.add(1.0, 0.0);
             responder.history.add(clamp_time(request.last_ns()));
+            let length_ns = clamp_time(request.last_ns()) - clamp_time(request.start_ns);
+            responder.length_ns.add_fading(1.0, length_ns as f32, MEMORY_COUNT);
             self.responses.add(request, &mut responder.spacing);
         }
         self.responses.watermark_ns = self.watermark_ns;
         let lag_ns = self.callees.values().map(|callee| callee.lag_ns() / 4 * 5).fold(NEAR_NS, i64::max);
         self.responses.forget_before(self.watermark_ns - lag_ns - HELD_NS);
+    }
+
+    /// Whether they will fail is not yet known.
+    fn note_arrivals<'a>(&mut self, spans: impl Iterator<Item = &'a Span>, from_ns: i64) {
+        let is_new = |span: &&Span| span.kind == Kind::Server && (from_ns..self.watermark_ns).contains(&span.start_ns);
+        let mut requests = Vec::from_iter(spans.filter(is_new).filter(|it| !it.is_blind_mark()));
+        requests.sort_by_key(|request| request.start_ns);
+        for request in requests {
+            self.responders.entry((request.method, false)).or_default().arrivals.add(request.start_ns);
+        }
     }
 
     fn note_lone_calls(&mut self, fragments: &[Fragment]) {
@@ -171,9 +204,16 @@ impl LateCalls {
                 Fragment::Lone { call, why: Parentless::Background } if !call.is_blind_mark() => lone.push(call),
                 // An engine that is flooded with such calls ceases to take them for background work.
                 Fragment::Lone { call, why: Parentless::NotFound } => {
-                    if let Some(callee) = self.callees.get_mut(&call.method).filter(|it| it.source.is_some()) {
+                    if let Some(callee) = self.callees.get_mut(&call.method) {
                         callee.echo.note(clamp_time(call.start_ns));
-                        self.watched_until_ns = self.watermark_ns + WATCH_NS;
+                        if callee.sources.is_some() {
+                            self.watched_until_ns = self.watermark_ns + WATCH_NS;
+                        }
+                    }
+                }
+                Fragment::Request { request, calls, .. } if self.watermark_ns < self.watched_until_ns => {
+                    for call in calls.iter().filter(|call| call.span.facts.observed.is_none()) {
+                        self.callees.entry(call.span.method).and_modify(|it| it.echo.note_linked(request.method));
                     }
                 }
                 Fragment::Detached { call, cause, .. } => {
@@ -201,9 +241,10 @@ impl LateCalls {
 
     fn learn(&mut self, open: &[&Span]) {
         let known_ns = self.responses.known_from_ns..self.watermark_ns;
-        let near_ns = self.responses.interval_ns().saturating_mul(NEAR_RESPONSES).min(NEAR_NS / 2);
         for callee in self.callees.values_mut() {
-            callee.source = callee.echo.learn(&self.responders, near_ns, self.watermark_ns);
+            let near = if callee.is_tied() { NEAR_RESPONSES } else { 1 };
+            let near_ns = self.responses.interval_ns().saturating_mul(near).min(NEAR_NS / 2);
+            callee.sources = callee.echo.learn(&self.responders, near_ns, self.watermark_ns);
             callee.learn(&self.responses, open, known_ns.clone());
         }
         if self.callees.len() > NAMES_MAX {
@@ -262,11 +303,14 @@ impl LateCalls {
 
     fn doubt_lone(&mut self, fragment: &mut Fragment) {
         if let Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::NotFound) } = fragment
-            && let Some((kind, belief)) = self.callees.get(&call.method).and_then(Callee::far_cause)
-            && parentless(belief) != Parentless::Background
+            && let Some(callee) = self.callees.get(&call.method)
         {
-            self.responders.entry(kind).or_default().errors.add(0.0, belief);
-            if *why == Parentless::Background {
+            let mut belief = 0.0;
+            for (kind, chance) in callee.suspected_causes() {
+                self.responders.entry(kind).or_default().errors.add(0.0, chance);
+                belief += chance;
+            }
+            if *why < parentless(belief) {
                 *why = parentless(belief);
                 self.errors.add(0.0, belief);
             }

@@ -95,6 +95,11 @@ impl Tally {
         self.rounds >= TURNOVER_ROUNDS_MAX || self.ended_requests + FEW_REQUESTS >= TURNOVERS * self.most_open_requests
     }
 
+    /// Whether the first calls that nobody wants may have yet to leave.
+    pub fn is_young(&self) -> bool {
+        self.rounds <= YOUNG_ROUNDS_MAX
+    }
+
     fn note_round(&mut self, finished: &[&Span], open: &[&Span]) {
         self.rounds += 1;
         if self.rounds < TURNOVER_ROUNDS_MAX {
@@ -110,6 +115,7 @@ impl Tally {
 }
 
 const DOUBT_LINKS_MIN: u64 = 100;
+const YOUNG_ROUNDS_MAX: u64 = 10;
 const TURNOVERS: usize = 4;
 const FEW_REQUESTS: usize = 32;
 /// Long polls and streams never turn over.

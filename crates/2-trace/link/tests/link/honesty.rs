@@ -60,7 +60,7 @@ fn calls_that_keep_to_one_method_are_not_background_work_in_a_process_that_is_ne
             handler.call("row", 1.5);
         }
     });
-    let is_lost = |fragment: &&Fragment| matches!(fragment, Fragment::Lone { call, why: Parentless::Background } if call.start_ns > EPOCH_NS + 4 * SECOND_NS);
+    let is_lost = |fragment: &&Fragment| matches!(fragment, Fragment::Lone { call, why: Parentless::Background | Parentless::Unproven(..=10) } if call.start_ns > EPOCH_NS + 4 * SECOND_NS);
     assert_eq!(process.link().fragments.iter().filter(is_lost).count(), 0);
 }
 
@@ -91,7 +91,8 @@ fn links_behind_a_backlog_are_not_sure_unless_they_are_right() {
         let wrong = rights.iter().filter(|&&is_right| !is_right).count();
         assert!(rights.len() < 200 || 5 * wrong <= rights.len(), "{wrong} of {} sure links are wrong", rights.len());
     }
-    let is_background = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+    let is_background =
+        |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background | Parentless::Unproven(..=10), .. });
     assert_eq!(outcome.fragments.iter().filter(is_background).count(), 0);
 }
 
@@ -136,7 +137,8 @@ fn calls_that_a_cold_process_cannot_place_do_not_pass_for_background_work() {
     serve_shop(&mut process, 2000.0, 0.0..2.0);
     let outcome = process.link();
     assert!(outcome.percent() < 50.0);
-    let is_background = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+    let is_background =
+        |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background | Parentless::Unproven(..=10), .. });
     assert!(outcome.fragments.iter().filter(is_background).count() < process.truth.len() / 100);
     let is_sure = |it: &&Fragment| matches!(it, Fragment::Request { confidence, .. } if *confidence >= 0.9);
     assert!(outcome.fragments.iter().filter(is_sure).count() < 40);
@@ -385,7 +387,9 @@ fn the_calls_of_long_requests_that_are_mostly_open_are_no_sure_background_work()
         for callee in ["row", "query"] {
             let process = with_open_reports(seed, at_once, is_steady, callee);
             let outcome = process.link();
-            let is_background = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+            let is_background = |it: &&Fragment| {
+                matches!(it, Fragment::Lone { why: Parentless::Background | Parentless::Unproven(..=10), .. })
+            };
             let disowned = outcome.fragments.iter().filter(is_background).count();
             let robbed = sure_but_robbed_reports(&process, 0.0..90.0);
             let reports = outcome.requests_from(0.0).filter(|it| it.0.method.as_str() == "PUT /report").count();
@@ -436,7 +440,9 @@ fn no_call_of_a_short_capture_of_a_saturated_process_passes_for_background_work(
     let mut linker = HostLinker::new("host".into(), Options::default());
     for _ in 0..2 {
         let fragments = linker.step(&batches, &Library::default()).fragments;
-        let is_background = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+        let is_background = |it: &&Fragment| {
+            matches!(it, Fragment::Lone { why: Parentless::Background | Parentless::Unproven(..=10), .. })
+        };
         assert_eq!(fragments.iter().filter(is_background).count(), 0);
         linker = HostLinker::restore("host".into(), Options::default(), &linker.save()).unwrap();
     }

@@ -57,8 +57,8 @@ fn late_calls_are_linked_after_the_first_few() {
 }
 
 /// This share of the requests sends a call so many seconds after its response.
-fn with_far_calls(per_second: f64, seconds: f64, share: f64, lag_s: Range<f64>) -> Process {
-    let mut process = Process::new(7);
+pub fn with_far_calls(seed: u64, per_second: f64, seconds: f64, share: f64, lag_s: Range<f64>) -> Process {
+    let mut process = Process::new(seed);
     process.serve("POST /order", per_second, 0.0..seconds, |handler| {
         handler.call("store", 10.0);
         if handler.chance(share) {
@@ -72,8 +72,7 @@ fn with_far_calls(per_second: f64, seconds: f64, share: f64, lag_s: Range<f64>) 
 /// Of these calls from this second on: the percentage that are sure background work.
 fn percent_disowned(process: &Process, outcome: &Outcome, method: &str, second: f64) -> f64 {
     let is_counted = |call: &Span| call.method.as_str() == method && call.start_ns >= EPOCH_NS + ms(1e3 * second);
-    let is_disowned =
-        |it: &&Fragment| matches!(it, Fragment::Lone { call, why: Parentless::Background } if is_counted(call));
+    let is_disowned = |it: &&Fragment| matches!(it, Fragment::Lone { call, why: Parentless::Background | Parentless::Unproven(..=10) } if is_counted(call));
     let calls = process.spans.iter().filter(|call| is_counted(call)).count();
     100.0 * outcome.fragments.iter().filter(is_disowned).count() as f64 / calls as f64
 }
@@ -83,7 +82,7 @@ fn calls_that_come_minutes_or_hundreds_of_responses_late_are_linked() {
     for (per_second, seconds, lag_s) in
         [(1.0, 400.0, 40.0), (1.0, 3000.0, 300.0), (10.0, 400.0, 60.0), (50.0, 60.0, 4.0)]
     {
-        let process = with_far_calls(per_second, seconds, 1.0, lag_s..lag_s + 1e-3);
+        let process = with_far_calls(7, per_second, seconds, 1.0, lag_s..lag_s + 1e-3);
         let is_counted =
             |call: &Span| call.method.as_str() == "audit" && call.start_ns > EPOCH_NS + ms(500.0 * seconds);
         assert_at_least(process.link().percent_right(is_counted), 85.0);
@@ -100,7 +99,7 @@ fn far_calls_that_cannot_be_linked_are_no_sure_background_work() {
         (5.0, 800.0, 0.5, 45.0..46.0),
         (0.2, 10_000.0, 1.0, 3600.0..3660.0),
     ] {
-        let process = with_far_calls(per_second, seconds, share, lag_s);
+        let process = with_far_calls(7, per_second, seconds, share, lag_s);
         let outcome = process.link();
         let disowned = percent_disowned(&process, &outcome, "audit", seconds / 2.0);
         assert!(disowned < 1.0, "{disowned}% at {per_second} a second");

@@ -121,12 +121,11 @@ fn calls_whose_requests_were_not_recorded_are_not_taken_for_a_timer() {
     let mut process = Process::new(22);
     process.serve("GET /item", 100.0, 0.0..20.0, |handler| _ = handler.call("query", 5.0));
     process.spans.retain(|span| span.kind == Kind::Client || span.id.0 % 40 > 0);
-    let lost: Vec<bool> =
-        (process.link().fragments.iter())
-            .filter_map(|fragment| {
-                if let Fragment::Lone { why, .. } = fragment { Some(*why != Parentless::Background) } else { None }
-            })
-            .collect();
+    let lost: Vec<bool> = (process.link().fragments.iter())
+        .filter_map(|fragment| {
+            if let Fragment::Lone { why, .. } = fragment { Some(*why > Parentless::Unproven(10)) } else { None }
+        })
+        .collect();
     assert_at_least(100.0 * lost.iter().filter(|&&is_lost| is_lost).count() as f64 / lost.len() as f64, 90.0);
 }
 
