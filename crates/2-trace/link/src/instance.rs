@@ -14,6 +14,7 @@ use crate::horizon::Horizon;
 use crate::late_calls::LateCalls;
 use crate::learned::Learned;
 use crate::lost_calls::LostCalls;
+use crate::optional_calls::OptionalCalls;
 use crate::orphans::Orphans;
 use crate::queues::Queues;
 use crate::search::Search;
@@ -74,6 +75,7 @@ pub struct InstanceLinker {
     blind: Blind,
     orphans: Orphans,
     lost_calls: LostCalls,
+    optional_calls: OptionalCalls,
     claims: Claims,
     queues: Queues,
     concurrency: f32,
@@ -103,6 +105,7 @@ impl InstanceLinker {
             blind,
             orphans,
             lost_calls,
+            optional_calls: OptionalCalls::default(),
             claims: Claims::default(),
             queues: Queues::default(),
             concurrency,
@@ -178,6 +181,7 @@ impl InstanceLinker {
             self.abandoned.follow(finished, fragments);
             self.blind.follow([finished, open], fragments, horizon.watermark_ns);
             self.lost_calls.follow(fragments, horizon.watermark_ns, open_requests);
+            self.optional_calls.follow(finished, fragments);
             let reach_ns = || contest.long_gap_ns();
             self.orphans.follow(fragments, horizon.watermark_ns, reach_ns, &mut self.window.robbed);
             // They follow their messages' ends just as late calls would.

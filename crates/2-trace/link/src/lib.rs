@@ -14,7 +14,7 @@
 //! 3. Where the flow is in doubt, a `contest` tries the `search` beside it, and lets that decide while it does better. The search
 //!    (`belief`, with its `model`) finds each request's whole paths. It is dearer, and wins where dozens of calls start within one gap.
 //! 4. Each link gets a calibrated `rating`. Calls that came after their request had left are then found (`late_calls`, `queues`),
-//!    and requests that may lack a call are doubted (`holders`, `abandoned`, `blind`, `lost_calls`, `orphans`).
+//!    and requests that may lack a call are doubted (`holders`, `abandoned`, `blind`, `lost_calls`, `optional_calls`, `orphans`).
 //!    One that has `claims` on undecided calls first waits for them.
 //!
 //! What has been `learned` is `saved` with checkpoints, and lent to a service's other instances by the `library`.
@@ -45,6 +45,7 @@ mod learned;
 mod library;
 mod lost_calls;
 mod model;
+mod optional_calls;
 mod orphans;
 mod queues;
 mod rating;
