@@ -220,7 +220,12 @@ impl Flow {
         let do_requests_wait = self.rater.backlog > WAITING_SHARE_MIN * self.open_requests.max(1) as f32;
         node.is_unprompted = follows_no_input && do_requests_wait;
         node.is_apart = follows_no_input && follows_no_call && !do_requests_wait && self.open_requests > 0;
-        node.sleeper = if follows_no_input { self.sleepers.take_longest(node.class, graph) } else { NONE };
+        node.sleeper = if follows_no_input {
+            self.sleepers.find_unrenewed(&node, &self.staying, graph);
+            self.sleepers.take_longest(node.class, graph)
+        } else {
+            NONE
+        };
         let is_drawn = (id as u32).wrapping_mul(0x85eb_ca6b) >> 30 == 0;
         let is_mature = classes[node.class].lessons >= if is_named { MATURE_NAMED } else { MATURE };
         (node.teaches, node.stands_for) = (is_drawn || !is_mature, if is_mature { 4 } else { 1 });

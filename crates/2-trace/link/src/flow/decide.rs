@@ -14,7 +14,7 @@ use crate::unwanted::{CLAIMED_MAX, Unwanted};
 use crate::window::{Phase, Window};
 
 /// An open request's calls are decided once it is this old, or this many nodes have come since.
-const HELD_NS_MAX: i64 = 20 * SECOND_NS;
+pub const HELD_NS_MAX: i64 = 20 * SECOND_NS;
 const HELD_NODES_MAX: usize = 1 << 17;
 /// A call that nobody wants waits this long for an open request that turns out to need it.
 const PATIENCE_NS: i64 = 6 * SECOND_NS;

@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use rustc_hash::FxHashMap;
 
-use super::graph::{Graph, Node, NodeId};
+use super::decide::HELD_NS_MAX;
+use super::graph::{Graph, Message, Node, NodeId, RequestId};
 use super::plans::Class;
 use super::ring::NONE;
 use crate::share::Share;
@@ -138,8 +139,29 @@ impl Sleepers {
         self.0.push_back((class, arrival));
     }
 
+    /// A new linker meets all of a long request's calls in one round, with no renewal between them. Its last call stands in for that.
+    pub fn find_unrenewed(&mut self, call: &Node, staying: &[RequestId], graph: &Graph) {
+        let is_old = |id: NodeId| graph.nodes.get(id).is_some_and(|node| call.at_ns - node.at_ns > HELD_NS_MAX);
+        for &id in staying.iter().take(INPUTS_MAX).take_while(|&&id| is_old(graph.requests[id].arrival)) {
+            let is_own = |node: &NodeId| graph.nodes.get(*node).is_some_and(|node| node.owner().0 == id);
+            let last = graph.list(graph.requests[id].holders).take(INPUTS_MAX).find(is_own);
+            if let Some(last) = last.filter(|&last| is_old(last) && graph.nodes[last].class == call.class)
+                && graph.nodes[last].message == Message::Call
+                && !self.0.contains(&(call.class, last))
+            {
+                self.add(call.class, last);
+            }
+        }
+    }
+
     pub fn take_longest(&mut self, class: Class, graph: &Graph) -> NodeId {
-        self.0.retain(|it| graph.nodes.get(it.1).is_some_and(|arrival| !graph.requests[arrival.clues.request].is_over));
+        self.0.retain(|it| {
+            graph
+                .nodes
+                .get(it.1)
+                .and_then(|node| graph.requests.get(node.owner().0))
+                .is_some_and(|request| !request.is_over)
+        });
         let places = (0..self.0.len()).filter(|&place| self.0[place].0 == class);
         let longest = places.min_by_key(|&place| graph.gates[graph.nodes[self.0[place].1].gate].at_ns);
         longest.and_then(|place| self.0.remove(place)).map_or(NONE, |it| it.1)

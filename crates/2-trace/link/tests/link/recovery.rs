@@ -1,8 +1,8 @@
-//! A flow that has begun badly does not stay lost.
+//! A flow that has begun badly, or in the middle, does not stay lost.
 
 use reqpath_link::{HostLinker, Library, Options};
 
-use crate::process::{Process, assert_at_least, serve_shop};
+use crate::process::{EPOCH_NS, Process, assert_at_least, ms, serve_shop};
 
 fn stalled_at_first(seed: u64) -> Process {
     let mut process = Process::new(seed);
@@ -32,4 +32,32 @@ fn shared_values_do_not_spare_a_poor_flow_its_challenge() {
         linker.step(batch, &Library::default());
         linker.searches() > 0
     }));
+}
+
+/// A new linker is given all the calls of the open requests in its first batch, and so has not seen them wait.
+#[test]
+fn rivals_that_wait_for_minutes_keep_their_calls_when_they_move() {
+    for (seed, moves) in (1..=4).flat_map(|seed| [&[][..], &[400], &[1600], &[400, 1600]].map(|moves| (seed, moves))) {
+        let mut process = Process::new(seed);
+        for start_ms in [200.0, 650.0] {
+            process.serve_one("POST /reports", EPOCH_NS + ms(start_ms), |handler| {
+                for _ in 0..2 {
+                    handler.call("stock", 40.0);
+                    handler.now_ns += ms(300_000.0);
+                }
+            });
+        }
+        let (mut linker, mut right) = (HostLinker::new("host".into(), Options::default()), 0);
+        for (place, mut batch) in process.batches().into_iter().enumerate() {
+            if moves.contains(&place) {
+                linker = HostLinker::restore("host".into(), Options::default(), &linker.save()).unwrap();
+                batch.spans.extend(process.spans.iter().filter(|span| span.last_ns() < batch.watermark_ns));
+            }
+            for fragment in linker.step(&[batch], &Library::default()).fragments {
+                let own = Some(fragment.head().id);
+                right += fragment.spans().filter(|span| process.truth.get(&span.id) == Some(&own)).count();
+            }
+        }
+        assert_eq!(right, 4, "seed {seed}, moves {moves:?}");
+    }
 }
