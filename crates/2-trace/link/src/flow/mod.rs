@@ -5,11 +5,12 @@
 //!
 //! 1. `intake` orders the messages by when the process read or wrote them.
 //! 2. One pass (`attach`) gives each output edges from its few likeliest `sources` on the `frontier`. An edge's weight is the
-//!    product of what the `plans`, the `gaps`, fixed `waits`, full `pools`, the process's `order` and `lag`, and the `evidence` say. A call whose parent was
+//!    product of what the `plans`, the `gaps`, fixed `waits`, full `pools`, the process's `order` and `lag`, and the `evidence` and `sizes` say. A call whose parent was
 //!    `observed` needs no search.
 //!    `hedges` and `workers` point at further predecessors, and `timers` compete with them all.
 //! 3. `propagate` passes requests along the edges as `labels`, forward from arrivals and back from responses. Where a label
-//!    from the future meets none from the past, a `bridge` adds the missing edge.
+//!    from the future meets none from the past, a `bridge` adds the missing edge. An output with one possible cause is
+//!    settled in the first pass and skips this, and a call that a probe or a rare value names keeps its label.
 //! 4. Requests that are due leave with their calls (`decide`) and their confidences (`rating`). Hindsight teaches the model (`learn`).
 //!
 //! Edges, stances and labels are bounded for each node, so the work for a span does not grow with the number of requests.
