@@ -220,7 +220,7 @@ def write_weights(file: Path, names: list[list[str]], link_weights: Array, whole
         width = "UNITS" if name.startswith("LINK") else "WAYS"
         return f"pub const {name}: [[f32; {width}]; {len(signs)}] = [\n{rows}];\n"
 
-    parts = ["//! Written by `scripts/fit_ratings.py`. Each column is a unit for links, or a way for a request to be wrong.\n"]
+    parts = ["//! Written by `scripts/fit_ratings.py`. Each column is a unit, or a way of being wrong.\n"]
     parts += ["#![allow(clippy::approx_constant)]\n", "use crate::rating::odds::{LogOdds, Sums, UNITS, Units, WAYS};\n"]
     for kind, own, weights in ("LINK", names[3], link_weights), ("WHOLE", names[2], whole_weights):
         tables = zip(
