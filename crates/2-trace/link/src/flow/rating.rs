@@ -231,8 +231,8 @@ impl Flow {
         let reported_accuracy = rater.reported.expected_accuracy();
         let (accuracy, mut least, mut errors) = (rater.health.expected_accuracy(), 1.0_f32, 0.0);
         let by_backlog = self.queued.backlog.confidence_max(request.ticket.slot, window);
-        let [trusted_stake, stake] =
-            [accuracy, reported_accuracy].map(|it| Stake::of(links.len(), count < NEW_METHOD_REQUESTS, it));
+        let [trusted_stake, stake] = [accuracy, accuracy.max(reported_accuracy)]
+            .map(|it| Stake::of(links.len(), count < NEW_METHOD_REQUESTS, it));
         let links = Vec::from_iter(calls().zip(signs.links).map(|(call, signs)| {
             let class = rater.classes[&call.class];
             let signs = LinkSigns {

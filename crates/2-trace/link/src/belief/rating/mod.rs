@@ -120,7 +120,7 @@ impl Belief {
                 ..signs
             };
             let links = window.links_of(request).len();
-            let stakes = [0.0, self.rater.modesty]
+            let stakes = [0.0, self.rater.modesty.max(0.0)]
                 .map(|more| Stake::of(links, self.model.is_new(method), self.health.expected_accuracy() + more));
             let confidence = self.rate(request, (of_process, signs, whole), stakes, &trades, window);
             // Calls that were lost while a request of its method had the process to itself were such requests' own.
