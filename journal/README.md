@@ -45,6 +45,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Observed parents: keeping, auditing and cheaply linking them](matcher-observed.md)
 - [What the flow has taken over from the search](matcher-ports.md)
 - [Why the flow lost bursts, and what it took from the search](matcher-order.md)
+- [A flow that begins badly, and what the flow's cost is made of](matcher-recovery.md)
 - [Following a process that changes](matcher-deploys.md)
 - [Evidence names a request, and order breaks ties](matcher-evidence.md)
 - [A margin over the promise: connections and a trellis](matcher-haze.md)

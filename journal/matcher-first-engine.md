@@ -78,6 +78,8 @@ Of services, that leaves `incident`'s slow phase, `saturated`, and half a point 
 
 ## Not solved
 
+[A later entry](matcher-recovery.md) takes up the cost, the cold start and the search's spare parts.
+
 - **`link` is no smaller.** About 3,400 lines went, and as many came with these ports and others. It has 30,000, of which `belief` and `model` are 14,200.
   The search's `guess`, `waits`, `last_calls`, `jobs` and rating by exclusion serve quiet processes that it now seldom gets. They were not ablated.
 - **`marrowgate` costs over twice what it did.** A calm process costs the flow 4 to 5 µs a span, and cost `routine` 1.5 to 3. The flow has no short path for an output with one candidate.

@@ -86,6 +86,8 @@ The profile is then flat: no function has over 2.5% by its own lines. The flow a
 
 ## Not solved
 
+[A later entry](matcher-recovery.md) takes up the cost, the cold start and the search's spare parts.
+
 - **The search is still asked about the Go process.** The flow alone got 91.0, 91.3 and 91.8% on the new seeds 911 to 913, but with the two cheaper settings above. Without them it got 89.2, **69.8** and 91.2%.
   In the bad run the plan never learned its loop of writes, and the flow said 51%. The same spans with the rounds shifted got 90.3%. So a cold start is bistable.
   One request in seven had learned to make a dozen writes, and the rest one. **A least chance of 0.03 for repeating a call that its method makes often** took that run's seconds 5 to 9 from 73 to 94%, and moved six other inputs by 0.6 points at most.
