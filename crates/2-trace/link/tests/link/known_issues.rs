@@ -1,9 +1,9 @@
 //! Traffic on which a promise is still broken. Each test states the promise, and is expected to fail.
 
 use rand::Rng;
-use reqpath_records::Span;
+use reqpath_records::{Fragment, Kind, Span};
 
-use crate::process::{Handler, Process, assert_at_least, ms, serve_shop};
+use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms, serve_shop};
 
 fn assert_nine_in_ten_are_right(gap_ms: f64, per_second: f64, seconds: f64, handle: impl Fn(&mut Handler)) {
     let mut process = Process::new(1);
@@ -66,4 +66,26 @@ fn known_issue_an_event_loop_that_waits_before_its_last_call_is_not_flagged() {
     let flagged = process.flagged_share_from(10.0);
     assert_at_least(process.link().percent_right_during(10.0..20.0), 97.0);
     assert!(flagged < 0.1, "flagged in {flagged} of its rounds");
+}
+
+/// They have made no call, but are charged with every call that gets no parent in the next seconds.
+#[test]
+#[should_panic(expected = "points too low")]
+fn known_issue_requests_that_are_never_read_are_rated_within_ten_points() {
+    let mut process = Process::new(1);
+    process.serve("GET /page", 100.0, 0.0..12.0, |handler| _ = handler.call("query", 5.0));
+    for number in 0..600 {
+        let at_ns = EPOCH_NS + ms(process.rng.random_range(0.0..12e3));
+        process.background("poll", at_ns);
+        let unread = process.add(Kind::Server, "GET /page", EPOCH_NS + ms(6e3 + 5.0 * f64::from(number)), i64::MAX);
+        (process.spans[unread].end_ns, process.spans[unread].error) = (None, None);
+    }
+    let excess = |fragment: &Fragment| match fragment {
+        Fragment::Request { request, calls, confidence } if request.end_ns.is_none() => {
+            Some(confidence - f32::from(calls.is_empty()))
+        }
+        _ => None,
+    };
+    let points = -100.0 * process.link().fragments.iter().filter_map(excess).sum::<f32>() / 600.0;
+    assert!(points < 10.0, "{points} points too low");
 }
