@@ -80,7 +80,7 @@ or **limit**, where two truths leave the same evidence.
 | 117 | An overloaded pool loses links | right | [A waiter was forgotten at each pause](matcher-ties.md#the-pool). `an_overloaded_pool_keeps_nine_links_in_ten_through_long_pauses` |
 | 118 | Loops on one connection, and polling | right; said | `requests_that_poll_for_a_minute_keep_their_calls` with probes, and `they_keep_them_from_the_start` from timing. On two loops [no matcher can expect 90%](matcher-echo.md#two-loops-on-one-connection-118): `two_loops_on_one_connection_fit_other_truths` sums over every truth and gets 88%. This one gets 78%, which is no limit, and is flagged. Polls get 64 to 99% in their first minute |
 | N7 | Lone calls of a cold process are sure | said | They say `parent_not_found`. `no_call_of_a_short_capture_of_a_saturated_process_passes_for_background_work` |
-| N8 | Traces are rated too high | open | A starved Express is within 3 points from timing alone. With evidence it was 18 to 26 too high, and is now within 10.8 on nine recordings, of which eight were fitted or tuned on. **Open:** the shop's other rows in `docs/reference/accuracy.md` show up to 27.6, and were not measured again. [Figures](matcher-pipelined.md). `starved-evidence` in `.ci/checks/accuracy` holds it to 10 |
+| N8 | Traces are rated too high | open | On eight recordings that were neither fitted nor tuned on, every run with evidence is within 9.1 points, and a starved Express within 5.6 from timing alone. **Open:** from timing alone, a shop that keeps up is 12 to 15 points too low, and one on two cores is off by 11 to 22. `known_issue_requests_that_are_never_read_are_rated_within_ten_points`. The old 16 and 26 with `catalog` killed came from a hole in the truth. [Figures](matcher-ratings.md#trust-and-confidence) |
 | N33 | Requests adopt a queue's jobs | right | `the_jobs_that_requests_put_in_a_queue_are_not_their_late_calls` |
 
 ## Packets in place of sockets

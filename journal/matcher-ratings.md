@@ -37,11 +37,39 @@ By input that was from none to 0.6%, and 1 and 2.2% with hedges. So it is a limi
 It is also exactly the fault tests' threshold for a request that lacks a call with `parent_not_found`. In a crowd that loses calls, that check can thus hardly fail.
 The cap stayed, since the inputs with hedges show that the formula alone is too sure there. It was later [replaced by an estimate](matcher-claims.md).
 
+## Trust and confidence
+
+`incident` failed its check with links off by 2.1 points, and every refit broke tests that were not about ratings. So the old weights stay, as the *trust* that steers, and users get a confidence that is fitted apart.
+The first such fit passed all 231 tests of `link`.
+
+These are the flow's links on about 130 inputs. "Unseen" leaves each family of inputs out of the fit, in four folds.
+
+| formula | mean error, fitted | unseen | median, unseen | `incident` |
+| --- | --- | --- | --- | --- |
+| the old weights | | 3.8 | 1.8 | 2.1 |
+| eight ways, with trust as a sign (982eb10d) | 2.4 | 3.2 | 0.9 | 1.99 |
+| a network of 16 units that shifts the trust (a6181587) | 1.2 | 3.0 | 0.8 | 0.54, with the search's too |
+
+So the network gains much on shapes that it has seen, and hardly more than the ways on others. Left out of the fit, loops of 40 are still 40 points too high. Eight or 32 units did the same.
+I had blamed the flow for `incident`, but after its refit the largest part was the search's Java process: 89% right and rated 86%.
+
+| what failed | why, and the mend |
+| --- | --- |
+| The network on top of the mock's correction: 13 points too high on hard loops | It was fitted where the search wins. Never raising what the mock had lowered gave 7 too high there, and 3.5 too low elsewhere. It now yields wherever a mock has measured |
+| A stake from the lower of the new confidences: 3.6% of traded loops' links sure, where a test asks 5% | The doubt counted twice. The stake takes the higher of the two accuracies |
+
+Two cores' traces were too low for two reasons. No sign told a request that was never read from one that had lost its calls. And `end_not_seen` halved a trace once for each host, for one event.
+
+Two misses were holes in the shop's truth, and no gain of ours. Refused connects had no parent, which made the 16 and 26 points with `catalog` killed. And nginx logs a request only at its end, so right links of
+unfinished ones counted as wrong, which made the 70% in 5 s. Earlier recordings keep those holes.
+
 ## Not solved
 
-- Whole traces of the three runs with unread requests are still 29 to 34 points off, though Express's own requests are within 7. In the one that I looked into, complete traces were 23% exact and rated 20%.
-  Those marked `end_not_seen` were 74% exact and rated 21%. I suspect `abandoned.rs` in the proxy. In another of them the proxy's sure links were 70% right for 5 s, which is not traced.
-- Links are rated too low in loops and with gaps of 1 ms. A loop of 12 at 500 at once gets 98.8%, and only 47% are sure.
-- Links of loops of 40 at 500 at once are rated 61% and are 20% right.
-- The flow alone rates whole requests wrongly by over 10 points on four of the tests' shapes: two loops on one connection (57 too high), loops that two requests start together (18),
-  requests that arrive ten at once (14), and loops of a thousand calls (44 too low).
+The [accuracy page](../docs/reference/accuracy.md#confidence) has the eight recordings that were held out. I looked into their misses only afterwards, and fitted nothing to them.
+
+- From timing alone, a shop that keeps up is 12.4 and 14.7 points too low. Without its checkouts that is 11.1 and 9.4. Those make a call that no agent can read, so their doubt is probably right, and the truth cannot show it. The rest is not traced.
+- From timing alone, two cores give 11.0 and 21.9. In the one that I traced, unread requests were 89% exact and rated 50%. `abandoned.rs` charges them with every call that is lost in the next 5 s. It should count only the excess over the usual rate.
+- nginx's pending connects still have no parent in the truth. In one run on two cores its worst 5 s is thus 61%, and 98% without them.
+- The weights were fitted before the flow learned to recover from a bad start, and only checked after.
+- Within the fit, the flow's formula is off by over 10 points for whole requests of four shapes: two loops on one connection (22 too high), loops that two requests start together (13),
+  requests that arrive ten at once (14), and loops of a thousand calls (14 too low).
