@@ -49,3 +49,8 @@ An owner now keeps 16,000, of which a checkpoint still has 2,000. A request of o
 | `86ae6c20` with a hurried express lane, three runs | 99.95; 99.64; 99.90% | 99.7; 93.3; 99.1% | 0 |
 
 The 93.3% was from second 20, in a run whose virtual machine waited 540 s for its host's cores. The full size was not run again for this, so its 307 `late` and 191 `agent_dropped` are unexplained.
+
+## On the release's code
+
+The manual's figures for separate machines are of earlier releases, and the matcher, the assembler and the scheduler have all changed since the run above. One machine cannot make the whole load.
+So: what does the worst day with probes give on 6 and on 12 nodes now, is the dip before the leader's loss gone, and do six nodes still hold `marrowgate`'s peak? That takes 12 nodes and five generators, for a few runs.
