@@ -135,7 +135,9 @@ impl Claims {
                     calls.iter().for_each(|call| note(&call.span, 1.0 - call.inference.confidence, true))
                 }
                 Fragment::Detached { call, .. } => note(&call.span, 1.0 - call.inference.confidence, true),
-                Fragment::Lone { call, why } => note(call, why.chance_of_request(), *why == Parentless::NotRecorded),
+                Fragment::Lone { call, why: Parentless::Background } => note(call, 0.0, false),
+                // A job is among its causes already, and a claim may well outweigh that.
+                Fragment::Lone { call, why } => note(call, 1.0, *why == Parentless::NotRecorded),
                 Fragment::Unmatched { span } => note(span, 1.0, false),
             }
         }
