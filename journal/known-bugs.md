@@ -68,9 +68,9 @@ or **limit**, where two truths leave the same evidence.
 
 | Entry | Fault | State | How, and what shows it |
 | --- | --- | --- | --- |
-| 93 | A request is sure without its optional call | said; open | A call with no taker [detains and doubts](matcher-ties.md#calls-with-no-taker) the requests around it, in every engine. `a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it`. One also waits [while its call is still held](bugs/sure-request-without-its-held-call.md). **Open:** [a few still leave sure](matcher-claims.md#not-solved) |
+| 93 | A request is sure without its optional call | said; open | A call with no taker [detains and doubts](matcher-ties.md#calls-with-no-taker) the requests around it, in every engine. `a_request_that_pauses_after_its_call_among_others_is_not_sure_without_it`. One also waits [while its call is still held](bugs/sure-request-without-its-held-call.md). The row's five conditions, cold starts and lost parallel calls are [calibrated in four bands](matcher-claims.md#calibration-by-band): `missing_calls.rs`. **Open:** [unprompted parallel calls and hedges](matcher-claims.md#not-solved), and two scenes leave only 74% of requests sure |
 | 107 | Under 90% at 500 requests at once | right with probes; said | `the_loops_of_a_saturated_process_are_right_and_sure`. From timing, [the flow](matcher-flow.md) passes 90% on a loop of 12 and a fan-out to 50. No matcher can on like calls or a call before a wait: `twins.rs`. On a loop of 40 and slow reactions, [an oracle with the true model gets under 30%](matcher-pauses.md#an-oracle-for-rows-107-and-118), which is no proof. They are flagged |
-| 108 | Late calls pass for background work | right or said; limit; open | `late_calls_are_linked_after_the_first_few`, and with probes from the first. [At any lag](matcher-echo.md#calls-at-any-lag-108): `calls_that_come_minutes_or_hundreds_of_responses_late_are_linked`, `far_calls_that_cannot_be_linked_are_no_sure_background_work`. The first calls, and those of steady periodic requests, [have twins](matcher-ties.md#two-truths-with-the-same-evidence). **Open:** if only some requests call and the lag varies by seconds, detection takes about three times as long as the twin lasts, and up to half of the calls pass as sure |
+| 108 | Late calls pass for background work | right or said; limit; open | `late_calls_are_linked_after_the_first_few`, and with probes from the first. [At any lag](matcher-echo.md#calls-at-any-lag-108): `calls_that_come_minutes_or_hundreds_of_responses_late_are_linked`, `far_calls_that_cannot_be_linked_are_no_sure_background_work`. The first calls, and those of steady periodic requests, [have twins](matcher-ties.md#two-truths-with-the-same-evidence). If only some requests call, [doubt grows with the evidence](matcher-echo.md#odds-in-place-of-a-threshold): `echoes.rs`. **Open:** it comes at 12 to 16 nats where 6 to 10 would do, and its calibration on a mix of jobs and late calls is not shown |
 | 109 | A right event loop is flagged | limit | [Two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 110 | The flag misses bad seconds | right or said; limit | `bursts_of_requests_with_parallel_calls_are_flagged`, `not_even_the_first_long_requests_are_sure_without_their_calls`, `the_calls_of_long_requests_that_are_mostly_open_are_no_sure_background_work`. [Calls between pauses](matcher-pauses.md) are doubted, and only some are linked. A flag that never errs is ruled out by 109's two truths |
 | 111 | Requests adopt background calls | right; limit | `background_calls_to_a_callee_of_the_requests_are_left_alone`, with probes and from timing, and `nineteen_in_twenty_of_them_are_left_alone_on_any_seed`. [Sixty new runs left 96 to 100% alone](matcher-echo.md#adopted-background-calls-111-and-polls-118). At 1 request a second one run left 92%, and at 400 a second 93 to 96%. A call just after an arrival has a twin, and so has [a process that only waits and is never idle](matcher-ties.md#two-truths-with-the-same-evidence) |
@@ -78,7 +78,7 @@ or **limit**, where two truths leave the same evidence.
 | 113 | Rare late calls are not linked | right | [Ties](matcher-ties.md). `rare_late_calls_are_linked_beside_a_job_that_calls_far_more_often` |
 | 116 | Timers pass for late calls | right; limit | `a_ping_after_idle_seconds_costs_requests_no_confidence`. For the first few pings, and a flush, [two truths leave the same times](matcher-flow.md#what-timing-cannot-tell) |
 | 117 | An overloaded pool loses links | right | [A waiter was forgotten at each pause](matcher-ties.md#the-pool). `an_overloaded_pool_keeps_nine_links_in_ten_through_long_pauses` |
-| 118 | Loops on one connection, and polling | right; said | `requests_that_poll_for_a_minute_keep_their_calls` with probes, and `they_keep_them_from_the_start` from timing. On two loops [no matcher can expect 90%](matcher-echo.md#two-loops-on-one-connection-118): `two_loops_on_one_connection_fit_other_truths` sums over every truth and gets 88%. This one gets 78%, which is no limit, and is flagged. Polls get 64 to 99% in their first minute |
+| 118 | Loops on one connection, and polling | right; said | `requests_that_poll_for_a_minute_keep_their_calls` with probes, and `they_keep_them_from_the_start` from timing. On two loops [no matcher can expect 90%](matcher-echo.md#two-loops-on-one-connection-118): `two_loops_on_one_connection_fit_other_truths` sums over every truth and gets 88%. This one got 74% and said 88% when last measured, which is no limit, and is flagged. Polls get 64 to 99% in their first minute |
 | N7 | Lone calls of a cold process are sure | said | They say `parent_not_found`. `no_call_of_a_short_capture_of_a_saturated_process_passes_for_background_work` |
 | N8 | Traces are rated too high | open | On eight recordings that were neither fitted nor tuned on, every run with evidence is within 9.1 points, and a starved Express within 5.6 from timing alone. **Open:** from timing alone, a shop that keeps up is 12 to 15 points too low, and one on two cores is off by 11 to 22. `known_issue_requests_that_are_never_read_are_rated_within_ten_points`. The old 16 and 26 with `catalog` killed came from a hole in the truth. [Figures](matcher-ratings.md#trust-and-confidence) |
 | N33 | Requests adopt a queue's jobs | right | `the_jobs_that_requests_put_in_a_queue_are_not_their_late_calls` |

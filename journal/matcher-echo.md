@@ -40,6 +40,31 @@ So the two stay twins for some 30 *w*/*p*, and the last two rows are found in ab
 | A z-score of the peak against the other lags | Not built: one coincidence among sparse events gives 16 deviations |
 | Discount far calls by the odds that they waited for a lock | A quarter of them became sure background work again, at 1,000 a second. No waiter is six responses behind |
 
+## Odds in place of a threshold
+
+The design above needed 15 nats at every lag, had bins four times apart, and guessed the strength of the correlation. Its table is history.
+Each lag now has the Poisson likelihood ratio against a job, and the belief is the sum over lags and widths, from a prior. A lone call's trace carries that belief from 5% on, in place of a fixed 0.7.
+The prior is a guess: 0.003 for each width, shared among its lags as 1/*k*, which makes about 3%. Either 95% of the class follows the responses, or 35%.
+
+| requests a second; lag; share with a call | sure background work before, one seed | after, mean of 24 new seeds | an oracle's nats by then |
+| --- | --- | --- | --- |
+| 100; 2 s; 3% | 119 of 191 | 17 of 183 | 39 |
+| 100; 2 s; 30% | 187 | 63 | 149 |
+| 100; 1 to 1.5 s; 40% | 3,713 | 1,162 | 12 |
+| 20; 45 to 46 s; half | 1,555 of 2,997 | 754 of 3,005 | 16 |
+| 5; 0.1 to 2 s; 40% | | 289 of 795 | 15 |
+| 100; 2 to 2.05 s; 3% | | 181 of 300 | 18 |
+
+The oracle is told the range of the lags. By my arithmetic, one who must search for a varying lag needs 6 to 10 nats at this prior. So doubt comes 1.6 to 2.5 times later than it could, and the tests allow 15 to 22 nats.
+The bins' shape, the guards against swells and the wait for a whole block each cost some; I did not measure them apart. An exact lag is held up by bins of 2 ms, six calls to rule out a rhythm, and a second for calls to leave.
+Jobs at random times stayed 96 to 100% sure in 79 of 80 runs, and 85% in one. Calibration on a mix of jobs and late calls was not measured.
+
+| tried | outcome |
+| --- | --- |
+| Take the job's rate from each block of 16 bins alone | About a fifth slower on the lag of 45 s |
+| Take it from the last 64 bins | A step in the traffic looked like an echo: 366 of about 1,400 calls of a job were doubted. The baseline is now dropped when the requests' own rate changes |
+| Leave lags of up to six responses to the ties | They miss a lag of 0.1 to 2 s at 5 a second: 33 nats. The echo now yields only once they have found one |
+
 ## Adopted background calls (111) and polls (118)
 
 The flow alone did well on both, so the fault was the contest's. A quiet process takes minutes to give it a score, and a search that adopts calls is content.
