@@ -125,6 +125,8 @@ or **limit**, where two truths leave the same evidence.
 | 134 | A path spelled like gRPC's is kept whole | right; limit | The body or the response settles a claim: `a_path_that_is_spelled_and_typed_as_a_method_is_no_name_if_another_server_answers`. A request that is gRPC's in every byte is a method's. `a_stream_that_is_left_has_no_outcome_if_its_deadline_went_unseen` |
 | N18 | A Java argument becomes the service's name | right | Each runtime's command line is read by its own grammar, up to what it runs and no further. `no_secret_becomes_a_name_whatever_its_spelling_and_place`; [service-names.md](service-names.md) |
 | In CI | A new connection whose ends speak at once goes unread | right; in HTTP/2, said past 12 MiB of plain text | [It passed for a chance match](unread-traffic.md#a-chance-match). `ends_that_speak_at_once_from_their_first_call_on_are_no_chance_match`, `a_burst_whose_plain_text_is_megabytes_ahead_of_its_packets_is_read`, `streams_whose_plain_text_is_lost_leave_a_mark_though_others_are_open` |
+| In review | Without probes, a trace lacks its DNS query | said | [At a cost that is not measured](unread-traffic.md#a-query-of-nobodys). `a_query_of_nobodys_is_declared_for_the_requests_that_were_open` |
+| In review | A library with no uprobes leaves no mark | said | `a_library_with_no_uprobes_in_a_probed_process_gives_turns_or_marks` |
 | N19 | gRPC-Web's failures are successes | right | `a_grpc_code_is_found_outside_http2s_trailers`, `graphql_is_named_by_its_operation_and_fails_by_its_errors` |
 | N20 | Redis calls vanish after `SUBSCRIBE` | right | `a_subscribers_commands_are_calls_and_its_messages_are_not`, `a_connection_that_stops_being_read_is_marked_when_its_client_speaks` |
 | N21 | MySQL's query attributes hide the verb | right | `a_querys_attributes_do_not_hide_it` |

@@ -101,11 +101,32 @@ On one recording of four workers at 1,000 a second and a load average of 130, re
 | Only after its last call's reply, which would have to be learned for each method | 84% |
 | With the best shape of delay that I found, too | 87% |
 
-So no use of the stamp reaches 95%: a worker's threads overtake each other within one millisecond. A uprobe on librdkafka's `rd_kafka_produceva` would, for that client alone. It is not built.
+So no use of the stamp reaches 95%: a worker's threads overtake each other within one millisecond.
+
+## Seeing the hand-over
+
+A probe can show which request gives a message away. What is left is to find that message among the sends. Copying and hashing its body was dropped on paper:
+`rd_kafka_producev` has it somewhere in a list of tagged arguments, and a coroutine has not made it yet.
+
+| At 1,000 a second, with no value | Kafka | NATS |
+| --- | --- | --- |
+| Before | 76 and 89% | 0% |
+| A uprobe on librdkafka's three functions. A record is the one given in its stamp's millisecond, or the next of several if one batch has them all | 98.9% | |
+| A loop's sends are in the order of the writes that woke it | | 88% |
+| They are in the order in which their callbacks copied the context | 99.2% | 99.8 and 19% |
+| A hand-over puts the thread's rule to the test | 98.5% | 99.1, 98.7 and 99.1% |
+
+- **The write comes after Python's lock is let go,** so threads pass each other: 281 of 14,653 observed links were wrong, and the counts still added up. The copy of the context is made under the lock: 0 of 14,752.
+- **The 19%.** Most of that run's calls had fallen to `last_read`. gunicorn's threads sometimes call `epoll_wait`, which makes them look like loops. A loop's calls do not test the thread's rule until that is proved, so it never was. That is from reading the code; the lapse has not come again in four runs.
+- **A wrong guess.** The board showed 99% of sends in their trees and 90% of the consumer's calls, so I blamed the consumer. But it takes any later send for the request's own, and the uprobe had given no link at all.
+
+Such links are sure, so each way must keep adding up. A wake-up with no send within three rounds, a send with no wake-up and a stamp with no hand-over each cost 20 passes.
+Only made-up events have tested that. The uprobes' cost, keyed records and other clients than these two are not measured.
 
 ## Not solved
 
-- **A send with no value, from another thread's event loop.** NATS gets 0% so. Its client's own task writes many requests' messages at once, after their responses, and they bear no stamp.
+- **A send with no value from any other sending thread or task,** as in Java's and Go's own clients, on uvloop, or without uprobes. Kafka has its stamp, and NATS nothing.
+- A stamp's confidence is far too low: mostly 0.1 to 0.3, where 76% are right.
 - **A blocking pop seems to bias its host's clock,** by those 3 ms. I did not trace that.
 - A handler that pauses for over 250 ms between calls, with no acknowledgement to come, is cut there. Longer would hold the host's watermark. A span that may be extended after it is reported would mend it.
 - A broker that confirms nothing has no span on an old connection, so the map calls it a peer with no agent. Its agent could declare what listens where.

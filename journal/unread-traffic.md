@@ -45,6 +45,11 @@ The same check once had FastCGI's end 11 µs from tshark's. That came again in 1
 `Handover::Ignore` was both "no calls follow" and "I cannot read on". It is now only a replica's stream. A WebSocket, `MONITOR`, noise that takes turns and a
 request that cannot be framed leave marks.
 
+## A query of nobody's
+
+Without probes a resolver's socket is gone before the agent looks, and its request's trace lacked the query but passed as complete. The agent now declares a loss for every instance that had a request open just then.
+It cannot narrow that down, so a busy host with several programs and a query for each call may have nearly all traces incomplete. That share is not measured, and only a unit test covers the change.
+
 ## A failed handshake
 
 It is a call of the client, so that it is linked under the request that it failed. TLS 1.3 hides the alert's code but not its sender, and a client that breaks
