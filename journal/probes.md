@@ -141,6 +141,10 @@ With them off, the same build peaked at 187 and 193 MiB in place of 231.
 
 ## Not solved
 
+- **`others.sh` failed 9 cases on `079c3e04`,** in its one run, at a load average of about 90. None was run again.
+  Netty's sure links were mostly wrong when paced: 2.4% of all calls surely wrong against 4.0% sure in chains, and all of the 1.1% in fan-outs. In saturated chains it was 0.5 of 3.3%. Paced chains got 43% right, and 46% without probes, where both once got 90%.
+  Saturated, Django got 72 and 43%, Tokio 83%, Tornado 92%, and Sanic 98 and 93%, with at most 0.25% surely wrong. Nine cases ran side by side and all saturated relays share one core, which may be why. That is a guess.
+- **grpcio as an asyncio client straddles the flag's line.** In nine runs it got 88 to 96%. The one under 90% was not flagged, which failed `.ci/checks/probes`. On five others the mean confidence was within 2 points of the truth.
 - **The cost to a service** [misses its aims](probe-cost.md).
 - **Netty with a slow callee** got 93.7% against 94.5% without probes. That is [mended in the flow](matcher-ratings.md#threads-of-connections), but not in the search.
 - **A plain queue in Node,** as in `pg` and undici's `Pool`, and **a call between two awaited timers.** Only the chains that begin at a request or end in a response are observed.
