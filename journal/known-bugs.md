@@ -46,7 +46,7 @@ or **limit**, where two truths leave the same evidence.
 | 100 | `caller_missing` denies a call through a NAT | said | It says `peer_unproven`. `a_call_through_a_nat_before_its_hosts_first_contact_is_not_denied` |
 | 101 | Two hosts claim one address | right | `nor_is_that_of_one_that_is_silent_for_minutes`. After an hour of silence a host is forgotten |
 | 106 | A clock is set back within a file | said | Right for an excursion (`a_clock_that_is_far_off_for_some_seconds_spoils_no_others`). Repeated seconds with no other side [cannot be sorted](coverage.md#two-truths-with-the-same-evidence), and are marked |
-| Seeds | Nine of 5,000 seeds fail | right; limit; open | [Traced](seed-sweeps.md#the-nine). One cause is left, the limit under 94. **Open:** of about 3,400 seeds on two later commits, ten failed. Six are mended, 401805 passes only by a cap (see 93), and the causes of 1700111, 1700216 and 1700263 remain |
+| Seeds | Nine of 5,000 seeds fail | right; limit; open | [Traced](seed-sweeps.md#the-nine). One cause is left, the limit under 94. 1000002, 1700111, 1700216, 1700539, 1701221 and the missing mark of 1700263 have scenes that fail without their mends; for 401805 see 93. **Open:** [two of the last 2,237](seed-sweeps.md#the-last-sweeps), dates across a stepped clock, and the status after a leap. None has a `known_issue_` test, and the final code was not swept |
 | N2 | A stalled connection parts traces | right | A view judges nothing until every seat has sent its stubs again. `moves.rs` in `assemble` stalls a link |
 | N6 | A trace behind a silent agent is rated exact | right | `a_trace_is_in_doubt_where_a_side_is_unknown_and_surely_not_exact_where_one_is_missing` |
 

@@ -1,6 +1,6 @@
 # Sweeps of new seeds
 
-The aim was 5,000 on one version of the code, with no failure. The last sweep had that many, and nine failed.
+The aim was 5,000 on one version of the code, with no failure. That was never reached. The only sweep of that many had nine failures, and the last had two in 2,237.
 
 | Code | Plain | Troubled agents | Ordeals | Failed |
 | --- | --- | --- | --- | --- |
@@ -115,6 +115,14 @@ fenced off. When the main lane linked those spans again, the first side of a cal
 
 ## The last sweeps
 
+| Code | Plain | Troubled agents | Ordeals | Strains | Overloads | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| About `3274f337` | | 1,121 | 275 | | | 1,700,479, 1,700,539, 1,701,221 and 10,400,061 |
+| `73e9256b`, with the rig of `966cbaaf` | 258 | 1,057 | 148 | | | None |
+| `53a2fa90` | 590 | 1,006 | 195 | 246 | 200 | 10,400,026 and 20,000,027 |
+
+The matcher and the pipeline have changed since, and that code was not swept. Of 48 overload seeds on `ebd3de8d`, 30,000,015 had a complete trace that lacks its caller.
+
 | Seed | Cause | Now |
 | --- | --- | --- |
 | 1,701,221 | A host rebooted several times in an outage. Its first answer came from a node that had been paused, and was 1.5 s off. Earlier boots were dated by it, and claimed to be within 0.5 s, so the host seemed to have reported past calls that were yet to come | They carry that answer's uncertainty too. `such_a_boot_is_dated_no_more_surely_than_the_answer_that_the_next_one_got` |
@@ -122,6 +130,16 @@ fenced off. When the main lane linked those spans again, the first side of a cal
 | 10,400,061 | The ordeal's. Its operator waited a minute for third copies, and restored the backup after every agent had stopped | Agents hold their farewell until the restore. No check changed, and a review (by a model) accepted it |
 
 The last is a limit of any restore. Agents that shipped for a minute after the backup and then stopped for good leave the same disks as agents that died at the backup. Only an agent that is still there can tell the two apart.
+
+These stay open. The first two mends passed their seeds, and came too late for the whole suite.
+
+| Seed | Cause | The mend |
+| --- | --- | --- |
+| 10,400,026 | After a restart of all nodes, a next owner told of a sealed call that had timed out, and then announced it as open from an older list. It seemed to vanish, and its callee denied it | `Joining::take` should ignore an open announcement of a span that has ended and had its verdict |
+| 20,000,027 | The express lane committed a complete trace with a call that had timed out, and left the callee to the main lane. That is told only of incomplete traces, so the callee denied the call | `tell_loose_ends` should also tell of the unanswered calls in complete traces |
+| 1,701,505 | Eight `late` traces from just before a host's clock was stepped in an outage are dated an hour early. No judge checks dates: a passing count found it in 1 of 160 seeds with a clock step and another fault, and in none of the 2,237 | Not traced. It may be a boot that never had an answer |
+
+Five ordeals that failed on `57777cce` were never traced, and their numbers were not kept.
 
 ## The status after a leap
 
