@@ -63,7 +63,8 @@ What was kept cost under a point on `marrowgate`, 0.5 on that Go process and 1.3
 ## Not solved
 
 - Unprompted parallel calls. Over whole runs about 2.5% of the requests above 0.99 lack one. Most are a run's first dozen, for which a job is nearly a twin.
-  But in one seed of ten the flow learns to give them to the last arrival, and is sure of it. That has no twin.
+  In 4 seeds of 40 the flow also learned to give them to the last arrival, and was sure of it. That has no twin.
+  After later changes to the flow and the ratings, 20 other seeds had only 2 such misses among 222; the four were not run again.
   `known_issue_unprompted_parallel_calls_are_allowed_for_from_the_start`. Rating a link as a guess if it is unprompted and nothing follows its return might mend it.
 - Hedges. At 500 at once 3 to 19% of sure requests lacked a call, by band, mostly through swaps. Slower processes exceed their bands until the delay is learned. No test holds this.
 - The latest ratings leave 74% of requests sure in two scenes whose floors were 75 and 80%. Those assertions are known issues now, and the passing tests ask for 70%.
