@@ -70,6 +70,7 @@ The [accuracy page](../docs/reference/accuracy.md#confidence) has the eight reco
 - From timing alone, a shop that keeps up is 12.4 and 14.7 points too low. Without its checkouts that is 11.1 and 9.4. Those make a call that no agent can read, so their doubt is probably right, and the truth cannot show it. The rest is not traced.
 - From timing alone, two cores give 11.0 and 21.9. In the one that I traced, unread requests were 89% exact and rated 50%. `abandoned.rs` charges them with every call that is lost in the next 5 s. It should count only the excess over the usual rate.
 - nginx's pending connects still have no parent in the truth. In one run on two cores its worst 5 s is thus 61%, and 98% without them.
+- On a new seed, ten calls three at a time at 500 at once are 37% right and off by 41 points, with a worst 5 s of 57%. It probably comes from the network, which may raise a link of low trust to sure. It has no test yet.
 - The weights were fitted before the flow learned to recover from a bad start, and only checked after.
 - Within the fit, the flow's formula is off by over 10 points for whole requests of four shapes: two loops on one connection (22 too high), loops that two requests start together (13),
   requests that arrive ten at once (14), and loops of a thousand calls (14 too low).
