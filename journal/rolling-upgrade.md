@@ -43,3 +43,15 @@ There is no such field yet, and so no test that one is refused.
 | 3 nodes, old agents | 0.86, 1.11 | 0.64, 1.67 | 0, 0 |
 | 4 nodes, new agents | 1.51, 1.05 | 0.99, 1.05 | 0, 0 |
 | 5 nodes, up and back | 0.99 | 1.53 | 0 |
+
+## Before the release
+
+One run each, of an optimised build with debug assertions, at `73e9256b` or a little later.
+
+| What | Result |
+| --- | --- |
+| The three scenes | Exact and whole. Acknowledgements took up to 1.06 s and reads 0.96 s, and no request was late |
+| Data folders of all three releases, and a cursor of `f070e7d` | They open whole |
+| A bucket that `f070e7d` wrote | The same 190 traces, by a script that is not in CI |
+| Spools | Only the first format's fixture. `5935a2f` and `f070e7d` have the same code for frames, but no spool of theirs was shipped |
+| Buckets and cursors of `5aeb9ab` and `5935a2f` | Not run: neither was built |
