@@ -29,6 +29,25 @@ Two of its own new tests also had their floor on sure requests lowered, from 75 
 
 That commit's `journal/` has the details, above all `suspects.md`, `seed-sweeps.md`, `skipping.md` and `full-size.md`. `4a9e5ac2` has fixtures of its formats.
 
+## Checked by others
+
+A model that wrote none of it made 26 fault runs of `079c3e04`, a commit of that line, with 18 million spans on 3 to 6 nodes. No acknowledged span was lost outside a write-off or stored twice, and no final trace changed.
+Six runs failed its checker, by false alarms or these leads. Each showed once, with no control, and may hold for the product too.
+
+- After a cut of 70 s, searches lacked three long requests without a warning, until those were sealed as `late`.
+- In that run 1,258 of 14,416 sure traces were inexact, where 186 were expected.
+- After an agent's restart, one trace was complete at 0.913 with 5 of its 7 spans.
+- One overview was `calm` with all agents silent, though it warned of them.
+- A lost spool's spans stay `in_flight` for 60 s or more.
+
+In three alternating runs on a contended machine, spans per CPU second were:
+
+| | `f070e7d` | `32258df4` |
+| --- | --- | --- |
+| `production` at 0.06, with an incident | 20,600; 27,700, failed; 23,000 | 19,500; 18,500; 23,600 |
+| The same with probes | | 28,000; 29,000; 18,900 |
+| `marrowgate` at 0.3 | 74,400; 81,300; 88,900 | 50,800; 43,200, failed; 31,300, failed |
+
 ## Options
 
 | | Against it |
