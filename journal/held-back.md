@@ -9,7 +9,7 @@
 | --- | --- | --- |
 | `browser`, the trace of 40,000 spans | Requests that each make 99 like calls at an even pace, one request at a time, lose 19,701 of 19,800 calls. Each is a complete trace of its own | It came with the first engine. That the flow takes them for a timer's is a guess |
 | `faults`, `lose-at-busy-load` | Three complete traces rated over 0.99 lack a stored call | The cap of 0.99 was replaced by an estimate. With the cap, the product has such traces too and the judge passes them |
-| Four tests of `ahead` | 2 to 4% of new traces are late after a cut | Not found. The express lane may defer lone calls for a weak echo |
+| Four tests of `ahead` | 2 to 4% of new traces are late after a cut | The express lane defers lone calls for a weak echo. `15e0fb7a` filters those; a trial form of it passed |
 
 Two of its own new tests also had their floor on sure requests lowered, from 75 and 80% to 70%, with no independent check.
 
@@ -52,7 +52,7 @@ In three alternating runs on a contended machine, spans per CPU second were:
 
 | | Against it |
 | --- | --- |
-| Mend the three | Two had no known cause, and each mend reshuffles the fault tests |
+| Mend the three | Two had no mend, and each mend reshuffles the fault tests |
 | Take the ledger's and the assembler's mends without the engine | They change packs, so they reshuffle too. Every reshuffle so far has failed two or three tests. **This should be done first** |
 | **Take only the agent's mends** | Known doubles stay in the product |
 
