@@ -17,8 +17,11 @@ Each row's figures are with only that mend turned off. With all three, every cal
 - **Give the main lane's matcher all sealed spans, and filter its output.** Each slice would be linked twice, and calls could go to requests that are final. Not built.
 - **Defer the requests instead.** A skip is known 1.25 s ahead, and a slice's end not at all. Not built.
 - **Defer every call of a class that has any late call.** This was the first form. It also caught half of the mails that the fault workload does not await, which cost 3% of a stretch's traces. Now a call that an engine linked stays, unless its class is mostly late.
+- **Defer the classes that only echo the responses too.** Once every class had some echo, four scenes of a catch-up had too many late traces. With a belief of over a half, one still had 6 of 331. Now a fifth of a class's calls must be tied to responses.
 
 ## Not solved
+
+A late call of a class that has fewer ties, or only an echo, can pass as background work just after a skip.
 
 The causes that were found, and all that is known of late calls, are only in memory. So any change of a host's owner parts the calls that are under way, with or without a slice.
 `known_issue_such_calls_keep_their_causes_when_their_host_changes_owner` has a new owner after the same slice:

@@ -136,3 +136,4 @@ What is held is the speed times the time that a tree takes, so a drain holds mor
 - The burst on full processors passes its floor of 3,350 spans a second in most seeds only. When one node's bulk jobs wait for seconds, the others stand at their lead while the main lanes rest.
 - With a quarter of the linking, only 4 to 13% were in time, of a possible 17.
 - A node that joins during an overload ends the slice with each hand-over.
+- Seed 30,000,015 fails on `ebd3de8d`, alone among the first 48. The express lane calls 19 callees behind a NAT complete, though their caller's agent is only 15 s late. Probably no such call had joined yet. It has no test.

@@ -107,7 +107,7 @@ impl LateCalls {
     }
 
     pub fn classes(&self) -> impl Iterator<Item = (Name, LateClass)> {
-        let late = self.callees.iter().filter(|(_, callee)| callee.has_late_calls() || callee.sources.is_some());
+        let late = self.callees.iter().filter(|(_, callee)| callee.has_late_calls() && callee.is_tied());
         late.map(|(&class, callee)| {
             (
                 class,
