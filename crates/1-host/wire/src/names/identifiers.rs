@@ -25,7 +25,7 @@ pub(crate) enum Spelling {
     Resource,
     /// No part may be, since a key can be a value as a whole.
     Key,
-    /// Its registered domain may be, or else its first label.
+    /// Its registered domain may be, or its Service's name.
     Host,
     /// It is not made while a program runs, as a column's name is not, so each part may be.
     Code,
@@ -66,8 +66,11 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, out: &mut String
 /// Where the label stands that says whose host it is.
 fn own_label(host: &[u8]) -> std::ops::Range<usize> {
     let labels: Vec<_> = host.split(|byte| *byte == b'.').collect();
+    let last = |words| labels.iter().rposition(|label| listed(label, words).is_some());
     let index = match labels[..] {
-        _ if labels.iter().any(|label| listed(label, "svc consul").is_some()) => 0,
+        // A resolver puts any name before these, so a Service's is counted from the right.
+        [.., b"svc" | b"local" | b"internal"] if let Some(at @ 2..) = last("svc") => at - 2,
+        [.., b"consul"] if let Some(at @ 1..) = last("service node connect virtual query") => at - 1,
         [.., _, b"co" | b"com" | b"org" | b"ac" | b"gov", [_, _]] => labels.len() - 3,
         _ => labels.len().saturating_sub(2),
     };
@@ -110,7 +113,10 @@ mod tests {
             jobs.0a1b2c3d-face-4abc-beef-444455556666.done=jobs.{id}.done hunter2={id} canary7={id} t1";
         let hosts = "api.stripe.com marrowgate marrowgate.prod.svc.cluster.local www.bbc.co.uk rates.shop.internal \
             alice.example.com={id}.example.com 10-0-0-7.pod.example.org={id}.pod.example.org \
-            7.0.0.10.in-addr.arpa={id}.in-addr.arpa";
+            7.0.0.10.in-addr.arpa={id}.in-addr.arpa marrowgate.service.consul alice.svc.example.com={id}.svc.example.com \
+            alice.example.com.svc.cluster.local={id}.example.com.svc.cluster.local \
+            alice.example.com.shop.svc.cluster.local={id}.example.com.shop.svc.cluster.local \
+            alice.example.com.service.consul={id}.example.com.service.consul";
         let code = "GetOrderV2 o_orderkey Order_8812=Order_{id}";
         for (spelling, cases) in [(Spelling::Resource, resources), (Spelling::Host, hosts), (Spelling::Code, code)] {
             for (text, expected) in cases.split(' ').map(|case| case.split_once('=').unwrap_or((case, case))) {
