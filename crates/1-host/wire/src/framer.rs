@@ -81,6 +81,7 @@ impl Framer {
         }
         let mut unread = rest.len() as u64 + u64::from(chunk.missing);
         if unread > 0 && self.skip > 0 {
+            parser.miss(role, calls);
             unread -= self.pass(parser, role, unread, calls);
         }
         if unread > 0 {

@@ -102,6 +102,9 @@ pub(crate) trait Parser: Send {
     /// More of the unit, from a later packet than its head.
     fn body(&mut self, _role: Role, _bytes: &[u8], _calls: &mut Calls) {}
 
+    /// The capture lacks the unit's next bytes.
+    fn miss(&mut self, _role: Role, _calls: &mut Calls) {}
+
     /// The unit's last byte has passed.
     fn tail(&mut self, role: Role, calls: &mut Calls);
 

@@ -1,7 +1,7 @@
 //! What travels on HTTP or carries it: gRPC-Web, GraphQL and FastCGI.
 
 use crate::http2::{Encoder, PREFACE, frame};
-use crate::recording::{CLIENT, SERVER, assert_calls_however_split};
+use crate::recording::{CLIENT, Recording, SERVER, assert_calls_however_split, get};
 
 /// Over HTTP/1 with a length and in chunks, and over HTTP/2.
 fn assert_call(path: &str, kind: &str, asked: &[u8], header: (&str, &str), answered: &[u8], expected: &str) {
@@ -57,6 +57,75 @@ fn graphql_is_named_by_its_operation_and_fails_by_its_errors() {
         let expected = format!("POST /graphql{expected}");
         assert_call("/graphql", "application/json", asked.as_bytes(), PLAIN, answered.as_bytes(), &expected);
     }
+}
+
+const BROKEN: &[u8] = br#"{"data":null,"errors":[{"message":"no"}]}"#;
+const SOUND: &[u8] = br#"{"data":{"a":1}}"#;
+
+fn post(path: &str, body: &str) -> String {
+    format!("POST {path} HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len())
+}
+
+fn ok_with(bytes: usize) -> String {
+    format!("HTTP/1.1 200 OK\r\nContent-Length: {bytes}\r\n\r\n")
+}
+
+fn call(request: &str, body: &[u8]) -> String {
+    Recording::connected().ask(request).answer(ok_with(body.len())).answer(body).read().calls().concat()
+}
+
+#[test]
+fn graphql_fails_however_it_is_asked() {
+    for (request, name) in [
+        (get("/graphql?query=query+Cached+%7B+a+%7D"), "GET /graphql Cached"),
+        (get("/graphql?extensions=%7B%7D"), "GET /graphql"),
+        (post("/query", r##"{"query":"#graphql\n query Tagged @live { a }"}"##), "POST /query Tagged"),
+        (post("/graphql", r#"{"documentId":"a1b2"}"#), "POST /graphql"),
+        (post("/graphql", "query Bare { a }"), "POST /graphql"),
+    ] {
+        assert_eq!([BROKEN, SOUND].map(|it| call(&request, it)), ["failed", "ok"].map(|it| format!("{name} 200 {it}")));
+    }
+    assert_eq!(call(&get("/graphql"), b"<html>"), "GET /graphql 200 ok");
+}
+
+#[test]
+fn graphql_is_named_for_the_operation_that_runs() {
+    let chosen = r#"{"query":"query GetOrder { a } mutation PayOrder { b }","operationName":"PayOrder"}"#;
+    assert_eq!(call(&post("/graphql", chosen), SOUND), "POST /graphql PayOrder 200 ok");
+}
+
+#[test]
+fn a_search_that_begins_like_graphql_gives_no_name() {
+    for text in [
+        "subscription Kowalski refund",
+        "subscription margarethe_olsen@example.com",
+        "query okonkwo",
+        "query okonkwo@home",
+        "mutation Huntington (test result)",
+        "subscription Kowalski ($50)",
+    ] {
+        assert_eq!(
+            call(&post("/search/query", &format!(r#"{{"query":"{text}"}}"#)), BROKEN),
+            "POST /search/query 200 ok"
+        );
+    }
+}
+
+#[test]
+fn a_graphql_response_is_a_success_only_once_it_has_been_read() {
+    let asked = r#"{"query":"{ a }"}"#;
+    for (text, expected) in [(BROKEN, "POST /graphql 200 failed"), (SOUND, "POST /graphql 200 ok")] {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        std::io::Write::write_all(&mut encoder, text).unwrap();
+        let (coding, packed) = (("content-encoding", "gzip"), encoder.finish().unwrap());
+        assert_call("/graphql", "application/json", asked.as_bytes(), coding, &packed, expected);
+    }
+    let request = post("/graphql", asked);
+    assert_eq!(call(&request, &zstd::bulk::compress(BROKEN, 3).unwrap()), "POST /graphql 200 ended");
+    let mut recording = Recording::connected();
+    recording.ask(&request).answer(ok_with(BROKEN.len())).answer(&BROKEN[..12]);
+    recording.answer(&BROKEN[12..BROKEN.len() - 1]).lose_last().answer("}").ask("");
+    assert_eq!(recording.read().calls(), ["POST /graphql 200 ended"]);
 }
 
 pub fn record(kind: u8, content: &[u8]) -> Vec<u8> {

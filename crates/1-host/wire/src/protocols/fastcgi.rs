@@ -178,8 +178,15 @@ impl Parser for Fastcgi {
         }
     }
 
+    fn miss(&mut self, role: Role, calls: &mut Calls) {
+        if let Record { kind: STDOUT, request, content_bytes: 1.., .. } = self.passing[role as usize] {
+            calls.index_of(request).into_iter().for_each(|index| self.bodies.miss(index, calls));
+        }
+    }
+
     fn tail(&mut self, role: Role, calls: &mut Calls) {
         if let Record { kind: END_REQUEST, request, .. } = self.passing[role as usize] {
+            calls.index_of(request).into_iter().for_each(|index| self.bodies.conclude(index, calls));
             calls.finish_tagged(Some(request));
         }
     }

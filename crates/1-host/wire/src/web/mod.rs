@@ -13,10 +13,8 @@ use self::trailer::Trailer;
 use crate::Role;
 use crate::calls::Calls;
 
-/// On one connection. A call beyond these has only what its headers say.
-const CALLS_MAX: usize = 1024;
 /// What a reader holds besides, roughly.
-const READER_BYTES: usize = 512;
+const READER_BYTES: usize = 1280;
 
 enum Reader {
     Graphql(Graphql),
@@ -27,7 +25,7 @@ enum Reader {
 pub(crate) struct Bodies {
     /// Of a connection's open calls, by the call's number.
     readers: FxHashMap<u64, Reader>,
-    /// The most that one of them has kept of a body.
+    /// The most that the reader of a trailer has kept of a body.
     kept_bytes: usize,
 }
 
@@ -49,9 +47,7 @@ impl Bodies {
         if self.readers.len() >= calls.open.len() {
             self.readers.retain(|number, _| calls.open.binary_search_by_key(number, |call| call.number).is_ok());
         }
-        if self.readers.len() < CALLS_MAX {
-            self.readers.insert(calls.open[index].number, reader);
-        }
+        self.readers.insert(calls.open[index].number, reader);
     }
 
     pub fn read(&mut self, index: usize, role: Role, bytes: &[u8], calls: &mut Calls) {
@@ -67,6 +63,14 @@ impl Bodies {
         }
     }
 
+    /// The capture lacks a part of the response's body.
+    pub fn miss(&mut self, index: usize, calls: &mut Calls) {
+        let call = &mut calls.open[index];
+        if let Some(Reader::Graphql(reader)) = self.readers.get_mut(&call.number) {
+            reader.miss(call);
+        }
+    }
+
     /// The response is whole.
     pub fn conclude(&mut self, index: usize, calls: &mut Calls) {
         let call = &mut calls.open[index];
@@ -76,6 +80,10 @@ impl Bodies {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.readers.len() * (READER_BYTES + self.kept_bytes)
+        let held = |reader: &Reader| match reader {
+            Reader::Graphql(reader) => reader.heap_bytes(),
+            Reader::Trailer(_) => self.kept_bytes,
+        };
+        self.readers.values().map(|reader| READER_BYTES + held(reader)).sum()
     }
 }

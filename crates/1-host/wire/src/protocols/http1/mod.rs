@@ -244,6 +244,12 @@ impl Parser for Http1 {
         calls.passing(role).into_iter().for_each(|index| self.bodies.read(index, role, data, calls));
     }
 
+    fn miss(&mut self, role: Role, calls: &mut Calls) {
+        if role == Role::Server && self.data_bytes[role as usize] > 0 {
+            calls.passing(role).into_iter().for_each(|index| self.bodies.miss(index, calls));
+        }
+    }
+
     fn tail(&mut self, role: Role, calls: &mut Calls) {
         if role == Role::Client {
             return;

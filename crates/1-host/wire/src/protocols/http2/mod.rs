@@ -276,6 +276,12 @@ impl Parser for Http2 {
         index_of(*stream, calls).into_iter().for_each(|index| self.bodies.read(index, role, data, calls));
     }
 
+    fn miss(&mut self, role: Role, calls: &mut Calls) {
+        if let (Role::Server, (stream, 1..)) = (role, self.directions[role as usize].data) {
+            index_of(stream, calls).into_iter().for_each(|index| self.bodies.miss(index, calls));
+        }
+    }
+
     fn tail(&mut self, role: Role, calls: &mut Calls) {
         if let Some(index) = self.directions[role as usize].ending.take().and_then(|stream| index_of(stream, calls)) {
             self.bodies.conclude(index, calls);
