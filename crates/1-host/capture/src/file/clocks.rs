@@ -1,9 +1,13 @@
 //! Takes a clock's steps back out of a file's times.
+//!
+//! Time also falls back where `mergecap -a` has joined two recordings, with no other sign. So a fall is a step only if a
+//! connection moves on across it, in a time that the file has had already.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
+use foldhash::HashMap;
 use foldhash::fast::FixedState;
-use foldhash::{HashMap, HashSet};
 use reqpath_records::MILLISECOND_NS;
 
 use super::packets::Recorded;
@@ -11,49 +15,71 @@ use super::packets::Recorded;
 /// One interface's packets are never this far out of order within one recording.
 const CLOCK_STEP_NS: i64 = 50 * MILLISECOND_NS;
 
-struct Clock {
-    first_ns: i64,
+/// A section and an interface, since a file may hold each one's packets in runs.
+type Source = (u32, u32);
+
+/// The packets of a source since its time last fell.
+#[derive(Clone, Copy, Default)]
+struct Stretch {
+    first_packet: u64,
+    fell_from_ns: i64,
     latest_ns: i64,
-    stepped_ns: i64,
 }
 
-impl Clock {
-    fn starting(time_ns: i64) -> Self {
-        Clock { first_ns: time_ns, latest_ns: time_ns, stepped_ns: 0 }
+impl Stretch {
+    fn follow(&mut self, packet: &Recorded) {
+        if self.latest_ns - packet.time_ns > CLOCK_STEP_NS {
+            *self = Stretch { first_packet: packet.number, fell_from_ns: self.latest_ns, latest_ns: packet.time_ns };
+        }
+        self.latest_ns = self.latest_ns.max(packet.time_ns);
     }
 }
 
 #[derive(Default)]
-pub(super) struct Clocks {
-    section: u32,
-    /// By interface, since a file may hold each one's packets in runs.
-    clocks: HashMap<u32, Clock>,
-    /// Hashes of the sources and destinations seen.
-    flows: HashSet<u32>,
-    pub steps: u64,
+pub(super) struct StepSearch {
+    stretches: HashMap<Source, Stretch>,
+    /// By a connection's hash, the number of the packet that last moved it, and the sum of its ends' sequence numbers.
+    connections: HashMap<u64, (u64, u32)>,
+    /// The number of the first packet after each.
+    pub steps: BTreeSet<u64>,
 }
+
+impl StepSearch {
+    pub fn see(&mut self, packet: &Recorded) {
+        let source = (packet.section, packet.interface);
+        let stretch = self.stretches.entry(source).or_default();
+        stretch.follow(packet);
+        let view = packet.view();
+        let Some((ack, segment)) = view.segment().ok().and_then(|it| Some((it.ack?, it))) else { return };
+        let hash = |end| FixedState::default().hash_one((source, end));
+        let bytes = segment.wire_bytes() + u32::from(segment.syn || segment.fin);
+        let position = segment.seq.wrapping_add(bytes).wrapping_add(ack);
+        let connection = hash(segment.source).wrapping_add(hash(segment.destination));
+        let (number, earlier) = self.connections.entry(connection).or_insert((packet.number, position));
+        let advance = position.wrapping_sub(std::mem::replace(earlier, position));
+        if advance != 0
+            && std::mem::replace(number, packet.number) < stretch.first_packet
+            && packet.time_ns < stretch.fell_from_ns - CLOCK_STEP_NS
+            && advance <= bytes
+            && !segment.syn
+        {
+            self.steps.insert(stretch.first_packet);
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Clocks(HashMap<Source, (Stretch, i64)>);
 
 impl Clocks {
     /// Also gives the latest time on its interface, by which a sort keeps each interface's own order.
-    pub fn correct(&mut self, packet: &mut Recorded) -> i64 {
-        if std::mem::replace(&mut self.section, packet.section) != packet.section {
-            self.clocks.clear();
+    pub fn correct(&mut self, packet: &mut Recorded, steps: &BTreeSet<u64>) -> i64 {
+        let (stretch, stepped_ns) = self.0.entry((packet.section, packet.interface)).or_default();
+        stretch.follow(packet);
+        if steps.contains(&packet.number) {
+            *stepped_ns += stretch.fell_from_ns - packet.time_ns;
         }
-        let flow = packet.view().segment().map(|it| FixedState::default().hash_one((it.source, it.destination)));
-        let goes_on = flow.is_ok_and(|flow| !self.flows.insert(flow as u32));
-        let clock = self.clocks.entry(packet.interface).or_insert(Clock::starting(packet.time_ns));
-        let time_ns = packet.time_ns + clock.stepped_ns;
-        if clock.latest_ns - time_ns > CLOCK_STEP_NS {
-            // `mergecap -a` joins recordings with no sign but this: other traffic begins when the first did.
-            if !goes_on && (time_ns - clock.first_ns).abs() < (clock.latest_ns - clock.first_ns) / 4 {
-                *clock = Clock::starting(packet.time_ns);
-            } else {
-                clock.stepped_ns += clock.latest_ns - time_ns;
-                self.steps += 1;
-            }
-        }
-        packet.time_ns += clock.stepped_ns;
-        clock.latest_ns = clock.latest_ns.max(packet.time_ns);
-        clock.latest_ns
+        packet.time_ns += *stepped_ns;
+        stretch.latest_ns + *stepped_ns
     }
 }

@@ -5,8 +5,10 @@
 
 mod addresses;
 mod clocks;
+mod fields;
 mod order;
 mod packets;
+mod pcap;
 mod pcapng;
 
 use std::net::IpAddr;

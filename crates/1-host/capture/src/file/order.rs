@@ -4,7 +4,7 @@
 //! end are too long for that. So the file is cut into *pieces* where its time falls far back, and pieces that overlap
 //! in time are read side by side, each *lane* of them by a reader of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use reqpath_records::SECOND_NS;
 use reqpath_records::files::FileError;
 
-use super::clocks::Clocks;
+use super::clocks::{Clocks, StepSearch};
 use super::packets::{Item, Packets};
 
 /// As much traffic as the buffer may have to hold.
@@ -33,7 +33,7 @@ pub(super) struct Order<'a> {
     lanes: Vec<Vec<Piece>>,
     /// The furthest that time falls back within a piece.
     disorder_ns: i64,
-    clock_steps: u64,
+    clock_steps: BTreeSet<u64>,
 }
 
 struct Reader<'a> {
@@ -51,11 +51,15 @@ impl<'a> Reader<'a> {
         Ok(Reader { order, packets: Packets::open(order.path)?, clocks: Clocks::default(), items: 0, time_ns: 0 })
     }
 
-    fn next(&mut self) -> Result<Option<Item>> {
+    fn next_as_recorded(&mut self) -> Result<Option<Item>> {
         ensure!(!self.order.stop.load(Ordering::Relaxed), "stopped before the end of {}", self.order.path.display());
-        let mut item = self.packets.next()?;
+        Ok(self.packets.next()?)
+    }
+
+    fn next(&mut self) -> Result<Option<Item>> {
+        let mut item = self.next_as_recorded()?;
         if let Some(Item::Packet(packet)) = &mut item {
-            self.time_ns = self.packets.in_range(self.clocks.correct(packet))?;
+            self.time_ns = self.packets.in_range(self.clocks.correct(packet, &self.order.clock_steps))?;
         }
         self.items += 1;
         Ok(item)
@@ -77,7 +81,8 @@ impl<'a> Reader<'a> {
 
 impl<'a> Order<'a> {
     pub fn of(path: &'a Path, stop: &'a AtomicBool) -> Result<Self> {
-        let unknown = Order { path, stop, lanes: Vec::new(), disorder_ns: 0, clock_steps: 0 };
+        let mut unknown = Order { path, stop, lanes: Vec::new(), disorder_ns: 0, clock_steps: BTreeSet::new() };
+        unknown.clock_steps = unknown.find_clock_steps()?;
         let (mut reader, mut lanes, mut disorder_ns) = (Reader::open(&unknown)?, Vec::<Vec<Piece>>::new(), 0);
         let mut place = |piece: Piece| {
             match lanes.iter_mut().find(|lane| lane.last().is_some_and(|last| last.latest_ns <= piece.earliest_ns)) {
@@ -101,11 +106,21 @@ impl<'a> Order<'a> {
             }
         }
         place(piece)?;
-        Ok(Order { path, stop, lanes, disorder_ns, clock_steps: reader.clocks.steps })
+        Ok(Order { lanes, disorder_ns, ..unknown })
+    }
+
+    fn find_clock_steps(&self) -> Result<BTreeSet<u64>> {
+        let (mut reader, mut search) = (Reader::open(self)?, StepSearch::default());
+        while let Some(item) = reader.next_as_recorded()? {
+            if let Item::Packet(packet) = item {
+                search.see(&packet);
+            }
+        }
+        Ok(search.steps)
     }
 
     pub fn read(&self, mut sink: impl FnMut(Item) -> Result<()>) -> Result<()> {
-        sink(Item::Note("clock_steps", self.clock_steps))?;
+        sink(Item::Note("clock_steps", self.clock_steps.len() as u64))?;
         let mut lanes = Vec::new();
         for (number, pieces) in (0..).zip(&self.lanes) {
             lanes.push((number, Reader::open(self)?, &pieces[..]));

@@ -4,13 +4,12 @@ use std::error::Error;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::Path;
-use std::time::Duration;
 
 use pcap_file::DataLink;
-use pcap_file::pcap::{PcapReader, PcapTsResolution};
 use reqpath_records::TIME_NS_MAX;
 use reqpath_records::files::{self, FileError};
 
+use super::pcap::{Encoding, Records};
 use super::pcapng::{Block, Blocks};
 use crate::packet::{Link, Packet};
 
@@ -18,6 +17,7 @@ pub(super) struct Recorded {
     link: Link,
     bytes: Vec<u8>,
     cut_bytes: u32,
+    pub number: u64,
     pub section: u32,
     pub interface: u32,
     pub time_ns: i64,
@@ -43,8 +43,7 @@ enum Format {
 
 fn format_of(input: &mut dyn BufRead) -> io::Result<Option<Format>> {
     Ok(match input.fill_buf()? {
-        [0xa1, 0xb2, 0xc3, 0xd4, ..] | [0xd4, 0xc3, 0xb2, 0xa1, ..] => Some(Format::Pcap),
-        [0xa1, 0xb2, 0x3c, 0x4d, ..] | [0x4d, 0x3c, 0xb2, 0xa1, ..] => Some(Format::Pcap),
+        bytes if Encoding::of(bytes).is_some() => Some(Format::Pcap),
         [0x0a, 0x0d, 0x0d, 0x0a, ..] => Some(Format::PcapNg),
         _ => None,
     })
@@ -61,7 +60,7 @@ pub fn is_capture(path: &Path) -> bool {
 }
 
 enum Source {
-    Pcap(PcapReader<Box<dyn BufRead>>),
+    Pcap(Records<Box<dyn BufRead>>),
     PcapNg(Blocks<Box<dyn BufRead>>),
     Ended,
 }
@@ -80,7 +79,7 @@ impl<'a> Packets<'a> {
         let mut input: Box<dyn BufRead> = Box::new(open(path)?);
         let ended = Packets { path, source: Source::Ended, section: 0, packets: 0, unsupported: None, read_any: false };
         let source = match format_of(&mut input).map_err(|cause| FileError::new(path, None, cause))? {
-            Some(Format::Pcap) => Source::Pcap(PcapReader::new(input).map_err(|cause| ended.error(&cause))?),
+            Some(Format::Pcap) => Source::Pcap(Records::new(input)),
             Some(Format::PcapNg) => Source::PcapNg(Blocks::new(input)),
             None => return Err(FileError::new(path, None, "not a pcap or pcapng file, plain or as .gz or .zst")),
         };
@@ -89,38 +88,24 @@ impl<'a> Packets<'a> {
 
     pub fn next(&mut self) -> Result<Option<Item>, FileError> {
         let (link, interface, time, bytes, wire_bytes) = loop {
-            match &mut self.source {
-                Source::Pcap(reader) => {
-                    let header = reader.header();
-                    let tick_ns = if header.ts_resolution == PcapTsResolution::MicroSecond { 1000 } else { 1 };
-                    // The checked reader refuses packets longer than the stated snap length, which real files have.
-                    match reader.next_raw_packet() {
-                        Some(Ok(packet)) => {
-                            let fraction = Duration::from_nanos(u64::from(packet.ts_frac) * tick_ns);
-                            let time = Duration::from_secs(packet.ts_sec.into()) + fraction;
-                            break (header.datalink, 0, time, packet.data.into_owned(), packet.orig_len);
-                        }
-                        Some(Err(cause)) => return self.stop(&cause),
-                        None => self.source = Source::Ended,
-                    }
-                }
-                Source::PcapNg(blocks) => match blocks.next() {
-                    Ok(Some(Block::Packet { link, interface, time, bytes, wire_bytes })) => {
-                        break (link, interface, time, bytes.to_vec(), wire_bytes);
-                    }
-                    Ok(Some(Block::PacketWithoutTime)) => return Ok(Some(Item::Note("unreadable_packets", 1))),
-                    Ok(Some(Block::Dropped(packets))) => {
-                        return Ok(Some(Item::Loss("kernel_dropped_packets", packets)));
-                    }
-                    Ok(Some(Block::Section)) => self.section += 1,
-                    Ok(Some(Block::Other)) => {}
-                    Ok(None) => self.source = Source::Ended,
-                    Err(cause) => return self.stop(&cause),
-                },
+            let block = match &mut self.source {
+                Source::Pcap(records) => records.next(),
+                Source::PcapNg(blocks) => blocks.next(),
                 Source::Ended => {
                     let Some(link) = self.unsupported.filter(|_| !self.read_any) else { return Ok(None) };
                     return Err(FileError::new(self.path, None, format!("its link type, {link:?}, is not supported")));
                 }
+            };
+            match block {
+                Ok(Some(Block::Packet { link, interface, time, bytes, wire_bytes })) => {
+                    break (link, interface, time, bytes.to_vec(), wire_bytes);
+                }
+                Ok(Some(Block::PacketWithoutTime)) => return Ok(Some(Item::Note("unreadable_packets", 1))),
+                Ok(Some(Block::Dropped(packets))) => return Ok(Some(Item::Loss("kernel_dropped_packets", packets))),
+                Ok(Some(Block::Section)) => self.section += 1,
+                Ok(Some(Block::Other)) => {}
+                Ok(None) => self.source = Source::Ended,
+                Err(cause) => return self.stop(&cause),
             }
         };
         let time_ns = self.in_range(time.as_nanos().try_into().unwrap_or(i64::MAX))?;
@@ -138,7 +123,8 @@ impl<'a> Packets<'a> {
         };
         self.read_any = true;
         let cut_bytes = wire_bytes.saturating_sub(bytes.len() as u32);
-        Ok(Some(Item::Packet(Recorded { link, bytes, cut_bytes, section: self.section, interface, time_ns })))
+        let (number, section) = (self.packets, self.section);
+        Ok(Some(Item::Packet(Recorded { link, bytes, cut_bytes, number, section, interface, time_ns })))
     }
 
     pub fn in_range(&self, time_ns: i64) -> Result<i64, FileError> {

@@ -1,10 +1,12 @@
 //! The blocks of a pcapng file (draft-ietf-opsawg-pcapng). Options that are not needed are passed over unread, as
 //! real files have comments in any encoding and options of the wrong size.
 
-use std::io::{self, BufRead, ErrorKind};
+use std::io::{self, BufRead};
 use std::time::Duration;
 
 use pcap_file::DataLink;
+
+use super::fields::{BLOCK_BYTES_MAX, Fields, invalid};
 
 const SECTION: u32 = 0x0a0d_0d0a;
 const INTERFACE: u32 = 1;
@@ -15,7 +17,6 @@ const PACKET: u32 = 6;
 const BYTE_ORDER_MAGIC: u32 = 0x1a2b_3c4d;
 /// Of its type and its length, which stands at both ends.
 const FRAME_BYTES: usize = 12;
-const BLOCK_BYTES_MAX: usize = 16 << 20;
 
 const TIME_RESOLUTION: u64 = 9;
 const TIME_OFFSET: u64 = 14;
@@ -132,22 +133,7 @@ impl Interface {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Fields<'a> {
-    bytes: &'a [u8],
-    is_big_endian: bool,
-}
-
-impl<'a> Fields<'a> {
-    fn slice(self, offset: usize, length: usize) -> io::Result<&'a [u8]> {
-        self.bytes.get(offset..offset + length).ok_or_else(|| invalid("a block is too short for its content"))
-    }
-
-    fn number(self, offset: usize, length: usize) -> io::Result<u64> {
-        let (bytes, add) = (self.slice(offset, length)?.iter(), |number, &byte| number << 8 | u64::from(byte));
-        Ok(if self.is_big_endian { bytes.fold(0, add) } else { bytes.rfold(0, add) })
-    }
-
+impl Fields<'_> {
     /// A number of this length among the options that begin at `offset`.
     fn option(self, mut offset: usize, code: u64, length: usize) -> Option<u64> {
         loop {
@@ -159,8 +145,4 @@ impl<'a> Fields<'a> {
             offset += 4 + found_length.next_multiple_of(4);
         }
     }
-}
-
-fn invalid(cause: &str) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, cause)
 }

@@ -71,3 +71,39 @@ fn rotated_files_may_be_joined_in_any_order() {
     let packets = calls_from(40_000);
     assert_read_as_if_sorted(&Vec::from_iter(packets.chunks(100).rev().flat_map(section)), packets);
 }
+
+fn pcap(packets: &[Packet]) -> Vec<u8> {
+    Recording { packets: packets.into(), ..Recording::midway() }.raw_pcap()
+}
+
+#[test]
+fn pcap_files_may_be_joined_with_cat() {
+    let parts = [40_000, 40_001].map(calls_from);
+    assert_read_as_if_sorted(&parts.each_ref().map(|part| pcap(part)).concat(), parts.concat());
+}
+
+#[test]
+fn an_appended_recording_is_no_step_of_the_clock_whenever_it_began() {
+    for later_ms in [-20_000, -4000, 3300, 7000, 9800] {
+        let mut second = calls_from(40_001);
+        second.iter_mut().for_each(|packet| packet.time_ns += later_ms * MILLISECOND_NS);
+        let packets = [calls_from(40_000), second].concat();
+        assert_read_as_if_sorted(&pcap(&packets), packets);
+    }
+    let mut ring = calls_from(40_000);
+    for _ in 0..5 {
+        ring.rotate_right(100);
+        assert_read_as_if_sorted(&pcap(&ring), calls_from(40_000));
+    }
+}
+
+#[test]
+fn a_pcap_file_that_is_damaged_before_its_end_is_refused() {
+    let whole = pcap(&calls_from(40_000));
+    let mut overlong = whole.clone();
+    overlong[24 + 9..24 + 11].fill(2);
+    for file in [overlong, [&whole[..whole.len() - 10], &whole].concat()] {
+        let error = Found::in_file(&file, &Options::new("host".into())).err().unwrap();
+        assert!(error.to_string().contains("the file is damaged there"), "{error}");
+    }
+}
