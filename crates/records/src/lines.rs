@@ -13,6 +13,8 @@ use crate::record::parse::{PADDING_BYTES, Parser};
 /// A piece is read and parsed by one thread, and fits in its core's cache.
 const PIECE_BYTES: u64 = 1 << 18;
 const LINE_BYTES_TYPICAL: usize = 320;
+/// About half a million spans.
+const TRACE_BYTES_MAX: u64 = 256 << 20;
 
 /// A value with its line number.
 pub type Numbered<T> = (u64, T);
@@ -34,9 +36,9 @@ impl<'a> LineReader<'a> {
         LineReader { path, input, next_line: 1, line_bytes_max }
     }
 
-    /// With no limit on a line's length.
+    /// For a file whose lines may be whole traces.
     pub fn open(path: &'a Path) -> Result<Self, FileError> {
-        Ok(Self::new(path, files::open(path)?, u64::MAX))
+        Ok(Self::new(path, files::open(path)?, TRACE_BYTES_MAX))
     }
 
     /// `work` gets runs of lines side by side, and `take` gets its results in the file's order. The earliest error ends it.

@@ -53,3 +53,11 @@ fn a_long_file_is_taken_in_order_up_to_its_first_bad_line() {
     assert_eq!(reader.read(Ok, take).unwrap_err().line, Some(150_000));
     assert!((100_000..150_000).contains(&taken));
 }
+
+#[test]
+fn a_line_with_no_end_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_len(300 << 20).unwrap();
+    let read = LineReader::open(file.path()).unwrap().read::<u8, _, files::FileError>(|_| Ok(()), Ok);
+    assert!(read.unwrap_err().to_string().contains("the line is longer than"));
+}

@@ -191,17 +191,18 @@ impl<'a> Feed<'a> {
         earliest_end_after(self.watermark_ns.max(newest_shipped_ns.min(overdue_ns)))
     }
 
-    /// A time on the timeline before which no span begins, closes or is shipped. `None` once all have been cut.
-    pub fn next_event_ns(&self) -> Option<i64> {
-        let starts = self.upcoming().first().map(|record| record.span.start_ns);
-        let starts = starts.into_iter().chain(self.unloaded.first().map(|page| page.first_start_ns));
+    /// The first time on the timeline from this one on at which a span begins, closes or is shipped.
+    pub fn next_event_ns(&self, from_ns: i64) -> Option<i64> {
+        let starts = self.upcoming().iter().map(|record| record.span.start_ns);
+        let starts = starts.chain(self.unloaded.first().map(|page| page.first_start_ns));
         let leaves_ns =
             |record: &Record| self.host.to_timeline(closes_ns(record)).max(record.shipped_ns.unwrap_or(i64::MIN));
         let jump_ns = self.later_eras.first().map(|next| next.to_timeline(next.active.from_ns));
         starts
             .map(|start_ns| self.host.to_timeline(start_ns))
-            .chain(self.begun.iter().map(leaves_ns))
+            .chain(self.begun.iter().chain(self.upcoming()).map(leaves_ns))
             .chain(jump_ns)
+            .filter(|&event_ns| event_ns >= from_ns)
             .min()
     }
 }

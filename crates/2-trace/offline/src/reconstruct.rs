@@ -157,7 +157,9 @@ impl<'a> Linking<'a> {
             return Ok(Vec::new());
         }
         if self.now_ns.saturating_sub(self.busy_ns) > QUIET_NS {
-            let next_ns = self.hosts.iter().filter_map(|host| host.feed.next_event_ns()).min();
+            // What has been due for so long waits for a later event.
+            let from_ns = self.now_ns - QUIET_NS;
+            let next_ns = self.hosts.iter().filter_map(|host| host.feed.next_event_ns(from_ns)).min();
             self.now_ns = self.now_ns.max(next_ns.unwrap_or(self.timeline.until_ns) - BATCH_NS);
         }
         let times: Vec<i64> = (1..=ROUND_NS / self.step_ns).map(|step| self.now_ns + step * self.step_ns).collect();

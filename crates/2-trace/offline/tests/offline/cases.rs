@@ -344,3 +344,15 @@ fn a_request_that_pauses_after_its_call_is_not_sure_without_it() {
     });
     assert!(paused.is_empty(), "{paused:?} are sure without their calls");
 }
+
+#[test]
+fn records_that_were_shipped_decades_after_their_times_are_not_waited_for() {
+    let mut scene = Scene::default();
+    (0..50).for_each(|number| _ = scene.call(USER, 1, 100 * number, 100 * number + 5));
+    scene.records.iter_mut().for_each(|record| ship_late(record, 250 * MILLISECOND_NS));
+    for Record { span, .. } in &mut scene.records[..3] {
+        let back_ns = at_ms(0) - 20 * SECOND_NS;
+        (span.start_ns, span.end_ns) = (span.start_ns - back_ns, Some(span.last_ns() - back_ns));
+    }
+    assert_eq!(scene.reconstruct().traces.len(), 50);
+}
