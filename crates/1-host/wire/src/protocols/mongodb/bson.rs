@@ -27,6 +27,11 @@ impl<'a> Value<'a> {
         Value { kind: DOCUMENT, bytes }
     }
 
+    /// For a document.
+    pub fn is_whole(self) -> bool {
+        self.bytes.len() >= (little_endian(self.bytes, 0..4) as usize).max(5)
+    }
+
     pub fn members(self) -> impl Iterator<Item = (&'a [u8], Value<'a>)> {
         let mut cursor =
             Cursor::new(self.bytes.get(4..).filter(|_| matches!(self.kind, DOCUMENT | ARRAY)).unwrap_or_default());

@@ -1,8 +1,9 @@
 //! MongoDB's wire protocol. A call is a command and its reply, and its status is the first error's code.
 
 mod bson;
+mod compression;
 
-use std::io::Read;
+use std::borrow::Cow;
 
 use reqpath_records::{Exchange, Outcome, Protocol};
 use rustc_hash::FxHashSet;
@@ -17,10 +18,10 @@ use crate::{Call, Role, listed, little_endian};
 
 const HEADER_BYTES: usize = 16;
 const MESSAGE_BYTES_MAX: u64 = 48_000_000;
-/// A command's name, and a reply's errors, come first.
-const READ_BYTES_MAX: u64 = 16 << 10;
-/// A larger message in Snappy or Zstandard is not unpacked.
-const UNPACKED_BYTES_MAX: usize = 256 << 10;
+/// This much of a message nearly always tells its command or its outcome.
+const START_BYTES: usize = 16 << 10;
+/// Otherwise this much is read, packed or plain: Zstandard's first block, or a write's result and the errors behind it.
+const READ_BYTES_MAX: usize = 1 << 20;
 
 const OP_REPLY: u64 = 1;
 const OP_QUERY: u64 = 2004;
@@ -45,12 +46,15 @@ const CURSORS_MAX: usize = 4096;
 pub(super) struct Mongodb {
     /// The request whose reply is passing.
     answering: Option<u64>,
+    /// By role, a passing message whose start has told too little.
+    gathered: [Option<(Header, Vec<u8>)>; 2],
 }
 
 /// The cursors that wait for new documents. A pool reads one on any of its connections.
 #[derive(Default)]
 struct Tailing(FxHashSet<i64>);
 
+#[derive(Clone, Copy)]
 struct Header {
     length: u64,
     id: u64,
@@ -68,23 +72,15 @@ impl Header {
         require([OP_REPLY, OP_QUERY, OP_COMPRESSED, OP_MSG].contains(&operation))?;
         Ok(Header { length, id, answers, operation })
     }
-}
 
-/// The operation inside a compressed message, and as much of its body as can be had.
-fn unpack(body: &[u8]) -> Option<(u64, Vec<u8>)> {
-    let (packed, mut plain) = (body.get(9..)?, Vec::new());
-    match body[8] {
-        0 => plain.extend(packed),
-        1 if snap::raw::decompress_len(packed).ok()? <= UNPACKED_BYTES_MAX => {
-            plain = snap::raw::Decoder::new().decompress_vec(packed).ok()?;
+    /// The message's operation and its plain body.
+    fn unpack<'a>(&self, body: &'a [u8], limit: usize) -> (u64, Cow<'a, [u8]>) {
+        if self.operation != OP_COMPRESSED {
+            return (self.operation, body.into());
         }
-        2 => _ = flate2::bufread::ZlibDecoder::new(packed).take(READ_BYTES_MAX).read_to_end(&mut plain),
-        3 => {
-            plain = zstd::bulk::decompress(packed, (little_endian(body, 4..8) as usize).min(UNPACKED_BYTES_MAX)).ok()?
-        }
-        _ => return None,
+        let (operation, plain) = compression::unpack(body, limit);
+        (operation, plain.into())
     }
-    Some((little_endian(body, 0..4).into(), plain))
 }
 
 /// A message's main document, and the first of any that are sent beside it.
@@ -108,31 +104,33 @@ fn documents(operation: u64, body: &[u8]) -> [Value<'_>; 2] {
     found.map(|bytes| Value::document(bytes.unwrap_or_default()))
 }
 
-fn request(header: &Header, body: &[u8], head: &Head, calls: &mut Calls) {
-    let [command, beside] = documents(header.operation, body);
+/// Names the newest call, and says whether this much of its request could.
+fn read_request(header: &Header, body: &[u8], calls: &mut Calls) -> bool {
+    let (operation, body) = header.unpack(body, START_BYTES);
+    let [command, beside] = documents(operation, &body);
     let command = command.get("$query").unwrap_or(command);
-    let (word, value) = command.members().next().unzip();
-    let word = word.unwrap_or_default();
+    let Some((word, value)) = command.members().next() else { return false };
     let method = match listed(word, COLLECTION_COMMANDS) {
         Some(name) => {
-            let collection = value.and_then(Value::text).or_else(|| command.get("collection")?.text());
+            let collection = value.text().or_else(|| command.get("collection")?.text());
             calls.findings.names.of(name, Subject::Table, collection.unwrap_or_default())
         }
         None => listed(word, COMMANDS).or(listed(word, LOGINS).map(|_| "login")).unwrap_or(UNKNOWN).into(),
     };
     // A driver's heartbeat, which the server answers only when something changes.
     if command.get("maxAwaitTimeMS").is_some() {
-        return;
+        calls.open.pop_back_if(|call| call.tag == header.id);
+        return true;
     }
-    let mut is_tailing =
-        || value.and_then(Value::number).is_some_and(|id| calls.findings.shared::<Tailing>().0.contains(&id));
+    let mut is_tailing = || value.number().is_some_and(|id| calls.findings.shared::<Tailing>().0.contains(&id));
     let waits = word == b"getMore" && (command.get("maxTimeMS").is_some() || is_tailing());
-    let call = match header.operation == OP_MSG && little_endian(body, 0..4) & MORE_TO_COME != 0 {
-        true => calls.begin_one_way(method, head.at),
-        false => calls.begin(method, head.at),
-    };
-    (call.tag, call.exchange) = (header.id, if waits { Exchange::Wait } else { call.exchange });
-    call.add_bytes(Role::Client, header.length);
+    let Some(call) = calls.open.back_mut().filter(|call| call.tag == header.id) else { return true };
+    call.method = method;
+    if operation == OP_MSG && little_endian(&body, 0..4) & MORE_TO_COME != 0 {
+        (call.exchange, call.for_server) = (Exchange::OneWay, false);
+    } else if waits {
+        call.exchange = Exchange::Wait;
+    }
     calls.search(Role::Client, |scanner| {
         command
             .members()
@@ -141,6 +139,7 @@ fn request(header: &Header, body: &[u8], head: &Head, calls: &mut Calls) {
             .for_each(|(_, value)| value.scan(1, scanner));
         beside.scan(0, scanner);
     });
+    true
 }
 
 fn judge(call: &mut Call, reply: Value) {
@@ -148,7 +147,14 @@ fn judge(call: &mut Call, reply: Value) {
         || reply.get("writeErrors").and_then(|errors| errors.get("0")).or_else(|| reply.get("writeConcernError"));
     let has_failed =
         reply.get("ok").and_then(Value::number) == Some(0) || reply.get("nErrors").and_then(Value::number) > Some(0);
-    let Some(error) = has_failed.then_some(reply).or_else(of_write) else { return call.succeed() };
+    let Some(error) = has_failed.then_some(reply).or_else(of_write) else {
+        // A read that fails gives no cursor. A write's errors follow its result.
+        let has_found = reply.get("cursor").is_some() && !["bulkWrite", UNKNOWN].contains(&call.method.as_str());
+        if reply.is_whole() || has_found {
+            call.succeed();
+        }
+        return;
+    };
     let code = error.get("code").and_then(Value::number).unwrap_or(0);
     let outcome = match code {
         _ if REJECTIONS.contains(&code) => Outcome::Rejected,
@@ -166,33 +172,47 @@ fn tailing_cursor(reply: Value) -> Option<i64> {
     cursor.get("id")?.number().filter(|id| *id != 0 && (is_empty || cursor.get("postBatchResumeToken").is_some()))
 }
 
+/// Judges the call that a reply answers, and says whether this much of it could.
+fn read_reply(header: &Header, body: &[u8], limit: usize, calls: &mut Calls) -> bool {
+    let Some(index) = calls.index_of(header.answers) else { return true };
+    let (operation, body) = header.unpack(body, limit);
+    let [reply, _] = documents(operation, &body);
+    judge(&mut calls.open[index], reply);
+    if let Some(id) = tailing_cursor(reply) {
+        let Tailing(cursors) = calls.findings.shared();
+        if cursors.len() >= CURSORS_MAX {
+            cursors.clear();
+        }
+        cursors.insert(id);
+    }
+    calls.open[index].error.is_some()
+}
+
 impl Mongodb {
     fn message(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Result<u64, Step> {
-        let mut header = Header::read(head.bytes)?;
-        let mut body = &head.wait_for(header.length.min(READ_BYTES_MAX))?[HEADER_BYTES..];
-        let unpacked;
-        if header.operation == OP_COMPRESSED {
-            (header.operation, unpacked) = unpack(body).unwrap_or_default();
-            body = &unpacked;
-        }
-        if role == Role::Client {
-            request(&header, body, head, calls);
-        } else if let Some(index) = calls.index_of(header.answers) {
-            let (call, [reply, _]) = (&mut calls.open[index], documents(header.operation, body));
-            (call.stage, self.answering) = (Stage::Answering, Some(header.answers));
-            call.add_bytes(role, header.length);
-            judge(call, reply);
-            // What the capture cut off may have held an error.
-            call.error.take_if(|failed| !*failed && (head.bytes.len() as u64) < header.length.min(READ_BYTES_MAX));
-            if let Some(id) = tailing_cursor(reply) {
-                let Tailing(cursors) = calls.findings.shared();
-                if cursors.len() >= CURSORS_MAX {
-                    cursors.clear();
-                }
-                cursors.insert(id);
+        let header = Header::read(head.bytes)?;
+        let start = &head.wait_for(header.length.min(START_BYTES as u64))?[HEADER_BYTES..];
+        let is_told = if role == Role::Client {
+            calls.begin(UNKNOWN.into(), head.at).tag = header.id;
+            calls.add_bytes(role, header.length);
+            read_request(&header, start, calls)
+        } else {
+            if let Some(index) = calls.index_of(header.answers) {
+                (calls.open[index].stage, self.answering) = (Stage::Answering, Some(header.answers));
+                calls.open[index].add_bytes(role, header.length);
             }
-        }
+            read_reply(&header, start, START_BYTES, calls)
+        };
+        self.gathered[role as usize] = (!is_told).then(|| (header, head.up_to(header.length)[HEADER_BYTES..].to_vec()));
         Ok(header.length)
+    }
+
+    fn read_gathered(&mut self, role: Role, calls: &mut Calls) {
+        match (self.gathered[role as usize].take(), role) {
+            (Some((header, body)), Role::Client) => _ = read_request(&header, &body, calls),
+            (Some((header, body)), Role::Server) => _ = read_reply(&header, &body, READ_BYTES_MAX, calls),
+            (None, _) => {}
+        }
     }
 }
 
@@ -218,7 +238,21 @@ impl Parser for Mongodb {
         self.message(role, head, calls).into()
     }
 
+    fn body(&mut self, role: Role, bytes: &[u8], calls: &mut Calls) {
+        if let Some((_, body)) = &mut self.gathered[role as usize] {
+            body.extend(bytes);
+            if body.len() >= READ_BYTES_MAX {
+                self.read_gathered(role, calls);
+            }
+        }
+    }
+
+    fn miss(&mut self, role: Role, calls: &mut Calls) {
+        self.read_gathered(role, calls);
+    }
+
     fn tail(&mut self, role: Role, calls: &mut Calls) {
+        self.read_gathered(role, calls);
         match role {
             Role::Client => calls.finish_one_way(),
             Role::Server => calls.finish_tagged(self.answering.take()),
@@ -229,5 +263,9 @@ impl Parser for Mongodb {
         if role == Role::Server {
             calls.abandon_from(0);
         }
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.gathered.iter().flatten().map(|(_, body)| body.capacity()).sum()
     }
 }
