@@ -128,7 +128,7 @@ impl Span {
     pub fn is_one_sided(&self) -> bool {
         match self.exchange() {
             Exchange::Unread | Exchange::Stall | Exchange::Handshake | Exchange::Process | Exchange::OneWay => true,
-            Exchange::Send => self.error == Some(false) && self.resp_bytes == 0,
+            Exchange::Send => !self.failed() && self.end_ns.is_some() && self.resp_bytes == 0,
             _ => false,
         }
     }

@@ -63,8 +63,7 @@ impl Trouble {
             Some(Outcome::Error) => Trouble::Error,
             _ if span.failed() => Trouble::Error,
             _ if span.end_ns.is_none() => Trouble::NoEnd,
-            // A message for a queue needs no answer.
-            None if span.req_bytes > 0 && span.resp_bytes == 0 && span.exchange() != Exchange::Send => Trouble::GaveUp,
+            None if span.req_bytes > 0 && span.resp_bytes == 0 && !span.awaits_no_answer() => Trouble::GaveUp,
             _ => return None,
         })
     }
@@ -74,7 +73,12 @@ impl Span {
     /// Whether it ended, and nothing says how: it was encrypted, or in a protocol that cannot be read.
     #[inline]
     pub fn is_hidden(&self) -> bool {
-        self.error.is_none() && self.end_ns.is_some()
+        self.error.is_none() && self.end_ns.is_some() && !self.awaits_no_answer()
+    }
+
+    /// Such a message has no outcome, and its sender knows of none either.
+    fn awaits_no_answer(&self) -> bool {
+        matches!(self.exchange(), Exchange::Send | Exchange::OneWay) && self.is_one_sided()
     }
 
     /// Whether its status is HTTP's or gRPC's. In a record that states no protocol, only those have a path.

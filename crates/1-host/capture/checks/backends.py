@@ -109,8 +109,8 @@ class Comparison:
         return f"{len(spans)} calls"
 
     def memcached(self) -> str:
-        wanted = {"set 0 ok": 3, "get 0 ok": 3, "get 1 ok": 1, "incr 0 rejected": 1, "incr 6 rejected": 1}
-        self.calls(MEMCACHED, "memcached", wanted)
+        wanted = {"set 0 ok": 2, "get 0 ok": 3, "get 1 ok": 1, "incr 0 rejected": 1, "incr 6 rejected": 1}
+        self.calls(MEMCACHED, "memcached", wanted | {"set 0 None": 1})
         in_text = {at for at, _ in self.tshark(MEMCACHED, "memcache", "memcache.response", f"tcp.srcport=={MEMCACHED}")}
         # tshark does not follow a value of the text protocol across packets, or read its errors.
         short = [span for span in self.at(MEMCACHED)[:-4] if 0 < span.get("resp_bytes", 0) < 10]
@@ -119,7 +119,8 @@ class Comparison:
         return self.ends(self.at(MEMCACHED)[-4:], [at for at, _ in replies])
 
     def amqp(self) -> str:
-        wanted = {"send orders 0 ok": 12, "send missing 404 rejected": 2, "login 0 ok": 2, "login 403 rejected": 2}
+        wanted = {"send orders 0 ok": 6, "send orders 0 None": 6, "send missing 404 rejected": 2}
+        wanted |= {"login 0 ok": 2, "login 403 rejected": 2}
         self.calls(AMQP, "amqp", wanted | {"process orders 0 ok": 10, "process orders 0 error": 2})
         self.messages(AMQP)
         methods = self.tshark(AMQP, "amqp", "amqp.method.method", f"tcp.dstport=={AMQP}")
@@ -137,7 +138,7 @@ class Comparison:
         return self.ends(sends[4:], [at for at, _ in replies[-4:]])
 
     def nats(self) -> str:
-        wanted = {"send orders 0 ok": 4, "process orders 0 ok": 2, "process orders 0 None": 2}
+        wanted = {"send orders 0 ok": 2, "send orders 0 None": 2, "process orders 0 ok": 2, "process orders 0 None": 2}
         self.calls(NATS, "nats", wanted | {"send user.{id} 503 error": 2, "send jobs 0 ok": 2})
         self.messages(NATS)
         # tshark 4.0 does not read it, so the server's own trace stands in.

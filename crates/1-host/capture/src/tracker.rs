@@ -393,8 +393,13 @@ impl<I: Identity> Tracker<I> {
     }
 
     fn count_losses(&mut self, now_ns: i64) {
-        let Losses { unparsed_bytes, stray_responses, multiplexed_connections, overfull_connections } =
-            std::mem::take(&mut self.harvest.findings.losses);
+        let Losses {
+            unparsed_bytes,
+            stray_responses,
+            multiplexed_connections,
+            overfull_connections,
+            unrecorded_messages,
+        } = std::mem::take(&mut self.harvest.findings.losses);
         let missed_bytes = std::mem::take(&mut self.harvest.missed_bytes);
         let unnamed_calls = self.harvest.findings.names.take_refused();
         let stranded = self.stranded.take_lost(now_ns);
@@ -403,6 +408,7 @@ impl<I: Identity> Tracker<I> {
         self.cutter.count("unparsed_bytes", unparsed_bytes);
         self.cutter.count("stray_responses", stray_responses);
         self.cutter.count("multiplexed_connections", multiplexed_connections);
+        self.cutter.count("unrecorded_messages", unrecorded_messages);
         self.cutter.count("calls_past_name_limit", unnamed_calls);
         self.cutter.count_loss("evicted_connections", overfull_connections);
         self.cutter.count_loss_since("missed_bytes", missed_bytes, self.harvest.missed_since_ns.take());
@@ -446,6 +452,10 @@ impl Collector<'_> {
             connection.see_message(&call);
             for span in spans_of(&call, connection, owners, self.first_id) {
                 events::place(&call, &span, connection, self.observer);
+                if call.stands_for_more {
+                    let made_ns = span.start_ns + 1000 * i64::from(span.facts.made_lag_us.unwrap_or(0));
+                    self.doubts.add([span.instance], made_ns, span.last_ns() + 1);
+                }
                 if span.kind == Kind::Client {
                     connection.late_answer.see_span(&span, call.stream());
                     if owners.guesses_client {

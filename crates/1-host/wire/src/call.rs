@@ -28,11 +28,15 @@ pub struct Call {
     pub(crate) outcome: Option<Outcome>,
     pub(crate) statement: Option<Name>,
     pub(crate) message_key: Option<Fingerprint>,
-    /// What a send to Kafka has of its key, until the answer brings the rest.
-    pub(crate) batch_stamp: u64,
+    /// What a send keeps of its message for the broker's answer: Kafka's timestamp, or a hash in AMQP.
+    pub(crate) message_stamp: u64,
+    /// It is a send that the answer to the call before it ends too.
+    pub(crate) shares_answer: bool,
     pub(crate) made_lag_us: Option<i32>,
     /// It is a send in the same batch of Kafka's as the one before it.
     pub follows_in_batch: bool,
+    /// Messages behind it have no span, so the traces of its process may lack them.
+    pub stands_for_more: bool,
     pub(crate) ids: Ids,
     pub req_bytes: u32,
     pub resp_bytes: u32,
@@ -114,9 +118,13 @@ impl Call {
     pub fn unanswering_receiver(&self) -> Option<Kind> {
         match (self.exchange, self.resp_bytes) {
             (Exchange::Process, 0) => Some(Kind::Client),
-            (Exchange::Send, 0) if self.error == Some(false) && !self.for_server => Some(Kind::Server),
+            (Exchange::Send, 0) if self.is_unconfirmed_send() => Some(Kind::Server),
             _ => None,
         }
+    }
+
+    pub(crate) fn is_unconfirmed_send(&self) -> bool {
+        self.exchange == Exchange::Send && !self.for_server && self.error.is_none()
     }
 
     /// Unless it has failed before.

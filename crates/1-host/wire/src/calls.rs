@@ -163,11 +163,23 @@ impl Calls<'_> {
         }
     }
 
-    /// A shift ends when the server has answered all that it has received. Until then no call's response is known.
+    /// Ends the call whose response has passed, with those that share it.
     pub fn finish_answer(&mut self) {
         if self.answering().is_none() {
             return;
         }
+        let sharing = self.open.iter().skip(1).take_while(|call| call.shares_answer).count();
+        let sharing = Vec::from_iter(self.open.drain(1..=sharing));
+        self.finish_oldest();
+        let Some(&Call { end_ns, status, error, outcome, resp_bytes, .. }) = self.findings.finished.last() else {
+            return;
+        };
+        let answered = |call| Call { end_ns, status, error, outcome, resp_bytes, ..call };
+        self.findings.finished.extend(sharing.into_iter().map(answered));
+    }
+
+    /// A shift ends when the server has answered all that it has received. Until then no call's response is known.
+    fn finish_oldest(&mut self) {
         if !self.may_be_shifted {
             return self.finish(0);
         }
@@ -192,8 +204,7 @@ impl Calls<'_> {
 
     /// Ends the newest call at the end of its request, if it gets no response.
     pub fn finish_one_way(&mut self) {
-        if let Some(call) = self.open.back_mut().filter(|call| call.exchange == Exchange::OneWay) {
-            call.succeed();
+        if self.open.back().is_some_and(|call| call.exchange == Exchange::OneWay) {
             self.finish(self.open.len() - 1);
         }
     }
@@ -254,6 +265,12 @@ impl Calls<'_> {
             }
             is_kept
         });
+    }
+
+    /// For messages that get no span, behind the newest call.
+    pub fn pass_over(&mut self, messages: u64) {
+        self.findings.losses.unrecorded_messages += messages;
+        self.open.back_mut().into_iter().for_each(|call| call.stands_for_more |= messages > 0);
     }
 
     pub fn count_unparsed(&mut self, bytes: u64) {

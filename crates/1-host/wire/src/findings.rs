@@ -17,6 +17,7 @@ pub struct Losses {
     pub stray_responses: u64,
     pub multiplexed_connections: u64,
     pub overfull_connections: u64,
+    pub unrecorded_messages: u64,
 }
 
 #[derive(Default)]
@@ -129,9 +130,11 @@ impl Findings {
             outcome: None,
             statement: None,
             message_key: None,
-            batch_stamp: 0,
+            message_stamp: 0,
+            shares_answer: false,
             made_lag_us: None,
             follows_in_batch: false,
+            stands_for_more: false,
             ids: Ids::default(),
             req_bytes: 0,
             resp_bytes: 0,

@@ -10,14 +10,15 @@ use crate::{Call, Position, Role};
 pub(crate) const KEYED_BYTES: u64 = 1024;
 /// A consumer may be given any number of messages ahead. Later ones are not followed to their acknowledgement.
 pub(crate) const AWAITED_MAX: usize = 2048;
+/// With this many calls open on a connection, the further messages of a batch get no span.
+pub(crate) const SENDS_MAX: usize = 8192;
 
 impl Calls<'_> {
-    /// One that the broker does not confirm has a span only at its producer, and ends with its last byte.
+    /// One that the broker does not confirm has a span only at its producer, and ends with its last byte and no outcome.
     pub fn begin_send(&mut self, topic: &[u8], is_confirmed: bool, at: Position) -> &mut Call {
         let method = self.findings.names.of("send", Subject::Topic, topic);
         let call = self.begin(method, at);
         (call.exchange, call.for_server) = (Exchange::Send, is_confirmed);
-        call.error = (!is_confirmed).then_some(false);
         call
     }
 

@@ -14,6 +14,7 @@ mod order;
 mod privacy;
 mod queues;
 mod recording;
+mod refusals;
 mod routes;
 mod stalls;
 mod stores;

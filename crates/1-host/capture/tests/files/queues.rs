@@ -3,7 +3,7 @@
 use reqpath_capture::Options;
 use reqpath_records::{Exchange, Fingerprint, Kind};
 
-use crate::recording::{CLIENT, Found, Recording, SERVER, assert_calls_however_split};
+use crate::recording::{CLIENT, Found, Recording, SERVER, assert_calls_however_split, played};
 
 fn keys(found: &Found, exchange: Exchange) -> Vec<Option<Fingerprint>> {
     let spans = found.select(|span| span.exchange() == exchange && span.peer.port == 8080);
@@ -15,11 +15,11 @@ fn frame(kind: u8, payload: &[u8]) -> Vec<u8> {
         .concat()
 }
 
-fn method(class: u8, id: u8, arguments: &[u8]) -> Vec<u8> {
+pub fn method(class: u8, id: u8, arguments: &[u8]) -> Vec<u8> {
     frame(1, &[&[0, class, 0, id], arguments].concat())
 }
 
-fn content(body: &str) -> Vec<u8> {
+pub fn content(body: &str) -> Vec<u8> {
     [frame(2, &[&[0, 60, 0, 0], &(body.len() as u64).to_be_bytes()[..], &[0, 0]].concat()), frame(3, body.as_bytes())]
         .concat()
 }
@@ -32,7 +32,7 @@ fn deliver(number: u64, body: &str) -> Vec<u8> {
     [method(60, 60, &[b"\x01c", &number.to_be_bytes()[..], b"\0\0\x04jobs"].concat()), content(body)].concat()
 }
 
-fn settle(id: u8, number: u64, is_multiple: bool) -> Vec<u8> {
+pub fn settle(id: u8, number: u64, is_multiple: bool) -> Vec<u8> {
     method(60, id, &[&number.to_be_bytes()[..], &[is_multiple.into()]].concat())
 }
 
@@ -50,7 +50,7 @@ fn amqp_messages_are_open_until_they_are_settled() {
         ),
         (CLIENT, &[settle(80, 2, true), settle(90, 3, true)].concat()),
     ];
-    let sent = ["login 0 ok", "send jobs 0 ok", "send jobs 0 ok", "send jobs 0 failed", "basic.consume 0 ok"];
+    let sent = ["login 0 ok", "send jobs 0 ended", "send jobs 0 ok", "send jobs 0 failed", "basic.consume 0 ok"];
     let processed = ["process jobs 0 ok", "process jobs 0 ok", "process jobs 0 failed", "process jobs 0 endless"];
     assert_calls_however_split(&messages, &[&sent[..], &processed].concat());
 
@@ -155,13 +155,13 @@ fn a_kafka_record_that_asks_for_no_answer_has_its_consumers_second_key() {
 #[test]
 fn a_kafka_response_does_not_pass_for_a_request() {
     let response = kafka(&[b"\0\0\0\x07\0\0\0\x01\0\x04jobs\0\0\0\x01", &[0; 34]]);
-    assert_eq!(Recording::midway().answer(response).ask(produce(0)).read().calls(), ["send jobs 0 ok"; 2]);
+    assert_eq!(Recording::midway().answer(response).ask(produce(0)).read().calls(), ["send jobs 0 ended"; 2]);
 }
 
 #[test]
 fn a_send_to_a_frozen_broker_stays_open_unless_it_asks_for_no_answer() {
     assert_eq!(Recording::connected().ask(produce(1)).read().calls(), ["send jobs 0 endless"; 2]);
-    assert_eq!(Recording::connected().ask(produce(0)).read().calls(), ["send jobs 0 ok"; 2]);
+    assert_eq!(Recording::connected().ask(produce(0)).read().calls(), ["send jobs 0 ended"; 2]);
 }
 
 #[test]
@@ -175,7 +175,7 @@ fn a_nats_request_is_open_until_its_reply() {
     ];
     assert_calls_however_split(
         &messages,
-        &["send news 0 ok", "send jobs 0 ok", "send none 503 failed", "process jobs 0 ok"],
+        &["send news 0 ended", "send jobs 0 ok", "send none 503 failed", "process jobs 0 ok"],
     );
 }
 
@@ -216,14 +216,6 @@ fn each_record_of_a_batch_is_a_message_and_a_consumer_that_resumes_within_it_ski
     }
 }
 
-fn played(messages: &[(usize, &[u8])]) -> Found {
-    let mut recording = Recording::connected();
-    for (from, bytes) in messages {
-        _ = if *from == CLIENT { recording.ask(bytes) } else { recording.answer(bytes) };
-    }
-    recording.read()
-}
-
 #[test]
 fn like_amqp_bodies_are_told_apart_by_their_ids() {
     let message = |id: &str| {
@@ -235,7 +227,7 @@ fn like_amqp_bodies_are_told_apart_by_their_ids() {
     assert!(sent[0] != sent[1] && sent[0] == sent[2]);
 }
 
-fn strings(words: &str) -> String {
+pub fn strings(words: &str) -> String {
     let each = Vec::from_iter(words.split(' ').map(|word| format!("${}\r\n{word}\r\n", word.len())));
     format!("*{}\r\n{}", each.len(), each.concat())
 }
@@ -285,4 +277,42 @@ fn a_topic_that_goes_by_its_id_gets_its_name_from_a_commit() {
     let processed = found.select(|span| span.exchange() == Exchange::Process);
     assert_eq!(Vec::from_iter(processed.iter().map(|span| span.method.as_str())), ["process", "process jobs"]);
     assert!(processed.iter().all(|span| span.facts.message_key.is_some()));
+}
+
+/// The sends, the messages that are counted instead, and whether the sender's traces may lack any.
+fn recorded(found: &Found) -> (usize, u64, bool) {
+    let mut losses = found.batches.iter().flat_map(|batch| &batch.coverage).flat_map(|coverage| &coverage.losses);
+    (keys(found, Exchange::Send).len(), found.unseen("unrecorded_messages"), losses.next().is_some())
+}
+
+#[test]
+fn each_element_of_a_long_push_has_a_span_or_is_counted() {
+    for (elements, expected) in [(5000, (5000, 0, false)), (9000, (8192, 808, true))] {
+        let push = strings(&format!("RPUSH jobs{}", " a".repeat(elements)));
+        assert_eq!(recorded(&played(&[(CLIENT, push.as_bytes()), (SERVER, b":1\r\n")])), expected);
+    }
+}
+
+#[test]
+fn each_record_of_a_packed_batch_has_a_span_or_is_counted() {
+    for (count, packed_bytes, expected) in
+        [(200u32, 450, (200, 0, false)), (600, 9000, (1, 599, true)), (400, 10, (1, 399, true))]
+    {
+        let header = [&[0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 4][..], &(count - 1).to_be_bytes(), &[0; 30]].concat();
+        let batch = kafka(&[&[0; 8], &kafka(&[&header, &count.to_be_bytes(), &vec![0; packed_bytes]])]);
+        let request = kafka(&[b"\0\0\0\x02\0\0\0\x01\0\x03app\0\0\0\0\0\x09", ONE_PARTITION, &batch]);
+        assert_eq!(recorded(&played(&[(CLIENT, &request)])), expected);
+    }
+}
+
+#[test]
+fn a_kafka_follower_is_known_by_its_tagged_id() {
+    let tag = |replica: i32| [&[1, 1, 13][..], &replica.to_be_bytes(), &[0; 9]].concat();
+    for (tags, processed) in [(vec![0], 1), (tag(-1), 1), (tag(2), 0)] {
+        let forgotten = [&[2][..], &[8; 16], &[2, 0, 0, 0, 1, 0]].concat();
+        let ask = kafka(&[b"\0\x01\0\x0f\0\0\0\x04\0\x03app\0", &[0; 21], &[1], &forgotten, &[1], &tags]);
+        let records = [&[0; 30][..], &[0, 0, 0, 0, 0, 65], &batch(41), &[0, 0, 0]].concat();
+        let answer = kafka(&[&[0, 0, 0, 4], &[0; 11], &[2], &[7; 16], &[2], &records]);
+        assert_eq!(keys(&played(&[(CLIENT, &ask), (SERVER, &answer)]), Exchange::Process).len(), processed);
+    }
 }

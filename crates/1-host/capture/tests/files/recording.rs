@@ -228,6 +228,14 @@ impl Found {
     }
 }
 
+pub fn played(messages: &[(usize, &[u8])]) -> Found {
+    let mut recording = Recording::connected();
+    for (from, bytes) in messages {
+        bytes.chunks(9000).for_each(|packet| _ = recording.send(*from, Flag::Ack, packet));
+    }
+    recording.read()
+}
+
 /// Plays a conversation whole, then with every message cut at every place, then a byte at a time.
 pub fn assert_calls_however_split(messages: &[(usize, &[u8])], expected: &[&str]) {
     survives_damage(messages);

@@ -1,8 +1,11 @@
 //! MongoDB and memcached.
 
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
+use rand::rngs::SmallRng;
 use reqpath_records::{Exchange, Kind, Outcome, Protocol, Span};
 
-use crate::recording::{CLIENT, Flag, Recording, SERVER, assert_calls_however_split};
+use crate::recording::{CLIENT, Flag, Recording, SERVER, assert_calls_however_split, played};
 
 pub fn document(members: &[Vec<u8>]) -> Vec<u8> {
     [&(members.concat().len() as u32 + 5).to_le_bytes()[..], &members.concat(), &[0]].concat()
@@ -47,6 +50,44 @@ fn mongodb_commands_are_named_with_their_collection_and_fail_by_any_error() {
     assert_eq!((facts.protocol, facts.outcome), (Some(Protocol::Mongodb), Some(Outcome::Rejected)));
 }
 
+fn compressed(compressor: u8, message: Vec<u8>) -> Vec<u8> {
+    let packed = match compressor {
+        0 => return message,
+        1 => snap::raw::Encoder::new().compress_vec(&message[16..]).unwrap(),
+        2 => {
+            let mut encoder = flate2::write::ZlibEncoder::new(Vec::new(), flate2::Compression::fast());
+            std::io::Write::write_all(&mut encoder, &message[16..]).unwrap();
+            encoder.finish().unwrap()
+        }
+        _ => zstd::bulk::compress(&message[16..], 3).unwrap(),
+    };
+    let numbers = [2012, 2013, message.len() as u32 - 16].map(u32::to_le_bytes);
+    [&(packed.len() as u32 + 25).to_le_bytes(), &message[4..12], numbers.as_flattened(), &[compressor], &packed]
+        .concat()
+}
+
+#[test]
+fn a_large_mongodb_message_keeps_its_name_and_is_a_success_only_if_it_says_so() {
+    let unmet = member(3, "writeConcernError", &document(&[number("code", 64)]));
+    for (bytes, [failed, written]) in
+        [(20_000, ["64 failed", "0 ok"]), (300_000, ["64 failed", "0 ok"]), (3_000_000, ["0 ended"; 2])]
+    {
+        let large = document(&[string("notes", &Alphanumeric.sample_string(&mut SmallRng::seed_from_u64(1), bytes))]);
+        let [value, cursor] = ["value", "cursor"].map(|name| member(3, name, &large));
+        for compressor in 0..4 {
+            let call = |command, reply: &[Vec<u8>]| {
+                let request = compressed(compressor, mongodb(1, 0, &[string(command, "carts"), value.clone()]));
+                let reply = compressed(compressor, mongodb(9, 1, &[reply.concat(), number("ok", 1)]));
+                played(&[(CLIENT, &request), (SERVER, &reply)]).calls().concat()
+            };
+            assert_eq!(call("update", &[value.clone(), unmet.clone()]), format!("update carts {failed}"));
+            assert_eq!(call("update", std::slice::from_ref(&value)), format!("update carts {written}"));
+            assert_eq!(call("bulkWrite", &[cursor.clone(), unmet.clone()]), format!("bulkWrite {failed}"));
+            assert_eq!(call("find", std::slice::from_ref(&cursor)), "find carts 0 ok");
+        }
+    }
+}
+
 #[test]
 fn mongodbs_heartbeat_is_no_call_and_a_tailing_cursor_waits() {
     let mut recording = Recording::connected();
@@ -66,7 +107,7 @@ fn mongodbs_heartbeat_is_no_call_and_a_tailing_cursor_waits() {
 fn memcacheds_text_commands_are_told_from_their_data() {
     let asked = "set a 0 0 7 noreply\r\nget b\r\n\r\nget a b\r\ncas a 0 0 1 7\r\nx\r\nmg a v q\r\nmg b v q\r\nmn\r\nincr a 1\r\n";
     let answered = "VALUE a 0 5\r\nEND\r\n\r\nEND\r\nEXISTS\r\nVA 2\r\nMN\r\nMN\r\nCLIENT_ERROR no number\r\n";
-    let expected = ["set 0 ok", "get 0 ok", "cas 0 ok", "mg 0 ok", "incr 0 failed"];
+    let expected = ["set 0 ended", "get 0 ok", "cas 0 ok", "mg 0 ok", "incr 0 failed"];
     assert_calls_however_split(&[(CLIENT, asked.as_bytes()), (SERVER, answered.as_bytes())], &expected);
     let found = Recording::connected().ask(asked).answer(answered).read();
     assert_eq!((found.select(Span::is_one_sided).len(), found.spans(Kind::Server).len()), (1, 4));

@@ -12,7 +12,6 @@ use self::frame::{
 };
 use crate::calls::Calls;
 use crate::cursor::Cursor;
-use crate::names::Subject;
 use crate::parser::{Head, Match, Parser, Recognise, Sample, Step};
 use crate::queues::{AWAITED_MAX, KEYED_BYTES};
 use crate::{Position, Role};
@@ -71,10 +70,24 @@ struct Channel {
 /// A message that is passing.
 #[derive(Clone, Copy)]
 struct Content {
-    tag: u64,
+    whose: Whose,
     route: u64,
     bytes: u64,
     passed_bytes: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Whose {
+    Tagged(u64),
+    /// With the broker's code. Only its content tells which send it is.
+    Returned(u16),
+}
+
+impl Content {
+    /// Its lower half leaves out the body, which a capture may have cut.
+    fn hash(&self, start: &[u8]) -> u64 {
+        xxh3_64(start) << 32 | u64::from((self.route ^ self.bytes) as u32)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -166,12 +179,8 @@ impl Amqp {
             (_, BASIC, ACK | NACK | REJECT) => self.settle(role, frame, method, arguments, calls)?,
             (Role::Server, BASIC, RETURN) => {
                 let (code, _) = (arguments.number(2)?, arguments.counted(1)?);
-                let name = calls.findings.names.of("send", Subject::Topic, destination(arguments)?.0);
-                let sends = (tag(number, Awaits::Confirmation, u64::MAX), true);
-                let mut open = calls.open.iter_mut().filter(|call| covers(sends, call.tag) && call.error.is_none());
-                open.find(|call| call.method == name)
-                    .into_iter()
-                    .for_each(|call| call.fail(code as u16, Outcome::Rejected));
+                let (whose, (_, route)) = (Whose::Returned(code as u16), destination(arguments)?);
+                channel.content[role as usize] = Some(Content { whose, route, bytes: 0, passed_bytes: 0 });
             }
             (_, CHANNEL, CLOSE_CHANNEL) | (_, CONNECTION, CLOSE_CONNECTION) => {
                 self.channels.remove(&number);
@@ -228,7 +237,7 @@ impl Amqp {
         };
         call.tag = awaited.unwrap_or(tag(frame.channel, Awaits::Content, role as u64));
         call.add_bytes(Role::Client, frame.length());
-        let content = Content { tag: call.tag, route, bytes: 0, passed_bytes: 0 };
+        let content = Content { whose: Whose::Tagged(call.tag), route, bytes: 0, passed_bytes: 0 };
         self.channels.entry(frame.channel).or_default().content[role as usize] = Some(content);
         Ok(())
     }
@@ -236,24 +245,30 @@ impl Amqp {
     fn content(&mut self, role: Role, frame: Frame, payload: &[u8], calls: &mut Calls) -> Option<()> {
         let slot = &mut self.channels.get_mut(&frame.channel)?.content[role as usize];
         let content = slot.as_mut()?;
-        let index = calls.index_of(content.tag)?;
-        calls.open[index].add_bytes(Role::Client, frame.length());
         if frame.kind == CONTENT_HEADER {
             let mut header = Cursor::new(payload.get(4..)?);
             content.bytes = header.number(8).ok()?;
             _ = identify(&mut header, &mut content.route);
-        } else {
-            if content.passed_bytes == 0 {
-                calls.read_message(index, content.route, payload, content.bytes);
-            }
-            content.passed_bytes += frame.payload_bytes;
         }
-        if content.bytes == 0 {
-            calls.read_message(index, content.route, &[], 0);
+        let start = match frame.kind {
+            CONTENT_HEADER => (content.bytes == 0).then_some(&[][..]),
+            _ => (content.passed_bytes == 0).then_some(payload),
+        };
+        content.passed_bytes += if frame.kind == CONTENT_BODY { frame.payload_bytes } else { 0 };
+        match content.whose {
+            Whose::Tagged(tag) => {
+                let index = calls.index_of(tag)?;
+                calls.open[index].add_bytes(Role::Client, frame.length());
+                if let Some(start) = start {
+                    calls.open[index].message_stamp = content.hash(start);
+                    calls.read_message(index, content.route, start, content.bytes);
+                }
+            }
+            Whose::Returned(code) => fail_returned(frame.channel, content.hash(start?), code, calls),
         }
         let whole = slot.take_if(|content| content.passed_bytes >= content.bytes)?;
-        self.ending[role as usize] =
-            (whole.tag == tag(frame.channel, Awaits::Content, role as u64)).then_some((whole.tag, false));
+        let unawaited = tag(frame.channel, Awaits::Content, role as u64);
+        self.ending[role as usize] = (whole.whose == Whose::Tagged(unawaited)).then_some((unawaited, false));
         Some(())
     }
 
@@ -288,6 +303,16 @@ impl Amqp {
         }
         self.ending[role as usize] = Some(settled);
         Ok(())
+    }
+}
+
+/// A broker confirms a message that it has returned, too.
+fn fail_returned(channel: u16, hash: u64, code: u16, calls: &mut Calls) {
+    let sends = (tag(channel, Awaits::Confirmation, u64::MAX), true);
+    let open = calls.open.iter_mut().filter(|call| covers(sends, call.tag) && call.error.is_none());
+    let alike = open.filter(|call| call.message_stamp as u32 == hash as u32);
+    if let Some(send) = alike.min_by_key(|call| call.message_stamp != hash) {
+        send.fail(code, Outcome::Rejected);
     }
 }
 

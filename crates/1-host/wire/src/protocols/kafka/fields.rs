@@ -142,11 +142,17 @@ impl<'a> Fields<'a> {
 
     /// Passes the tagged fields that end a structure.
     pub fn skip_tags(&mut self) -> Result<(), Step> {
+        self.tagged(None).map(drop)
+    }
+
+    /// The same, and gives the one with this tag.
+    pub fn tagged(&mut self, wanted: Option<u64>) -> Result<Option<&'a [u8]>, Step> {
+        let mut found = None;
         for _ in 0..if self.request.is_flexible { self.varint()? } else { 0 } {
-            let (_, length) = (self.varint()?, self.varint()?);
-            self.take(length)?;
+            let (tag, length) = (self.varint()?, self.varint()?);
+            found = Some(self.take(length)?).filter(|_| Some(tag) == wanted).or(found);
         }
-        Ok(())
+        Ok(found)
     }
 
     pub fn skip_array<T>(&mut self, item: impl Fn(&mut Self) -> Result<T, Step>) -> Result<(), Step> {

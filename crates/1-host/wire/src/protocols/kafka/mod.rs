@@ -63,6 +63,13 @@ fn produce_start(fields: &mut Fields) -> Result<(bool, u64), Step> {
     require(matches!(acks, 0 | 1 | 0xffff) && (1..1 << 16).contains(&topics)).map(|()| (acks != 0, topics))
 }
 
+/// From version 15 on a follower's id ends its fetch, after the topics that it forgets and its rack (KIP-903).
+fn tagged_replica(fields: &mut Fields) -> Result<u64, Step> {
+    fields.skip_array(|topic| topic.take(16).and_then(|_| topic.count()).and_then(|count| topic.take(4 * count)))?;
+    fields.string()?;
+    Cursor::new(fields.tagged(Some(1))?.unwrap_or_default()).number(4)
+}
+
 fn judge(call: &mut Call, code: u16) {
     match code {
         0 => call.succeed(),
@@ -93,10 +100,12 @@ impl Kafka {
         } else if request.key == FETCH {
             head.wait_for(length)?;
             fields.skip_tags()?;
-            // A consumer's replica id is -1.
-            calls.handover = (request.version < 15 && fields.number(4)? < 1 << 31).then_some(Handover::Ignore);
+            let stated = if request.version < 15 { Some(fields.number(4)?) } else { None };
             let cursor = Cursor::new(head.up_to(length).get(fields.offset() as usize..).unwrap_or_default());
-            _ = self.positions.read(&mut Fields { cursor, request });
+            let mut rest = Fields { cursor, request };
+            let tagged = self.positions.read(&mut rest).and_then(|()| tagged_replica(&mut rest)).ok();
+            // A consumer's replica id is -1.
+            calls.handover = stated.or(tagged).is_some_and(|replica| replica < 1 << 31).then_some(Handover::Ignore);
         } else if request.key == OFFSET_COMMIT {
             let cursor = Cursor::new(head.up_to(length).get(fields.offset() as usize..).unwrap_or_default());
             _ = calls.findings.shared::<Topics>().read_commit(&mut Fields { cursor, request });
@@ -206,9 +215,7 @@ impl Parser for Kafka {
                 calls.finish(0);
             }
         } else if walk.is_over() {
-            while calls.open.back().is_some_and(|call| {
-                call.exchange == Exchange::Send && call.error.is_some() && belongs(call, walk.request)
-            }) {
+            while calls.open.back().is_some_and(|call| call.is_unconfirmed_send() && belongs(call, walk.request)) {
                 calls.finish(calls.open.len() - 1);
             }
         }
@@ -216,7 +223,7 @@ impl Parser for Kafka {
 
     fn lose(&mut self, role: Role, _packet_seen: bool, calls: &mut Calls) {
         self.walks[role as usize] = Walk::default();
-        calls.abandon_where(|call| role == Role::Server || call.error.is_some());
+        calls.abandon_where(|call| role == Role::Server || call.is_unconfirmed_send());
     }
 
     fn heap_bytes(&self) -> usize {

@@ -10,10 +10,8 @@ use crate::values::Scanner;
 /// A batch's offset and length, its leader's epoch, its format, a checksum and its attributes.
 pub(super) const START_BYTES: u64 = 23;
 const HEADER_BYTES: u64 = 61;
-/// A larger batch is bulk data, which no request waits for record by record. It counts as one message.
+/// A larger batch is bulk data, which no request waits for record by record. Only its first record gets a span.
 const RECORDS_MAX: u64 = 500;
-/// So does one that shows fewer bytes for each record, since a bare count must not cost memory.
-const RECORD_BYTES_MIN: u64 = 4;
 const UNPACKED_BYTES_MAX: usize = 1 << 20;
 const UNPACKED_FACTOR_MAX: usize = 256;
 const LINGER_US_MAX: i32 = 2_000_000;
@@ -35,6 +33,7 @@ pub(super) struct Batch {
     /// Its checksum, if it may have been sent with `acks=0`. A producer that has an id never does that.
     pub checksum: Option<u64>,
     pub is_control: bool,
+    pub records: u64,
     /// How many spans it gives.
     pub messages: u64,
     /// Compaction has taken none of its records.
@@ -63,6 +62,7 @@ impl Batch {
             stamp: 0,
             checksum: None,
             is_control: false,
+            records: 1,
             messages: 1,
             is_dense: true,
             compression: None,
@@ -72,8 +72,9 @@ impl Batch {
             let (producer, _, records) = (cursor.number(8)?, cursor.take(6)?, cursor.number(4)?);
             (batch.stamp, batch.checksum) = (stamp, (producer == NO_PRODUCER).then_some(checksum));
             (batch.is_control, batch.compression) = (attributes & CONTROL != 0, Some(attributes & COMPRESSION));
-            let least = RECORD_BYTES_MIN * records;
-            if records <= RECORDS_MAX && head.wait_for(least.min(length))?.len() as u64 >= least {
+            batch.records = records;
+            // A bare count must not cost memory. No packing leaves less than a byte of a record's own offset.
+            if records <= RECORDS_MAX && head.wait_for(records.min(length))?.len() as u64 >= records {
                 (batch.messages, batch.is_dense) = (records, last_delta + 1 == records);
             }
         }

@@ -12,11 +12,10 @@ use crate::calls::Calls;
 use crate::cursor::{Cursor, require};
 use crate::names::Subject;
 use crate::parser::{Head, Step};
+use crate::queues::SENDS_MAX;
 use crate::{Position, Role};
 
 const TOPIC_ID_BYTES: u64 = 16;
-/// With more sends open on a connection, a batch counts as one.
-const SENDS_MAX: usize = 8192;
 const POSITIONS_MAX: usize = 16_384;
 
 /// The offset from which a consumer last asked for each partition, by the hash of its topic and its index.
@@ -171,7 +170,8 @@ impl Walk {
                 fields.string()?;
             }
             for (index, call) in (0..).zip(calls.open.iter_mut().filter(|call| call.tag == send)) {
-                call.message_key = (code == 0).then(|| self.message_key(call.batch_stamp, offset.wrapping_add(index)));
+                call.message_key =
+                    (code == 0).then(|| self.message_key(call.message_stamp, offset.wrapping_add(index)));
                 judge(call, code);
             }
             return Ok(());
@@ -204,7 +204,7 @@ impl Walk {
         let start = if calls.owners[Role::Client as usize].is_some() { head.wait_for(batch.length)? } else { &[] };
         let (plain, topic) = (batch.unpack(start), self.topic_name(calls));
         if role == Role::Server && topic.is_empty() {
-            let place = (self.partition, batch.offset.wrapping_add(batch.messages));
+            let place = (self.partition, batch.offset.wrapping_add(batch.records));
             calls.findings.shared::<Topics>().deliver(self.topic, place);
         }
         let mut records = records::records(&plain);
@@ -212,7 +212,8 @@ impl Walk {
         let first = calls.open.back().filter(|call| call.tag == send).map(|call| call.for_server);
         let position = positions.0.get(&(self.topic, self.partition)).copied().unwrap_or(0);
         let is_crowded = role == Role::Client && calls.open.len() >= SENDS_MAX;
-        for index in 0..if is_crowded { batch.messages.min(1) } else { batch.messages } {
+        let messages = if is_crowded { batch.messages.min(1) } else { batch.messages };
+        for index in 0..messages {
             // Each needs a number of its own, by which its two sides are joined.
             let (record, at) = (records.next(), Position { seq: head.at.seq.wrapping_add(index as u32), ..head.at });
             let delta = record.as_ref().map(|it| it.offset_delta).or(batch.is_dense.then_some(index));
@@ -222,7 +223,9 @@ impl Walk {
                 (Role::Client, Some(_)) if index == 0 => {}
                 (Role::Client, Some(is_confirmed)) => calls.begin_send(&topic, is_confirmed, at).tag = send,
                 // A consumer that resumes within a batch is given all of it, and drops what it has had.
-                (Role::Server, _) if offset.is_some_and(|offset| offset < position) => continue,
+                (Role::Server, _) if messages == batch.records && offset.is_some_and(|offset| offset < position) => {
+                    continue;
+                }
                 (Role::Server, _) => {
                     let process = calls.begin_process(&topic, at);
                     process.message_key = offset.map(|it| self.message_key(batch.stamp, it));
@@ -230,10 +233,11 @@ impl Walk {
                 }
             }
             if let Some(send) = calls.open.back_mut().filter(|_| role == Role::Client) {
-                (send.batch_stamp, send.follows_in_batch) = (batch.stamp, index > 0);
+                (send.message_stamp, send.follows_in_batch) = (batch.stamp, index > 0);
                 send.message_key = if send.for_server { None } else { self.unconfirmed_key(&batch, delta) };
                 send.made_lag_us = record.as_ref().and_then(|record| record.made_lag_us(&batch, send.start_ns));
             }
+            calls.pass_over(batch.records - messages);
             calls.add_bytes(Role::Client, batch.length / batch.messages);
             record.into_iter().for_each(|record| calls.search(Role::Client, |scanner| record.scan(scanner)));
             if role == Role::Server {

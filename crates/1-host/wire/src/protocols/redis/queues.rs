@@ -9,8 +9,8 @@ use super::resp::counted_line;
 use crate::calls::Calls;
 use crate::names::Subject;
 use crate::parser::{Head, Step};
-use crate::queues::{AWAITED_MAX, KEYED_BYTES};
-use crate::{Position, Role};
+use crate::queues::{AWAITED_MAX, KEYED_BYTES, SENDS_MAX};
+use crate::{Call, Position, Role};
 
 /// What a command does, and how its reply is laid out.
 #[derive(Clone, Copy, PartialEq)]
@@ -41,7 +41,7 @@ impl Use {
 /// A command that uses a queue, or its reply.
 #[derive(Clone)]
 struct Passage {
-    /// Of its call.
+    /// Of its call, or of a push's latest.
     number: u64,
     using: Use,
     key: Option<Box<[u8]>>,
@@ -101,15 +101,18 @@ impl Queues {
                 command.key = Some(text.into());
             }
             (Use::Push, Some(key)) if command.strings == 2 => calls.key_message(index, xxh3_64(key), text, bytes),
-            (Use::Push, Some(key)) if command.strings <= AWAITED_MAX as u64 => {
-                let method = calls.open[index].method;
-                calls.begin_send(b"", false, head.at).method = method;
-                calls.add_bytes(Role::Client, bytes);
+            (Use::Push, Some(key)) if calls.open.len() < SENDS_MAX => {
+                let Call { method, for_client, for_server, .. } = calls.open[index];
+                let send = calls.begin_send(b"", for_server, head.at);
+                (send.method, send.for_client, send.shares_answer) = (method, for_client, true);
+                command.number = send.number;
                 calls.read_message(calls.open.len() - 1, xxh3_64(key), text, bytes);
-                calls.finish(calls.open.len() - 1);
                 return Ok(true);
             }
-            (Use::Push, _) => {}
+            (Use::Push, _) => {
+                calls.pass_over(1);
+                return Ok(true);
+            }
             (Use::Append, Some(key)) => match &mut command.entry {
                 Some(entry) => {
                     *entry = xxh3_64_with_seed(text, *entry ^ bytes);

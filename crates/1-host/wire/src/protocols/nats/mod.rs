@@ -1,9 +1,12 @@
 //! NATS's client protocol. A message that names an inbox for its reply is open at both its ends until that reply, as is
 //! one from JetStream until its acknowledgement. Any other ends with its last byte.
 
+mod replies;
+
 use reqpath_records::{Exchange, Outcome, Protocol, SECOND_NS};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::replies::Replies;
 use crate::call::Lapse;
 use crate::calls::{Calls, Handover};
 use crate::cursor::{Cursor, require};
@@ -15,8 +18,6 @@ use crate::{Call, Role, decimal, listed};
 const OPERATIONS: [&str; 2] = ["PUB HPUB SUB UNSUB CONNECT PING PONG", "MSG HMSG INFO PING PONG +OK -ERR"];
 const TLS_HANDSHAKE: u8 = 22;
 
-const INBOX: &[u8] = b"_INBOX";
-const ACKNOWLEDGEMENT: &[u8] = b"$JS.ACK.";
 /// A consumer's long poll, and its flow control.
 const POLLS: [&[u8]; 2] = [b"$JS.API.CONSUMER.MSG.NEXT.", b"$JS.FC."];
 const API: &[u8] = b"$JS.API.";
@@ -28,8 +29,7 @@ const REPLY_WAIT_NS: i64 = 30 * SECOND_NS;
 pub(super) struct Nats {
     /// By role, the tag of the call that ends with the passing message.
     ending: [Option<u64>; 2],
-    /// The client has acknowledged a message of JetStream, which not every consumer does.
-    acknowledges: bool,
+    replies: Replies,
 }
 
 struct Message<'a> {
@@ -89,9 +89,9 @@ impl Nats {
         let content = &head.wait_for(line_bytes + bytes.min(header_bytes + KEYED_BYTES))?[line_bytes as usize..];
         let (headers, payload) = content.split_at(content.len().min(header_bytes as usize));
         let length = line_bytes + bytes + 2;
-        let is_reply_to = |subject: &[u8]| subject.starts_with(INBOX) || subject.starts_with(ACKNOWLEDGEMENT);
-        if is_reply_to(subject) {
-            self.acknowledges |= subject.starts_with(ACKNOWLEDGEMENT);
+        // A message with a status, such as "no responders", is the server's own and nobody's work.
+        let has_status = role == Role::Server && headers.starts_with(b"NATS/1.0 ") && bytes == header_bytes;
+        if self.replies.see(subject, payload) || has_status {
             // That only asks for more time.
             if let Some(index) = calls.index_of(tag(subject, role)).filter(|_| payload != b"+WPI") {
                 judge(&mut calls.open[index], headers, payload);
@@ -99,8 +99,7 @@ impl Nats {
                 self.ending[role as usize] = Some(calls.open[index].tag);
             }
         } else if !POLLS.iter().any(|poll| subject.starts_with(poll)) {
-            let is_awaited = |inbox: &&[u8]| is_reply_to(inbox) && (self.acknowledges || inbox.starts_with(INBOX));
-            let inbox = reply_to.filter(is_awaited).filter(|_| calls.open.len() < AWAITED_MAX);
+            let inbox = reply_to.filter(|inbox| self.replies.expect(inbox) && calls.open.len() < AWAITED_MAX);
             let (call, replier) = match role {
                 Role::Client if subject.starts_with(API) && inbox.is_some() => {
                     (calls.begin("JetStream".into(), head.at), Role::Server)
@@ -163,5 +162,9 @@ impl Parser for Nats {
     fn lose(&mut self, role: Role, _packet_seen: bool, calls: &mut Calls) {
         self.ending[role as usize] = None;
         calls.abandon_from(0);
+    }
+
+    fn heap_bytes(&self) -> usize {
+        self.replies.heap_bytes()
     }
 }
