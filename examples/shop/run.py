@@ -13,16 +13,18 @@ from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from itertools import repeat
 from pathlib import Path
+from queue import SimpleQueue
 
 from harness import incidents, recording, report, sandbox, stack
 from harness.recording import Run
 from harness.staging import stage_incident
 
 DECLARATIONS = {"headlines": stack.SHOP / "incidents.toml", "links": stack.SHOP / "loads.toml"}
-CORES = len(os.sched_getaffinity(0))
-# A stack takes 2 GB, and up to a core where other work shares the machine.
+CORES = sorted(os.sched_getaffinity(0))
+# A stack works in bursts. With fewer cores its services wait for each other, which is an incident of its own.
+STACK_CORES = 8
 # With probes, every system call also runs the hooks of every stack's agents, since all share one kernel.
-JOBS_MAX = 12 if os.environ.get("REQPATH_NO_PROBES") else 3
+JOBS_MAX = 12 if os.environ.get("REQPATH_NO_PROBES") else 2
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -58,6 +60,15 @@ def stage_one(options: argparse.Namespace) -> None:
     stage_incident(incident, options.program, options.seed, options.stage_into, score or bool(options.keep), score)
 
 
+def share_cores(jobs: int) -> SimpleQueue[str]:
+    """So that one stack's start or end does not slow another's services."""
+    shares: SimpleQueue[str] = SimpleQueue()
+    for job in range(jobs):
+        own = CORES[job * len(CORES) // jobs :][: len(CORES) // jobs or 1]
+        shares.put(",".join(map(str, own)))
+    return shares
+
+
 def stage_all(options: argparse.Namespace, into: Path) -> Iterator[Path]:
     """Gives each run's folder. Each has a sandbox of its own, so no two share a name, an address or a port."""
     names = incidents.pick([incident.name for incident in incidents.read(options.file)], options.names)
@@ -65,6 +76,8 @@ def stage_all(options: argparse.Namespace, into: Path) -> Iterator[Path]:
         sys.exit(f"{into / taken[0]} already exists")
     stack.install()
     print(f"Staging {len(names)} with seed {options.seed}, about a minute each.")
+    jobs = options.jobs or (min(len(CORES) // STACK_CORES or 1, JOBS_MAX) if options.board == "headlines" else 1)
+    free_cores = share_cores(jobs)
     # A build that ends meanwhile must not change the program under the later runs.
     with tempfile.TemporaryDirectory() as scratch:
         program = shutil.copy(options.program, Path(scratch, "reqpath"))
@@ -75,10 +88,11 @@ def stage_all(options: argparse.Namespace, into: Path) -> Iterator[Path]:
             command += ["--program", program, "--file", options.file, "--seed", str(options.seed)]
             command += ["--keep", into] if options.keep else []
             command += ["--seconds", str(options.seconds)] if options.seconds else []
-            subprocess.run(command, check=False)
+            cores = free_cores.get()
+            subprocess.run(["taskset", "--cpu-list", cores, *command], check=False)
+            free_cores.put(cores)
             return into / name
 
-        jobs = options.jobs or (min(CORES // 2 or 1, JOBS_MAX) if options.board == "headlines" else 1)
         with ThreadPoolExecutor(jobs) as pool:
             yield from (folder for folder in pool.map(stage, names) if (folder / recording.SUMMARY).exists())
     if broken := [name for name in names if not (into / name / recording.SUMMARY).exists()]:
@@ -94,7 +108,7 @@ def kept(options: argparse.Namespace) -> list[Path]:
 
 def judge_headlines(options: argparse.Namespace, into: Path) -> bool:
     runs = []
-    with ProcessPoolExecutor(options.jobs or CORES) as pool:
+    with ProcessPoolExecutor(options.jobs or len(CORES)) as pool:
         if options.again:
             coming = pool.map(recording.ask_again, kept(options), repeat(options.program))
         else:
