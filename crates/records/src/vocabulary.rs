@@ -133,5 +133,7 @@ vocabulary! {
         Task = 5 "task",
         /// The message that a consumer was working on.
         Message = 8 "message",
+        /// Its thread, which may as well have made it for the request that it answered before.
+        Unproven = 9 "unproven",
     }
 }

@@ -16,6 +16,7 @@ use crate::model::Model;
 use crate::orphans::{self, Orphans};
 use crate::queues::Queues;
 use crate::tiers::Tiers;
+use crate::unproven::Unproven;
 use crate::window::{Changes, Window};
 use crate::{InstanceReport, Library, Matcher};
 
@@ -74,6 +75,7 @@ pub struct InstanceLinker {
     orphans: Orphans,
     lost_calls: LostCalls,
     queues: Queues,
+    unproven: Unproven,
     concurrency: f32,
     stuck: Vec<Stuck>,
     overflowed: bool,
@@ -102,6 +104,7 @@ impl InstanceLinker {
             orphans,
             lost_calls,
             queues: Queues::default(),
+            unproven: Unproven::default(),
             concurrency,
             stuck,
             overflowed,
@@ -172,6 +175,7 @@ impl InstanceLinker {
             let (fragments, tally) = (&mut self.window.fragments[earlier_fragments..], &mut self.window.tally);
             self.late_calls.follow([finished, open], fragments, tally, horizon.watermark_ns);
             self.holders.follow([finished, open], fragments, horizon.watermark_ns);
+            self.unproven.follow(fragments);
             self.abandoned.follow(finished, fragments);
             self.blind.follow([finished, open], fragments, horizon.watermark_ns);
             self.lost_calls.follow(fragments, horizon.watermark_ns, open_requests);
@@ -209,7 +213,8 @@ impl InstanceLinker {
         Some(
             self.decider.engine().expected_accuracy()
                 * self.late_calls.accuracy_factor()
-                * self.holders.accuracy_factor(),
+                * self.holders.accuracy_factor()
+                * self.unproven.accuracy_factor(),
         )
         .filter(|&it| self.window.tally.linked_calls > 0 || it < 1.0)
     }

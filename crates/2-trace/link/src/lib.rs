@@ -52,6 +52,7 @@ mod share;
 mod testing;
 mod tiers;
 mod ties;
+mod unproven;
 mod unwanted;
 mod window;
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use reqpath_probe::{Action, Event};
-use reqpath_records::{Exchange, Instance, Kind, Name, Span, SpanId};
+use reqpath_records::{Exchange, Instance, Kind, Name, Rule, Span, SpanId};
 use reqpath_wire::Call;
 
 use super::parents::{Act, Link};
@@ -139,6 +139,7 @@ impl Notes {
         span.facts.start_lag_us = lag_us(request_ns, span.start_ns);
         span.facts.end_lag_us = span.end_ns.and_then(|end_ns| lag_us(response_ns, end_ns));
         (span.facts.observed, span.facts.observed_by) = link.filter(|(first, _)| *first != span.id).unzip();
+        span.facts.observed_by = link.map(|it| it.1).filter(|rule| *rule == Rule::Unproven).or(span.facts.observed_by);
         // The other of the two goes on naming the worker.
         if writer != 0 {
             *if span.kind == Kind::Client { &mut span.thread } else { &mut span.end_thread } = writer;

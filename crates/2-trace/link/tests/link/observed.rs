@@ -256,3 +256,19 @@ fn a_shared_value_links_the_call_that_a_response_fails_to_claim() {
     });
     assert_at_least(process.link().percent(), 99.5);
 }
+
+#[test]
+fn a_link_that_its_agent_could_not_prove_is_not_sure_and_leaves_the_others_so() {
+    let mut process = Process::new(3);
+    serve_shop(&mut process, 100.0, 0.0..5.0);
+    let mut process = observed(process, 1.0);
+    let is_unproven = |span: &Span| span.method.as_str() == "token";
+    process.spans.iter_mut().filter(|it| is_unproven(it)).for_each(|it| it.facts.observed_by = Some(Rule::Unproven));
+    let outcome = process.link();
+    let mut calls = process.spans.iter().filter(|span| span.kind == Kind::Client);
+    assert!(calls.all(|call| (outcome.links[&call.id].1.confidence < 0.9) == is_unproven(call)));
+    assert!(
+        outcome.requests_from(1.0).all(|(it, confidence)| (confidence < 0.9) == (it.method.as_str() == "GET /order"))
+    );
+    assert!(outcome.linker.reports()[0].below_floor);
+}

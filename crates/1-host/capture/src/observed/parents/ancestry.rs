@@ -28,6 +28,7 @@ enum Answers {
 struct Task {
     maker: Option<Rc<Task>>,
     depth: u8,
+    made_ns: i64,
     /// It is older than the probes, and has not itself read or answered. It may be a listener whose other connections
     /// have yet to answer, so it is no branch's top.
     is_unknown: Cell<bool>,
@@ -35,6 +36,7 @@ struct Task {
     answers: Cell<Answers>,
     /// Of the whole branch, if this is its top.
     work: Cell<Option<Work>>,
+    answered_ns: Cell<i64>,
 }
 
 impl Task {
@@ -45,6 +47,12 @@ impl Task {
     fn branch(&self) -> Option<&Task> {
         let known = self.lineage().take_while(|task| std::ptr::eq(*task, self) || !task.is_unknown.get());
         known.take_while(|task| task.answers.get() != Answers::Several).last()
+    }
+
+    /// It stems from a task that a request made beside its own, and that request has been answered.
+    fn is_left_over(&self, branch: &Task) -> bool {
+        let mut aside = self.lineage().take_while(|task| task.answers.get() == Answers::None);
+        aside.any(|task| task.made_ns < branch.answered_ns.get())
     }
 }
 
@@ -75,22 +83,28 @@ impl Follow for Ancestry {
 
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {
         for message in messages {
+            let task = self.task(event.task).map(|task| task.made_ns);
             if act == Act::Respond {
-                ledger.respond(message, self.branch_of(event).and_then(|branch| branch.work.take()));
+                let branch = self.branch_of(event).inspect(|branch| branch.answered_ns.set(event.time_ns));
+                ledger.respond(message, branch.and_then(|it| it.work.take()).map(|work| Work { task, ..work }));
             } else if act == Act::TakeRequests {
                 self.branch_of(event).inspect(|branch| branch.work.set(Some(Work::of_request(message))));
             } else if act == Act::Call
-                && let Some(branch) = self.task(event.task).and_then(|task| task.branch())
+                && let Some(caller) = self.task(event.task)
+                && let Some(branch) = caller.branch().filter(|branch| !caller.is_left_over(branch))
             {
                 let work = branch.work.get().unwrap_or(Work::begun_by(message, event.time_ns));
                 branch.work.set(Some(work));
-                ledger.call(message, work);
+                ledger.call(message, Work { task, ..work });
             }
         }
         if event.action == Action::Spawn {
             let task = match self.task(event.parent).cloned() {
                 Some(maker) if maker.depth >= DEPTH_MAX => maker,
-                maker => Rc::new(Task { depth: maker.as_ref().map_or(0, |it| it.depth + 1), maker, ..Task::default() }),
+                maker => {
+                    let depth = maker.as_ref().map_or(0, |it| it.depth + 1);
+                    Rc::new(Task { depth, maker, made_ns: event.time_ns, ..Task::default() })
+                }
             };
             self.0.insert(event.task, task);
         }

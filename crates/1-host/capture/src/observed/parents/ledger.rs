@@ -3,6 +3,8 @@
 use reqpath_probe::Event;
 use reqpath_records::{Name, SpanId};
 
+use super::helpers::Helpers;
+use super::openings::Openings;
 use super::proof::Proof;
 use super::{Act, KEPT, Message};
 use crate::recent::Recent;
@@ -14,15 +16,22 @@ pub(super) struct Work {
     pub method: Name,
     /// When the first call was made. `None` if `first` is the request itself.
     pub unclaimed_since_ns: Option<i64>,
+    /// The task that does it, if that was made by another. It is named by when, since ids are used again.
+    pub task: Option<i64>,
 }
 
 impl Work {
     pub fn of_request(request: &Message) -> Self {
-        Work { first: request.id, method: request.method, unclaimed_since_ns: None }
+        Work { first: request.id, method: request.method, unclaimed_since_ns: None, task: None }
     }
 
     pub fn begun_by(call: &Message, time_ns: i64) -> Self {
         Work { unclaimed_since_ns: Some(time_ns), ..Work::of_request(call) }
+    }
+
+    /// For the task that this event makes.
+    pub fn passed_on(self, spawn: &Event) -> Self {
+        Work { task: Some(spawn.time_ns), ..self }
     }
 }
 
@@ -34,19 +43,29 @@ struct Request {
 #[derive(Default)]
 pub(super) struct Ledger {
     pub proof: Proof,
+    pub openings: Openings,
+    pub helpers: Helpers,
+    /// Of the latest event.
+    now_ns: i64,
     /// Spans, each with the first of its work. The caller takes them.
     pub links: Vec<[SpanId; 2]>,
+    /// Calls that may as well be for the request before, each with the first of its likelier work.
+    pub unproven: Vec<[SpanId; 2]>,
     /// Those that have no response yet.
     requests: Recent<SpanId, Request, KEPT>,
     claimed: Recent<SpanId, (), 1024>,
 }
 
 impl Ledger {
-    pub fn new(proof: Proof) -> Self {
-        Ledger { proof, ..Ledger::default() }
+    pub fn new(proof: Proof, openings: Openings) -> Self {
+        Ledger { proof, openings, ..Ledger::default() }
     }
 
     pub fn see(&mut self, event: &Event, act: Act, messages: &[Message]) {
+        self.now_ns = event.time_ns;
+        if matches!(act, Act::TakeReplies { .. }) {
+            messages.iter().for_each(|reply| self.helpers.reply(reply));
+        }
         for request in messages.iter().filter(|_| act == Act::TakeRequests) {
             self.requests.get_or_insert_with(request.id, || Request { read_ns: event.time_ns, has_called: false });
         }
@@ -62,7 +81,21 @@ impl Ledger {
 
     pub fn call(&mut self, call: &Message, work: Work) {
         self.note_call(work);
-        self.link(call, work);
+        if self.helpers.call(call, &work, self.now_ns) {
+            self.link(call, work);
+        }
+    }
+
+    pub fn call_unproven(&mut self, call: &Message, work: Work) {
+        self.unproven.extend(self.proof.holds_for(&work).then_some([call.id, work.first]));
+    }
+
+    /// If that gives no link, the matcher must not trust the call's thread either.
+    pub fn call_after_response(&mut self, call: &Message, work: Work) {
+        match self.proof.holds_for(&work) {
+            true => self.links.push([call.id, work.first]),
+            false => self.unproven.push([call.id; 2]),
+        }
     }
 
     /// Has its response put to the test.
@@ -74,6 +107,7 @@ impl Ledger {
     pub fn respond(&mut self, response: &Message, work: Option<Work>) {
         let fits = work.is_some_and(|work| self.fits(response, work));
         let Some(request) = self.requests.remove(response.id) else { return };
+        self.helpers.respond(response, work.filter(|_| fits), request.read_ns);
         let Some(work) = work else { return self.proof.record_unnamed(&Work::of_request(response)) };
         // Any rule is right about a request that is answered at once.
         if request.has_called || work.first != response.id {

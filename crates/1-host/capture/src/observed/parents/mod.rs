@@ -2,12 +2,15 @@
 //!
 //! A rule says which work a thread is doing as it writes. Every rule that can apply runs on every process, and is put
 //! to the test at each response, whose request is known. Only a rule that keeps passing gives links.
+//! Two mistakes pass that test, and have their own in `helpers` and `openings`.
 //!
 //! A further rule is a file here that implements [`Follow`], and a line in `rules`.
 
 mod ancestry;
+mod helpers;
 mod last_read;
 mod ledger;
+mod openings;
 mod outbox;
 mod proof;
 mod tasks;
@@ -135,7 +138,8 @@ impl Parents {
 
     pub fn relays(&self) -> impl Iterator<Item = Relay> {
         self.processes.iter().filter_map(|(&pid, process)| {
-            let rule = process.trials.iter().find(|(_, ledger)| ledger.proof.is_earned()).map(|(it, _)| it.rule());
+            let holds = |ledger: &Ledger| ledger.proof.is_earned() && !ledger.helpers.withholds_most();
+            let rule = process.trials.iter().find(|(_, ledger)| holds(ledger)).map(|(it, _)| it.rule());
             let (traits, spawns) = (process.traits, process.spawns.0);
             Some(Relay { pid, instance: process.caller?, rule, traits, spawns })
         })
@@ -148,6 +152,11 @@ impl Process {
         let has_proof = self.trials.iter().any(|(_, ledger)| ledger.proof.is_earned());
         for (follower, ledger) in &mut self.trials {
             let is_heard = ledger.proof.is_earned() || !has_proof;
+            ledger
+                .unproven
+                .drain(..)
+                .filter(|_| is_heard)
+                .for_each(|[span, first]| link(span, (first, Rule::Unproven)));
             ledger.links.drain(..).filter(|_| is_heard).for_each(|[span, first]| link(span, (first, follower.rule())));
         }
     }
@@ -163,10 +172,12 @@ impl Process {
     fn see(&mut self, event: &Event, act: Act, messages: &[Message]) {
         self.active_ns = event.time_ns;
         if self.runtime.replace(event.runtime) != Some(event.runtime) {
+            // Only the rule for threads has any, and comes first. A saturated pool could not earn them again.
+            let mut openings = self.trials.drain(..).next().map(|(_, ledger)| ledger.openings);
             self.trials = rules(event.runtime)
                 .into_iter()
                 .map(|rule| {
-                    let ledger = Ledger::new(rule.first_proof());
+                    let ledger = Ledger::new(rule.first_proof(), openings.take().unwrap_or_default());
                     (rule, ledger)
                 })
                 .collect();

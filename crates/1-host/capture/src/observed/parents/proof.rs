@@ -32,6 +32,15 @@ impl Credit {
     pub fn holds(self) -> bool {
         self >= Credit::TRUST
     }
+
+    pub fn record_for_kind(&mut self, has_passed: bool) {
+        self.record(has_passed);
+        self.0 = self.0.max(OWN_CREDIT_MIN);
+    }
+
+    pub fn holds_for_kind(self) -> bool {
+        self >= Credit(OWN_PASSES_MIN)
+    }
 }
 
 #[derive(Default)]
@@ -67,9 +76,7 @@ impl Proof {
         }
         for kind in [own].into_iter().chain(Some(given).filter(|given| *given != own && !is_chance)) {
             let first = self.first_credit(kind);
-            let credit = self.by_kind.get_or_insert_with(kind, || first);
-            credit.record(has_passed);
-            credit.0 = credit.0.max(OWN_CREDIT_MIN);
+            self.by_kind.get_or_insert_with(kind, || first).record_for_kind(has_passed);
         }
     }
 
@@ -93,7 +100,6 @@ impl Proof {
 
     pub fn holds_for(&self, work: &Work) -> bool {
         let kind = kind_of(work);
-        self.credit.holds()
-            && self.by_kind.get(kind).copied().unwrap_or(self.first_credit(kind)) >= Credit(OWN_PASSES_MIN)
+        self.credit.holds() && self.by_kind.get(kind).copied().unwrap_or(self.first_credit(kind)).holds_for_kind()
     }
 }

@@ -96,7 +96,7 @@ impl Tasks {
         let read = self.just_read.as_ref().filter(|read| read.thread == event.thread).and_then(|read| read.work);
         let dealt = self.dealt.get_mut(event.parent).and_then(VecDeque::pop_front);
         let work = dealt.or_else(|| self.work_of(event.parent, ledger)).or(read);
-        self.assign(event.task, work);
+        self.assign(event.task, work.map(|work| work.passed_on(event)));
     }
 
     fn hand_over(&mut self, event: &Event, ledger: &mut Ledger) {

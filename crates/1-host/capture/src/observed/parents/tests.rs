@@ -13,6 +13,7 @@ struct Story {
     made_ns: Option<i64>,
     is_one_batch: bool,
     links: BTreeMap<u64, u64>,
+    unproven: Vec<u64>,
 }
 
 impl Story {
@@ -38,7 +39,10 @@ impl Story {
             follows_in_batch: self.is_one_batch,
             made_ns: self.made_ns,
         };
-        let link = &mut |from: SpanId, (to, _): Link| _ = self.links.entry(from.0).or_insert(to.0);
+        let link = &mut |from: SpanId, (to, rule): Link| {
+            self.unproven.extend((rule == Rule::Unproven).then_some(from.0));
+            self.links.entry(from.0).or_insert(to.0);
+        };
         self.parents.handle(&self.now, act, &Vec::from_iter(ids.iter().map(message)), link);
         self
     }
@@ -344,6 +348,78 @@ fn a_pools_thread_calls_for_the_thread_that_queued_its_item() {
         story.thread(1).task(0).write(a).thread(2).write(b);
     });
     assert_eq!(links, [[11, 10], [21, 20]]);
+}
+
+#[test]
+fn a_worker_that_is_started_on_demand_is_not_taken_for_its_starters_own() {
+    for runtime in [Runtime::Go, Runtime::Tokio] {
+        let links = Story::of(runtime).repeat(10, |story, a, b| {
+            story.task(1).read(b + 10).spawn(3).write(b + 11).read(b + 11).task(1).write(b + 10);
+            story.read(a).task(2).read(b).task(1).spawn(3);
+            story.write(a + 1).read(a + 1).write(a + 2).read(a + 2).write(b + 1).read(b + 1).write(b + 2).read(b + 2);
+            story.task(1).write(a).task(2).write(b);
+        });
+        assert!(links.is_empty(), "{links:?}");
+    }
+    let links = Story::of(Runtime::Python).repeat(40, |story, a, b| {
+        story.round().task(0).read(b + 10).spawn(b + 10).spawn(b + 11).write(b + 11).round().task(0).read(b + 11);
+        story.round().task(b + 10).write(b + 10);
+        story.round().task(0).read(a).spawn(a).spawn(a + 1).write(a + 1).round().task(0).read(b).spawn(b);
+        story.round().task(0).read(a + 1).round().task(a + 1).write(b + 1).round().task(0).read(b + 1);
+        story.round().task(a).write(a).task(b).write(b);
+    });
+    assert!(links.is_empty(), "{links:?}");
+}
+
+#[test]
+fn a_task_that_outlives_its_request_does_not_call_for_the_next_of_its_connection() {
+    let links = Story::of(Runtime::Python).repeat(40, |story, a, _| {
+        story.round().task(0).act_together(Action::Read, Act::TakeRequests, 7, &[a]);
+        story.round().task(3).write(a + 2).task(1).spawn(2).write(a + 1).spawn(3);
+        story.task(2).act_together(Action::Write, Act::Respond, 7, &[a]);
+    });
+    assert_eq!(links, [[10, 11]]);
+}
+
+#[test]
+fn a_helper_keeps_its_extra_calls_if_no_request_lacks_them() {
+    let links = Story::of(Runtime::Go).repeat(40, |story, a, b| {
+        story.task(1).read(a).spawn(3).task(2).read(b).spawn(4).write(b + 1).read(b + 1);
+        story.task(3).write(a + 1).read(a + 1).write(a + 31).task(5).read(a + 20).write(a + 20);
+        story.task(3).read(a + 31).task(1).write(a).task(2).write(b);
+    });
+    assert_eq!(links, [[11, 10], [21, 20], [41, 10]]);
+}
+
+/// One thread works off a queue. Gives the links and the unproven calls of a late request, as if that were 100.
+fn behind_a_queue(mut story: Story, serve: impl Fn(&mut Story, u64)) -> (Vec<[u64; 2]>, Vec<u64>) {
+    const BASE: u64 = 1_000_000_000;
+    let (requests, own) = ((BASE - 9000..BASE + 500).step_by(100), BASE + 100..BASE + 200);
+    requests.clone().for_each(|id| _ = story.thread(1).read(id));
+    requests.for_each(|id| serve(story.thread(2), id));
+    let is_plain = |(from, to): &(&u64, &u64)| from != to && !story.unproven.contains(to);
+    let links = story.links.range(own.clone()).filter(is_plain).map(|(from, to)| [from - BASE, to - BASE]);
+    (links.collect(), story.unproven.iter().filter(|id| own.contains(id)).map(|id| id - BASE).collect())
+}
+
+#[test]
+fn a_call_after_a_response_does_not_begin_the_request_that_has_queued() {
+    let on_close = |story: &mut Story, id| _ = story.write(id + 1).write(id).write(id + 11);
+    assert_eq!(behind_a_queue(Story::of(Runtime::Unknown), on_close), (vec![], vec![111]));
+    // What a quiet time has shown is not undone by passes that could not have failed.
+    let mut story = Story::of(Runtime::Unknown);
+    story.repeat(30, |story, a, _| {
+        story.now.time_ns += 10_000;
+        on_close(story.thread(1).read(a).thread(2), a);
+    });
+    story.repeat(300, |story, a, _| on_close(story.thread(1).read(a).thread(2), a));
+    assert_eq!(behind_a_queue(story, on_close), (vec![[100, 101], [111, 100]], vec![]));
+}
+
+#[test]
+fn a_pool_that_is_never_idle_is_followed_if_it_serves_all_requests_like_its_first() {
+    let plain = |story: &mut Story, id| _ = story.write(id + 1).write(id + 11).write(id);
+    assert_eq!(behind_a_queue(Story::of(Runtime::Unknown), plain), (vec![[100, 101], [111, 101]], vec![]));
 }
 
 impl Story {

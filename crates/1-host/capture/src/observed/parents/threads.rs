@@ -5,6 +5,7 @@ use reqpath_probe::{Action, Event, Runtime};
 use reqpath_records::{Rule, SECOND_NS};
 
 use super::ledger::{Ledger, Work};
+use super::openings::{Opening, Turn};
 use super::proof::Proof;
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
@@ -24,11 +25,25 @@ struct Thread {
     penalty: u8,
     /// It answered a request that another thread had read.
     is_handed_requests: bool,
+    turn: Turn,
 }
 
 impl Thread {
     fn work_at(&self, event: &Event) -> Option<Work> {
         self.work.filter(|_| self.penalty == 0 && !(self.is_loop && self.rounds[0] != event.round))
+    }
+
+    /// For one that is handed its requests. Among strays its own responses do not divide those.
+    fn call_unclaimed(&mut self, event: &Event, call: &Message, has_strays: bool, ledger: &mut Ledger) {
+        let begun = Work::begun_by(call, event.time_ns);
+        if has_strays {
+            return ledger.call(call, *self.work.insert(begun));
+        }
+        match ledger.openings.judge(&mut self.turn, call.method, event.time_ns) {
+            Opening::Own => ledger.call(call, *self.work.get_or_insert(begun)),
+            Opening::LeftOver(answered) => ledger.call_after_response(call, answered),
+            Opening::Unproven => ledger.call_unproven(call, *self.work.get_or_insert(begun)),
+        }
     }
 }
 
@@ -71,14 +86,13 @@ impl Follow for Threads {
             let is_loop = event.round > 0 && event.runtime == Runtime::Python;
             let own = thread.work_at(event).filter(|_| !is_loop || ledger.proof.is_earned());
             match own.or(self.items.get(event.parent).copied()) {
-                Some(work) => self.items.insert(event.task, work),
+                Some(work) => self.items.insert(event.task, work.passed_on(event)),
                 None => _ = self.items.remove(event.task),
             }
         }
         for message in messages {
             let work = thread.work_at(event);
-            let may_have_ended =
-                event.time_ns < self.strays_until_ns && work.is_some_and(|it| it.unclaimed_since_ns.is_some());
+            let has_strays = event.time_ns < self.strays_until_ns;
             match act {
                 Act::TakeRequests if thread.work.is_none_or(|work| work.first != message.id) => {
                     let overlaps = thread.work.replace(Work::of_request(message)).is_some_and(|it| ledger.is_open(&it));
@@ -91,9 +105,12 @@ impl Follow for Threads {
                 {
                     ledger.call(message, work)
                 }
-                Act::Call if (thread.work.is_none() || may_have_ended) && thread.is_handed_requests => {
-                    ledger.call(message, *thread.work.insert(Work::begun_by(message, event.time_ns)));
+                Act::Call
+                    if thread.work.is_none_or(|it| it.unclaimed_since_ns.is_some()) && thread.is_handed_requests =>
+                {
+                    thread.call_unclaimed(event, message, has_strays, ledger);
                 }
+                Act::TakeReplies { .. } => thread.turn.reply(event.time_ns),
                 // A loop's first call for a request shows nothing amiss, and its response is never put to the test.
                 Act::Call if event.round > 0 && !ledger.proof.is_earned() => {}
                 Act::Call => work.into_iter().for_each(|work| ledger.call(message, work)),
@@ -104,9 +121,17 @@ impl Follow for Threads {
                     if message.stream != 0 && work.is_none() {
                         self.strays_until_ns = event.time_ns + STRAY_DOUBT_NS;
                     }
+                    let own = Work::of_request(message);
+                    let turn = std::mem::replace(&mut thread.turn, Turn::after(own, event.time_ns));
+                    if let Some(read_ns) = ledger.read_ns(&own).filter(|_| thread.is_handed_requests && !has_strays) {
+                        ledger.openings.record(&turn, message.method, read_ns);
+                    }
                     ledger.respond(message, work);
                 }
                 _ => {}
+            }
+            if act == Act::Call {
+                thread.turn.call(message.method, event.time_ns);
             }
         }
         thread.rounds[1] = event.round;

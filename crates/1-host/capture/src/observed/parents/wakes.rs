@@ -59,11 +59,13 @@ impl Follow for Wakes {
         match event.action {
             _ if event.task == 0 => {}
             Action::Spawn => {
-                *self.task(event.task) = Task { inherited: self.work_of(event.parent, ledger), ..Task::default() };
+                let inherited = self.work_of(event.parent, ledger).map(|work| work.passed_on(event));
+                *self.task(event.task) = Task { inherited, ..Task::default() };
             }
             Action::Wake => {
                 let (work, task) = (self.work_of(event.parent, ledger), self.task(event.task));
-                task.of_waker = if work == task.of_last_call { task.of_waker.or(work) } else { work };
+                let is_last = work.map(|it| it.first) == task.of_last_call.map(|it| it.first);
+                task.of_waker = if is_last { task.of_waker.or(work) } else { work };
             }
             Action::Connect => self.connectors.insert(event.socket, event.task),
             _ => {}
