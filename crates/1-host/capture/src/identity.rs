@@ -1,5 +1,6 @@
 //! Whose a connection's ends are.
 
+use reqpath_probe::Event;
 use reqpath_records::{Endpoint, Instance, Span};
 
 /// One connection. Its first sequence number, if that was seen, tells it from others between the same ports.
@@ -16,6 +17,14 @@ pub(crate) struct Actor {
     pub pid: u32,
     /// Its network namespace's inode.
     pub network: u32,
+    /// Another after an `exec`, and for a later process with that id.
+    image: u64,
+}
+
+impl Actor {
+    pub fn of(event: &Event) -> Actor {
+        Actor { pid: event.pid, network: event.network, image: event.image }
+    }
 }
 
 /// What is known of one end of a connection.

@@ -71,6 +71,8 @@ pub struct Event {
     /// The runtime's own unit of work, such as a goroutine. Zero if unknown.
     pub task: u64,
     pub parent: u64,
+    /// Differs between processes that have had one id, and between the programs that a process has run.
+    pub image: u64,
     /// How often the thread's event loop has read a counter, as it does when another thread wakes it.
     pub wakeups: u32,
     /// The last number that Node has given to a callback. `task` is then the running one, and `parent` its trigger.
@@ -206,6 +208,7 @@ macro_rules! fields {
 fields! {
     Namespaces = task_struct.nsproxy,
     Started = task_struct.start_time,
+    Execs = task_struct.self_exec_id,
     Leader = task_struct.group_leader,
     Pid = task_struct.thread_pid,
     Files = task_struct.files,

@@ -22,7 +22,7 @@ map!(LOST: PER_CPU_ARRAY<u32, u64>, 1);
 
 /// The kernel's `PROC_PID_INIT_INO`. Every task has an id there.
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
-/// About 150,000 events.
+/// About 140,000 events.
 const RING_BYTES: u32 = 16 << 20;
 pub const COPIED_BYTES_MAX: u64 = 64 << 10;
 /// A longer copy is mostly of a body, and gives way to those that name calls.
@@ -55,6 +55,7 @@ pub struct Thread {
     pub node_ids: u64,
     /// The task that Tokio last polled on it in this round, or the item that it last took from a queue of Python's.
     pub task: u64,
+    image: u64,
     pub polls: u32,
     pub wakeups: u32,
     pub pid: u32,
@@ -97,10 +98,10 @@ impl Task {
         Some(Task { thread: self.thread()?, ..self })
     }
 
-    /// Ids alone are used again.
+    /// Ids alone are used again, and nothing that is known of a thread holds after an `exec`.
     #[inline(always)]
     unsafe fn key(self) -> [u64; 2] {
-        [get_current_pid_tgid(), load(self.address, Started)]
+        [get_current_pid_tgid(), load::<u64>(self.address, Started) + load::<u64>(self.address, Execs)]
     }
 
     #[inline(always)]
@@ -113,8 +114,10 @@ impl Task {
         if let Some(thread) = self.known_thread() {
             return Some(thread);
         }
-        let (id, pid) = (visible_id(self.address)?, visible_id(read(self.address, Leader))?);
-        THREADS.get_or_insert(self.key(), Thread { pid, id, ..core::mem::zeroed() })
+        let leader = read(self.address, Leader);
+        let (id, pid) = (visible_id(self.address)?, visible_id(leader)?);
+        let image = read::<u64>(leader, Started) + read::<u64>(leader, Execs);
+        THREADS.get_or_insert(self.key(), Thread { pid, id, image, ..core::mem::zeroed() })
     }
 
     /// As its own pid namespace has it.
@@ -161,7 +164,7 @@ impl Task {
         let thread = self.thread()?;
         (event.action, event.time_ns, event.network) = (action, ktime_get_boot_ns() as i64, self.network_inode);
         (event.pid, event.thread, event.round) = (thread.pid, thread.id, thread.round);
-        event.wakeups = thread.wakeups;
+        (event.wakeups, event.image) = (thread.wakeups, thread.image);
         if !core::mem::replace(&mut thread.is_announced, true) {
             ringbuf_output(NEWCOMERS.address(), &raw const *event as u64, size_of::<Event>() as u64, 0);
         }

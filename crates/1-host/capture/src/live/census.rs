@@ -23,6 +23,8 @@ const RECOUNT_PERIOD: Duration = Duration::from_secs(5);
 const WALK_RESERVE: f64 = 0.75;
 /// The share of the budget for waiting clients that uploads leave to the others.
 const WATCH_RESERVE: f64 = 0.8;
+/// Of reading which program a process runs, roughly.
+const IMAGE_TIME: Duration = Duration::from_micros(15);
 
 /// These hold a namespace open for the program that really uses it.
 const STAND_INS: [&str; 16] = [
@@ -191,6 +193,24 @@ impl Census {
             }
             self.recount();
             self.budget().spend(thread_time() - started);
+        }
+    }
+
+    /// A container's first program may have been a launcher, which has since become the service.
+    pub fn review_container(&mut self, network: u64) {
+        let founder = self.containers.values().find(|it| it.network == network).map(|container| container.founder);
+        if founder.is_some_and(|founder| self.programs.forget_if_replaced(founder)) {
+            self.recount_if_due(true);
+        }
+    }
+
+    /// The same for a connection of which no probe has told, as far as the budget goes.
+    pub fn review_container_at(&mut self, end: Endpoint) {
+        if let Some(network) = self.container(end).map(|container| container.network)
+            && self.budget().share_left() > WALK_RESERVE
+        {
+            self.budget().spend(IMAGE_TIME);
+            self.review_container(network);
         }
     }
 

@@ -200,7 +200,7 @@ fn watch_newcomers(mut newcomers: Newcomers, state: &Weak<Mutex<State>>, rules: 
         ring::wait(&newcomers, 500);
         for event in &mut newcomers {
             let State { actors, census, .. } = &mut *state.lock();
-            let member = actors.member(Actor { pid: event.pid, network: event.network }, census);
+            let member = actors.member(Actor::of(&event), census);
             if member.is_some_and(|it| it.program.instance().is_none_or(|instance| rules.mutes(instance.service()))) {
                 drop(orders.send((event.pid, Order::Mute)));
             }
@@ -264,6 +264,11 @@ impl Identity for HostOwners {
             owners.provisional |= !is_certain;
         };
         let pair = server.pair;
+        for (end, actor) in [(client.pair.client, client.actor), (pair.server, server.actor)] {
+            if actor.is_none() {
+                census.review_container_at(end);
+            }
+        }
         let mut callee = census.container(pair.server).map(|container| container.program);
         let is_in_view = census.can_see(pair.server.ip());
         let mut reader = server.actor.and_then(|actor| actors.member(actor, census));

@@ -7,8 +7,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
-use procfs::FromReadSI;
 use procfs::net::{TcpNetEntries, TcpNetEntry, TcpState};
+use procfs::process::Stat;
+use procfs::{FromRead, FromReadSI};
 use reqpath_records::Endpoint;
 
 pub(super) const CAP_SYS_PTRACE: u32 = 19;
@@ -94,11 +95,13 @@ pub(super) fn executable_name(pid: i32) -> String {
 }
 
 /// When a process began, and where its code and stack lie. It changes with `exec`, but not with the process's title.
-pub(super) type Image = [u64; 3];
+pub(super) type Image = [u64; 4];
 
+/// `None` once it has ended, and in the middle of an `exec`.
 pub(super) fn image(pid: i32) -> Option<Image> {
-    let stat = procfs::process::Process::new(pid).ok()?.stat().ok()?;
-    Some([stat.starttime, stat.startcode, stat.startstack])
+    // The process's own file would add up the times of all its threads.
+    let stat = Stat::from_file(format!("/proc/{pid}/task/{pid}/stat")).ok()?;
+    (stat.startcode != 0).then_some([stat.starttime, stat.startcode, stat.endcode, stat.startstack])
 }
 
 /// Lower for an older process. Ids alone would not do, as they wrap.

@@ -113,10 +113,26 @@ impl Programs {
         self.by_pid.get(&pid)?.0.program.instance()
     }
 
+    /// With the image in which it was named. It reads nothing, so the process may run another by now.
+    pub fn named(&self, pid: i32) -> Option<(Member, Option<Image>)> {
+        self.by_pid.get(&pid).copied()
+    }
+
+    /// Forgets a process if another program has taken its place, and says so. One that has only ended keeps its name.
+    pub fn forget_if_replaced(&mut self, pid: i32) -> bool {
+        let is_other = |(_, named): (_, Option<Image>)| processes::image(pid).is_some_and(|now| Some(now) != named);
+        let is_replaced = self.named(pid).is_some_and(is_other);
+        if is_replaced {
+            self.review(|member, _| member.pid == pid);
+        }
+        is_replaced
+    }
+
     /// `addresses` are those of its network namespace. `None` if the process has gone.
     pub fn of(&mut self, pid: i32, addresses: &[IpAddr], has_own_network: bool) -> Option<Member> {
-        if let Some((member, _)) = self.by_pid.get(&pid) {
-            return Some(*member);
+        self.forget_if_replaced(pid);
+        if let Some((member, _)) = self.named(pid) {
+            return Some(member);
         }
         let process = Process::new(pid).ok()?;
         let (founder, named) = match cluster_primary(&process).map(eldest_copy) {
@@ -258,4 +274,28 @@ fn listening_ports(pid: i32, of_whole_container: bool) -> Vec<u16> {
     let listeners = processes::tcp_table(pid).into_iter().filter(|socket| socket.state == TcpState::Listen);
     let listeners = listeners.filter(|socket| of_whole_container || own.contains(&socket.inode));
     listeners.map(|socket| socket.local_address.port()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn a_launcher_that_was_named_before_its_exec_leaves_its_name_behind() {
+        let script = "echo; read go; exec env OTEL_SERVICE_NAME=checkout sh -c 'echo; read end'";
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).env("OTEL_SERVICE_NAME", "launcher").stdin(Stdio::piped()).stdout(Stdio::piped());
+        let (mut shell, mut programs) = (shell.spawn().unwrap(), Programs::new(&Options::new("host".into())));
+        let names = [(); 2].map(|()| {
+            shell.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            let member = programs.of(shell.id() as i32, &[], false).unwrap();
+            shell.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+            member.program.instance().unwrap().service().to_string()
+        });
+        shell.wait().unwrap();
+        assert_eq!(names, ["launcher", "checkout"]);
+    }
 }

@@ -28,7 +28,7 @@ impl Queries {
     pub(super) fn handle(&mut self, event: &Event) {
         let askers = self.0.get_or_insert_with(event.ports[0], || Vec::with_capacity(1));
         let queries = askers.pop_if(|asker| asker.socket == event.socket).map(|it| it.queries);
-        let (actor, queries) = (Actor { pid: event.pid, network: event.network }, queries.unwrap_or_default());
+        let (actor, queries) = (Actor::of(event), queries.unwrap_or_default());
         askers.drain(..usize::from(askers.len() >= SOCKETS_MAX));
         askers.push(Asker { actor, socket: event.socket, asked_ns: event.time_ns, queries });
     }

@@ -80,7 +80,7 @@ impl Sockets {
                 has_attempt: false,
                 wrote_ns: None,
                 read_ns: None,
-                actor: Actor { pid: event.pid, network: event.network },
+                actor: Actor::of(event),
                 first_seq: if matches!(event.action, Action::Read | Action::End) { event.ack } else { event.seq },
                 first_start: None,
                 messages: Messages::default(),
