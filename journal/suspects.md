@@ -56,6 +56,26 @@ An express lane does not know what is pending, and leaves suspects to the main o
 | Count all that began before the branch's first cut as unverified | It gives up about 250 ms of new spans at each revert, and every open span that the original never finished |
 | Ids alone | Copies go on from one counter, so they give the same ids to different spans. With the start they differ |
 
+## Beside a present that goes ahead
+
+A model that had not written the code read it beside [shipping ahead](shipping-ahead.md), and named four scenarios. All four were real. No scene had combined the two features.
+
+| Scenario | Before | Cause, and what changed |
+| --- | --- | --- |
+| Receipts and traces are written off during an overtaking | The present's 10 spans stayed pending | Only one of the book's two queues was given up. Both are now, and the book keeps a hole for each, where the later would have replaced the earlier |
+| A second write-off while an agent is away | 7 sealed spans were linked again | The book kept one period. It keeps 16, each with its own suspects |
+| A reverted agent overtakes before its next cut | 161 spans stored of 158 | Its old stream had only repeats, so no branch showed. It now ends that stream with a **parting**: a greeting with the cut of the new stream's first batch. The book also remembers which stream followed which, since the branch shows last |
+| A backlog comes after 10 minutes of silence, or before any of the present | 90 s and 88 s shown as lost | What has not come is now worked out for each status. The parting tells a change of stream from a restart |
+
+| Option | Outcome |
+| --- | --- |
+| Join the two write-offs' periods | On paper. It reads all traces between them, and once the first has expired every suspect of the second is given up |
+| Change streams one batch later | On paper. It parts copies as well, but delays the present by 250 ms, and a small backlog would end before its successor is heard |
+| Change later only if the answer shows that the machine stood still | On paper. It misses an original that overtakes while its copy does not |
+| Take copies out of the request counters | On paper. A counter cannot fall, and a debt that later requests pay off would hide a later failure |
+
+The snapshot has a scene on a simulated cluster, with a model of the agent. The others have tests of the books alone.
+
 ## What stays
 
 - **A limit.** The original shipped the span and its trace has expired; or it was switched off while the span was open, and that trace held another. Both leave the same cluster and the same shipment. The copy is stored, so it is in one trace, and `captured` may count it twice.
@@ -64,4 +84,5 @@ An express lane does not know what is pending, and leaves suspects to the main o
 - The look-up reads whole segments: seconds of the whole cluster's traces for each reverted host, and up to a minute's after a lost checkpoint. Its cost at the peak was not measured.
 - The counts of each service's requests are made at ingest, and count each copy.
 - A host whose greeting and all batches were in lost packs has no book to keep the period in.
+- By reading: a machine is reverted after its present went ahead, and before it shipped its backlog past the snapshot. The copy then goes on in the old stream with no branch. A span that was open from the snapshot until the overtaking is stored twice.
 - Copies are not looked for until an upgrade is finished.

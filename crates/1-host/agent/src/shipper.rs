@@ -296,7 +296,6 @@ impl Shipper {
         assert!(!self.counts.lock().ended, "a batch was shipped after `finish`");
         tail.is_in_haste = patience == Patience::None;
         tail.disk_is_behind |= tail.is_in_haste;
-        self.overtake_backlog(tail);
         batch.host = self.host;
         batch.lossy |= self.has_dropped_more(tail);
         let (reasons, invalid): (Vec<_>, _) = split::remove_invalid(&mut batch).into_iter().unzip();
@@ -305,6 +304,7 @@ impl Shipper {
         batch.lossy |= self.has_dropped_more(tail) | std::mem::take(&mut tail.lossy);
         let cut = self.cut_now();
         batch.anchor = cut.anchor;
+        self.overtake_backlog(tail, &batch.addresses, cut).await;
 
         let (watermark_ns, last) = (batch.watermark_ns, batch.last);
         let is_declared = batch.coverage.is_some();
@@ -345,14 +345,31 @@ impl Shipper {
     }
 
     /// Goes on in a new stream, which is shipped beside a large backlog instead of after it.
-    fn overtake_backlog(&self, tail: &mut Tail) {
-        let mut state = self.shared.state.lock();
+    ///
+    /// The old one ends with a greeting that has this batch's cut. So whichever way copies of a machine go on from a
+    /// snapshot, they differ within the stream that they share, and the cluster looks for the spans that they have in common.
+    async fn overtake_backlog(&self, tail: &mut Tail, addresses: &[IpAddr], cut: Cut) {
         // Only the running stream is ever written to.
-        let is_written = state.spool.unwritten_bytes() == 0 && !tail.disk_is_failing && !tail.catch_up.is_under_way();
-        if std::mem::take(&mut state.may_overtake)
-            && (is_written || self.shared.log.is_none())
-            && state.spool.has_large_backlog(OVERTAKEN_BYTES_MIN.min(self.spool_bytes_max / 256))
-        {
+        let is_written = |tail: &Tail| {
+            let lags = tail.disk_is_failing || tail.disk_is_behind || tail.catch_up.is_under_way();
+            self.shared.log.is_none() || !lags && !self.has_unwritten()
+        };
+        let (is_due, room) = {
+            let mut state = self.shared.state.lock();
+            let is_large = state.spool.has_large_backlog(OVERTAKEN_BYTES_MIN.min(self.spool_bytes_max / 256));
+            let room = self.spool_bytes_max.saturating_sub(state.spool.bytes());
+            (std::mem::take(&mut state.may_overtake) && is_large, room)
+        };
+        if !is_due || !is_written(tail) {
+            return;
+        }
+        let body = Batch { anchor: cut.anchor, ..Batch::greeting(self.host, addresses.to_vec()) }.encode();
+        if Queued::cost(body.len()) > room {
+            return;
+        }
+        self.commit(tail, Some((Piece { spans: 0, body }, cut))).await;
+        if is_written(tail) {
+            let mut state = self.shared.state.lock();
             let (ended, order) = (state.spool.roll_over(), state.spool.running().order);
             add_counts(&mut state.rolled_over, &ended);
             drop(state);

@@ -47,7 +47,7 @@ impl Accounts {
             retired: book.account.retired,
             ledger: book.ledger(),
             gaps: book.account.gaps(),
-            losses: book.losses.periods.clone(),
+            losses: book.losses.periods(),
         });
         let pending: u64 = books.hosts.values().map(|book| book.pending()).sum();
         // Books that lack receipts take sealed spans for pending.

@@ -71,6 +71,11 @@ impl BatchArrival {
         self.cut_ns.saturating_sub(self.cut_offset_ns).clamp(-TIME_NS_MAX, TIME_NS_MAX)
     }
 
+    /// The greeting with which a running agent ends a stream. The next stream's first batch has the same cut.
+    pub fn is_parting(&self) -> bool {
+        matches!(self.taken, Taken::Greeting) && self.number > 0
+    }
+
     /// Of its cut. A starved agent's is seconds.
     pub fn uncertainty_ns(&self) -> i64 {
         self.anchor.map_or(0, |anchor| anchor.uncertainty_ns.clamp(0, TIME_NS_MAX / 2))

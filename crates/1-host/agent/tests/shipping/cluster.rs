@@ -38,7 +38,7 @@ pub struct Ingest {
 #[derive(Default)]
 pub struct Stream {
     next_number: u64,
-    cuts_ns: BTreeMap<u64, i64>,
+    pub cuts_ns: BTreeMap<u64, i64>,
     pub report: StreamReport,
 }
 

@@ -157,3 +157,24 @@ fn a_spool_in_the_first_format_still_ships() {
         assert_eq!((spans, ingest.ledger().dropped), (batch(100..300).spans, 7));
     });
 }
+
+/// Otherwise a copy of its machine could leave the stream with nothing but repeats, and would not be known for a copy.
+#[test]
+fn an_overtaken_stream_ends_with_the_cut_that_begins_the_next() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        let shipper = rig.boot(1 << 20).await;
+        rig.ingest().commit_time = std::time::Duration::from_millis(200);
+        for round in 0..220 {
+            rig.ingest().unable_to_commit = (1..200).contains(&round);
+            shipper.ship(batch(round * 50..round * 50 + 50)).await;
+            wait_ms(250).await;
+        }
+        rig.finish(&shipper).await;
+        let ingest = rig.ingest();
+        let mut cuts_ns = Vec::from_iter(ingest.streams.values().map(|it| Vec::from_iter(it.cuts_ns.values())));
+        cuts_ns.sort_unstable();
+        assert_eq!((cuts_ns.len(), cuts_ns[0].last()), (2, cuts_ns[1].first()));
+        assert!(ingest.batches.iter().any(|batch| batch.is_greeting() && batch.anchor.is_some()));
+    });
+}

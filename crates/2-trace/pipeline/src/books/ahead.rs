@@ -47,8 +47,9 @@ impl Ahead {
 }
 
 impl Book {
-    /// For a batch of that time that has overtaken a backlog.
-    pub(super) fn go_ahead(&mut self, Overtaken { stream, spans, last_number }: Overtaken, from_ns: i64) {
+    /// For a batch of that stream and time that has overtaken a backlog.
+    pub(super) fn go_ahead(&mut self, present: StreamId, overtaken: Overtaken, from_ns: i64) {
+        let Overtaken { stream, spans, last_number } = overtaken;
         if self.ahead.is_none() {
             let reserved = self.next_ordinal..self.next_ordinal + spans.min(Overtaken::SPANS_MAX);
             let (watermark_ns, batches) = (self.watermark_ns, VecDeque::new());
@@ -63,16 +64,16 @@ impl Book {
                 batches,
                 is_lent: false,
             });
-            self.losses.set_aside(stream);
+            self.losses.set_aside(present, overtaken, from_ns);
         }
     }
 
     /// Gives the main lane the batches that went ahead, as if they came now.
     pub(super) fn end_ahead(&mut self, horizon_ns: i64) {
-        let Some(Ahead { reserved, from_ns, shipped_through_ns, watermark_ns, batches, .. }) = self.ahead.take() else {
+        let Some(Ahead { reserved, shipped_through_ns, watermark_ns, batches, .. }) = self.ahead.take() else {
             return;
         };
-        self.losses.end_aside(Some(from_ns).filter(|_| !reserved.is_empty()));
+        self.losses.stop_waiting(!reserved.is_empty());
         reserved.for_each(|ordinal| self.sealed.insert(ordinal));
         (self.shipped_through_ns, self.watermark_ns) = (shipped_through_ns, watermark_ns.max(self.watermark_ns));
         self.unlinked.extend(batches.into_iter().map(|batch| Stored { due_ns: batch.due_ns.max(horizon_ns), ..batch }));

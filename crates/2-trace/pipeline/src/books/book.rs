@@ -75,6 +75,8 @@ pub(crate) struct Book {
     pub former_clocks: FormerClocks,
     pub robbed: Robbed,
     pub losses: Losses,
+    /// The stream, as its agent calls it, and the cut of the latest [parting](BatchArrival::is_parting).
+    pub(super) parting: Option<(StreamId, i64)>,
     /// Of the batches that have come since these were last collected.
     #[serde(skip)]
     pub(super) served: ServedByService,
@@ -162,7 +164,7 @@ impl Book {
     fn note_progress(&mut self, arrival: &Arrival, origin: StreamId, Entered { position, at, .. }: Entered) {
         // The previous release would forget which spans were copies, and count them as pending for ever.
         if arrival.stream != origin && self.account.last_heard(arrival.stream).is_none() && arrival.recalled.is_some() {
-            self.suspects.note_fork(arrival, &self.account, at.time_ns);
+            self.suspects.note_fork(arrival, origin, &self.account, at.time_ns);
         }
         self.doubt.hear(arrival, &self.account, self.next_ordinal);
         self.losses.of_stream(origin, |losses| losses.hear(arrival, &self.account, at.time_ns));
@@ -212,15 +214,27 @@ impl Book {
                 self.sealed.insert_all(self.next_ordinal..self.sealed.end());
                 self.next_ordinal = self.sealed.end();
             }
+            self.follow_parting(arrival.stream, origin, &batch);
             match arrival.overtaken() {
-                Some(overtaken) => self.go_ahead(overtaken, batch.cluster_cut_ns().min(at.time_ns)),
+                Some(overtaken) => self.go_ahead(arrival.stream, overtaken, batch.cluster_cut_ns().min(at.time_ns)),
                 None if matches!(batch.taken, Taken::Greeting) => {}
                 // Its agent has nothing older left.
                 None if self.ahead.as_ref().is_some_and(|ahead| !ahead.awaits(origin)) => self.end_ahead(horizon_ns),
                 None => {}
             }
             self.losses.of_stream(origin, |losses| losses.take(arrival.stream, &batch, at.time_ns));
+            self.losses.settle_aside(origin, batch.number);
             self.store(&arrival, &batch, origin, entered);
+        }
+    }
+
+    /// A new stream names the one before only while that has batches left. Their common cut always tells.
+    fn follow_parting(&mut self, stream: StreamId, origin: StreamId, batch: &BatchArrival) {
+        if batch.is_parting() {
+            self.parting = Some((origin, batch.cut_ns));
+        } else if let Some((ended, _)) = self.parting.take_if(|it| batch.number == 0 && it.1 == batch.cut_ns) {
+            self.suspects.note_successor(ended, stream);
+            self.losses.go_on_in(stream);
         }
     }
 
@@ -346,8 +360,11 @@ impl Book {
 
     /// For a book that no linker has begun on. Linked without their spans, they would vouch that there were none.
     fn give_up_batches(&mut self, is_chosen: impl Fn(&Stored) -> bool) {
-        let chosen: VecDeque<_>;
-        (chosen, self.unlinked) = std::mem::take(&mut self.unlinked).into_iter().partition(is_chosen);
+        let mut chosen = Vec::new();
+        for queue in [&mut self.unlinked].into_iter().chain(self.ahead.as_mut().map(|ahead| &mut ahead.batches)) {
+            chosen.extend(queue.iter().filter(|batch| is_chosen(batch)).cloned());
+            queue.retain(|batch| !is_chosen(batch));
+        }
         chosen.into_iter().for_each(|batch| self.give_up(batch));
     }
 

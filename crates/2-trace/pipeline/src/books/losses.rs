@@ -1,7 +1,7 @@
 //! When a host lost spans. Agents' counts have no times, so these come from what each arrival changes.
 
 use reqpath_catalog::{Account, Arrival, BatchArrival, Taken};
-use reqpath_records::{CaptureGap, SECOND_NS, StreamId};
+use reqpath_records::{CaptureGap, Overtaken, SECOND_NS, StreamId};
 use serde::{Deserialize, Serialize};
 
 const PERIODS_MAX: usize = 32;
@@ -14,16 +14,34 @@ type Reached = (StreamId, i64);
 #[serde(default)]
 pub(crate) struct Losses {
     /// In cluster time, in order and apart. Each holds a loss somewhere.
-    pub periods: Vec<CaptureGap>,
+    periods: Vec<CaptureGap>,
     /// The stream of the last batch that was taken, and how far that reached.
     reached: Option<Reached>,
     /// Batches are missing after that.
     has_hole: bool,
-    /// A stream that is shipped beside the one that has overtaken it, with those two of its own.
-    aside: Option<(StreamId, Option<Reached>, bool)>,
+    backlog: Option<Aside>,
+}
+
+/// A stream that is shipped beside the one that has overtaken it, until its last batch is in.
+#[derive(Clone, Serialize, Deserialize)]
+struct Aside {
+    stream: StreamId,
+    last_number: u64,
+    /// When it ended.
+    until_ns: i64,
+    reached: Option<Reached>,
+    has_hole: bool,
+    /// Spans of it are no longer waited for. They count as a loss for as long as they have not come.
+    is_missed: bool,
 }
 
 impl Losses {
+    pub fn periods(&self) -> Vec<CaptureGap> {
+        let mut all = self.clone();
+        all.give_up_aside();
+        all.periods
+    }
+
     /// To be called before the account hears the arrival.
     pub(super) fn hear(&mut self, arrival: &Arrival, account: &Account, now_ns: i64) {
         let first_cut_ns = arrival.batches.first().map_or(now_ns, |batch| batch.cluster_cut_ns());
@@ -37,7 +55,8 @@ impl Losses {
     /// For a batch that is no repeat. Between two streams nothing was captured, or a spool was lost.
     pub(super) fn take(&mut self, stream: StreamId, batch: &BatchArrival, now_ns: i64) {
         let (until_ns, is_refused) = match batch.taken {
-            Taken::Greeting => return,
+            Taken::Greeting if !batch.is_parting() || !self.has_hole && self.last_stream() == Some(stream) => return,
+            Taken::Greeting => (batch.cluster_cut_ns().min(now_ns), false),
             Taken::Stored { watermark_ns, .. } => (watermark_ns.min(now_ns), false),
             Taken::Refused(_) => (batch.cluster_cut_ns().min(now_ns), true),
         };
@@ -49,9 +68,21 @@ impl Losses {
         }
     }
 
-    /// The next stream follows on from this one's end, which is yet to come.
-    pub(super) fn set_aside(&mut self, stream: StreamId) {
-        self.aside = Some((stream, self.reached.take(), false));
+    /// This stream follows on from the last with no break.
+    pub(super) fn go_on_in(&mut self, stream: StreamId) {
+        self.reached.iter_mut().for_each(|reached| reached.0 = stream);
+    }
+
+    /// The present follows on from the overtaken stream's end, which may be yet to come.
+    pub(super) fn set_aside(&mut self, present: StreamId, overtaken: Overtaken, until_ns: i64) {
+        let Overtaken { stream, last_number, .. } = overtaken;
+        if let Some(aside) = self.backlog.as_mut().filter(|aside| aside.stream == stream) {
+            (aside.last_number, aside.is_missed) = (last_number, false);
+        } else if self.last_stream() != Some(present) {
+            self.give_up_aside();
+            let reached = self.reached.take();
+            self.backlog = Some(Aside { stream, last_number, until_ns, reached, has_hole: false, is_missed: false });
+        }
     }
 
     /// Does something for a stream, as its agent calls it.
@@ -62,15 +93,23 @@ impl Losses {
     }
 
     fn swap_if_aside(&mut self, stream: StreamId) {
-        if let Some((_, reached, has_hole)) = self.aside.as_mut().filter(|it| it.0 == stream) {
+        if let Some(Aside { reached, has_hole, .. }) = self.backlog.as_mut().filter(|it| it.stream == stream) {
             std::mem::swap(reached, &mut self.reached);
             std::mem::swap(has_hole, &mut self.has_hole);
         }
     }
 
-    /// With the time at which that stream ended, if it has not been shipped up to there.
-    pub(super) fn end_aside(&mut self, unreached_ns: Option<i64>) {
-        if let Some(((_, from_ns), until_ns)) = self.aside.take().and_then(|it| it.1).zip(unreached_ns) {
+    pub(super) fn stop_waiting(&mut self, has_spans_left: bool) {
+        self.backlog.iter_mut().for_each(|aside| aside.is_missed = has_spans_left);
+    }
+
+    /// For a batch that was just taken of a stream, as its agent calls it.
+    pub(super) fn settle_aside(&mut self, stream: StreamId, number: u64) {
+        self.backlog.take_if(|aside| aside.stream == stream && number >= aside.last_number);
+    }
+
+    fn give_up_aside(&mut self) {
+        if let Some(Aside { reached: Some((_, from_ns)), until_ns, is_missed: true, .. }) = self.backlog.take() {
             self.note(from_ns, until_ns);
         }
     }

@@ -14,23 +14,48 @@ use super::Stored;
 
 /// As many as an account keeps streams.
 const FORKS_MAX: usize = 64;
+/// Beyond this the oldest two unexplained periods become one, and the oldest hole is forgotten.
+const PERIODS_MAX: usize = 16;
 /// An agent that has spans cuts a batch sooner than this after the last, even on a slow disk.
 const BETWEEN_CUTS_NS_MAX: i64 = 5 * SECOND_NS;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Suspects {
+    /// Oldest first. Each stays, since an agent may be away for any time with a batch that it will send again.
+    pub(super) unexplained: Vec<Unexplained>,
+    /// Some such traces up to this time are gone, so a batch that may have been sent by then is given up.
+    pub unknowable_until_ns: Option<i64>,
+    /// The cluster times that the batches cover which were given up, in order.
+    pub holes_ns: Vec<(i64, i64)>,
+    pub forks: Vec<Fork>,
+    /// The streams that an agent ended while it ran, each with the one in which it went on.
+    successions: Vec<(StreamId, StreamId)>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Unexplained {
     /// Traces that were committed between these times hold spans of which the book knows nothing.
-    pub unexplained_ns: Option<(i64, i64)>,
+    pub between_ns: (i64, i64),
     /// Their batches had come by this time.
     sent_ns: i64,
-    /// Some of those up to this time are gone, so a batch that may have been sent by then is given up.
-    pub unknowable_until_ns: Option<i64>,
-    /// The cluster times that the latest batches cover which were given up.
-    pub given_up_ns: Option<(i64, i64)>,
-    /// Of the batches that may have been sent by `sent_ns`.
+    /// Of the batches that may have been sent by then.
     ordinals: Vec<Range<u64>>,
-    pub forks: Vec<Fork>,
+}
+
+impl Unexplained {
+    fn add(&mut self, other: Unexplained) {
+        (self.between_ns, self.sent_ns) = (hull(self.between_ns, other.between_ns), self.sent_ns.max(other.sent_ns));
+        self.ordinals.extend(other.ordinals);
+    }
+}
+
+fn meet(one: (i64, i64), other: (i64, i64)) -> bool {
+    one.0 <= other.1 && other.0 <= one.1
+}
+
+fn hull(one: (i64, i64), other: (i64, i64)) -> (i64, i64) {
+    (one.0.min(other.0), one.1.max(other.1))
 }
 
 /// A snapshot, from which a branch has gone on.
@@ -55,15 +80,20 @@ impl Suspects {
         *self == Suspects::default()
     }
 
-    pub fn has(&self, batch: &Stored) -> bool {
-        self.ordinals.iter().any(|ordinals| ordinals.contains(&batch.ordinals.start))
+    /// The periods in whose traces the batch's spans may be.
+    pub fn periods_ns(&self, batch: &Stored) -> impl Iterator<Item = (i64, i64)> {
+        let has_it = |period: &&Unexplained| period.ordinals.iter().any(|it| it.contains(&batch.ordinals.start));
+        self.unexplained.iter().filter(has_it).map(|period| period.between_ns)
     }
 
-    /// An earlier period is kept while a batch waits to be looked for in it, or if the two meet.
-    pub(super) fn note_unexplained(&mut self, sent_ns: i64, (from_ns, until_ns): (i64, i64)) {
-        self.sent_ns = self.sent_ns.max(sent_ns);
-        let earlier = self.unexplained_ns.filter(|it| it.1 >= from_ns || !self.ordinals.is_empty());
-        self.unexplained_ns = Some(earlier.map_or((from_ns, until_ns), |it| (it.0.min(from_ns), it.1.max(until_ns))));
+    pub(super) fn note_unexplained(&mut self, sent_ns: i64, between_ns: (i64, i64)) {
+        let mut period = Unexplained { between_ns, sent_ns, ordinals: Vec::new() };
+        self.unexplained.extract_if(.., |it| meet(it.between_ns, between_ns)).for_each(|met| period.add(met));
+        self.unexplained.push(period);
+        if self.unexplained.len() > PERIODS_MAX {
+            let oldest = self.unexplained.remove(0);
+            self.unexplained[0].add(oldest);
+        }
     }
 
     /// Returns false if the batch must be given up.
@@ -71,32 +101,43 @@ impl Suspects {
         if Some(*sent_after_ns) <= self.unknowable_until_ns {
             return false;
         }
-        if self.unexplained_ns.is_some() && *sent_after_ns <= self.sent_ns {
-            let start = self.ordinals.pop_if(|last| last.end == ordinals.start).map_or(ordinals.start, |it| it.start);
-            self.ordinals.push(start..ordinals.end);
+        for period in self.unexplained.iter_mut().filter(|period| *sent_after_ns <= period.sent_ns) {
+            let before = period.ordinals.pop_if(|last| last.end == ordinals.start);
+            period.ordinals.push(before.map_or(ordinals.start, |it| it.start)..ordinals.end);
         }
         true
     }
 
     pub(super) fn note_given_up(&mut self, batch: &Stored) {
         // Those before it may have been in lost packs.
-        let (from_ns, until_ns) = (batch.reach_ns().saturating_sub(BETWEEN_CUTS_NS_MAX), batch.reach_ns());
-        let earlier = self.given_up_ns.filter(|it| it.1 >= from_ns);
-        self.given_up_ns = Some(earlier.map_or((from_ns, until_ns), |it| (it.0.min(from_ns), it.1.max(until_ns))));
+        let hole = (batch.reach_ns().saturating_sub(BETWEEN_CUTS_NS_MAX), batch.reach_ns());
+        let hole = self.holes_ns.extract_if(.., |it| meet(*it, hole)).fold(hole, hull);
+        self.holes_ns.insert(self.holes_ns.partition_point(|&it| it < hole), hole);
+        self.holes_ns.drain(..self.holes_ns.len().saturating_sub(PERIODS_MAX));
     }
 
     pub(super) fn forget_before(&mut self, ordinal: u64) {
-        self.ordinals.retain(|ordinals| ordinals.end > ordinal);
+        self.unexplained.iter_mut().for_each(|period| period.ordinals.retain(|ordinals| ordinals.end > ordinal));
     }
 
-    /// A span that was open at a snapshot may end in the stream that follows.
     pub(super) fn note_successor(&mut self, ended: StreamId, next: StreamId) {
-        let forks = self.forks.iter_mut().filter(|it| it.streams.contains(&ended) && !it.streams.contains(&next));
-        forks.for_each(|fork| fork.streams.push(next));
+        if !self.successions.contains(&(ended, next)) {
+            self.successions.push((ended, next));
+            self.successions.drain(..self.successions.len().saturating_sub(FORKS_MAX));
+            self.follow_successions();
+        }
     }
 
-    /// For the arrival with which a branch begins.
-    pub(super) fn note_fork(&mut self, arrival: &Arrival, account: &Account, now_ns: i64) {
+    /// A span that was in no batch at a snapshot may end in the stream that follows, which can be heard before the branch.
+    fn follow_successions(&mut self) {
+        for (ended, next) in &self.successions {
+            let forks = self.forks.iter_mut().filter(|it| it.streams.contains(ended) && !it.streams.contains(next));
+            forks.for_each(|fork| fork.streams.push(*next));
+        }
+    }
+
+    /// For the arrival with which a branch of `origin` begins.
+    pub(super) fn note_fork(&mut self, arrival: &Arrival, origin: StreamId, account: &Account, now_ns: i64) {
         let Some(first) = arrival.batches.first() else { return };
         let cut_ns = first.cluster_cut_ns();
         let host_ns = cut_ns.saturating_add(first.anchor.map_or(0, |anchor| anchor.offset_ns));
@@ -105,7 +146,10 @@ impl Suspects {
         let before_ns = before_ns.unwrap_or(cut_ns - BETWEEN_CUTS_NS_MAX);
         let slack_ns = CLOCK_SLACK_NS + first.uncertainty_ns().min(BETWEEN_CUTS_NS_MAX);
         let between_ns = (before_ns - slack_ns, cut_ns.min(before_ns + BETWEEN_CUTS_NS_MAX) + slack_ns);
-        self.forks.push(Fork { streams: account.lineage(arrival.stream), host_ns, between_ns });
+        let mut streams = account.lineage(arrival.stream);
+        streams.extend((!streams.contains(&origin)).then_some(origin));
+        self.forks.push(Fork { streams, host_ns, between_ns });
+        self.follow_successions();
         self.forks.drain(..self.forks.len().saturating_sub(FORKS_MAX));
     }
 }

@@ -1,3 +1,4 @@
+mod overtaking;
 mod snapshots;
 
 use std::ops::Range;
@@ -570,7 +571,7 @@ fn each_kind_of_loss_gets_its_time_and_a_next_owner_knows_it() {
     ship(60, 2, 2, |it| it.batches[0].taken = Taken::Refused("malformed".into()));
     ship(70, 2, 3, |_| {});
     ship(80, 2, 9, |_| {});
-    let periods = books.through_checkpoint().book("h").losses.periods.clone();
+    let periods = books.through_checkpoint().book("h").losses.periods();
     let seconds = periods.iter().map(|it| [it.from_ns, it.until_ns].map(|ns| (ns - START_NS) / SECOND_NS));
     assert_eq!(Vec::from_iter(seconds), [[10, 20], [30, 40], [50, 60], [70, 80]]);
 }
@@ -665,5 +666,28 @@ fn a_silent_agents_backlog_is_given_up_alike_by_its_owner_and_by_a_later_reader(
         assert_eq!(books.book("h").unlinked.len(), 1 + usize::from(is_noticed));
         books.enter(pack(), at(700.0), Some(vec![ended(arrival("h", 1, 1..2))]));
         assert_eq!((books.ordinals("h"), books.ledger("h").pending), (vec![0, 40, 50], 30));
+    }
+}
+
+/// Seven spans of the first batch were sealed before the first write-off, and three of the next before the second.
+#[test]
+fn a_repeat_is_looked_for_in_each_write_offs_traces_that_it_may_be_in() {
+    let periods_ns = [0.0, 500.0].map(|from_s| (at(from_s).time_ns, at(from_s + 2.0).time_ns));
+    for (cut_s, first_id, looked_up, pending) in [(999, 0, &periods_ns[..], 3), (1499, 10, &periods_ns[1..], 7)] {
+        let mut books = Books::of_all();
+        books.ship(arrival("h", 1, 0..0));
+        for between_ns in periods_ns {
+            books.book("h").suspect_repeats(between_ns.0, between_ns, None);
+            books = books.through_checkpoint();
+        }
+        books.enter(pack(), at(900.0), Some(vec![cut_from(cut_s, arrival("h", 1, 0..1))]));
+        let (mut books, read_ns) = (books.through_checkpoint(), std::cell::RefCell::new(Vec::new()));
+        let spans = (first_id..first_id + 10).map(call).collect();
+        link(books.book("h"), &[Batch { spans, ..Batch::empty("host".into(), 2 * START_NS) }], |between_ns| {
+            read_ns.borrow_mut().push(between_ns);
+            (if between_ns == periods_ns[0] { 0..7 } else { 10..13 }).map(SpanId).collect()
+        });
+        assert_eq!(books.ledger("h").pending, pending, "sealed spans are linked again");
+        assert_eq!(read_ns.into_inner(), looked_up);
     }
 }

@@ -1,8 +1,10 @@
 //! Takes out of a job's batches the [suspects](Suspects) that the cluster turns out to have already.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use bytes::Bytes;
-use reqpath_records::{Batch, Lapse, Name, Uncovered};
+use reqpath_records::{Batch, Lapse, Name, Span, Uncovered};
 use rustc_hash::FxHashSet;
 
 use super::REACH_NS;
@@ -23,8 +25,8 @@ pub(super) struct Doubles {
 
 #[derive(Default)]
 pub(super) struct Known {
-    /// Of the unexplained time.
-    pub sealed: Option<Sealed>,
+    /// Of the unexplained periods.
+    pub sealed: Vec<Sealed>,
     /// The times of the snapshots that were looked up, and the spans from before them that the cluster has.
     pub snapshots_ns: Vec<(i64, i64)>,
     pub from_snapshots: FxHashSet<Identity>,
@@ -35,9 +37,11 @@ impl Doubles {
         self.suspects.clone_from(&book.suspects);
         self.suspects.forks.retain(|fork| batches.iter().any(|batch| fork.streams.contains(&batch.stream)));
         // A backlog can have many jobs' worth of suspects.
-        let is_over =
-            !batches.is_empty() && !batches.iter().any(|batch| batch.spans() == 0 || book.suspects.has(batch));
-        self.known.sealed.take_if(|sealed| is_over || Some(sealed.between_ns) != book.suspects.unexplained_ns);
+        self.known.sealed.retain(|sealed| {
+            let may_need =
+                |it: &Stored| it.spans() == 0 || book.suspects.periods_ns(it).any(|ns| ns == sealed.between_ns);
+            batches.is_empty() || batches.iter().any(may_need)
+        });
         let may_look_up = self.unknown_forks().next().is_some();
         self.earlier = match may_look_up {
             true => (book.linked.iter().cloned().collect(), book.survivors.iter().map(identity).collect()),
@@ -50,10 +54,14 @@ impl Doubles {
         self.suspects.forks.drain(..).map(|fork| fork.host_ns).max()
     }
 
-    /// The time whose traces must be read before these batches are linked.
-    pub fn unread_ns(&self, batches: &[Stored]) -> Option<(i64, i64)> {
-        let is_needed = self.known.sealed.is_none() && batches.iter().any(|batch| self.suspects.has(batch));
-        self.suspects.unexplained_ns.filter(|_| is_needed)
+    /// The periods whose traces must be read before these batches are linked.
+    pub fn unread_ns(&self, batches: &[Stored]) -> BTreeSet<(i64, i64)> {
+        let needed = batches.iter().flat_map(|batch| self.suspects.periods_ns(batch));
+        needed.filter(|&ns| self.known.sealed.iter().all(|sealed| sealed.between_ns != ns)).collect()
+    }
+
+    fn sealed_for(&self, stored: &Stored) -> impl Iterator<Item = &Sealed> {
+        self.known.sealed.iter().filter(|sealed| self.suspects.periods_ns(stored).any(|ns| ns == sealed.between_ns))
     }
 
     fn unknown_forks(&self) -> impl Iterator<Item = &Fork> {
@@ -68,8 +76,8 @@ impl Doubles {
         bodies: &[Option<Bytes>],
     ) -> Result<Known> {
         let mut found = Known::default();
-        if let Some(between_ns) = self.unread_ns(batches) {
-            found.sealed = Some(sealed_between(context, host, between_ns).await?);
+        for between_ns in self.unread_ns(batches) {
+            found.sealed.push(sealed_between(context, host, between_ns).await?);
         }
         if self.unknown_forks().next().is_none() {
             return Ok(found);
@@ -90,37 +98,41 @@ impl Doubles {
     }
 
     pub fn learn(&mut self, found: &Known) {
-        self.known.sealed = self.known.sealed.take().or(found.sealed.clone());
+        self.known.sealed.extend_from_slice(&found.sealed);
         self.known.snapshots_ns.extend(&found.snapshots_ns);
         self.known.from_snapshots.extend(&found.from_snapshots);
     }
 
     /// A new linker has no batch from before those that were given up, and so would see no hole.
-    pub fn hole_before(&self, first: &Batch) -> Option<Uncovered> {
-        let (from_ns, until_ns) = self.suspects.given_up_ns?;
+    pub fn holes_before(&self, first: &Batch) -> impl Iterator<Item = Uncovered> {
         let (anchor, offset_ns) = (first.anchor, first.anchor.map_or(0, |anchor| anchor.offset_ns));
-        let hole = Uncovered::declared(from_ns.saturating_add(offset_ns), until_ns.saturating_add(offset_ns));
-        let is_recent = first.cluster_watermark_ns().saturating_sub(until_ns) < REACH_NS;
-        is_recent.then_some(Uncovered { anchor, lapse: Lapse::Missing, ..hole })
+        let first_ns = first.cluster_watermark_ns();
+        let recent = self.suspects.holes_ns.iter().filter(move |it| first_ns.saturating_sub(it.1) < REACH_NS);
+        recent.map(move |(from_ns, until_ns)| {
+            let hole = Uncovered::declared(from_ns.saturating_add(offset_ns), until_ns.saturating_add(offset_ns));
+            Uncovered { anchor, lapse: Lapse::Missing, ..hole }
+        })
     }
 
     /// Whether the batch is left out whole, so that its host's coverage has a hole where its spans are given up.
     pub fn gives_up(&self, stored: &Stored) -> bool {
-        self.known.sealed.as_ref().is_some_and(|sealed| sealed.gone_until_ns.is_some()) && self.suspects.has(stored)
+        self.sealed_for(stored).any(|sealed| sealed.gone_until_ns.is_some())
     }
 
     /// For each batch in its turn. Of a span's copies the first is kept, so every owner decides alike.
     pub fn take_out(&mut self, stored: &Stored, batch: &mut Batch, finished: &mut Ordinals, output: &mut Output) {
-        if let Some(sealed) = self.known.sealed.as_ref().filter(|_| self.suspects.has(stored)) {
+        let (sealed, gives_up) = (Vec::from_iter(self.sealed_for(stored)), self.gives_up(stored));
+        if !sealed.is_empty() {
+            let is_sealed = |span: &Span| sealed.iter().any(|sealed| sealed.spans.contains(&identity(span)));
             for span in &batch.spans {
-                match sealed.spans.contains(&identity(span)) {
+                match is_sealed(span) {
                     true => output.found.push(span.ordinal),
-                    false if sealed.gone_until_ns.is_some() => output.lost.push(span.ordinal),
+                    false if gives_up => output.lost.push(span.ordinal),
                     false => continue,
                 }
                 finished.insert(span.ordinal);
             }
-            batch.open.retain(|span| !sealed.spans.contains(&identity(span)));
+            batch.open.retain(|span| !is_sealed(span));
         }
         if self.suspects.forks.is_empty() {
             return;

@@ -262,7 +262,7 @@ impl Job {
             self.linker.namesakes.merge_all(&sources, &mut batches, self.flushes);
             let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
             let first = batches.first().filter(|_| self.is_new);
-            linked.progress.uncovered.extend(first.and_then(|first| self.linker.doubles.hole_before(first)));
+            linked.progress.uncovered.extend(first.into_iter().flat_map(|it| self.linker.doubles.holes_before(it)));
             seam.add_to(&mut linked, batches.is_empty());
             if !self.linker.knows_open_spans {
                 self.linker.matcher.robbed.note_unknown(&mut linked.fragments);

@@ -90,11 +90,11 @@ pub(crate) fn link(book: &mut Book, batches: &[Batch], sealed_ids: impl Fn((i64,
         Job { batches: book.unlinked.range(..batches.len()).cloned().collect(), flushes: true, ..begin(book) };
     job.linker.begin(book, &job.batches, false);
     let bodies = Vec::from_iter(batches.iter().map(|batch| Some(batch.encode())));
-    let sealed = job.linker.doubles.unread_ns(&job.batches).map(|between_ns| {
+    let sealed = job.linker.doubles.unread_ns(&job.batches).into_iter().map(|between_ns| {
         let spans = sealed_ids(between_ns).into_iter().map(|id| (id, START_NS)).collect();
         crate::books::Sealed { between_ns, spans, gone_until_ns: None }
     });
-    let sealed = doubles::Known { sealed, ..Default::default() };
+    let sealed = doubles::Known { sealed: sealed.collect(), ..Default::default() };
     let done = job.run(bodies.into_iter(), &sealed, &Library::default(), &SharedLibrary::default());
     book.finish(done, at(START_NS)).0.unwrap()
 }

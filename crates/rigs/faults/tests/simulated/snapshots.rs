@@ -6,7 +6,7 @@ use anyhow::Result;
 use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Cluster, SECOND, Scenario, eventually};
 use reqpath_records::{
-    Batch, BatchId, EncodedBatch, Position, SECOND_NS, Shipment, Span, SpanId, StreamId, StreamReport,
+    Batch, BatchId, EncodedBatch, Overtaken, Position, SECOND_NS, Shipment, Span, SpanId, StreamId, StreamReport,
 };
 use reqpath_sim::Mesh;
 use reqpath_store::ExportCursor;
@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 #[derive(Clone)]
 struct Agent {
     pattern: Span,
+    stream: StreamId,
+    overtaken: Option<Overtaken>,
     /// Begun and in no batch, each with the number of cuts that it outlasts.
     in_memory: Vec<(Span, usize)>,
     waiting: VecDeque<EncodedBatch>,
@@ -31,7 +33,8 @@ impl Agent {
         let step = mesh.advance(scenario.options.start_ns + 2 * SECOND_NS);
         let pattern = step.handovers.into_iter().flat_map(|it| it.batch.spans).next().unwrap();
         let (in_memory, waiting, after, report) = Default::default();
-        Agent { pattern, in_memory, waiting, after, report, time_ns: cluster.any().catalog().unwrap().now_ns() }
+        let time_ns = cluster.any().catalog().unwrap().now_ns();
+        Agent { pattern, stream: StreamId(1), overtaken: None, in_memory, waiting, after, report, time_ns }
     }
 
     fn begin(&mut self, id: u64, outlasted_cuts: usize) {
@@ -47,7 +50,23 @@ impl Agent {
         let spans = Vec::from_iter(ended.map(|(span, _)| Span { end_ns: Some(self.time_ns - 1), ..span }));
         self.in_memory.iter_mut().for_each(|(_, cuts)| *cuts -= 1);
         let (count, open) = (spans.len() as u32, self.in_memory.iter().map(|(span, _)| span.reopened()).collect());
-        let body = Batch { spans, open, ..Batch::empty(self.pattern.instance.host(), self.time_ns) }.encode();
+        self.spool(count, Batch { spans, open, ..Batch::empty(self.pattern.instance.host(), self.time_ns) });
+    }
+
+    /// Ends its stream with the cut that begins the next, and returns the sender of that one.
+    fn roll_over(&mut self, made: &mut u64) -> Agent {
+        let (waiting, after, report) = Default::default();
+        let mut next = Agent { stream: StreamId(2), waiting, after, report, ..self.clone() };
+        next.cut(made);
+        (self.time_ns, self.report.ended) = (next.time_ns, true);
+        self.spool(0, Batch::greeting(self.pattern.instance.host(), Vec::new()));
+        let last_number = self.waiting.back().unwrap().number;
+        next.overtaken = Some(Overtaken { stream: self.stream, spans: self.report.in_flight, last_number });
+        next
+    }
+
+    fn spool(&mut self, count: u32, batch: Batch) {
+        let body = batch.encode();
         let number = self.after.map_or(0, |it| it.number + 1) + self.waiting.len() as u64;
         self.waiting.push_back(EncodedBatch { number, spans: count, cut_ns: self.time_ns, cut_offset_ns: 0, body });
         self.report.captured += u64::from(count);
@@ -57,10 +76,11 @@ impl Agent {
     async fn ship_all(&mut self, cluster: &Cluster, per_shipment: usize) -> Result<()> {
         while !self.waiting.is_empty() {
             let batches = self.waiting.iter().take(per_shipment).cloned().collect();
-            let mut shipment = Shipment::new(self.pattern.instance.host(), StreamId(1), self.report.clone(), batches);
+            let mut shipment = Shipment::new(self.pattern.instance.host(), self.stream, self.report.clone(), batches);
             shipment.position = Some(Position {
                 run: StreamId(1 + u64::from(self.report.ended)),
                 after: self.after,
+                overtaken: self.overtaken,
                 ..Position::default()
             });
             let ack = eventually("an answer", 60 * SECOND, async || cluster.any().ingest(&shipment).await).await?;
@@ -164,6 +184,35 @@ fn spans_that_were_in_no_batch_at_a_snapshot_are_stored_and_counted_once() {
             }
             sleep(30 * SECOND).await;
             let (stored, all) = (stored_spans(cluster).await?, made + others);
+            let ledger = cluster.any().status().await?.ledger;
+            assert_eq!([stored.len(), BTreeSet::from_iter(&stored).len()], [all as usize; 2], "seed {seed}");
+            assert_eq!((ledger.captured, ledger.in_traces, ledger.pending, ledger.dropped), (all, all, 0, 0));
+            Ok(())
+        };
+        scenario.run_bare(script).unwrap();
+    }
+}
+
+#[test]
+fn also_if_the_copy_overtakes_a_backlog_before_it_has_cut_a_batch() {
+    for (seed, is_backlog_first) in [(7, false), (8, true)] {
+        let scenario = Scenario::calm(seed);
+        let script = async |cluster: &Cluster| {
+            let (mut original, mut made) = (Agent::new(&scenario, cluster), 0);
+            original.run(cluster, 20, &mut made).await?;
+            (0..50).for_each(|_| original.cut(&mut made));
+            sleep(5 * SECOND).await;
+            (1_000_000..).zip([0, 1, 8]).for_each(|(id, outlasted_cuts)| original.begin(id, outlasted_cuts));
+            let mut copy = original.clone();
+            original.run(cluster, 60, &mut made).await?;
+            copy.time_ns = original.time_ns;
+            let mut present = copy.roll_over(&mut made);
+            present.run(cluster, if is_backlog_first { 0 } else { 4 }, &mut made).await?;
+            copy.ship_all(cluster, 20).await?;
+            present.overtaken = None;
+            present.run(cluster, 20, &mut made).await?;
+            sleep(30 * SECOND).await;
+            let (stored, all) = (stored_spans(cluster).await?, made + 3);
             let ledger = cluster.any().status().await?.ledger;
             assert_eq!([stored.len(), BTreeSet::from_iter(&stored).len()], [all as usize; 2], "seed {seed}");
             assert_eq!((ledger.captured, ledger.in_traces, ledger.pending, ledger.dropped), (all, all, 0, 0));

@@ -62,7 +62,7 @@ impl Appendix {
             losses: book.losses.clone(),
             first_heard_ns: book.first_heard_ns.filter(|_| book.watermark_ns == 0),
             overrun_between_ns: book.overrun_ns,
-            unexplained_ns: book.suspects.unexplained_ns,
+            unexplained_ns: book.suspects.unexplained.last().map(|period| period.between_ns),
             suspects: Some(book.suspects.clone()).filter(|it| !it.is_empty()),
             former_clocks: book.former_clocks.clone(),
             reports: book.work.reports.clone(),
@@ -75,8 +75,11 @@ impl Appendix {
         (book.losses, book.work.reports) = (self.losses, self.reports);
         (book.first_heard_ns, book.former_clocks) = (self.first_heard_ns, self.former_clocks);
         book.former_horizon_ns = self.horizon_ns;
-        book.suspects = self.suspects.unwrap_or_default();
-        (book.overrun_ns, book.suspects.unexplained_ns) = (self.overrun_between_ns, self.unexplained_ns);
+        book.overrun_ns = self.overrun_between_ns;
+        match self.suspects {
+            Some(suspects) => book.suspects = suspects,
+            None => self.unexplained_ns.into_iter().for_each(|it| book.suspects.note_unexplained(it.1, it)),
+        }
         for (batch, overdue_ns) in book.unlinked.iter_mut().zip(self.overdue_ns.into_iter().chain(repeat(0))) {
             batch.cut_ns = batch.due_ns.saturating_sub(overdue_ns);
         }

@@ -1,0 +1,123 @@
+//! Write-offs, snapshots and further cuts while an agent's present goes ahead of its backlog.
+
+use super::*;
+
+/// Its batches are cut a second apart from this time on, each a little after its watermark.
+fn dated(first_s: i64, arrival: Arrival) -> Arrival {
+    let mut arrival = cut_from(first_s, arrival);
+    for batch in &mut arrival.batches {
+        batch.taken = Taken::Stored { bytes: 0..1, watermark_ns: batch.cut_ns - SECOND_NS / 10 };
+    }
+    arrival
+}
+
+/// The first stream's batches from this number on. They are cut from second 900, and the fourth parts from it at 990.
+fn backlog(first: u64) -> Arrival {
+    let mut arrival = ended(dated(900 + first as i64, arrival("h", 1, first..3)));
+    arrival.batches.push(BatchArrival::new(3, 0, 990 * SECOND_NS, Taken::Greeting));
+    Arrival { position: Some(Position::default()), ..arrival }
+}
+
+fn overtaken() -> Books {
+    let mut books = Books::of_all();
+    [dated(900, arrival("h", 1, 0..1)), dated(990, ahead(0..1, 20))].into_iter().for_each(|it| books.ship(it));
+    books
+}
+
+fn losses_s(books: &mut Books) -> Vec<[i64; 2]> {
+    let periods = books.book("h").losses.periods();
+    periods.iter().map(|it| [it.from_ns, it.until_ns].map(|ns| (ns + SECOND_NS / 2) / SECOND_NS)).collect()
+}
+
+#[test]
+fn a_write_off_of_receipts_and_traces_gives_up_the_present_too() {
+    let mut books = overtaken();
+    let lost = books.next::<()>(FeedItem::Receipt { blob: BLOB, head: 0..1 }, at(0.0), None);
+    books.ship(dated(991, ahead(1..2, 20)));
+    let mut books = books.through_checkpoint_as(true);
+    books.book("h").write_off_before(lost[0].entry.position);
+    let ledger = books.ledger("h");
+    assert_eq!((books.ordinals("h"), ledger.pending, ledger.dropped), (vec![40], 10, 20));
+
+    books.ship(backlog(1));
+    let linked = link(books.book("h"), &[Batch::empty("host".into(), 901 * SECOND_NS)], |_| Default::default());
+    let mut holes = linked.progress.uncovered.iter().filter(|it| it.lapse == reqpath_records::Lapse::Missing);
+    assert!(holes.any(|it| (it.from_ns..it.until_ns).contains(&(899 * SECOND_NS))), "the backlog has no hole");
+}
+
+#[test]
+fn so_does_one_that_leaves_its_repeats_unknowable() {
+    let mut books = overtaken();
+    books.ship(dated(999, ahead(1..2, 20)));
+    books.book("h").give_up_repeats(995 * SECOND_NS);
+    assert_eq!((books.ordinals("h"), books.ledger("h").pending), (vec![40], 10));
+}
+
+#[test]
+fn a_backlog_that_was_no_longer_waited_for_is_a_loss_only_as_far_as_it_has_not_come() {
+    for present_turn in [None, Some(0), Some(1)] {
+        let mut books = overtaken();
+        books.book("h").give_up_silent_backlog(at(601.0), 0);
+        let mut books = books.through_checkpoint_as(true);
+        assert_eq!(losses_s(&mut books), [[900, 990]]);
+        let mut part = backlog(1);
+        part.batches.truncate(1);
+        for (turn, arrival) in (0..).zip([part, backlog(2)]) {
+            let present = (present_turn == Some(turn)).then(|| dated(991, ahead(1..2, 20 - 10 * turn)));
+            books.enter(pack(), at(700.0), Some(present.into_iter().chain([arrival]).collect()));
+            if (present_turn, turn) == (None, 0) {
+                assert_eq!(losses_s(&mut books), [[901, 990]]);
+            }
+        }
+        books.enter(pack(), at(700.0), Some(vec![dated(991, arrival("h", 2, 1..4))]));
+        assert_eq!((losses_s(&mut books), books.ledger("h").stored), (vec![], 70), "{present_turn:?}");
+    }
+}
+
+#[test]
+fn a_backlog_whose_spool_is_lost_stays_a_loss_through_the_next_overtaking() {
+    let mut books = overtaken();
+    let mut next = dated(999, Arrival { stream: StreamId(4), ..ahead(0..1, 20) });
+    next.position.iter_mut().flat_map(|it| &mut it.overtaken).for_each(|it| it.stream = StreamId(3));
+    for arrival in [dated(995, arrival("h", 3, 0..1)), next] {
+        books.ship(arrival);
+        assert_eq!(losses_s(&mut books), [[900, 995]]);
+    }
+}
+
+/// If the backlog's last answer is lost, the present still claims to be ahead.
+#[test]
+fn a_backlog_that_is_in_before_any_of_the_present_is_no_loss() {
+    for present in [arrival("h", 2, 0..1), ahead(0..1, 30)] {
+        let mut books = Books::of_all();
+        for arrival in [backlog(0), dated(990, present), backlog(0), dated(991, arrival("h", 2, 1..2))] {
+            books.ship(arrival);
+            books = books.through_checkpoint_as(true);
+        }
+        assert_eq!((losses_s(&mut books), books.ledger("h").stored), (vec![], 50));
+    }
+}
+
+#[test]
+fn a_present_that_is_lost_with_its_spool_after_that_is_one() {
+    let mut books = Books::of_all();
+    [backlog(0), dated(995, arrival("h", 3, 0..1))].into_iter().for_each(|it| books.ship(it));
+    assert_eq!(losses_s(&mut books), [[902, 995]]);
+}
+
+#[test]
+fn the_spans_that_a_reverted_agent_takes_into_its_next_stream_are_suspects() {
+    let in_memory = Span { start_ns: 902 * SECOND_NS + 1, ..call(0) };
+    for arrivals in [[dated(990, ahead(0..1, 20)), backlog(1)], [backlog(1), dated(990, arrival("h", 2, 0..1))]] {
+        let mut books = Books::of_all();
+        books.ship(dated(900, arrival("h", 1, 0..8)));
+        for arrival in arrivals {
+            books.ship(arrival);
+            books = books.through_checkpoint_as(true);
+        }
+        assert_eq!((books.ledger("h").stored, books.book("h").unlinked.len()), (90, 9));
+        let fork = books.book("h").suspects.forks.iter().find(|fork| fork.may_hold(StreamId(2), &in_memory));
+        let (from_ns, until_ns) = fork.expect("they would be stored again").between_ns;
+        assert!((from_ns..until_ns).contains(&in_memory.start_ns));
+    }
+}
