@@ -65,6 +65,7 @@ A model that had not written the code read it beside [shipping ahead](shipping-a
 | Receipts and traces are written off during an overtaking | The present's 10 spans stayed pending | Only one of the book's two queues was given up. Both are now, and the book keeps a hole for each, where the later would have replaced the earlier |
 | A second write-off while an agent is away | 7 sealed spans were linked again | The book kept one period. It keeps 16, each with its own suspects |
 | A reverted agent overtakes before its next cut | 161 spans stored of 158 | Its old stream had only repeats, so no branch showed. It now ends that stream with a **parting**: a greeting with the cut of the new stream's first batch. The book also remembers which stream followed which, since the branch shows last |
+| The same, after the original overtook too and never shipped its backlog. Found in mending the last | 162 of 159 | The original's parting never came, so the copy's was no branch. A stream's second successor now counts as a snapshot at the time of the first |
 | A backlog comes after 10 minutes of silence, or before any of the present | 90 s and 88 s shown as lost | What has not come is now worked out for each status. The parting tells a change of stream from a restart |
 
 | Option | Outcome |
@@ -74,7 +75,7 @@ A model that had not written the code read it beside [shipping ahead](shipping-a
 | Change later only if the answer shows that the machine stood still | On paper. It misses an original that overtakes while its copy does not |
 | Take copies out of the request counters | On paper. A counter cannot fall, and a debt that later requests pay off would hide a later failure |
 
-The snapshot has a scene on a simulated cluster, with a model of the agent. The others have tests of the books alone.
+The snapshots have a scene on a simulated cluster, with a model of the agent. The others have tests of the books alone.
 
 ## What stays
 
@@ -84,5 +85,5 @@ The snapshot has a scene on a simulated cluster, with a model of the agent. The 
 - The look-up reads whole segments: seconds of the whole cluster's traces for each reverted host, and up to a minute's after a lost checkpoint. Its cost at the peak was not measured.
 - The counts of each service's requests are made at ingest, and count each copy.
 - A host whose greeting and all batches were in lost packs has no book to keep the period in.
-- By reading: a machine is reverted after its present went ahead, and before it shipped its backlog past the snapshot. The copy then goes on in the old stream with no branch. A span that was open from the snapshot until the overtaking is stored twice.
+- By reading, with no test: the original overtakes and never ships its backlog past the snapshot, and the copy ships that without overtaking. There is then no branch and no second successor, and the spans that both had in memory are stored twice.
 - Copies are not looked for until an upgrade is finished.

@@ -170,8 +170,7 @@ impl Book {
         self.losses.of_stream(origin, |losses| losses.hear(arrival, &self.account, at.time_ns));
         (self.heard, self.heard_position) = (at, Some(position));
         self.first_heard_ns.get_or_insert(at.time_ns);
-        if let Some(overtaken) = arrival.overtaken() {
-            self.suspects.note_successor(overtaken.stream, arrival.stream);
+        if arrival.overtaken().is_some() {
             let through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
             self.ahead.iter_mut().for_each(|ahead| ahead.shipped_through_ns = through_ns);
             return;
@@ -214,7 +213,7 @@ impl Book {
                 self.sealed.insert_all(self.next_ordinal..self.sealed.end());
                 self.next_ordinal = self.sealed.end();
             }
-            self.follow_parting(arrival.stream, origin, &batch);
+            self.follow_succession(&arrival, origin, &batch, at.time_ns);
             match arrival.overtaken() {
                 Some(overtaken) => self.go_ahead(arrival.stream, overtaken, batch.cluster_cut_ns().min(at.time_ns)),
                 None if matches!(batch.taken, Taken::Greeting) => {}
@@ -229,12 +228,15 @@ impl Book {
     }
 
     /// A new stream names the one before only while that has batches left. Their common cut always tells.
-    fn follow_parting(&mut self, stream: StreamId, origin: StreamId, batch: &BatchArrival) {
-        if batch.is_parting() {
+    fn follow_succession(&mut self, arrival: &Arrival, origin: StreamId, batch: &BatchArrival, now_ns: i64) {
+        let parted = self.parting.take_if(|it| batch.number == 0 && it.1 == batch.cut_ns).map(|(stream, _)| stream);
+        if let Some(ended) = parted.or(arrival.overtaken().map(|it| it.stream)) {
+            self.suspects.note_successor(ended, arrival.stream, batch, now_ns);
+        }
+        if parted.is_some() {
+            self.losses.go_on_in(arrival.stream);
+        } else if batch.is_parting() {
             self.parting = Some((origin, batch.cut_ns));
-        } else if let Some((ended, _)) = self.parting.take_if(|it| batch.number == 0 && it.1 == batch.cut_ns) {
-            self.suspects.note_successor(ended, stream);
-            self.losses.go_on_in(stream);
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use reqpath_catalog::{Account, Arrival, CLOCK_SLACK_NS};
+use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS};
 use reqpath_records::{SECOND_NS, Span, StreamId};
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +29,17 @@ pub(crate) struct Suspects {
     /// The cluster times that the batches cover which were given up, in order.
     pub holes_ns: Vec<(i64, i64)>,
     pub forks: Vec<Fork>,
-    /// The streams that an agent ended while it ran, each with the one in which it went on.
-    successions: Vec<(StreamId, StreamId)>,
+    successions: Vec<Succession>,
+}
+
+/// A stream that an agent ended while it ran, and the one in which it went on.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Succession {
+    ended: StreamId,
+    next: StreamId,
+    /// When that was, as in a [`Fork`].
+    host_ns: i64,
+    between_ns: (i64, i64),
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -120,17 +129,26 @@ impl Suspects {
         self.unexplained.iter_mut().for_each(|period| period.ordinals.retain(|ordinals| ordinals.end > ordinal));
     }
 
-    pub(super) fn note_successor(&mut self, ended: StreamId, next: StreamId) {
-        if !self.successions.contains(&(ended, next)) {
-            self.successions.push((ended, next));
-            self.successions.drain(..self.successions.len().saturating_sub(FORKS_MAX));
-            self.follow_successions();
+    /// For a batch of `next`. Only copies of a machine give a stream two successors, and the spans that both may hold were
+    /// in no batch when the first began.
+    pub(super) fn note_successor(&mut self, ended: StreamId, next: StreamId, batch: &BatchArrival, now_ns: i64) {
+        if self.successions.iter().any(|it| it.next == next) {
+            return;
         }
+        for other in Vec::from_iter(self.successions.iter().copied().filter(|it| it.ended == ended)) {
+            if !self.forks.iter().any(|fork| fork.between_ns == other.between_ns && fork.streams.contains(&ended)) {
+                self.add_fork(Fork { streams: vec![ended], host_ns: other.host_ns, between_ns: other.between_ns });
+            }
+        }
+        let (host_ns, between_ns) = gathered_ns(batch, None, now_ns);
+        self.successions.push(Succession { ended, next, host_ns, between_ns });
+        self.follow_successions();
+        self.successions.drain(..self.successions.len().saturating_sub(FORKS_MAX));
     }
 
     /// A span that was in no batch at a snapshot may end in the stream that follows, which can be heard before the branch.
     fn follow_successions(&mut self) {
-        for (ended, next) in &self.successions {
+        for Succession { ended, next, .. } in &self.successions {
             let forks = self.forks.iter_mut().filter(|it| it.streams.contains(ended) && !it.streams.contains(next));
             forks.for_each(|fork| fork.streams.push(*next));
         }
@@ -139,17 +157,26 @@ impl Suspects {
     /// For the arrival with which a branch of `origin` begins.
     pub(super) fn note_fork(&mut self, arrival: &Arrival, origin: StreamId, account: &Account, now_ns: i64) {
         let Some(first) = arrival.batches.first() else { return };
-        let cut_ns = first.cluster_cut_ns();
-        let host_ns = cut_ns.saturating_add(first.anchor.map_or(0, |anchor| anchor.offset_ns));
-        let cut_ns = cut_ns.min(now_ns);
-        let before_ns = arrival.position.and_then(|it| it.after).map(|it| it.cut_ns).filter(|&ns| ns <= cut_ns);
-        let before_ns = before_ns.unwrap_or(cut_ns - BETWEEN_CUTS_NS_MAX);
-        let slack_ns = CLOCK_SLACK_NS + first.uncertainty_ns().min(BETWEEN_CUTS_NS_MAX);
-        let between_ns = (before_ns - slack_ns, cut_ns.min(before_ns + BETWEEN_CUTS_NS_MAX) + slack_ns);
+        let before_ns = arrival.position.and_then(|it| it.after).map(|it| it.cut_ns);
+        let (host_ns, between_ns) = gathered_ns(first, before_ns, now_ns);
         let mut streams = account.lineage(arrival.stream);
         streams.extend((!streams.contains(&origin)).then_some(origin));
-        self.forks.push(Fork { streams, host_ns, between_ns });
-        self.follow_successions();
-        self.forks.drain(..self.forks.len().saturating_sub(FORKS_MAX));
+        self.add_fork(Fork { streams, host_ns, between_ns });
     }
+
+    fn add_fork(&mut self, fork: Fork) {
+        self.forks.push(fork);
+        self.forks.drain(..self.forks.len().saturating_sub(FORKS_MAX));
+        self.follow_successions();
+    }
+}
+
+/// A batch's cut on its host's clock, and the cluster times between which its spans waited for it. `before_ns` is the cut
+/// before, if that is known.
+fn gathered_ns(batch: &BatchArrival, before_ns: Option<i64>, now_ns: i64) -> (i64, (i64, i64)) {
+    let host_ns = batch.cluster_cut_ns().saturating_add(batch.anchor.map_or(0, |anchor| anchor.offset_ns));
+    let cut_ns = batch.cluster_cut_ns().min(now_ns);
+    let before_ns = before_ns.filter(|&ns| ns <= cut_ns).unwrap_or(cut_ns - BETWEEN_CUTS_NS_MAX);
+    let slack_ns = CLOCK_SLACK_NS + batch.uncertainty_ns().min(BETWEEN_CUTS_NS_MAX);
+    (host_ns, (before_ns - slack_ns, cut_ns.min(before_ns + BETWEEN_CUTS_NS_MAX) + slack_ns))
 }

@@ -56,7 +56,7 @@ impl Agent {
     /// Ends its stream with the cut that begins the next, and returns the sender of that one.
     fn roll_over(&mut self, made: &mut u64) -> Agent {
         let (waiting, after, report) = Default::default();
-        let mut next = Agent { stream: StreamId(2), waiting, after, report, ..self.clone() };
+        let mut next = Agent { stream: StreamId(*made), waiting, after, report, ..self.clone() };
         next.cut(made);
         (self.time_ns, self.report.ended) = (next.time_ns, true);
         self.spool(0, Batch::greeting(self.pattern.instance.host(), Vec::new()));
@@ -193,9 +193,12 @@ fn spans_that_were_in_no_batch_at_a_snapshot_are_stored_and_counted_once() {
     }
 }
 
+/// The original has shipped them after its backlog, or ahead of one that it never shipped.
 #[test]
 fn also_if_the_copy_overtakes_a_backlog_before_it_has_cut_a_batch() {
-    for (seed, is_backlog_first) in [(7, false), (8, true)] {
+    for (seed, is_backlog_first, both_overtake) in
+        [(7, false, false), (8, true, false), (9, false, true), (10, true, true)]
+    {
         let scenario = Scenario::calm(seed);
         let script = async |cluster: &Cluster| {
             let (mut original, mut made) = (Agent::new(&scenario, cluster), 0);
@@ -204,6 +207,9 @@ fn also_if_the_copy_overtakes_a_backlog_before_it_has_cut_a_batch() {
             sleep(5 * SECOND).await;
             (1_000_000..).zip([0, 1, 8]).for_each(|(id, outlasted_cuts)| original.begin(id, outlasted_cuts));
             let mut copy = original.clone();
+            if both_overtake {
+                original = original.roll_over(&mut made);
+            }
             original.run(cluster, 60, &mut made).await?;
             copy.time_ns = original.time_ns;
             let mut present = copy.roll_over(&mut made);
