@@ -91,6 +91,17 @@ The furthest that a quiet host has ever reached now counts. `a_dead_host_is_not_
 A seat that was 12 ms old, and had never met a virtual IP, took two calls of a backlog to it for outside, as their callees were sealed and forgotten. That proved their connection, and a later call on it passed as complete.
 A late call now goes by its address if nearly all calls there join. The first two verdicts are still given, in traces that are marked only `late`.
 
+## Very late spans, and one dated ahead
+
+These failed on `57777cce`, and were traced and mended there. They have no scenes yet.
+
+| Seed | Cause | Now |
+| --- | --- | --- |
+| 1,700,263 | A trace was dated an hour ahead, and so passed as in time | One that begins over 10 s ahead is `late`. Its date is still wrong |
+| 1,700,216 | A request came 30 s late. Its call had passed for outside, and was forgotten | It says `caller_apart` |
+| 1,700,111 | A host was named for a time that it had reported in an earlier view | It is not named |
+| The same | Two hosts claimed an address, the true one was behind, and a request denied its call at the other | Open |
+
 ## Spans that were called sealed too soon
 
 The burst on full links once denied two stored calls. The express lane told the main one of an incomplete trace's spans as it assembled that trace. Its commits were queued, the slice ended, and the trace was

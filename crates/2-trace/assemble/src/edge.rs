@@ -187,7 +187,9 @@ impl<'a> LoneSpan<'a> {
         }
         let behind = |peer, why| self.find_hole(peer, why, from_ns, began_by_ns.saturating_add(MARGIN_NS));
         if let Some(hole) = behind(self.peer, Why::Behind).or_else(|| behind(self.peer, Why::GivenUp)) {
-            let is_at_fault = !has_passed(hole.host) && !matches!(coverage.blame(hole.host), Gap::OutOfReach(_));
+            let had_passed = coverage.reached_ns(hole.host) > began_by_ns.saturating_add(WAIT_NS);
+            let is_at_fault =
+                !has_passed(hole.host) && !had_passed && !matches!(coverage.blame(hole.host), Gap::OutOfReach(_));
             return unless_it_comes(Gap::PeerUnproven(is_at_fault.then_some(hole.host)));
         }
         // Waiting is cheaper than a mark, so it takes less of a reason.
@@ -258,12 +260,14 @@ impl<'a> LoneSpan<'a> {
         let gap = match self.owner {
             _ if self.could_not_be_joined() => Gap::AmbiguousJoin,
             _ if let Some(host) = self.renumbered_peer() => Gap::Renumbered(host),
-            _ if self.may_have_led_to_agent() && self.is_too_late() && !self.is_of_outage() => apart(),
+            _ if self.may_have_led_to_agent() && self.would_be_alone_anyway() => apart(),
+            _ if self.may_be_a_new_front() && self.would_be_alone_anyway() => Gap::PeerUnproven(None),
             _ if !self.expects_agent() => return Edge::Outside,
             _ if self.needs_no_callee() => return Edge::Elsewhere,
             _ if self.absent_claimant().is_some() && can_wait => return Edge::Pending(RECHECK_NS / 2),
             _ if let Some(host) = self.absent_claimant() => self.fleet.coverage.blame(host),
             _ if self.may_be_forgotten() || self.may_have_outlived_its_call() || !self.is_due() => apart(),
+            _ if self.may_have_passed_for_outside() => apart(),
             None if !self.is_contested() => Gap::PeerUnproven(None),
             owner if is_call => Gap::CalleeMissing(owner),
             owner => Gap::CallerMissing(owner),
@@ -374,6 +378,14 @@ impl<'a> LoneSpan<'a> {
         (has_agents || self.owner.is_none() && self.fleet.routes.is_proxy(&self.key)) && !self.needs_no_callee()
     }
 
+    /// This seat knows little of its address, and monitored services do such work.
+    fn may_be_a_new_front(&self) -> bool {
+        let could_be_peer = |&service: &Name| self.span.kind == Kind::Server || self.is_likely(service);
+        (self.peer, self.owner) == (Peer::New, None)
+            && !self.needs_no_callee()
+            && self.fleet.roles.counterparts(self.span).iter().any(could_be_peer)
+    }
+
     /// Several monitored hosts claim its peer's address.
     fn is_contested(&self) -> bool {
         self.owner.is_none() && self.fleet.is_peer_contested(self.span)
@@ -448,6 +460,11 @@ impl<'a> LoneSpan<'a> {
             || was_unknown && (ended_ns < view_ns || deadline_ns < fleet.horizon_ns)
     }
 
+    /// A call to an address that has led to no agent is let go at once, and is forgotten by its deadline.
+    fn may_have_passed_for_outside(&self) -> bool {
+        self.span.kind == Kind::Server && self.fragment_end_ns.saturating_add(2 * WAIT_NS) < self.fleet.horizon_ns
+    }
+
     /// A long request's caller may have given up before the present view, whose seats are told only some such calls.
     fn may_have_outlived_its_call(&self) -> bool {
         let began_ns = self.period_ns().0;
@@ -459,6 +476,11 @@ impl<'a> LoneSpan<'a> {
     fn is_too_late(&self) -> bool {
         let is_ahead = |peer| self.fleet.coverage.reported_ns(peer) > self.others_deadline_ns();
         self.may_be_forgotten() && self.owner.is_none_or(is_ahead)
+    }
+
+    /// That it met nobody says nothing of its peer.
+    fn would_be_alone_anyway(&self) -> bool {
+        self.is_too_late() && !self.is_of_outage()
     }
 
     /// It is of the backlog that an outage of the cluster left, whose traces are late and not broken.
@@ -508,6 +530,7 @@ impl<'a> LoneSpan<'a> {
         let proven_ns = match edge {
             _ if !self.has_other_side() || self.peer == Peer::Unmonitored => return None,
             _ if matches!(self.peer, Peer::Host(_)) && !self.may_be_forwarded() => return None,
+            _ if self.would_be_alone_anyway() => return None,
             Edge::Outside => (self.is_proof_news() && !self.may_have_been_lost()).then(|| self.period_ns().0),
             // Or a route with both kinds of peer would learn from its joins alone for as long as any host is late.
             Edge::Broken(Gap::PeerUnproven(Some(_))) if self.peer == Peer::Front && !self.expects_agent() => None,

@@ -168,6 +168,11 @@ impl<'a> Layout<'a> {
         }
     }
 
+    /// A wrong clock has dated it, so nothing shows that it is in time.
+    fn is_of_the_future(&self) -> bool {
+        self.spans[0].start_ns > self.fleet.now_ns.saturating_add(reqpath_records::FINAL_WITHIN_NS)
+    }
+
     fn doubt_requests_without_calls(&mut self) {
         for (index, PlacedSpan { span, start_ns, .. }) in self.spans.iter().enumerate() {
             let has_call = self.spans.get(index + 1).is_some_and(|next| next.parent == Some(index as u32));
@@ -181,6 +186,9 @@ impl<'a> Layout<'a> {
         if !self.moves.is_empty() {
             self.follow_the_majority();
             self.moves.clear();
+        }
+        if self.is_of_the_future() {
+            self.reasons.push(Gap::Late.into());
         }
         if !self.fleet.unreported.is_empty() {
             self.doubt_requests_without_calls();

@@ -11,7 +11,7 @@ use anyhow::Result;
 use futures::FutureExt;
 use reqpath_assemble::{Assembler, Origin};
 use reqpath_catalog::{Moment, Slice, Worker};
-use reqpath_records::{SECOND_NS, Seat, Trace, View};
+use reqpath_records::{Batch, ClockAnchor, SECOND_NS, Seat, Trace, View};
 use tokio::task::JoinSet;
 
 use crate::Context;
@@ -134,6 +134,12 @@ impl Book {
             self.watermark_ns = batch.cut_ns;
         }
     }
+}
+
+/// For a lane's first batch of a host. If that begins a run, its agent was away as the slice began, however briefly.
+pub(crate) fn left_off_before_run(first: &Batch) -> Option<(i64, ClockAnchor)> {
+    let run = first.coverage.as_ref().filter(|coverage| coverage.from_ns == coverage.began_ns)?;
+    Some((run.began_ns.saturating_sub(BATCH_GAP_NS_MAX), first.anchor?))
 }
 
 /// Takes out the trees that the main lane may yet make whole, and returns their traces.

@@ -14,7 +14,7 @@ use crate::scenes::{
     outline, request, shipped, through_virtual_ip,
 };
 
-fn trace_of(traces: &[Trace], span: u64) -> &Trace {
+pub fn trace_of(traces: &[Trace], span: u64) -> &Trace {
     traces.iter().find(|trace| trace.spans.iter().any(|placed| placed.span.id == SpanId(span))).unwrap()
 }
 

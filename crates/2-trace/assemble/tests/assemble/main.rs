@@ -6,6 +6,7 @@ mod cohorts;
 mod coverage;
 mod fleets;
 mod hostile;
+mod latecomers;
 mod moves;
 mod oracle;
 mod scenes;

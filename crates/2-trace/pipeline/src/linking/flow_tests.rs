@@ -123,6 +123,18 @@ fn an_express_linker_tells_of_the_pause_of_an_agent_that_returns_within_its_slic
 }
 
 #[test]
+fn an_express_linker_tells_of_a_brief_restart_at_the_start_of_its_slice() {
+    let (anchor, began_ns) = (Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 }), 100 * SECOND_NS);
+    let coverage = Some(Coverage { began_ns, from_ns: began_ns, ..Coverage::default() });
+    let bodies = vec![Some(Batch { anchor, coverage, ..Batch::empty("host".into(), began_ns + 1) }.encode())];
+    let (mut book, now) = (with_backlog(), Moment { is_express: true, ..at(NOW_NS) });
+    let job = book.begin("host".into(), &grant(now), &[], &Seats::default(), false);
+    let done = job.run(bodies.into_iter(), &Default::default(), &Library::default(), &SharedLibrary::default());
+    let pause = Uncovered { anchor, ..Uncovered::declared(began_ns - SECOND_NS, began_ns).as_pause() };
+    assert_eq!(book.finish(done, now).0.unwrap().progress.uncovered, [pause]);
+}
+
+#[test]
 fn an_express_linker_disowns_what_began_before_its_slice_or_is_the_main_lanes() {
     let (mut book, time_ns) = (with_backlog(), call(0).start_ns);
     book.unlinked[1].marks.is_foreign = true;

@@ -20,6 +20,7 @@ use super::skips::Seam;
 use super::spares::Spares;
 use crate::Context;
 use crate::books::{Book, Dated, Stored};
+use crate::express::left_off_before_run;
 use crate::fetch::{Fetched, Piece, fetch_each};
 use crate::ordinals::Ordinals;
 
@@ -247,7 +248,8 @@ impl Job {
         if self.is_new {
             let spare = self.linker.spares.as_ref().and_then(|(host, spares)| spares.take(*host));
             self.linker.matcher = spare.unwrap_or_else(|| self.restore());
-            if let Some((watermark_ns, anchor)) = self.left_off {
+            let before_its_run = || batches.first().filter(|_| self.is_express).and_then(left_off_before_run);
+            if let Some((watermark_ns, anchor)) = self.left_off.or_else(before_its_run) {
                 self.linker.matcher.resume_from(watermark_ns, anchor);
             }
             batches = self.only(batches, |ordinal| !self.linker.finished.contains(ordinal));

@@ -1,0 +1,80 @@
+//! Spans that come long after their time, or to a seat that knows little.
+
+use reqpath_assemble::{Assembler, Backlog, Holder};
+use reqpath_records::{Endpoint, Fragment, SECOND_NS, Span, Trace};
+
+use crate::coverage::trace_of;
+use crate::scenes::{
+    START_NS, assemble_inputs, batch, behind_nat, call, hold_up, host_name, lone, outline, request, shipped,
+    through_virtual_ip,
+};
+
+/// One seat, which takes a step in each of these seconds once `feed` has had its turn.
+fn play(seconds: std::ops::Range<i64>, mut feed: impl FnMut(&mut Assembler, i64)) -> Vec<Trace> {
+    let mut assembler = Assembler::new(1, 0);
+    let step = |second| {
+        feed(&mut assembler, second);
+        assembler.step(at_ns(second), at_ns(second)).sealed
+    };
+    let mut sealed = Vec::from_iter(seconds.flat_map(step));
+    sealed.sort_by_key(|trace| trace.root().span.id);
+    sealed
+}
+
+fn at_ns(second: i64) -> i64 {
+    START_NS + second * SECOND_NS
+}
+
+fn report(assembler: &mut Assembler, host: u8, second: i64, fragments: impl IntoIterator<Item = Fragment>) {
+    assembler.accept(&[&batch(host, at_ns(second), fragments.into_iter().collect()).1]);
+}
+
+/// The seat begins in second 20. The first request's call was sealed before that, and the caller is 3 s late.
+#[test]
+fn a_request_from_before_a_seats_time_does_not_prove_its_connection_to_have_no_agent() {
+    let [[_, old], [client, new]] = [(1, 5000), (2, 30_000)].map(|(number, from_ms)| {
+        let [client, server] = behind_nat(call(number, 2, 1, from_ms, from_ms + 5));
+        [lone(client), request(Span { peer: Endpoint { port: 1, ..server.peer }, ..server }, &[])]
+    });
+    let traces = play(20..50, |seat, second| {
+        report(seat, 1, second, [(21, &old), (31, &new)].iter().filter(|it| it.0 == second).map(|it| it.1.clone()));
+        report(seat, 2, second - 3, (second == 34).then(|| client.clone()));
+    });
+    assert_eq!(outline(&traces[1..]), ["4 5"]);
+}
+
+#[test]
+fn a_call_from_before_a_seats_time_is_in_doubt_at_a_new_address_if_monitored_hosts_serve_such_calls() {
+    let calls = [call(1, 1, 200, 5000, 5005)[0], Span { method: "SELECT".into(), ..call(2, 1, 201, 5000, 5005)[0] }];
+    let traces = play(20..50, |seat, second| {
+        report(seat, 1, second, calls.map(lone).into_iter().filter(|_| second == 21));
+        report(seat, 2, second, (second == 21).then(|| request(call(3, 250, 2, 20_000, 20_005)[1], &[])));
+    });
+    assert_eq!(outline(&traces), ["2 peer_unproven", "4", "7"]);
+}
+
+#[test]
+fn a_request_does_not_deny_a_call_that_passed_for_outside_and_is_forgotten() {
+    let mut inputs = shipped(through_virtual_ip(50, |number| (1, (number == 1100).then_some(2))), |_| true);
+    hold_up(&mut inputs, 2, 21..52);
+    assert_eq!(outline(&[trace_of(&assemble_inputs(inputs), 2201).clone()]), ["2201 caller_apart late"]);
+}
+
+#[test]
+fn a_request_that_is_dated_an_hour_ahead_does_not_pass_as_in_time() {
+    let ahead = request(call(1, 250, 1, 3_600_000, 3_600_005)[1], &[]);
+    let traces = play(0..20, |seat, second| report(seat, 1, second, (second == 1).then(|| ahead.clone())));
+    assert_eq!(outline(&traces), ["3 late"]);
+}
+
+/// Host 2 was prompt until second 20. A next owner then links it again from second 2, and has a backlog of it.
+#[test]
+fn a_host_is_not_named_for_a_time_that_it_reported_before_it_was_linked_again() {
+    let traces = play(0..40, |seat, second| {
+        report(seat, 1, second, (second == 22).then(|| lone(call(1, 1, 200, 5000, 5005)[0])));
+        report(seat, 2, if second <= 20 { second } else { 2 }, None);
+        let backlog = Backlog { held_by: Holder::Agent, awaited_until_ns: i64::MIN };
+        seat.note_backlogs(Vec::from_iter((second > 20).then_some((host_name(2), backlog))));
+    });
+    assert_eq!(outline(&traces), ["2 peer_unproven"]);
+}
