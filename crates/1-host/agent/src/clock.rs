@@ -92,11 +92,14 @@ pub(crate) struct Dating {
     pub time: Option<ClusterTime>,
     /// For want of that: its clock is taken to be as far off as the next run's, unless it would then overlap that run.
     pub guessed_offset_ns: i64,
+    /// Of the answer that the guess rests on. One from a node that was paused is seconds off.
+    pub answer_uncertainty_ns: i64,
 }
 
 impl Dating {
     pub fn anchor(self, uptime_ns: i64, host_ns: i64) -> ClockAnchor {
-        let guess = ClockAnchor { offset_ns: self.guessed_offset_ns, uncertainty_ns: GUESS_UNCERTAINTY_NS };
+        let uncertainty_ns = self.answer_uncertainty_ns + GUESS_UNCERTAINTY_NS;
+        let guess = ClockAnchor { offset_ns: self.guessed_offset_ns, uncertainty_ns };
         self.time.map_or(guess, |time| time.anchor(uptime_ns, host_ns))
     }
 }

@@ -145,6 +145,7 @@ impl Spool {
                 let limit_ns = if stream.dating.boot.is_some() { next_ns } else { time.cluster_ns };
                 offset_ns = offset_ns.max(cut_ns.saturating_sub(limit_ns)).min(TIME_NS_MAX);
                 stream.dating.guessed_offset_ns = offset_ns;
+                stream.dating.answer_uncertainty_ns = time.uncertainty_ns;
             }
             next_ns = stream.first_cut_ns().map_or(next_ns, |cut_ns| cut_ns.min(next_ns));
         }

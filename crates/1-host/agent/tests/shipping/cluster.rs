@@ -30,6 +30,8 @@ pub struct Ingest {
     /// How far its time is ahead of the world's.
     pub ahead_ns: i64,
     pub commit_time: Duration,
+    /// The next request waits this long before its node sees it.
+    pub next_is_unread_for: Duration,
     pub chance_of_losing_an_ack: f64,
     /// When and where each request arrived, and its size.
     pub requests: Vec<(Instant, String, usize)>,
@@ -111,6 +113,10 @@ impl Transport for Cluster {
         let travel = || sleep(self.world.dice.duration(Duration::ZERO..=Duration::from_millis(3)));
         let bytes = shipment.encode();
         travel().await;
+        let unread_for = std::mem::take(&mut self.ingest.lock().next_is_unread_for);
+        if !unread_for.is_zero() {
+            sleep(unread_for).await;
+        }
         let received_ns = self.world.now_ns() + self.ingest.lock().ahead_ns;
         self.ingest.lock().requests.push((Instant::now(), url.to_owned(), bytes.len()));
         if self.ingest.lock().silent.contains(url) {

@@ -192,6 +192,22 @@ fn a_boot_that_never_had_an_answer_goes_by_the_clock_of_the_next() {
 }
 
 #[test]
+fn such_a_boot_is_dated_no_more_surely_than_the_answer_that_the_next_one_got() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        rig.ingest().silent.extend(URLS.map(Into::into));
+        rig.boot(ROOMY).await.ship(batch(0..10)).await;
+        wait_ms(5000).await;
+        rig.lose_power();
+        rig.ingest().silent.clear();
+        rig.ingest().next_is_unread_for = Duration::from_millis(1400);
+        rig.finish(&*rig.boot(ROOMY).await).await;
+        let anchor = rig.ingest().batches[0].anchor.unwrap();
+        assert!((600 * MILLISECOND_NS..=anchor.uncertainty_ns).contains(&anchor.offset_ns.abs()), "{anchor:?}");
+    });
+}
+
+#[test]
 fn a_machine_that_has_stood_still_knows_at_its_next_answer_that_it_may_be_a_copy() {
     run(1, |world| async move {
         let rig = Rig::new(world);
