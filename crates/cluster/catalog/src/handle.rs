@@ -13,8 +13,8 @@ use crate::{Command, Controller, DraftStatus, Join, LEVEL, Rejection, Reply, Sta
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(50);
 /// After cluster time leaps, every agent seems that late until it has had an answer and shipped its next batch,
-/// which is pushed back until linking has leapt too.
-const LEAP_SETTLES_IN: Duration = Duration::from_millis(1500);
+/// which is pushed back until linking has leapt too. One that takes longer than this is late by any clock.
+const LEAP_SETTLES_IN: Duration = Duration::from_millis(2500);
 /// Linking this far behind is close to making traces late.
 const BEHIND_NS: i64 = 2 * SECOND_NS;
 
