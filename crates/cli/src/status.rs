@@ -209,7 +209,8 @@ fn write_ledger(out: &mut impl Write, ledger: &Ledger) -> std::io::Result<()> {
         }
     }
     for (loss, &amount) in &ledger.unseen {
-        writeln!(out, "never captured: {}\t{}", loss.as_str().escape_debug(), count(amount))?;
+        let meaning = if loss.as_str() == Ledger::POSSIBLE_COPIES { "perhaps counted twice" } else { "never captured" };
+        writeln!(out, "{meaning}: {}\t{}", loss.as_str().escape_debug(), count(amount))?;
     }
     if ledger.adds_up() { Ok(()) } else { writeln!(out, "The ledger does not add up.") }
 }

@@ -34,6 +34,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let spans: usize = batches.iter().map(|batch| batch.spans.len()).sum();
     println!("{:16} a span takes {} ns to check", "batch", checking.as_nanos() as usize / spans);
     measure("batch + zstd", &batches, |batch| pack(&batch.encode()), |bytes| decode(&unpack(bytes)));
+    // A span's form under serde has no place for the messages that it shares.
+    batches.iter_mut().flat_map(|batch| &mut batch.spans).for_each(|span| span.shares = None);
     measure("postcard", &batches, to_postcard, from_postcard);
     measure("postcard + zstd", &batches, |batch| pack(&to_postcard(batch)), |bytes| from_postcard(&unpack(bytes)));
     Ok(())

@@ -30,16 +30,33 @@ impl Served {
     }
 }
 
+/// A request's duration in microseconds, and its place among the bounds. `None` for any other span.
+#[inline]
+fn measure(span: &Span) -> Option<(u64, usize)> {
+    let is_request = span.kind == Kind::Server && span.end_ns.is_some() && !(span.opaque && span.is_blind_mark());
+    let duration_ns = is_request.then(|| span.last_ns().saturating_sub(span.start_ns))?;
+    Some((duration_ns as u64 / 1000, Served::BOUNDS_MS.partition_point(|&ms| ms * MILLISECOND_NS < duration_ns)))
+}
+
 impl ServedByService {
     #[inline]
     pub fn count(&mut self, span: &Span) {
-        if span.kind == Kind::Server && span.end_ns.is_some() && !(span.opaque && span.is_blind_mark()) {
-            let (served, duration_ns) =
-                (self.of(span.instance.service()), span.last_ns().saturating_sub(span.start_ns));
-            served.failed += u64::from(span.failed());
-            served.duration_us = served.duration_us.saturating_add(duration_ns as u64 / 1000);
-            served.by_duration[Served::BOUNDS_MS.partition_point(|&ms| ms * MILLISECOND_NS < duration_ns)] += 1;
-        }
+        let Some((duration_us, bucket)) = measure(span) else { return };
+        let served = self.of(span.instance.service());
+        served.failed += u64::from(span.failed());
+        served.duration_us = served.duration_us.saturating_add(duration_us);
+        served.by_duration[bucket] += 1;
+    }
+
+    /// Takes out a request, or its twin from another copy of its machine, which may have ended otherwise.
+    pub fn discount(&mut self, span: &Span) {
+        let Some((duration_us, bucket)) = measure(span) else { return };
+        let served = self.of(span.instance.service());
+        let filled = (0..served.by_duration.len()).filter(|&it| served.by_duration[it] > 0);
+        let Some(nearest) = filled.min_by_key(|it| it.abs_diff(bucket)) else { return };
+        served.by_duration[nearest] -= 1;
+        served.failed = served.failed.saturating_sub(span.failed().into()).min(served.requests());
+        served.duration_us = served.duration_us.saturating_sub(duration_us);
     }
 
     pub fn add(&mut self, more: &ServedByService) {

@@ -61,16 +61,22 @@ pub struct Position {
     pub after: Option<BatchId>,
     /// Only with a backlog, whose cuts say little of when it left.
     pub unsent: Option<Unsent>,
+    /// Only if the shipment goes ahead of a backlog.
     pub overtaken: Option<Overtaken>,
+    /// Only if it is part of such a backlog: the batch with which that ends.
+    pub parting: Option<BatchId>,
 }
 
-/// The stream before a shipment's own, of which so many spans are yet to come.
+/// A backlog in one or more earlier streams, of which so many spans are yet to come.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Overtaken {
-    pub stream: StreamId,
     pub spans: u64,
-    /// Of its last batch.
-    pub last_number: u64,
+    /// The last of those streams, and the greeting with which it ends.
+    pub stream: StreamId,
+    pub parting: BatchId,
+    /// When that stream's oldest waiting batch was cut, and the number of its first that this machine has never sent.
+    pub since_ns: i64,
+    pub first_unsent: u64,
 }
 
 impl Overtaken {
@@ -83,6 +89,8 @@ impl Overtaken {
 pub struct Unsent {
     pub first_number: u64,
     pub at_ns: i64,
+    /// An earlier run left word of that. It is untrue if the disk is an old copy.
+    pub is_from_disk: bool,
 }
 
 /// A machine that goes back to a snapshot uses a stream's numbers again, but not at the same nanoseconds.

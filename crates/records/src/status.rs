@@ -85,6 +85,9 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// In `unseen`: spans that another copy of their machine may have shipped too, into traces that have expired.
+    pub const POSSIBLE_COPIES: &str = "possible_copies";
+
     pub fn adds_up(&self) -> bool {
         self.captured == self.stored + self.in_flight + self.dropped + self.refused
             && self.stored == self.in_traces + self.pending + self.expired

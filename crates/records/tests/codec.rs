@@ -103,9 +103,10 @@ prop_compose! {
     ) -> Shipment {
         let cut_offset_ns = position.map_or(0, |(.., offset_ns)| offset_ns);
         let position = position.map(|(run, after, _)| {
-            let unsent = run.is_multiple_of(2).then_some(reqpath_records::Unsent { first_number: run >> 20, at_ns: cut_offset_ns });
-            let overtaken = run.is_multiple_of(3).then_some(reqpath_records::Overtaken { stream: StreamId(!run), spans: run >> 20, last_number: run >> 30 });
-            Position { run: StreamId(run), after: after.map(|(number, cut_ns)| BatchId { number, cut_ns }), unsent, overtaken }
+            let unsent = run.is_multiple_of(2).then_some(reqpath_records::Unsent { first_number: run >> 20, at_ns: cut_offset_ns, is_from_disk: run.is_multiple_of(4) });
+            let parting = BatchId { number: run >> 30, cut_ns: cut_offset_ns / 2 };
+            let overtaken = run.is_multiple_of(3).then_some(reqpath_records::Overtaken { stream: StreamId(!run), spans: run >> 20, parting, since_ns: cut_offset_ns / 3, first_unsent: run >> 31 });
+            Position { run: StreamId(run), after: after.map(|(number, cut_ns)| BatchId { number, cut_ns }), unsent, overtaken, parting: run.is_multiple_of(5).then_some(parting) }
         });
         let batches = (first.into()..).zip(bodies).map(|(number, (spans, cut_ns, body))| {
             EncodedBatch { number, spans, cut_ns, cut_offset_ns, body: body.into() }

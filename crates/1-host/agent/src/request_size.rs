@@ -22,6 +22,11 @@ impl RequestSize {
         RequestSize { bytes: BYTES_WARY, quickest: Duration::MAX }
     }
 
+    /// For a backlog, which fills every request, on a link of which nothing is known.
+    pub fn least() -> Self {
+        RequestSize { bytes: BYTES_MIN, ..Self::new() }
+    }
+
     pub fn fall(&mut self) {
         *self = RequestSize { bytes: (self.bytes / 4).clamp(BYTES_MIN, BYTES_WARY), ..Self::new() };
     }

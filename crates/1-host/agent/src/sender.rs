@@ -17,7 +17,7 @@ use crate::Urls;
 use crate::clock::{ClusterTime, add_anchor};
 use crate::nodes::{Nodes, Place};
 use crate::request_size::RequestSize;
-use crate::shipper::Shared;
+use crate::shipper::{Shared, State};
 use crate::spool::Preparation;
 
 /// After push-back, or when every node has failed.
@@ -57,16 +57,8 @@ pub(crate) struct Sender {
 impl Sender {
     pub fn new(shared: Arc<Shared>, transport: Arc<dyn Transport>, urls: &Urls, mut random: SmallRng) -> Self {
         let nodes = Nodes::new(urls, &mut random);
-        Sender {
-            shared,
-            transport,
-            nodes,
-            random,
-            size: RequestSize::new(),
-            other_size: RequestSize::new(),
-            level: 0,
-            answered_ns: None,
-        }
+        let size = if shared.state.lock().spool.has_backlog() { RequestSize::least() } else { RequestSize::new() };
+        Sender { shared, transport, nodes, random, size, other_size: RequestSize::new(), level: 0, answered_ns: None }
     }
 
     pub async fn run(mut self) {
@@ -147,14 +139,17 @@ impl Sender {
     }
 
     async fn next_shipment(&self) -> (Shipment, StreamReport) {
-        let (order, report, (mut shipment, preparations)) = {
-            let mut state = self.shared.state.lock();
-            let mut shipment = state.spool.shipment(self.size.bytes, self.answered_ns);
-            // Any other batch waits to be dated, and to learn what form the cluster reads.
-            shipment.0.batches.retain(|it| state.cluster_time.is_some() || state.has_greeted && it.number == 0);
-            let stream = state.spool.due();
-            (stream.order, stream.report(), shipment)
+        let (order, report, notes, (mut shipment, preparations)) = {
+            let State { spool, has_greeted, .. } = &mut *self.shared.state.lock();
+            let shipment = spool.shipment(self.size.bytes, self.answered_ns, *has_greeted);
+            (spool.due().order, spool.due().report(), spool.notes_due(), shipment)
         };
+        if let Some(log) = &self.shared.log {
+            for note in notes {
+                let is_written = log.write_note(note).await;
+                self.shared.state.lock().spool.handle_note(note, is_written);
+            }
+        }
         for (batch, Preparation { read_from, anchor }) in shipment.batches.iter_mut().zip(preparations) {
             if let (Some(log), Some(place)) = (&self.shared.log, read_from) {
                 batch.body = log.read_body(order, place).await;

@@ -268,7 +268,7 @@ impl Shipper {
     pub fn status(&self) -> ShipperStatus {
         let mut state = self.shared.state.lock();
         let mut report = state.spool.running().report();
-        report.in_flight += state.spool.overtaken().map_or(0, Stream::in_flight);
+        report.in_flight += state.spool.own_backlog();
         add_counts(&mut report, &state.rolled_over);
         let unwritten_spans = state.spool.running().unwritten_spans;
         ShipperStatus { report, spool_bytes: state.spool.bytes(), unwritten_spans, error: state.error.clone() }
@@ -356,7 +356,7 @@ impl Shipper {
         };
         let (is_due, room) = {
             let mut state = self.shared.state.lock();
-            let is_large = state.spool.has_large_backlog(OVERTAKEN_BYTES_MIN.min(self.spool_bytes_max / 256));
+            let is_large = state.spool.should_overtake(OVERTAKEN_BYTES_MIN.min(self.spool_bytes_max / 256));
             let room = self.spool_bytes_max.saturating_sub(state.spool.bytes());
             (std::mem::take(&mut state.may_overtake) && is_large, room)
         };

@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use reqpath_catalog::{Arrival, Backlog, BatchArrival, Fingerprints, HostNews, State, Taken};
 use reqpath_records::{
-    Batch, EncodedBatch, MILLISECOND_NS, Name, SECOND_NS, Seat, ServedByService, Shipment, StreamId,
+    Batch, EncodedBatch, MILLISECOND_NS, Name, SECOND_NS, Seat, ServedByService, Shipment, Span, StreamId,
 };
 
 /// The agents' credit: batches cut more than this after their owner's horizon stay in their spools. That bounds the feed,
@@ -172,8 +172,13 @@ fn arrival(
     // The agent hears the cluster's level with the answer, and sends the others again in a form that it reads.
     for batch in shipment.batches.iter().take_while(|batch| *is_tagged || !Batch::has_sections(&batch.body)) {
         let (is_due, mut served) = (batch.cluster_cut_ns() <= *cut_ns_max, ServedByService::default());
+        let mut began_ns = i64::MAX;
+        let see = |span: &Span| {
+            served.count(span);
+            began_ns = began_ns.min(span.start_ns);
+        };
         // Only a batch with no spans can be a greeting, which is never pushed back.
-        let read = (is_due || batch.spans == 0).then(|| examine(batch, shipment.host, &mut served));
+        let read = (is_due || batch.spans == 0).then(|| examine(batch, shipment.host, see));
         let anchor = read.iter().flatten().find_map(|read| read.anchor);
         let taken = match read {
             Some(Ok(read)) if read.is_greeting() || is_due => {
@@ -192,7 +197,7 @@ fn arrival(
             _ => break,
         };
         let &EncodedBatch { number, spans, cut_ns, cut_offset_ns, .. } = batch;
-        batches.push(BatchArrival { number, spans, cut_ns, cut_offset_ns, taken, served, anchor });
+        batches.push(BatchArrival { number, spans, cut_ns, cut_offset_ns, taken, served, began_ns, anchor });
     }
     let (taken, left) = shipment.batches.split_at(batches.len());
     let last_before_more = taken.last().filter(|_| *sent_spans < shipment.report.in_flight);
@@ -207,8 +212,8 @@ fn arrival(
 }
 
 /// A batch is read in full before it is taken, so that no later stage meets one that it cannot read.
-fn examine(encoded: &EncodedBatch, host: Name, served: &mut ServedByService) -> Result<Batch, &'static str> {
-    let (batch, spans) = Batch::check_each(&encoded.body, |span| served.count(span)).map_err(|cause| cause.reason())?;
+fn examine(encoded: &EncodedBatch, host: Name, see: impl FnMut(&Span)) -> Result<Batch, &'static str> {
+    let (batch, spans) = Batch::check_each(&encoded.body, see).map_err(|cause| cause.reason())?;
     if batch.host != host {
         return Err("wrong_host");
     }

@@ -238,6 +238,13 @@ impl Account {
         true
     }
 
+    /// The same for a batch that has overtaken a backlog, whose streams may wait their turn for any time.
+    pub fn take_ahead(&mut self, id: StreamId, batch: &BatchArrival) -> bool {
+        let (shipping_ns, is_new) = (self.memo.shipping_ns, self.take(id, batch));
+        self.memo.shipping_ns = shipping_ns;
+        is_new
+    }
+
     /// Of a damaged batch's spans, after which its agent counts `spans_through` in the stream. The last of several
     /// damaged batches bears the spans of all, and the earlier ones may have been taken before the damage.
     pub fn unaccounted(&self, id: StreamId, spans: u32, spans_through: u64) -> u32 {
@@ -261,6 +268,11 @@ impl Account {
     /// For stored spans that another branch has brought too.
     pub fn forget_copies(&mut self, spans: u64) {
         (self.stored, self.memo.copies) = (self.stored - spans, self.memo.copies + spans);
+    }
+
+    /// For stored spans that another branch may have brought too, in traces that are gone.
+    pub fn count_possible_copies(&mut self, spans: u64) {
+        add_count(&mut self.folded.unseen, Ledger::POSSIBLE_COPIES.into(), spans);
     }
 
     /// What its agent had not shipped is lost, unless that is heard again.

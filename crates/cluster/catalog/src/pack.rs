@@ -45,6 +45,9 @@ pub struct BatchArrival {
     pub taken: Taken,
     #[serde(default)]
     pub served: ServedByService,
+    /// When the oldest of its spans began, on its host's clock.
+    #[serde(default)]
+    pub began_ns: i64,
     /// `None` in the positional form.
     #[serde(default)]
     pub anchor: Option<ClockAnchor>,
@@ -59,6 +62,7 @@ impl BatchArrival {
             cut_offset_ns: 0,
             taken,
             served: ServedByService::default(),
+            began_ns: 0,
             anchor: None,
         }
     }
@@ -123,6 +127,14 @@ impl Arrival {
     pub fn sent_after_ns(&self, batch: &BatchArrival, now_ns: i64) -> i64 {
         let unsent = self.position.and_then(|it| it.unsent).filter(|it| it.first_number <= batch.number);
         unsent.map_or(i64::MIN, |it| now_ns.min(it.at_ns - CLOCK_SLACK_NS)).max(batch.cut_after_ns(now_ns))
+    }
+
+    /// The same, even if its agent's disk is an old copy.
+    pub fn surely_sent_after_ns(&self, batch: &BatchArrival, now_ns: i64) -> i64 {
+        match self.position.and_then(|it| it.unsent).is_some_and(|unsent| unsent.is_from_disk) {
+            true => batch.cut_after_ns(now_ns),
+            false => self.sent_after_ns(batch, now_ns),
+        }
     }
 
     pub fn encode_all(arrivals: &[Arrival], is_tagged: bool) -> Vec<u8> {

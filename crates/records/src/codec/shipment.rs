@@ -24,6 +24,7 @@ const AFTER: usize = 1;
 const CUT_OFFSETS: usize = 2;
 const UNSENT: usize = 3;
 const OVERTAKEN: usize = 4;
+const PARTING: usize = 5;
 
 pub const SHIPMENT_BATCHES_MAX: usize = 1024;
 /// Applies to each of a report's lists: drop reasons, unseen reasons and gaps.
@@ -50,13 +51,10 @@ impl Shipment {
         })
     }
 
-    fn write_sections(&self, Position { run, after, unsent, overtaken }: Position, out: &mut Writer) {
+    fn write_sections(&self, Position { run, after, unsent, overtaken, parting }: Position, out: &mut Writer) {
         out.section(RUN, |out| out.fixed(run.0, 8));
         if let Some(after) = after {
-            out.section(AFTER, |out| {
-                out.number(after.number);
-                out.signed(after.cut_ns);
-            });
+            out.section(AFTER, |out| write_id(after, out));
         }
         if self.batches.iter().any(|batch| batch.cut_offset_ns != 0) {
             out.section(CUT_OFFSETS, |out| self.batches.iter().for_each(|batch| out.signed(batch.cut_offset_ns)));
@@ -65,14 +63,20 @@ impl Shipment {
             out.section(UNSENT, |out| {
                 out.number(unsent.first_number);
                 out.signed(unsent.at_ns);
+                out.flags([unsent.is_from_disk]);
             });
         }
         if let Some(overtaken) = overtaken {
             out.section(OVERTAKEN, |out| {
                 out.fixed(overtaken.stream.0, 8);
                 out.number(overtaken.spans);
-                out.number(overtaken.last_number);
+                write_id(overtaken.parting, out);
+                out.signed(overtaken.since_ns);
+                out.number(overtaken.first_unsent);
             });
+        }
+        if let Some(parting) = parting {
+            out.section(PARTING, |out| write_id(parting, out));
         }
         out.end_sections();
     }
@@ -99,20 +103,35 @@ impl Shipment {
     }
 }
 
+fn write_id(id: BatchId, out: &mut Writer) {
+    out.number(id.number);
+    out.signed(id.cut_ns);
+}
+
+fn read_id(input: &mut Reader) -> Result<BatchId, DecodeError> {
+    Ok(BatchId { number: read_count(input)?, cut_ns: checked_time(input.signed()?)? })
+}
+
 fn read_sections(input: &mut Reader, batches: &mut [EncodedBatch]) -> Result<Position, DecodeError> {
     let time = |input: &mut Reader| checked_time(input.signed()?);
     let mut position = Position::default();
     while let Some((tag, section)) = &mut input.section()? {
         match *tag {
-            AFTER => position.after = Some(BatchId { number: read_count(section)?, cut_ns: time(section)? }),
+            AFTER => position.after = Some(read_id(section)?),
+            PARTING => position.parting = Some(read_id(section)?),
             RUN => position.run = StreamId(section.fixed(8)?),
             CUT_OFFSETS => batches.iter_mut().try_for_each(|it| time(section).map(|ns| it.cut_offset_ns = ns))?,
-            UNSENT => position.unsent = Some(Unsent { first_number: read_count(section)?, at_ns: time(section)? }),
+            UNSENT => {
+                let (first_number, at_ns, [is_from_disk]) = (read_count(section)?, time(section)?, section.flags()?);
+                position.unsent = Some(Unsent { first_number, at_ns, is_from_disk });
+            }
             OVERTAKEN => {
                 position.overtaken = Some(Overtaken {
                     stream: StreamId(section.fixed(8)?),
                     spans: read_count(section)?,
-                    last_number: read_count(section)?,
+                    parting: read_id(section)?,
+                    since_ns: time(section)?,
+                    first_unsent: read_count(section)?,
                 })
             }
             _ => {}

@@ -11,6 +11,7 @@ use reqpath_platform::Disk;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::Note;
 use super::frame::Frame;
 
 pub(super) const FOLDER: &str = "spool";
@@ -18,6 +19,7 @@ pub(super) const VERSION: &str = "v1";
 /// The part that holds counts which came with no batch. It is replaced each time, so a full spool does not grow.
 const COUNTS: &str = "counts";
 pub(super) const ALIAS: &str = "alias";
+pub(super) const UNSENT: &str = "unsent";
 
 const READ_ATTEMPTS: usize = 5;
 const READ_PAUSE: Duration = Duration::from_millis(200);
@@ -110,6 +112,18 @@ impl Log {
         self.change(|disk| async move { disk.write(&path(order, COUNTS), vec![bytes]).await }).await
     }
 
+    /// Says whether it is durable. A full disk can still remove the last one, though a power loss may undo that.
+    pub async fn write_note(&self, note: Note) -> bool {
+        let write = |disk: Arc<dyn Disk>| async move {
+            let written = disk.write(&path(note.order, UNSENT), vec![note.encode()]).await;
+            if written.is_err() {
+                disk.remove(&path(note.order, UNSENT)).await?;
+            }
+            written
+        };
+        self.change(write).await.is_ok()
+    }
+
     /// Empty if it cannot be read, so that the cluster counts the batch's spans as refused and the stream goes on.
     pub async fn read_body(&self, order: u64, place: Place) -> Bytes {
         let path = path(order, place.segment);
@@ -138,6 +152,7 @@ impl Log {
 
     /// The alias goes last, since without it the batches would be sent again under yet another name.
     pub async fn remove_stream(&self, order: u64, segments: Vec<u64>) {
+        self.remove(order, UNSENT).await;
         for segment in segments {
             self.remove(order, segment).await;
         }

@@ -7,10 +7,11 @@ mod log;
 mod recover;
 mod stream;
 mod tally;
+mod unsent;
 
 use std::collections::VecDeque;
 
-use reqpath_records::{Overtaken, Position, SECOND_NS, Shipment, StreamReport, TIME_NS_MAX, Unsent};
+use reqpath_records::{BatchId, Overtaken, Position, SECOND_NS, Shipment, StreamReport, TIME_NS_MAX, Unsent};
 
 use crate::clock::ClusterTime;
 
@@ -21,6 +22,7 @@ pub(crate) use recover::recover;
 pub(crate) use stream::{Alias, Preparation, Queued, Stream, add_counts, since};
 pub(crate) use tally::Entry;
 pub use tally::Tally;
+pub(crate) use unsent::Note;
 
 /// Ten seconds' worth.
 const BACKLOG_BATCHES_MIN: u64 = 40;
@@ -31,6 +33,10 @@ pub(crate) struct Spool {
     /// The running stream begins with a greeting, which has not had its turn.
     pub owes_greeting: bool,
     turn: Option<Turn>,
+    /// The index of the stream whose turn it is.
+    due: usize,
+    /// The order of this start's first stream.
+    own_order: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -39,13 +45,14 @@ enum Turn {
     Greeting,
     /// Only the running stream's counts. Were the end of a crashed stream heard first, it would pass for a clean stop.
     Introduction,
-    /// The running stream's batches, ahead of the backlog that it has overtaken.
+    /// The oldest batches that were cut after the end of an overtaken backlog.
     Ahead,
 }
 
 impl Spool {
     pub fn new(streams: Vec<Stream>) -> Self {
-        Spool { streams: streams.into(), owes_greeting: false, turn: None }
+        let own_order = streams.last().map_or(0, |running| running.order);
+        Spool { streams: streams.into(), owes_greeting: false, turn: None, due: 0, own_order }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -60,18 +67,33 @@ impl Spool {
         self.streams.back_mut().expect("the running stream is never removed")
     }
 
-    /// The stream that the running one has overtaken, if that has batches left.
-    pub fn overtaken(&self) -> Option<&Stream> {
-        self.streams.front().filter(|first| self.streams.len() > 1 && first.first_unsent.is_some() && !first.is_empty())
+    /// The spans that wait in this start's ended streams.
+    pub fn own_backlog(&self) -> u64 {
+        self.streams.iter().rev().skip(1).filter(|stream| stream.order >= self.own_order).map(Stream::in_flight).sum()
     }
 
-    /// Whether the running stream alone waits, with a backlog that would keep its present from the cluster for seconds.
-    pub fn has_large_backlog(&self, bytes_min: u64) -> bool {
-        let (stream, batches) = (&self.streams[0], self.streams[0].next_number() - self.streams[0].first_number);
-        self.streams.len() == 1
-            && batches >= BACKLOG_BATCHES_MIN
-            && stream.bytes() >= bytes_min
-            && stream.in_flight() <= Overtaken::SPANS_MAX
+    /// The index of an overtaken backlog's last stream, and its last batch. An earlier start may have overtaken it.
+    fn parting(&self) -> Option<(usize, BatchId)> {
+        let parting = |index: usize| {
+            let stream = &self.streams[index];
+            Some((index, stream.last_waiting().filter(|_| stream.successor_id() == self.streams[index + 1].id)?))
+        };
+        (0..self.streams.len() - 1).rev().find_map(parting)
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.streams.iter().map(|it| it.next_number() - it.first_number).sum::<u64>() >= BACKLOG_BATCHES_MIN
+    }
+
+    /// Whether a backlog that has not been overtaken would keep the present from the cluster for seconds.
+    pub fn should_overtake(&self, bytes_min: u64) -> bool {
+        // A first batch that is a greeting would not be taken for a parting.
+        let has_begun = !self.owes_greeting && self.streams.back().is_some_and(|running| running.next_number() > 0);
+        has_begun
+            && self.has_backlog()
+            && self.bytes() >= bytes_min
+            && self.streams.iter().map(Stream::in_flight).sum::<u64>() <= Overtaken::SPANS_MAX
+            && self.parting().is_none()
     }
 
     /// Ends the running stream and begins another, as a restart does. Returns the ended one's counts.
@@ -83,17 +105,20 @@ impl Spool {
         counts
     }
 
-    /// Settles which stream is `due` until the next answer: the oldest, but the running one is heard of first. It also gets
-    /// every other turn beside a stream that it has overtaken, if the cluster can take that.
+    /// Settles which stream is `due` until the next answer: the oldest, but the running one is heard of first. The present
+    /// gets every other turn beside a backlog that it has overtaken, if the cluster can take that.
     pub fn begin_turn(&mut self, may_overtake: bool) {
-        let has_present = !self.running().is_empty() && !self.running().counts.ended;
-        self.turn = Some(match (std::mem::take(&mut self.owes_greeting), self.turn) {
-            _ if self.streams.len() == 1 => Turn::Oldest,
-            (true, _) => Turn::Greeting,
-            (false, None) => Turn::Introduction,
-            (false, Some(Turn::Oldest)) if may_overtake && has_present && self.overtaken().is_some() => Turn::Ahead,
-            (false, Some(_)) => Turn::Oldest,
-        });
+        let running = self.streams.len() - 1;
+        let parting = self.parting().filter(|_| may_overtake && !self.streams[running].counts.ended);
+        let present = parting.and_then(|(last, _)| (last + 1..=running).find(|&index| !self.streams[index].is_empty()));
+        let (turn, due) = match (std::mem::take(&mut self.owes_greeting), self.turn, present) {
+            _ if running == 0 => (Turn::Oldest, 0),
+            (true, ..) => (Turn::Greeting, running),
+            (false, None, _) => (Turn::Introduction, running),
+            (false, Some(Turn::Oldest), Some(present)) => (Turn::Ahead, present),
+            (false, Some(_), _) => (Turn::Oldest, 0),
+        };
+        (self.turn, self.due) = (Some(turn), due);
     }
 
     pub fn is_oldest_due(&self) -> bool {
@@ -105,31 +130,58 @@ impl Spool {
     }
 
     pub fn due(&mut self) -> &mut Stream {
-        if self.is_oldest_due() { &mut self.streams[0] } else { self.running() }
+        &mut self.streams[self.due]
     }
 
     /// Of the stream that is due. `answered_ns` is the latest answer's time.
-    pub fn shipment(&mut self, bytes_max: usize, answered_ns: Option<i64>) -> (Shipment, Vec<Preparation>) {
-        let overtaken = self.overtaken().filter(|_| self.is_present_due());
-        let overtaken = overtaken.map(|stream| Overtaken {
-            stream: stream.id,
-            spans: stream.in_flight(),
-            last_number: stream.next_number() - 1,
-        });
+    pub fn shipment(
+        &mut self,
+        bytes_max: usize,
+        answered_ns: Option<i64>,
+        has_greeted: bool,
+    ) -> (Shipment, Vec<Preparation>) {
         let bytes_max = if self.is_oldest_due() || self.is_present_due() { bytes_max } else { 0 };
-        let (run, turn, stream) = (self.running().id, self.turn, self.due());
+        let (mut position, stream) = (self.position(), &mut self.streams[self.due]);
         let (mut shipment, preparations) = stream.shipment(bytes_max);
-        shipment.batches.retain(|_| turn != Some(Turn::Introduction));
-        let mut position = Position { after: stream.after, run, unsent: None, overtaken };
+        shipment.batches.retain(|_| self.turn != Some(Turn::Introduction));
+        // Any other batch waits to be dated, and to learn what form the cluster reads.
+        shipment.batches.retain(|batch| answered_ns.is_some() || has_greeted && batch.number == 0);
         if let Some((first, last)) = shipment.batches.first().zip(shipment.batches.last())
             && let Some(first_number) = stream.first_unsent
         {
             let at_ns = answered_ns.filter(|&at_ns| at_ns.saturating_sub(first.cluster_cut_ns()) > SECOND_NS);
-            position.unsent = at_ns.map(|at_ns| Unsent { first_number, at_ns });
+            position.unsent =
+                at_ns.map(|at_ns| Unsent { first_number, at_ns, is_from_disk: stream.order < self.own_order });
             stream.first_unsent = Some(first_number.max(last.number + 1));
         }
         shipment.position = Some(position);
         (shipment, preparations)
+    }
+
+    fn position(&mut self) -> Position {
+        let position = Position { run: self.running().id, after: self.due().after, ..Position::default() };
+        match self.parting() {
+            Some((last, parting)) if self.is_present_due() => {
+                let (stream, spans) = (&self.streams[last], self.streams.range(..=last).map(Stream::in_flight).sum());
+                let since_ns = stream.first_cut_ns().unwrap_or(parting.cut_ns);
+                let first_unsent = stream.first_unsent.unwrap_or(stream.next_number());
+                Position {
+                    overtaken: Some(Overtaken { spans, stream: stream.id, parting, since_ns, first_unsent }),
+                    ..position
+                }
+            }
+            Some((last, parting)) if self.due <= last => Position { parting: Some(parting), ..position },
+            _ => position,
+        }
+    }
+
+    /// What the disk must be told before the shipment that was just made leaves.
+    pub fn notes_due(&self) -> Vec<Note> {
+        self.streams.iter().filter_map(Stream::note_due).collect()
+    }
+
+    pub fn handle_note(&mut self, note: Note, is_written: bool) {
+        self.streams.iter_mut().filter(|it| it.order == note.order).for_each(|it| it.handle_note(note, is_written));
     }
 
     /// Dates all that was cut before this run's first answer. The host's clock showed `host_ns` at that answer.

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use reqpath_records::{AGENT_CRASHED, Batch, EncodedBatch, StreamReport};
 
 use super::frame::Frame;
-use super::log::{ALIAS, FOLDER, VERSION, WRITE_ERRORS};
-use super::{Alias, Entry, Log, Place, Queued, Stream};
+use super::log::{ALIAS, FOLDER, UNSENT, VERSION, WRITE_ERRORS};
+use super::{Alias, Entry, Log, Note, Place, Queued, Stream};
 use crate::clock::Dating;
 
 #[derive(Default)]
@@ -64,6 +64,7 @@ impl Recovered {
 struct Found {
     latest: Option<Frame>,
     alias: Option<Alias>,
+    noted_unsent: Option<u64>,
     /// A quiet host's spool holds over a million, so this becomes the stream's queue without a copy.
     batches: Vec<Queued>,
     segments: Vec<u64>,
@@ -89,8 +90,10 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
         log.disk.sync(&path).await.map_err(|cause| failed(&cause))?;
         let file = log.disk.read(&path).await.map_err(|cause| failed(&cause))?;
         let (stream, frames) = (found.entry(order).or_default(), Frame::scan(&file));
-        // A torn last segment would be kept in place of the one before, which holds the latest counts.
-        if frames.is_empty() {
+        if part == UNSENT {
+            stream.noted_unsent = Note::decode(&file);
+        } else if frames.is_empty() {
+            // A torn last segment would be kept in place of the one before, which holds the latest counts.
             log.remove(order, part).await;
         } else {
             stream.add_file(part, frames);
@@ -159,7 +162,8 @@ impl Found {
         self.batches.retain(|found| waiting.contains(&found.batch.number));
         let spans_found: u64 = self.batches.iter().map(|found| u64::from(found.batch.spans)).sum();
         let mut spans_missing = shipment.report.in_flight.saturating_sub(spans_found);
-        if spans_missing > 0 && (self.was_behind || shipment.report.unseen.contains_key(&WRITE_ERRORS.into())) {
+        let has_failed = shipment.report.unseen.contains_key(&WRITE_ERRORS.into());
+        if spans_missing > 0 && (self.was_behind || has_failed) {
             *shipment.report.dropped.entry(AGENT_CRASHED.into()).or_default() += std::mem::take(&mut spans_missing);
         }
         let missing: Vec<_> =
@@ -174,6 +178,9 @@ impl Found {
         let mut stream = Stream::new(order, shipment.host, shipment.stream);
         stream.counts = StreamReport { ended: true, ..shipment.report };
         stream.first_number = first_number;
+        // A disk that failed may have missed a later note.
+        stream.noted_unsent = self.noted_unsent.filter(|&noted| noted >= first_number && !has_failed);
+        stream.first_unsent = stream.noted_unsent;
         stream.restore(self.batches);
         self.segments.sort_unstable();
         let ends = self.segments.iter().skip(1).copied().chain([next_number]);

@@ -33,6 +33,8 @@ pub(crate) struct Stream {
     pub first_number: u64,
     /// And of the first that has been in no shipment. `None` if an earlier run may have sent any.
     pub first_unsent: Option<u64>,
+    /// What the disk says of that.
+    pub(super) noted_unsent: Option<u64>,
     /// Its files of batches, oldest first, each with the number that follows its last batch.
     pub segments: VecDeque<(u64, u64)>,
     /// Of the batches that are in no file.
@@ -94,6 +96,7 @@ impl Stream {
             after: None,
             first_number: 0,
             first_unsent: None,
+            noted_unsent: None,
             segments,
             unwritten_bytes,
             unwritten_spans: 0,
@@ -104,10 +107,21 @@ impl Stream {
     }
 
     /// Its last cut names it, so that copies of a machine name theirs differently.
+    pub fn successor_id(&self) -> StreamId {
+        let seed = self.id.0 ^ self.last_waiting().map_or(0, |last| last.cut_ns) as u64;
+        StreamId(SmallRng::seed_from_u64(seed).random())
+    }
+
     pub fn successor(&self) -> Stream {
-        let seed = self.id.0 ^ self.queue.back().map_or(0, |last| last.batch.cut_ns) as u64;
-        let id = StreamId(SmallRng::seed_from_u64(seed).random());
-        Stream { dating: self.dating, first_unsent: Some(0), ..Stream::new(self.order + 1, self.host, id) }
+        Stream {
+            dating: self.dating,
+            first_unsent: Some(0),
+            ..Stream::new(self.order + 1, self.host, self.successor_id())
+        }
+    }
+
+    pub fn last_waiting(&self) -> Option<BatchId> {
+        self.queue.back().map(|last| last.batch.id())
     }
 
     pub fn in_flight(&self) -> u64 {

@@ -8,16 +8,16 @@ use parking_lot::Mutex;
 use reqpath_agent::Transport;
 use reqpath_platform::simulation::World;
 use reqpath_records::status::Ledger;
-use reqpath_records::{Ack, Batch, Shipment, StreamId, StreamReport};
+use reqpath_records::{Ack, Batch, Overtaken, Position, Shipment, StreamId, StreamReport};
 use tokio::time::{Instant, sleep};
 
 #[derive(Default)]
 pub struct Ingest {
     pub streams: BTreeMap<StreamId, Stream>,
-    /// In the order in which they are linked: those that have overtaken a stream stay behind its later ones.
+    /// In the order in which they are linked: those that have overtaken a backlog stay behind its later ones.
     pub batches: Vec<Batch>,
-    /// That stream, and how many have overtaken it.
-    pub ahead: Option<(StreamId, usize)>,
+    /// That backlog, and how many have overtaken it.
+    pub ahead: Option<(Overtaken, usize)>,
     pub refused: u64,
     /// Acknowledged by an earlier cluster.
     pub missing: u64,
@@ -41,6 +41,8 @@ pub struct Ingest {
 pub struct Stream {
     next_number: u64,
     pub cuts_ns: BTreeMap<u64, i64>,
+    /// Those that came with an earlier run's word that they had never been sent.
+    pub vouched: u64,
     pub report: StreamReport,
 }
 
@@ -56,6 +58,10 @@ impl Ingest {
             (stream.next_number, self.missing) = (first.number, self.missing + report.acknowledged);
         }
         let next_number = stream.next_number;
+        if let Some(unsent) = position.and_then(|it| it.unsent).filter(|it| it.is_from_disk) {
+            assert!(!stream.cuts_ns.contains_key(&unsent.first_number), "it has been sent");
+            stream.vouched += batches.iter().filter(|batch| batch.number >= unsent.first_number).count() as u64;
+        }
         for id in position.and_then(|it| it.after).into_iter().chain(batches.iter().map(|batch| batch.id())) {
             assert!(
                 id.cut_ns == 0 || *stream.cuts_ns.entry(id.number).or_insert(id.cut_ns) == id.cut_ns,
@@ -70,10 +76,12 @@ impl Ingest {
             match Batch::decode(&encoded.body) {
                 Ok(batch) => {
                     assert_eq!(batch.spans.len(), encoded.spans as usize);
-                    let ahead_of = |id| self.ahead.filter(|it| it.0 == id).map_or(0, |it| it.1);
-                    self.batches.insert(self.batches.len() - ahead_of(id), batch);
-                    if let Some(overtaken) = position.and_then(|it| it.overtaken) {
-                        self.ahead = Some((overtaken.stream, ahead_of(overtaken.stream) + 1));
+                    let Position { parting, overtaken, .. } = position.unwrap_or_default();
+                    let passed = self.ahead.filter(|(it, _)| it.stream == id || Some(it.parting) == parting);
+                    self.batches.insert(self.batches.len() - passed.map_or(0, |it| it.1), batch);
+                    if let Some(overtaken) = overtaken {
+                        let earlier = self.ahead.filter(|(it, _)| it.stream == overtaken.stream);
+                        self.ahead = Some((overtaken, earlier.map_or(0, |it| it.1) + 1));
                     }
                 }
                 Err(_) => self.refused += u64::from(encoded.spans),

@@ -178,3 +178,34 @@ fn an_overtaken_stream_ends_with_the_cut_that_begins_the_next() {
         assert!(ingest.batches.iter().any(|batch| batch.is_greeting() && batch.anchor.is_some()));
     });
 }
+
+#[test]
+fn later_starts_know_which_batches_of_a_backlog_were_never_sent() {
+    for seed in 0..60 {
+        run(seed, |world| async move {
+            let rig = Rig::new(world.clone());
+            let shipper = rig.boot(ROOMY).await;
+            rig.ingest().pushing_back = true;
+            for round in 0..200 {
+                shipper.ship(batch(round * 50..round * 50 + 50)).await;
+                wait_ms(250).await;
+            }
+            rig.ingest().pushing_back = false;
+            rig.ingest().commit_time = std::time::Duration::from_millis(200);
+            wait_ms(world.dice.below(1000) as u64).await;
+            rig.lose_power();
+            wait_ms(10).await;
+            let sent: usize = rig.ingest().streams.values().map(|stream| stream.cuts_ns.len()).sum();
+            rig.ingest().unable_to_commit = true;
+            let _unanswered = rig.boot(ROOMY).await;
+            wait_ms(2000).await;
+            rig.lose_power();
+            rig.ingest().unable_to_commit = false;
+            rig.finish(&*rig.boot(ROOMY).await).await;
+            let vouched: u64 = rig.ingest().streams.values().map(|stream| stream.vouched).sum();
+            // A shipment may have been noted and never left.
+            assert!(vouched as usize >= (200 - sent) / 2 && sent < 200, "{vouched} {sent}");
+            assert!(rig.host.disk.paths().is_empty());
+        });
+    }
+}

@@ -1,6 +1,6 @@
 //! A host's present, which its agent ships ahead of a large backlog.
 //!
-//! The agent ends the stream that holds the backlog, and takes turns between it and a new one. The book keeps ordinals
+//! The agent ends its running stream, and takes turns between its ended streams and a new one. The book keeps ordinals
 //! free for the backlog, and shows the new batches only to an express lane until that is in. So the main lane still meets
 //! every batch in the order of its time and of its ordinals.
 
@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use reqpath_catalog::{Arrival, Moment};
-use reqpath_records::{Overtaken, SECOND_NS, StreamId};
+use reqpath_records::{BatchId, Overtaken, SECOND_NS, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::saved::packed;
@@ -19,9 +19,8 @@ const AWAITED_NS: i64 = 600 * SECOND_NS;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ahead {
-    /// The backlog's stream as its agent calls it, its last batch, and the ordinals that are left for it.
-    backlog: StreamId,
-    last_number: u64,
+    backlog: Overtaken,
+    /// The ordinals that are left for it.
     pub(super) reserved: Range<u64>,
     /// When the first of the batches was cut.
     pub from_ns: i64,
@@ -35,28 +34,51 @@ pub(crate) struct Ahead {
     pub is_lent: bool,
 }
 
+/// An arrival's stream as its agent calls it, and the end of the backlog that it says it is part of.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub stream: StreamId,
+    pub parting: Option<BatchId>,
+}
+
+impl Origin {
+    pub fn of(arrival: &Arrival) -> Self {
+        Origin { stream: arrival.stream, parting: arrival.position.and_then(|it| it.parting) }
+    }
+
+    /// A shipment that left before the parting names none.
+    pub fn is_in(self, backlog: &Overtaken) -> bool {
+        self.stream == backlog.stream || self.parting == Some(backlog.parting)
+    }
+}
+
 impl Ahead {
-    pub(super) fn awaits(&self, stream: StreamId) -> bool {
-        self.backlog == stream
+    pub(super) fn awaits(&self, origin: Origin) -> bool {
+        origin.is_in(&self.backlog)
+    }
+
+    /// For an arrival of the present. If its agent has restarted, later streams have more of that.
+    pub(super) fn note_progress(&mut self, arrival: &Arrival, now_ns: i64) {
+        let last_ns = arrival.batches.last().map_or(self.shipped_through_ns, |last| last.cluster_cut_ns());
+        let through_ns = arrival.backlog_since_ns.or(arrival.report.ended.then_some(last_ns));
+        self.shipped_through_ns = through_ns.unwrap_or(now_ns).min(now_ns);
     }
 
     pub(super) fn is_reached_by(&self, arrival: &Arrival) -> bool {
         let last = arrival.batches.last().map(|batch| batch.id()).or(arrival.position.and_then(|it| it.after));
-        self.awaits(arrival.stream) && last.is_some_and(|last| last.number >= self.last_number)
+        self.backlog.stream == arrival.stream && last.is_some_and(|last| last.number >= self.backlog.parting.number)
     }
 }
 
 impl Book {
     /// For a batch of that stream and time that has overtaken a backlog.
     pub(super) fn go_ahead(&mut self, present: StreamId, overtaken: Overtaken, from_ns: i64) {
-        let Overtaken { stream, spans, last_number } = overtaken;
         if self.ahead.is_none() {
-            let reserved = self.next_ordinal..self.next_ordinal + spans.min(Overtaken::SPANS_MAX);
+            let reserved = self.next_ordinal..self.next_ordinal + overtaken.spans.min(Overtaken::SPANS_MAX);
             let (watermark_ns, batches) = (self.watermark_ns, VecDeque::new());
             self.next_ordinal = reserved.end;
             self.ahead = Some(Ahead {
-                backlog: stream,
-                last_number,
+                backlog: overtaken,
                 reserved,
                 from_ns,
                 shipped_through_ns: from_ns,
@@ -96,9 +118,9 @@ impl Book {
         self.ahead.as_ref().map_or(self.next_ordinal..self.next_ordinal, |ahead| ahead.reserved.clone())
     }
 
-    /// For the next spans of a stream, as its agent calls it.
-    pub(super) fn number(&mut self, stream: StreamId, spans: u64, horizon_ns: i64) -> Range<u64> {
-        if let Some(Ahead { reserved, .. }) = self.ahead.as_mut().filter(|ahead| ahead.awaits(stream)) {
+    /// For the next spans of a stream.
+    pub(super) fn number(&mut self, origin: Origin, spans: u64, horizon_ns: i64) -> Range<u64> {
+        if let Some(Ahead { reserved, .. }) = self.ahead.as_mut().filter(|ahead| ahead.awaits(origin)) {
             if spans <= reserved.end - reserved.start {
                 reserved.start += spans;
                 return reserved.start - spans..reserved.start;

@@ -12,10 +12,11 @@ use reqpath_blobs::BlobId;
 use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS, Moment, Taken};
 use reqpath_link::Robbed;
 use reqpath_records::status::Ledger;
-use reqpath_records::{BATCH_SPANS_MAX, SECOND_NS, Seat, ServedByService, Span, StreamId};
+use reqpath_records::{BATCH_SPANS_MAX, BatchId, SECOND_NS, Seat, ServedByService, Span, StreamId};
 use serde::{Deserialize, Serialize};
 
-use super::ahead::Ahead;
+use super::ahead::{Ahead, Origin};
+use super::copies::Copies;
 use super::doubt::Doubt;
 use super::former_clocks::FormerClocks;
 use super::given_up::GivenUp;
@@ -75,8 +76,9 @@ pub(crate) struct Book {
     pub former_clocks: FormerClocks,
     pub robbed: Robbed,
     pub losses: Losses,
-    /// The stream, as its agent calls it, and the cut of the latest [parting](BatchArrival::is_parting).
-    pub(super) parting: Option<(StreamId, i64)>,
+    /// The latest [parting](BatchArrival::is_parting), and its stream as its agent calls it.
+    pub(super) parting: Option<(StreamId, BatchId)>,
+    pub(super) copies: Copies,
     /// Of the batches that have come since these were last collected.
     #[serde(skip)]
     pub(super) served: ServedByService,
@@ -150,7 +152,8 @@ impl Book {
     pub(super) fn hear(&mut self, mut arrival: Arrival, mut entered: Entered) {
         entered.horizon_ns = entered.horizon_ns.min(self.former_horizon_ns.unwrap_or(i64::MAX));
         self.give_up_silent_backlog(entered.at, entered.horizon_ns);
-        let (origin, ends_backlog) = (arrival.stream, self.ahead.as_ref().is_some_and(|it| it.is_reached_by(&arrival)));
+        let (origin, ends_backlog) =
+            (Origin::of(&arrival), self.ahead.as_ref().is_some_and(|it| it.is_reached_by(&arrival)));
         if self.account.follow_branches(&mut arrival, entered.at.time_ns) {
             self.note_progress(&arrival, origin, entered);
             self.take_batches(arrival, origin, entered);
@@ -160,19 +163,20 @@ impl Book {
         }
     }
 
-    /// `origin` is the arrival's stream as its agent calls it.
-    fn note_progress(&mut self, arrival: &Arrival, origin: StreamId, Entered { position, at, .. }: Entered) {
+    fn note_progress(&mut self, arrival: &Arrival, origin: Origin, Entered { position, at, .. }: Entered) {
         // The previous release would forget which spans were copies, and count them as pending for ever.
-        if arrival.stream != origin && self.account.last_heard(arrival.stream).is_none() && arrival.recalled.is_some() {
-            self.suspects.note_fork(arrival, origin, &self.account, at.time_ns);
+        if arrival.stream != origin.stream
+            && self.account.last_heard(arrival.stream).is_none()
+            && arrival.recalled.is_some()
+        {
+            self.suspects.note_fork(arrival, origin.stream, &self.account, at.time_ns);
         }
         self.doubt.hear(arrival, &self.account, self.next_ordinal);
         self.losses.of_stream(origin, |losses| losses.hear(arrival, &self.account, at.time_ns));
         (self.heard, self.heard_position) = (at, Some(position));
         self.first_heard_ns.get_or_insert(at.time_ns);
         if arrival.overtaken().is_some() {
-            let through_ns = arrival.backlog_since_ns.unwrap_or(i64::MAX).min(at.time_ns);
-            self.ahead.iter_mut().for_each(|ahead| ahead.shipped_through_ns = through_ns);
+            self.ahead.iter_mut().for_each(|ahead| ahead.note_progress(arrival, at.time_ns));
             return;
         }
         let through_ns = self.shipped_through_ns(arrival).min(at.time_ns);
@@ -184,16 +188,17 @@ impl Book {
     fn take_batches(
         &mut self,
         mut arrival: Arrival,
-        origin: StreamId,
+        origin: Origin,
         entered @ Entered { at, horizon_ns, .. }: Entered,
     ) {
         let mut spans_before = arrival.report.acknowledged;
         let mut missing = self.account.hear(arrival.stream, std::mem::take(&mut arrival.report), at.time_ns);
-        let follows_gap = arrival.batches.first().is_some_and(|first| first.number > self.account.next_number(origin));
-        if let Some(left_out) = arrival.left_out.filter(|_| follows_gap && arrival.stream == origin) {
+        let follows_gap =
+            arrival.batches.first().is_some_and(|first| first.number > self.account.next_number(origin.stream));
+        if let Some(left_out) = arrival.left_out.filter(|_| follows_gap && arrival.stream == origin.stream) {
             // Its node knew them to be in a pack, which has been lost since.
             spans_before += left_out;
-            missing += self.account.count_missing(origin, spans_before, at.time_ns);
+            missing += self.account.count_missing(origin.stream, spans_before, at.time_ns);
         }
         self.pass_over(origin, missing, horizon_ns);
         for mut batch in std::mem::take(&mut arrival.batches) {
@@ -203,7 +208,8 @@ impl Book {
                 batch.spans = self.account.unaccounted(arrival.stream, batch.spans, spans_before);
             }
             let is_new_start = batch.spans > 0 && self.account.taken(arrival.stream) == 0;
-            if was_given_up || !self.account.take(arrival.stream, &batch) {
+            let take = if arrival.overtaken().is_some() { Account::take_ahead } else { Account::take };
+            if was_given_up || !take(&mut self.account, arrival.stream, &batch) {
                 continue;
             }
             if is_new_start && self.sealed.end() > self.next_ordinal && !self.repeats_lost_pack(batch.cluster_cut_ns())
@@ -222,30 +228,32 @@ impl Book {
                 None => {}
             }
             self.losses.of_stream(origin, |losses| losses.take(arrival.stream, &batch, at.time_ns));
-            self.losses.settle_aside(origin, batch.number);
+            self.losses.settle_aside(origin.stream, batch.number);
             self.store(&arrival, &batch, origin, entered);
         }
     }
 
     /// A new stream names the one before only while that has batches left. Their common cut always tells.
-    fn follow_succession(&mut self, arrival: &Arrival, origin: StreamId, batch: &BatchArrival, now_ns: i64) {
-        let parted = self.parting.take_if(|it| batch.number == 0 && it.1 == batch.cut_ns).map(|(stream, _)| stream);
-        if let Some(ended) = parted.or(arrival.overtaken().map(|it| it.stream)) {
-            self.suspects.note_successor(ended, arrival.stream, batch, now_ns);
-        }
-        if parted.is_some() {
+    fn follow_succession(&mut self, arrival: &Arrival, origin: Origin, batch: &BatchArrival, now_ns: i64) {
+        let parted = self.parting.take_if(|(_, parting)| batch.number == 0 && parting.cut_ns == batch.cut_ns);
+        if let Some((ended, parting)) = parted {
+            self.suspects.note_successor(ended, parting, arrival.stream, batch, now_ns);
             self.losses.go_on_in(arrival.stream);
+        } else if let Some(overtaken) = arrival.overtaken() {
+            self.suspects.note_overtaking(overtaken, arrival.stream, batch, &self.account, now_ns);
         } else if batch.is_parting() {
-            self.parting = Some((origin, batch.cut_ns));
+            self.parting = Some((origin.stream, batch.id()));
+        }
+        if arrival.position.is_some() {
+            self.suspects.follow_overtaken(origin, batch.id());
         }
     }
 
-    fn store(&mut self, arrival: &Arrival, batch: &BatchArrival, origin: StreamId, entered: Entered) {
+    fn store(&mut self, arrival: &Arrival, batch: &BatchArrival, origin: Origin, entered: Entered) {
         let Entered { position, blob, at, horizon_ns } = entered;
         let Taken::Stored { bytes, watermark_ns } = batch.taken.clone() else {
             return self.pass_over(origin, u64::from(batch.spans).min(BATCH_SPANS_MAX as u64), horizon_ns);
         };
-        self.served.add(&batch.served);
         // A time to come says nothing of how far the host has come.
         let watermark_ns = if watermark_ns > at.time_ns + CLOCK_SLACK_NS { i64::MIN } else { watermark_ns };
         let cut_ns = batch.cluster_cut_ns().min(at.time_ns);
@@ -261,13 +269,17 @@ impl Book {
             sent_after_ns: arrival.sent_after_ns(batch, at.time_ns),
             marks: Marks::default(),
         };
+        match self.suspects.forks.iter().any(|fork| fork.may_hold(arrival.stream, batch.began_ns)) {
+            true => self.withhold(&batch.served),
+            false => self.served.add(&batch.served),
+        }
         let (queue, reached_ns) = match self.ahead.as_mut().filter(|_| arrival.overtaken().is_some()) {
             Some(ahead) => (&mut ahead.batches, &mut ahead.watermark_ns),
             None => (&mut self.unlinked, &mut self.watermark_ns),
         };
         // A node that was paused can commit a batch of an earlier stream long after. No clock may set it ahead.
         *reached_ns = watermark_ns.max(*reached_ns).min(at.time_ns);
-        match self.suspects.admit(&stored) || batch.spans == 0 {
+        match self.suspects.admit(&stored, arrival.surely_sent_after_ns(batch, at.time_ns)) || batch.spans == 0 {
             true => queue.push_back(stored),
             false => self.give_up(stored),
         }
@@ -317,9 +329,9 @@ impl Book {
     }
 
     /// Gives ordinals to spans that no batch here holds.
-    fn pass_over(&mut self, stream: StreamId, spans: u64, horizon_ns: i64) {
+    fn pass_over(&mut self, origin: Origin, spans: u64, horizon_ns: i64) {
         if spans > 0 {
-            let ordinals = self.number(stream, spans.min(PASSED_OVER_MAX), horizon_ns);
+            let ordinals = self.number(origin, spans.min(PASSED_OVER_MAX), horizon_ns);
             self.sealed.insert_all(ordinals);
         }
     }
@@ -332,12 +344,6 @@ impl Book {
                 self.account.write_off(1);
             }
         }
-    }
-
-    /// Takes out of all counts the spans that another copy of their machine has shipped too.
-    pub fn forget_copies(&mut self, ordinals: Vec<u64>) {
-        self.account.forget_copies(ordinals.iter().filter(|&&ordinal| !self.sealed.contains(ordinal)).count() as u64);
-        ordinals.into_iter().for_each(|ordinal| self.sealed.insert(ordinal));
     }
 
     /// Batches that came by `sent_ns`, and of which this book knows nothing, were sealed between these times. Its own have

@@ -4,6 +4,8 @@ use reqpath_catalog::{Account, Arrival, BatchArrival, Taken};
 use reqpath_records::{CaptureGap, Overtaken, SECOND_NS, StreamId};
 use serde::{Deserialize, Serialize};
 
+use super::ahead::Origin;
+
 const PERIODS_MAX: usize = 32;
 /// To make room, a period this much older than the newest is forgotten. Otherwise the nearest two become one.
 const KEPT_NS: i64 = 24 * 3600 * SECOND_NS;
@@ -22,11 +24,10 @@ pub(crate) struct Losses {
     backlog: Option<Aside>,
 }
 
-/// A stream that is shipped beside the one that has overtaken it, until its last batch is in.
+/// A backlog that is shipped beside the present that has overtaken it, until its last batch is in.
 #[derive(Clone, Serialize, Deserialize)]
 struct Aside {
-    stream: StreamId,
-    last_number: u64,
+    overtaken: Overtaken,
     /// When it ended.
     until_ns: i64,
     reached: Option<Reached>,
@@ -75,25 +76,24 @@ impl Losses {
 
     /// The present follows on from the overtaken stream's end, which may be yet to come.
     pub(super) fn set_aside(&mut self, present: StreamId, overtaken: Overtaken, until_ns: i64) {
-        let Overtaken { stream, last_number, .. } = overtaken;
-        if let Some(aside) = self.backlog.as_mut().filter(|aside| aside.stream == stream) {
-            (aside.last_number, aside.is_missed) = (last_number, false);
+        if let Some(aside) = self.backlog.as_mut().filter(|aside| aside.overtaken.stream == overtaken.stream) {
+            (aside.overtaken, aside.is_missed) = (overtaken, false);
         } else if self.last_stream() != Some(present) {
             self.give_up_aside();
             let reached = self.reached.take();
-            self.backlog = Some(Aside { stream, last_number, until_ns, reached, has_hole: false, is_missed: false });
+            self.backlog = Some(Aside { overtaken, until_ns, reached, has_hole: false, is_missed: false });
         }
     }
 
-    /// Does something for a stream, as its agent calls it.
-    pub(super) fn of_stream(&mut self, stream: StreamId, change: impl FnOnce(&mut Self)) {
-        self.swap_if_aside(stream);
+    /// Does something for a stream.
+    pub(super) fn of_stream(&mut self, origin: Origin, change: impl FnOnce(&mut Self)) {
+        self.swap_if_aside(origin);
         change(self);
-        self.swap_if_aside(stream);
+        self.swap_if_aside(origin);
     }
 
-    fn swap_if_aside(&mut self, stream: StreamId) {
-        if let Some(Aside { reached, has_hole, .. }) = self.backlog.as_mut().filter(|it| it.stream == stream) {
+    fn swap_if_aside(&mut self, origin: Origin) {
+        if let Some(Aside { reached, has_hole, .. }) = self.backlog.as_mut().filter(|it| origin.is_in(&it.overtaken)) {
             std::mem::swap(reached, &mut self.reached);
             std::mem::swap(has_hole, &mut self.has_hole);
         }
@@ -105,7 +105,8 @@ impl Losses {
 
     /// For a batch that was just taken of a stream, as its agent calls it.
     pub(super) fn settle_aside(&mut self, stream: StreamId, number: u64) {
-        self.backlog.take_if(|aside| aside.stream == stream && number >= aside.last_number);
+        self.backlog
+            .take_if(|Aside { overtaken, .. }| overtaken.stream == stream && number >= overtaken.parting.number);
     }
 
     fn give_up_aside(&mut self) {

@@ -75,15 +75,16 @@ pub(crate) async fn sealed_between(context: &Context, host: Name, between_ns: (i
     Ok(Sealed { between_ns, spans, gone_until_ns })
 }
 
-/// At least the host's sealed spans that were in no batch yet at some moment between these times.
+/// At least the host's sealed spans that were in no batch yet at some moment between these times, and whether some
+/// of their traces may be gone.
 pub(crate) async fn sealed_from_snapshot(
     context: &Context,
     host: Name,
     (from_ns, until_ns): (i64, i64),
-) -> Result<Vec<Identity>> {
-    let (mut segments, _) = committed(context, (from_ns, context.catalog.read(State::now).time_ns)).await?;
+) -> Result<(Vec<Identity>, bool)> {
+    let (mut segments, gone_until_ns) = committed(context, (from_ns, context.catalog.read(State::now).time_ns)).await?;
     segments.retain(|segment| segment.summary.coverage.start_ns.min <= until_ns);
-    find(context, segments, move |of, span| (of == host).then_some(span)).await
+    Ok((find(context, segments, move |of, span| (of == host).then_some(span)).await?, gone_until_ns.is_some()))
 }
 
 async fn find<T: Send + 'static>(

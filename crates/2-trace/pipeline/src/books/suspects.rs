@@ -7,10 +7,11 @@
 use std::ops::Range;
 
 use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS};
-use reqpath_records::{SECOND_NS, Span, StreamId};
+use reqpath_records::{BatchId, Overtaken, SECOND_NS, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::Stored;
+use super::ahead::Origin;
 
 /// As many as an account keeps streams.
 const FORKS_MAX: usize = 64;
@@ -36,10 +37,25 @@ pub(crate) struct Suspects {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Succession {
     ended: StreamId,
+    parting: BatchId,
     next: StreamId,
     /// When that was, as in a [`Fork`].
     host_ns: i64,
     between_ns: (i64, i64),
+    /// Until the ended stream is in.
+    overtaken: Option<Overtaken>,
+}
+
+impl Succession {
+    fn fork(&self) -> Fork {
+        Fork { streams: vec![self.ended], host_ns: self.host_ns, between_ns: self.between_ns }
+    }
+
+    /// For a snapshot that was taken at some time in the backlog.
+    fn wide_fork(&self, backlog: Overtaken) -> Fork {
+        let from_ns = backlog.since_ns.saturating_sub(BETWEEN_CUTS_NS_MAX + CLOCK_SLACK_NS);
+        Fork { streams: vec![self.next], host_ns: self.host_ns, between_ns: (from_ns, self.between_ns.1) }
+    }
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -79,8 +95,13 @@ pub(crate) struct Fork {
 }
 
 impl Fork {
-    pub fn may_hold(&self, stream: StreamId, span: &Span) -> bool {
-        span.start_ns <= self.host_ns && self.streams.contains(&stream)
+    pub fn may_hold(&self, stream: StreamId, start_ns: i64) -> bool {
+        start_ns <= self.host_ns && self.streams.contains(&stream)
+    }
+
+    /// It may have gained successors since.
+    fn began_as(&self, other: &Fork) -> bool {
+        (self.host_ns, self.between_ns) == (other.host_ns, other.between_ns) && self.streams.starts_with(&other.streams)
     }
 }
 
@@ -105,12 +126,12 @@ impl Suspects {
         }
     }
 
-    /// Returns false if the batch must be given up.
-    pub(super) fn admit(&mut self, Stored { ordinals, sent_after_ns, .. }: &Stored) -> bool {
+    /// Returns false if the batch must be given up. A word that may be untrue spares it that, but not the look at the traces.
+    pub(super) fn admit(&mut self, Stored { ordinals, sent_after_ns, .. }: &Stored, surely_after_ns: i64) -> bool {
         if Some(*sent_after_ns) <= self.unknowable_until_ns {
             return false;
         }
-        for period in self.unexplained.iter_mut().filter(|period| *sent_after_ns <= period.sent_ns) {
+        for period in self.unexplained.iter_mut().filter(|period| surely_after_ns <= period.sent_ns) {
             let before = period.ordinals.pop_if(|last| last.end == ordinals.start);
             period.ordinals.push(before.map_or(ordinals.start, |it| it.start)..ordinals.end);
         }
@@ -129,21 +150,66 @@ impl Suspects {
         self.unexplained.iter_mut().for_each(|period| period.ordinals.retain(|ordinals| ordinals.end > ordinal));
     }
 
-    /// For a batch of `next`. Only copies of a machine give a stream two successors, and the spans that both may hold were
-    /// in no batch when the first began.
-    pub(super) fn note_successor(&mut self, ended: StreamId, next: StreamId, batch: &BatchArrival, now_ns: i64) {
-        if self.successions.iter().any(|it| it.next == next) {
-            return;
-        }
-        for other in Vec::from_iter(self.successions.iter().copied().filter(|it| it.ended == ended)) {
-            if !self.forks.iter().any(|fork| fork.between_ns == other.between_ns && fork.streams.contains(&ended)) {
-                self.add_fork(Fork { streams: vec![ended], host_ns: other.host_ns, between_ns: other.between_ns });
-            }
-        }
+    /// For the first batch of `next`.
+    pub(super) fn note_successor(
+        &mut self,
+        ended: StreamId,
+        parting: BatchId,
+        next: StreamId,
+        batch: &BatchArrival,
+        now_ns: i64,
+    ) {
         let (host_ns, between_ns) = gathered_ns(batch, None, now_ns);
-        self.successions.push(Succession { ended, next, host_ns, between_ns });
+        self.add_succession(Succession { ended, parting, next, host_ns, between_ns, overtaken: None });
+    }
+
+    /// The same, ahead of the ended stream's last batches. If the cluster has any that this machine never sent, it is a copy.
+    pub(super) fn note_overtaking(
+        &mut self,
+        backlog: Overtaken,
+        next: StreamId,
+        batch: &BatchArrival,
+        account: &Account,
+        now_ns: i64,
+    ) {
+        let (Overtaken { stream: ended, parting, .. }, (host_ns, between_ns)) =
+            (backlog, gathered_ns(batch, None, now_ns));
+        let succession = Succession { ended, parting, next, host_ns, between_ns, overtaken: Some(backlog) };
+        if self.add_succession(succession) && account.next_number(ended) > backlog.first_unsent {
+            self.add_fork(succession.wide_fork(backlog));
+        }
+    }
+
+    /// Returns false if it is known. Only copies of a machine give a stream two successors, and the spans that both may hold
+    /// were in no batch when the first began.
+    fn add_succession(&mut self, new: Succession) -> bool {
+        if self.successions.iter().any(|it| (it.ended, it.parting) == (new.ended, new.parting)) {
+            return false;
+        }
+        let forks = Vec::from_iter(self.successions.iter().filter(|it| it.ended == new.ended).map(Succession::fork));
+        forks.into_iter().for_each(|fork| self.add_fork(fork));
+        self.successions.push(new);
         self.follow_successions();
         self.successions.drain(..self.successions.len().saturating_sub(FORKS_MAX));
+        true
+    }
+
+    /// For any batch that is taken. The machine that overtook its stream names the parting with all that it has sent since.
+    pub(super) fn follow_overtaken(&mut self, origin: Origin, batch: BatchId) {
+        let mut shown = Vec::new();
+        for succession in self.successions.iter_mut().filter(|it| it.ended == origin.stream) {
+            let Some(backlog) = succession.overtaken else { continue };
+            if batch == backlog.parting {
+                // Any branch has shown by now, which dates its snapshot far more closely.
+                self.forks.retain(|fork| !fork.began_as(&succession.wide_fork(backlog)));
+                succession.overtaken = None;
+            } else if origin.parting != Some(backlog.parting)
+                && batch.number >= backlog.first_unsent.min(backlog.parting.number)
+            {
+                shown.push(succession.fork());
+            }
+        }
+        shown.into_iter().for_each(|fork| self.add_fork(fork));
     }
 
     /// A span that was in no batch at a snapshot may end in the stream that follows, which can be heard before the branch.
@@ -165,6 +231,9 @@ impl Suspects {
     }
 
     fn add_fork(&mut self, fork: Fork) {
+        if self.forks.iter().any(|known| known.began_as(&fork)) {
+            return;
+        }
         self.forks.push(fork);
         self.forks.drain(..self.forks.len().saturating_sub(FORKS_MAX));
         self.follow_successions();

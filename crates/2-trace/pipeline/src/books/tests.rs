@@ -8,7 +8,7 @@ use reqpath_blobs::BlobId;
 use reqpath_catalog::migration::LeftHost;
 use reqpath_catalog::{Arrival, BatchArrival, Taken};
 use reqpath_platform::NodeId;
-use reqpath_records::{Batch, ClockAnchor, Overtaken, Position, SpanId, StreamId, StreamReport, Unsent};
+use reqpath_records::{Batch, BatchId, ClockAnchor, Overtaken, Position, SpanId, StreamId, StreamReport, Unsent};
 
 use super::*;
 use crate::linking::tests::{call, hanging, link};
@@ -629,7 +629,7 @@ fn where_traces_are_gone_only_a_batch_that_may_have_been_sent_by_then_is_given_u
     books.ship(cut_from(900, arrival("h", 1, 0..1)));
     books.book("h").suspect_repeats(at(5.0).time_ns, (at(-60.0).time_ns, at(5.0).time_ns), Some(START_NS));
     let mut books = books.through_checkpoint();
-    let unsent = Some(Unsent { first_number: 2, at_ns: at(8.0).time_ns });
+    let unsent = Some(Unsent { first_number: 2, at_ns: at(8.0).time_ns, is_from_disk: false });
     let backlog = Arrival { position: Some(Position { unsent, ..Position::default() }), ..arrival("h", 1, 1..9) };
     books.enter(pack(), at(9.0), Some(vec![cut_from(901, backlog)]));
     let ledger = books.ledger("h");
@@ -638,7 +638,8 @@ fn where_traces_are_gone_only_a_batch_that_may_have_been_sent_by_then_is_given_u
 
 /// Of the second stream, while the first has four batches.
 fn ahead(numbers: Range<u64>, spans: u64) -> Arrival {
-    let overtaken = Some(Overtaken { stream: StreamId(1), spans, last_number: 3 });
+    let parting = BatchId { number: 3, cut_ns: 990 * SECOND_NS };
+    let overtaken = Some(Overtaken { stream: StreamId(1), spans, parting, since_ns: 901 * SECOND_NS, first_unsent: 4 });
     Arrival { position: Some(Position { overtaken, ..Position::default() }), ..arrival("h", 2, numbers) }
 }
 

@@ -30,6 +30,8 @@ pub(super) struct Known {
     /// The times of the snapshots that were looked up, and the spans from before them that the cluster has.
     pub snapshots_ns: Vec<(i64, i64)>,
     pub from_snapshots: FxHashSet<Identity>,
+    /// Those of the times since which some traces are gone.
+    pub expired_ns: Vec<(i64, i64)>,
 }
 
 impl Doubles {
@@ -83,13 +85,15 @@ impl Doubles {
             return Ok(found);
         }
         let own = decode_all(batches, bodies.to_vec());
-        let is_met =
-            |fork: &&Fork| own.iter().any(|(it, batch)| batch.spans.iter().any(|s| fork.may_hold(it.stream, s)));
+        let is_met = |fork: &&Fork| {
+            own.iter().any(|(it, batch)| batch.spans.iter().any(|s| fork.may_hold(it.stream, s.start_ns)))
+        };
         for fork in Vec::from_iter(self.unknown_forks().filter(is_met)) {
             let (linked, survivors) = &self.earlier;
             let pieces = Vec::from_iter(linked.iter().map(|batch| (batch.blob, batch.bytes.clone())));
             let pending = decode_all(linked, fetch_all(context, &pieces).await?);
-            let mut all = sealed_from_snapshot(context, host, fork.between_ns).await?;
+            let (mut all, are_some_gone) = sealed_from_snapshot(context, host, fork.between_ns).await?;
+            found.expired_ns.extend(are_some_gone.then_some(fork.between_ns));
             all.extend(pending.iter().flat_map(|(_, batch)| &batch.spans).map(identity).chain(survivors.clone()));
             found.from_snapshots.extend(all.into_iter().filter(|&(_, start_ns)| start_ns <= fork.host_ns));
             found.snapshots_ns.push(fork.between_ns);
@@ -100,6 +104,7 @@ impl Doubles {
     pub fn learn(&mut self, found: &Known) {
         self.known.sealed.extend_from_slice(&found.sealed);
         self.known.snapshots_ns.extend(&found.snapshots_ns);
+        self.known.expired_ns.extend(&found.expired_ns);
         self.known.from_snapshots.extend(&found.from_snapshots);
     }
 
@@ -138,12 +143,16 @@ impl Doubles {
             return;
         }
         batch.spans.retain(|span| {
-            let is_copy = self.suspects.forks.iter().any(|fork| fork.may_hold(stored.stream, span))
+            let mut forks =
+                self.suspects.forks.iter().filter(|fork| fork.may_hold(stored.stream, span.start_ns)).peekable();
+            let is_copy = forks.peek().is_some()
                 && !self.known.from_snapshots.insert(identity(span))
                 && !finished.contains(span.ordinal);
             if is_copy {
-                output.copies.push(span.ordinal);
+                output.copies.push(*span);
                 finished.insert(span.ordinal);
+            } else if forks.any(|fork| self.known.expired_ns.contains(&fork.between_ns)) {
+                output.possible_copies.push(span.ordinal);
             }
             !is_copy
         });

@@ -107,7 +107,9 @@ pub(super) struct Output {
     /// Those that turned out to be in traces.
     pub found: Vec<u64>,
     /// Those that another copy of their machine has shipped before.
-    pub copies: Vec<u64>,
+    pub copies: Vec<Span>,
+    /// Those that it may have shipped, into traces that are gone.
+    pub possible_copies: Vec<u64>,
     pub redone: Vec<Seat>,
     pub retired: Vec<(Range<u64>, Vec<Span>)>,
     pub given_up: Vec<Span>,

@@ -296,6 +296,7 @@ fn finish(lane: &Lane, books: &mut Books, done: Done, now: Moment) {
     // The host may have been forgotten meanwhile.
     let Some(book) = books.hosts.get_mut(&done.host).filter(|book| book.work.is_running()) else { return };
     let (linked, sealed_calls) = book.finish(done, now);
+    books.served.add(&book.release_served());
     if book.note_robbed() && book.has_been_flushed() {
         // A next owner must know of them by the time that their calls are sealed.
         lane.checkpoint_now.notify_one();

@@ -282,6 +282,7 @@ impl Book {
             lost,
             found,
             copies,
+            possible_copies,
             redone,
             retired,
             given_up,
@@ -291,7 +292,7 @@ impl Book {
             effort,
         } = output;
         found.into_iter().for_each(|ordinal| self.sealed.insert(ordinal));
-        self.forget_copies(copies);
+        self.settle_copies(&copies, &possible_copies);
         let work = &mut self.work;
         let jumps = dated.into_iter().filter(|&batch| self.former_clocks.follow(batch)).count();
         if let Some(linked) = linked.as_mut().filter(|_| jumps > 0 || work.progress.is_none()) {

@@ -16,6 +16,16 @@ const IN_PIECES: [&str; 5] = ["agent_late", "agent_silent", "out_of_reach", "sea
 
 /// The agents return one by one within `spread`, on links of six times their need. Returns when the last did.
 fn come_back(seed: u64, spread: Duration, then: impl AsyncFnOnce(&Rig) + Send) -> (History, i64) {
+    come_back_after(seed, spread, async |_| sleep(AWAY).await, then)
+}
+
+/// `meanwhile` takes as long as they are away.
+fn come_back_after(
+    seed: u64,
+    spread: Duration,
+    meanwhile: impl AsyncFnOnce(&Rig) + Send,
+    then: impl AsyncFnOnce(&Rig) + Send,
+) -> (History, i64) {
     let (mut scenario, mut back_ns) = (lasting(WARM + AWAY + 50 * SECOND, seed), 0);
     // What counts as a large backlog goes by this.
     scenario.spool_bytes_max = 8 << 20;
@@ -26,7 +36,7 @@ fn come_back(seed: u64, spread: Duration, then: impl AsyncFnOnce(&Rig) + Send) -
             link.limit_bandwidth(Some(6.0 * link.usage().sent as f64 / WARM.as_secs_f64()));
             rig.fleet.uplink.set_host_cut(host, true);
         }
-        sleep(AWAY).await;
+        meanwhile(rig).await;
         for (host, _) in hosts() {
             sleep(spread / hosts().count() as u32).await;
             rig.fleet.uplink.set_host_cut(host, false);
@@ -110,4 +120,45 @@ fn agents_that_restart_meanwhile_or_lose_their_spools_break_no_promise() {
             let _ = mishaps.send(Mishap { down_for: SECOND, disk, ..Mishap::default() });
         }
     });
+}
+
+fn restart_all(rig: &Rig) {
+    for (turn, (_, mishaps)) in rig.fleet.agents.iter().enumerate() {
+        let _ = mishaps.send(Mishap { keeps_uptime: turn.is_multiple_of(2), ..Mishap::default() });
+    }
+}
+
+fn restart_while_away(seed: u64, times_s: &[u32]) {
+    let meanwhile = async |rig: &Rig| {
+        let began = tokio::time::Instant::now();
+        for &time_s in times_s {
+            tokio::time::sleep_until(began + time_s * SECOND).await;
+            restart_all(rig);
+        }
+        tokio::time::sleep_until(began + AWAY).await;
+    };
+    let run = come_back_after(seed, Duration::ZERO, meanwhile, async |_| ());
+    assert_in_time(&run, 3, 1);
+    let (pieces, _) = marked(&run.0, run.1, -119..40, &IN_PIECES);
+    assert!(pieces.is_empty(), "{} traces are in pieces: {}", pieces.len(), list(&pieces, run.1));
+    assert!(run.0.statuses().iter().all(|it| !it.ledger.dropped_by_reason.contains_key(&"spool_lost".into())));
+}
+
+#[test]
+fn new_requests_are_in_time_though_the_agents_restarted_just_before_the_cut_ended() {
+    restart_while_away(106, &[119]);
+}
+
+#[test]
+fn also_if_they_restarted_twice_during_it() {
+    restart_while_away(107, &[30, 80]);
+}
+
+#[test]
+fn also_if_they_restart_while_they_ship_the_backlog() {
+    let run = come_back(108, Duration::ZERO, async |rig| {
+        sleep(5 * SECOND).await;
+        restart_all(rig);
+    });
+    assert_in_time(&run, 8, 1);
 }

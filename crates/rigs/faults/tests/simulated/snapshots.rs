@@ -5,8 +5,9 @@ use std::collections::{BTreeSet, VecDeque};
 use anyhow::Result;
 use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Cluster, SECOND, Scenario, eventually};
+use reqpath_records::status::Ledger;
 use reqpath_records::{
-    Batch, BatchId, EncodedBatch, Overtaken, Position, SECOND_NS, Shipment, Span, SpanId, StreamId, StreamReport,
+    Batch, BatchId, EncodedBatch, Kind, Overtaken, Position, SECOND_NS, Shipment, Span, SpanId, StreamId, StreamReport,
 };
 use reqpath_sim::Mesh;
 use reqpath_store::ExportCursor;
@@ -18,6 +19,7 @@ struct Agent {
     pattern: Span,
     stream: StreamId,
     overtaken: Option<Overtaken>,
+    parting: Option<BatchId>,
     /// Begun and in no batch, each with the number of cuts that it outlasts.
     in_memory: Vec<(Span, usize)>,
     waiting: VecDeque<EncodedBatch>,
@@ -34,7 +36,23 @@ impl Agent {
         let pattern = step.handovers.into_iter().flat_map(|it| it.batch.spans).next().unwrap();
         let (in_memory, waiting, after, report) = Default::default();
         let time_ns = cluster.any().catalog().unwrap().now_ns();
-        Agent { pattern, stream: StreamId(1), overtaken: None, in_memory, waiting, after, report, time_ns }
+        Agent {
+            pattern,
+            stream: StreamId(1),
+            overtaken: None,
+            parting: None,
+            in_memory,
+            waiting,
+            after,
+            report,
+            time_ns,
+        }
+    }
+
+    /// Each of its spans is a request.
+    fn of_server(scenario: &Scenario, cluster: &Cluster) -> Self {
+        let agent = Agent::new(scenario, cluster);
+        Agent { pattern: Span { kind: Kind::Server, ..agent.pattern }, ..agent }
     }
 
     fn begin(&mut self, id: u64, outlasted_cuts: usize) {
@@ -60,8 +78,15 @@ impl Agent {
         next.cut(made);
         (self.time_ns, self.report.ended) = (next.time_ns, true);
         self.spool(0, Batch::greeting(self.pattern.instance.host(), Vec::new()));
-        let last_number = self.waiting.back().unwrap().number;
-        next.overtaken = Some(Overtaken { stream: self.stream, spans: self.report.in_flight, last_number });
+        let (first, parting) = (self.waiting[0].id(), self.waiting.back().unwrap().id());
+        self.parting = Some(parting);
+        next.overtaken = Some(Overtaken {
+            stream: self.stream,
+            spans: self.report.in_flight,
+            parting,
+            since_ns: first.cut_ns,
+            first_unsent: first.number,
+        });
         next
     }
 
@@ -81,6 +106,7 @@ impl Agent {
                 run: StreamId(1 + u64::from(self.report.ended)),
                 after: self.after,
                 overtaken: self.overtaken,
+                parting: self.parting,
                 ..Position::default()
             });
             let ack = eventually("an answer", 60 * SECOND, async || cluster.any().ingest(&shipment).await).await?;
@@ -226,4 +252,87 @@ fn also_if_the_copy_overtakes_a_backlog_before_it_has_cut_a_batch() {
         };
         scenario.run_bare(script).unwrap();
     }
+}
+
+async fn assert_each_request_counts_once(cluster: &Cluster, all: u64, seed: u64) -> Result<()> {
+    let (stored, ledger) = (stored_spans(cluster).await?, cluster.any().status().await?.ledger);
+    assert_eq!([stored.len(), BTreeSet::from_iter(&stored).len()], [all as usize; 2], "seed {seed}: stored");
+    assert_eq!((ledger.captured, ledger.in_traces, ledger.dropped, ledger.unseen.len()), (all, all, 0, 0));
+    let counters = cluster.in_service().into_iter().flat_map(|server| server.served().0.into_values());
+    assert_eq!(counters.map(|served| served.requests()).sum::<u64>(), all, "seed {seed}: counted");
+    Ok(())
+}
+
+/// No batch of the one differs from a batch of the other, so the stream gets no branch.
+fn only_one_overtakes_and_never_ships_its_backlog(seeds: [u64; 2], is_copy: bool) {
+    for (seed, cuts_before) in seeds.into_iter().zip([0, 5]) {
+        let scenario = Scenario::calm(seed);
+        let script = async |cluster: &Cluster| {
+            let (mut snapshot, mut made) = (Agent::of_server(&scenario, cluster), 0);
+            snapshot.run(cluster, 20, &mut made).await?;
+            (0..50).for_each(|_| snapshot.cut(&mut made));
+            sleep(6 * SECOND).await;
+            (1_000_000..).zip([0, 1, 8]).for_each(|(id, outlasted_cuts)| snapshot.begin(id, outlasted_cuts));
+            for overtakes in [!is_copy, is_copy] {
+                let mut agent = snapshot.clone();
+                if overtakes {
+                    (0..cuts_before).for_each(|_| agent.cut(&mut made));
+                    agent = agent.roll_over(&mut made);
+                } else {
+                    agent.in_memory.iter_mut().for_each(|(_, cuts)| *cuts = 0);
+                }
+                agent.run(cluster, 60, &mut made).await?;
+            }
+            sleep(if is_copy { 660 } else { 30 } * SECOND).await;
+            assert_each_request_counts_once(cluster, made + 3 - cuts_before, seed).await
+        };
+        scenario.run_bare(script).unwrap();
+    }
+}
+
+#[test]
+fn also_if_a_copy_ships_the_backlog_that_the_original_overtook() {
+    only_one_overtakes_and_never_ships_its_backlog([11, 12], false);
+}
+
+#[test]
+fn also_if_the_original_has_shipped_the_backlog_that_a_copy_overtakes() {
+    only_one_overtakes_and_never_ships_its_backlog([13, 14], true);
+}
+
+/// Returns how many spans were made. Three were in no batch at the snapshot.
+async fn revert_twice(scenario: &Scenario, cluster: &Cluster, age: usize) -> Result<u64> {
+    // Only a host's owner counts its requests, and a new cluster has none yet.
+    sleep(5 * SECOND).await;
+    let (mut original, mut made) = (Agent::of_server(scenario, cluster), 0);
+    original.run(cluster, 50, &mut made).await?;
+    (1_000_000..).zip([0, 1, 8]).for_each(|(id, outlasted_cuts)| original.begin(id, outlasted_cuts));
+    for batches in [age, 12, 12] {
+        original.clone().run(cluster, batches, &mut made).await?;
+    }
+    sleep(30 * SECOND).await;
+    Ok(made + 3)
+}
+
+#[test]
+fn services_count_such_a_request_once() {
+    let scenario = Scenario::calm(15);
+    let script = async |cluster: &Cluster| {
+        assert_each_request_counts_once(cluster, revert_twice(&scenario, cluster, 30).await?, 15).await
+    };
+    scenario.run_bare(script).unwrap();
+}
+
+#[test]
+fn the_ledger_says_how_many_it_may_count_twice_once_their_first_traces_have_expired() {
+    let mut scenario = Scenario::calm(16);
+    (scenario.retention.all, scenario.retention.failed) = (12 * SECOND, 12 * SECOND);
+    let script = async |cluster: &Cluster| {
+        let all = revert_twice(&scenario, cluster, 400).await?;
+        let ledger = cluster.any().status().await?.ledger;
+        // Each copy's first new span began before its first cut, as the three did.
+        assert_eq!((ledger.captured - all, ledger.unseen), (3, [(Ledger::POSSIBLE_COPIES.into(), 3 + 2)].into()));
+        Ok(())
+    };
+    scenario.run_bare(script).unwrap();
 }

@@ -10,7 +10,7 @@ use reqpath_faults::simulated::{Mishap, Rig, SECOND, eventually};
 use reqpath_node::operator::Order;
 use reqpath_platform::Disk;
 use reqpath_records::status::Ledger;
-use reqpath_records::{SECOND_NS, Shipment};
+use reqpath_records::{Name, SECOND_NS, Shipment};
 use tokio::time::sleep;
 
 use crate::{WARM, closing_ledger, lasting, prompt, survive_with};
@@ -363,4 +363,40 @@ fn repeats_from_running_agents_after_a_wide_write_off_double_nothing() {
 fn repeats_around_many_wide_write_offs_double_nothing() {
     let first = std::env::var("FIRST_SEED").map_or(24, |text| text.parse().unwrap());
     no_span_is_stored_or_counted_twice(first..first + 48);
+}
+
+#[test]
+fn a_backlog_that_was_never_sent_outlasts_its_agents_restart_and_a_write_off_of_checkpoints_and_traces() {
+    let (mut unsent_ns, mut hosts) = (0..0, Vec::new());
+    let script = async |rig: &Rig| {
+        sleep(WARM).await;
+        // The others move the feed on, beyond the time of the backlog.
+        hosts.extend(rig.fleet.agents.iter().step_by(2).map(|(host, _)| Name::new(&host.address)));
+        hosts.iter().for_each(|&host| rig.fleet.uplink.set_host_cut(host, true));
+        // The first attempts fail, but an agent cannot know that they were not stored.
+        sleep(5 * SECOND).await;
+        unsent_ns.start = rig.history.now_ns();
+        sleep(22 * SECOND).await;
+        unsent_ns.end = rig.history.now_ns();
+        // The crash loses what is not yet spooled.
+        sleep(3 * SECOND).await;
+        rig.fleet.agents.iter().for_each(|(_, mishaps)| drop(mishaps.send(Mishap::default())));
+        let catalog = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
+        let newest = catalog.read(|state| state.segments.visible().last()).context("no segment")?;
+        lose_all(rig, &[path_of_a_checkpoint(rig).await?, format!("blobs/{}.v1", newest.blob)]).await?;
+        rig.cluster.order(Order::WriteOff).await?;
+        sleep(5 * SECOND).await;
+        hosts.iter().for_each(|&host| rig.fleet.uplink.set_host_cut(host, false));
+        Ok(())
+    };
+    let scenario = lasting(WARM + 35 * SECOND, 67);
+    let ((verdict, history), (_, unharmed)) = (scenario.run_with(script).unwrap(), crate::survive(&scenario));
+    let ledger = closing_ledger(&history);
+    println!("{ledger:?}\n{verdict}");
+    assert!(verdict.breaches.0.keys().all(|(_, fault)| *fault != "a span is stored twice"));
+    let [kept, all] = [history, unharmed].map(|history| {
+        let spans = history.traces().into_iter().flat_map(|trace| trace.spans);
+        spans.filter(|it| hosts.contains(&it.span.instance.host()) && unsent_ns.contains(&it.span.start_ns)).count()
+    });
+    assert!(kept == all && all > 1000, "{kept} of {all} spans are kept");
 }

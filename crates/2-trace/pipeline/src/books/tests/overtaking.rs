@@ -116,8 +116,50 @@ fn the_spans_that_a_reverted_agent_takes_into_its_next_stream_are_suspects() {
             books = books.through_checkpoint_as(true);
         }
         assert_eq!((books.ledger("h").stored, books.book("h").unlinked.len()), (90, 9));
-        let fork = books.book("h").suspects.forks.iter().find(|fork| fork.may_hold(StreamId(2), &in_memory));
+        let fork = books.book("h").suspects.forks.iter().find(|fork| fork.may_hold(StreamId(2), in_memory.start_ns));
         let (from_ns, until_ns) = fork.expect("they would be stored again").between_ns;
         assert!((from_ns..until_ns).contains(&in_memory.start_ns));
+    }
+}
+
+/// A look for copies reads the traces of the whole backlog.
+#[test]
+fn one_machine_is_not_taken_for_a_copy_for_a_held_up_shipment_or_a_restart() {
+    let mut present = dated(990, ahead(0..1, 20));
+    present.position.iter_mut().flat_map(|it| &mut it.overtaken).for_each(|it| it.first_unsent = 2);
+    let held_up = Arrival { position: Some(Position::default()), ..dated(901, arrival("h", 1, 1..2)) };
+    let restarted = Arrival { position: present.position, ..dated(995, arrival("h", 3, 0..1)) };
+    let parting = present.overtaken().map(|it| it.parting);
+    let rest = Arrival { position: Some(Position { parting, ..Position::default() }), ..backlog(2) };
+    let mut books = Books::of_all();
+    for arrival in [dated(900, arrival("h", 1, 0..1)), present, held_up, restarted, rest] {
+        books.ship(arrival);
+        books = books.through_checkpoint_as(true);
+        assert!(books.book("h").suspects.forks.is_empty());
+    }
+    assert_eq!((books.ordinals("h"), books.book("h").unlinked.len()), (vec![0, 10, 20, 30, 40], 5));
+}
+
+#[test]
+fn a_backlog_is_not_called_lost_while_only_the_present_is_heard() {
+    let mut books = Books::of_all();
+    let mut first = dated(900, arrival("h", 1, 0..3));
+    first.batches.truncate(1);
+    books.ship(first);
+    books.enter(pack(), at(100.0), Some(vec![dated(990, ahead(0..1, 20))]));
+    assert_eq!((books.ledger("h").in_flight, books.ledger("h").dropped), (20, 0));
+}
+
+#[test]
+fn batches_that_only_a_disk_says_were_never_sent_are_looked_for_in_the_traces() {
+    for is_from_disk in [false, true] {
+        let mut books = Books::of_all();
+        books.ship(dated(900, arrival("h", 1, 0..1)));
+        books.book("h").suspect_repeats(at(5.0).time_ns, (at(-60.0).time_ns, at(5.0).time_ns), None);
+        let unsent = Some(Unsent { first_number: 1, at_ns: at(8.0).time_ns, is_from_disk });
+        let backlog = Arrival { position: Some(Position { unsent, ..Position::default() }), ..arrival("h", 1, 1..2) };
+        books.enter(pack(), at(9.0), Some(vec![dated(901, backlog)]));
+        let book = books.book("h");
+        assert_eq!(book.suspects.periods_ns(&book.unlinked[1]).count(), usize::from(is_from_disk));
     }
 }

@@ -58,6 +58,7 @@ function troublesOf({ nodes, agents, unaccounted_hosts = [], storage, ledger, la
     [ledger.unseen.kernel_dropped_packets ?? 0, "packet", "dropped by a kernel so far"],
     [ledger.unseen.evicted_connections ?? 0, "connection", "evicted so far"],
     [unverified + (ledger.unseen.unverified_repeats ?? 0), "span", "perhaps lost as repeats so far"],
+    [ledger.unseen.possible_copies ?? 0, "span", "perhaps counted twice so far"],
     [ledger.unseen.spool_write_errors ?? 0, "write", "to a spool failed so far"],
     [interrupted.length, "agent", "with a recent gap in capture"],
     [agents.filter(hasLatelyStopped).length, "host", "not captured since its agent stopped"],
