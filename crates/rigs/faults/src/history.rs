@@ -79,6 +79,8 @@ pub(crate) struct SentBatch {
     pub open: Vec<Span>,
     /// On its host's clock. A greeting has none.
     pub watermark_ns: Option<i64>,
+    /// How far back from there its source was capturing.
+    pub covered_ns: Option<i64>,
     pub lossy: bool,
     pub sent_ns: i64,
     pub acknowledged_ns: Option<i64>,
@@ -269,9 +271,20 @@ impl Agent {
 impl SentBatch {
     fn new(batch: &EncodedBatch, sent_ns: i64) -> Self {
         let read = Batch::decode(&batch.body).ok().filter(|read| !read.is_greeting());
+        let covered_ns =
+            read.as_ref().and_then(|it| Some(it.watermark_ns.saturating_sub(it.coverage.as_ref()?.from_ns)));
         let read = read.map(|it| (it.spans, it.open, Some(it.watermark_ns), it.lossy));
         let (spans, open, watermark_ns, lossy) = read.unwrap_or_default();
-        SentBatch { count: batch.spans.into(), spans, open, watermark_ns, lossy, sent_ns, acknowledged_ns: None }
+        SentBatch {
+            count: batch.spans.into(),
+            spans,
+            open,
+            watermark_ns,
+            covered_ns,
+            lossy,
+            sent_ns,
+            acknowledged_ns: None,
+        }
     }
 }
 

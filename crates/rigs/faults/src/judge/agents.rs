@@ -1,7 +1,12 @@
 //! What reasons and the status say of an agent agrees with what that agent sent, and when it was answered.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
 use reqpath_records::status::{AgentState, Status};
-use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS, SpanId, StreamId};
+use reqpath_records::{
+    ClockAnchor, FINAL_WITHIN_NS, Kind, Name, PlacedSpan, Reason, SECOND_NS, SpanId, StreamId, Trace,
+};
 use reqpath_sim::BATCH_NS;
 use rustc_hash::FxHashMap;
 
@@ -13,6 +18,8 @@ use crate::history::{Read, Record, SentBatch};
 const PROMPT_NS: i64 = 3 * SECOND_NS / 2;
 /// The status calls an agent late at 2 s. The rest is for cluster time.
 const BEHIND_NS: i64 = 4 * SECOND_NS;
+/// A smaller step of a clock goes unnoticed, so the cluster cannot tell a call this near to a restart from one during it.
+const DATING_NS: i64 = 3 * ClockAnchor::STEP_NS_MIN / 2;
 
 /// One agent's batches, each with its watermark in true time, in order of acknowledgement.
 struct Conduct<'a>(Vec<(&'a SentBatch, i64)>);
@@ -50,6 +57,37 @@ pub(super) fn check(record: &Record, breaches: &mut Breaches) {
     check_states(record, &conducts, breaches);
 }
 
+/// The true times between the runs of a host's agent. One that is shorter than a batch leaves no gap in its watermarks.
+fn restarts_ns(record: &Record, host: Name) -> Vec<Range<i64>> {
+    let mut runs = BTreeMap::<StreamId, Range<i64>>::new();
+    for (&(_, stream, _), batch) in record.batches.iter().filter(|(key, _)| key.0 == host) {
+        if let Some((watermark_ns, covered_ns)) = batch.watermark_ns.zip(batch.covered_ns) {
+            let until_ns = record.agents[&host].true_ns(watermark_ns);
+            runs.entry(stream).or_insert(until_ns.saturating_sub(covered_ns)..until_ns).end = until_ns;
+        }
+    }
+    let before = |run: &Range<i64>| runs.values().filter(|it| it.start < run.start).map(|it| it.end).max();
+    runs.values().filter_map(|run| Some(before(run)?..run.start)).filter(|down| !down.is_empty()).collect()
+}
+
+/// Whether it says that an agent was absent, which was restarting during a call between two services that lacks a side.
+fn names_a_restart(record: &Record, trace: &Trace, reason: &Reason) -> bool {
+    let Some(host) = reason.subject.filter(|_| reason.code.as_str() == "agent_silent") else { return false };
+    let has_caller =
+        |id| record.truth.iter().flat_map(|it| &it.spans).any(|it| it.record.span.id == id && it.parent.is_some());
+    let is_broken = |&(index, placed): &(u32, &PlacedSpan)| match placed.span.kind {
+        Kind::Client if placed.unobserved_beyond || placed.span.went_unanswered() || placed.callee.is_some() => false,
+        Kind::Client => trace.spans.iter().all(|it| it.parent != Some(index)),
+        Kind::Server => index == 0 && trace.caused_by.is_none() && has_caller(placed.span.id),
+    };
+    let restarts_ns = restarts_ns(record, host);
+    (0..).zip(&trace.spans).filter(is_broken).any(|(_, PlacedSpan { span, .. })| {
+        let ended_ns = record.true_end_ns(span);
+        let began_ns = ended_ns - (span.last_ns() - span.start_ns);
+        restarts_ns.iter().any(|down| down.start - DATING_NS <= ended_ns && began_ns <= down.end + DATING_NS)
+    })
+}
+
 fn check_reasons(record: &Record, conducts: &FxHashMap<Name, Conduct>, breaches: &mut Breaches) {
     // A part of a request can wait for the rest, and is then marked if an agent falls silent before the request ends.
     let ends =
@@ -66,7 +104,8 @@ fn check_reasons(record: &Record, conducts: &FxHashMap<Name, Conduct>, breaches:
             match reason.code.as_str() {
                 "agent_silent" | "agent_late" | "peer_unproven" => {
                     let until_ns = seen.first_ns.min(awaited_ns + FINAL_WITHIN_NS);
-                    let is_untrue = conduct.was_prompt(began_ns - SECOND_NS, until_ns);
+                    let is_untrue =
+                        conduct.was_prompt(began_ns - SECOND_NS, until_ns) && !names_a_restart(record, trace, reason);
                     breaches.require(!is_untrue, Final, "a reason blames a prompt agent", example);
                 }
                 "agent_dropped" => {
@@ -117,4 +156,60 @@ fn has_stopped(record: &Record, host: Name, read: &Read<Status>) -> bool {
         key.0 == host && batch.acknowledged_ns.is_some_and(is_recent) && !has_ended(key.1)
     };
     record.ends_ns.keys().any(|&(of, stream)| of == host && has_ended(stream)) && !record.batches.iter().any(runs_on)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::simulated::{Mishap, Rig, SECOND, Scenario};
+
+    #[test]
+    fn a_restart_between_two_batches_excuses_only_silence_during_a_broken_call() {
+        let (mut scenario, host) = (Scenario::calm(66), Name::new("c1-h2"));
+        scenario.options.prompt_agents = true;
+        let restart_often = async |rig: &Rig| {
+            let (_, agent) = rig.fleet.agents.iter().find(|(it, _)| it.address == host.as_str()).unwrap();
+            let batches = || rig.history.record().batches.keys().filter(|key| key.0 == host).count();
+            for _ in 0..20 {
+                sleep(SECOND).await;
+                let before = batches();
+                while batches() == before {
+                    sleep(Duration::from_millis(5)).await;
+                }
+                let mishap = Mishap { down_for: SECOND / 6, forgets_open_spans: true, ..Mishap::default() };
+                assert!(agent.send(Mishap { keeps_uptime: true, ..mishap }).is_ok());
+            }
+            Ok(())
+        };
+        let (verdict, history) = scenario.run_with(restart_often).unwrap();
+        assert!(verdict.is_clean(), "{verdict}");
+        let [silent, late] =
+            ["agent_silent", "agent_late"].map(|code| Reason { code: code.into(), subject: Some(host) });
+        let (traces, record) = (history.traces(), &mut *history.record());
+        let restarts_ns = restarts_ns(record, host);
+        record.statuses.clear();
+        let mut is_caught = |trace: &Trace, planted: Reason| {
+            let mut breaches = Breaches::default();
+            record.trace_ids = vec![trace.id];
+            record.traces.get_mut(&trace.id).unwrap().trace.reasons = vec![planted];
+            check(record, &mut breaches);
+            !breaches.0.is_empty()
+        };
+        let is_near_a_restart = |it: &Trace, within_ns: i64| {
+            let (from_ns, until_ns) = (it.root().start_ns - within_ns, it.root().last_ns() + within_ns);
+            restarts_ns.iter().any(|down| from_ns < down.end && down.start < until_ns)
+        };
+        let while_prompt = Vec::from_iter(traces.iter().filter(|it| is_caught(it, late)));
+        let (caught, excused): (Vec<&Trace>, Vec<_>) = while_prompt.into_iter().partition(|it| is_caught(it, silent));
+        let lacks_a_side =
+            |it: &Trace| it.confidence == Some(0.0) || it.reasons.iter().any(|it| it.subject == Some(host));
+        assert!(!excused.is_empty());
+        assert!(excused.iter().all(|it| lacks_a_side(it) && is_near_a_restart(it, 2 * DATING_NS)));
+        assert!(caught.iter().any(|it| it.is_complete() && is_near_a_restart(it, 0)));
+        assert!(caught.iter().any(|it| lacks_a_side(it) && !is_near_a_restart(it, DATING_NS)));
+    }
 }

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -42,6 +43,8 @@ pub struct Fleet {
     batches: Mutex<BTreeMap<Name, UnboundedSender<Handover>>>,
     pub agents: Vec<(Arc<Host>, UnboundedSender<Mishap>)>,
     pub uplink: Uplink,
+    /// No agent stops meanwhile, though the mesh has ended.
+    pub(super) is_needed: AtomicBool,
 }
 
 struct Agent {
@@ -71,7 +74,8 @@ impl Fleet {
         spool_bytes_max: u64,
     ) -> (Self, impl Future + use<>) {
         let uplink = Uplink::new(Wire(cluster.clone()));
-        let mut fleet = Fleet { history: history.clone(), batches: Mutex::default(), agents: Vec::new(), uplink };
+        let (batches, agents, is_needed) = Default::default();
+        let mut fleet = Fleet { history: history.clone(), batches, agents, uplink, is_needed };
         let (mut running, mut addresses) = (Vec::new(), mesh.addresses());
         for host in mesh.hosts() {
             let agent = Agent {
@@ -105,6 +109,9 @@ impl Fleet {
             for handover in step.handovers {
                 batches[&handover.batch.host].send(handover).expect("agents outlast the mesh");
             }
+        }
+        while self.is_needed.load(Relaxed) {
+            sleep(FEED_STEP).await;
         }
         self.batches.lock().clear();
     }

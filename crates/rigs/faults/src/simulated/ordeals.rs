@@ -1,6 +1,7 @@
 //! What an operator does in several steps, each as docs/guide/cluster.md tells it. The dice choose among the ways that it allows.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -105,6 +106,7 @@ impl Rig {
             server.host.disk.restore(image);
             server.release();
         }
+        self.fleet.is_needed.store(false, Relaxed);
         if !backup.is_of_all_nodes {
             self.cluster.order(Order::AbandonMissing).await?;
         }
@@ -175,6 +177,8 @@ impl Rig {
 
     async fn back_up(&self) -> Result<Backup<'_>> {
         let whole_until_ns = self.wait_until_whole().await?;
+        // Only an agent that outlasts the restore can tell what it had shipped since the backup.
+        self.fleet.is_needed.store(true, Relaxed);
         let mut servers = self.shuffled(self.cluster.in_service());
         let nodes = servers.len();
         if nodes <= 3 && self.world.dice.chance(0.7) {
