@@ -466,10 +466,10 @@ impl<'a> LoneSpan<'a> {
     }
 
     /// A long request's caller may have given up before the present view, whose seats are told only some such calls.
-    fn may_have_outlived_its_call(&self) -> bool {
+    pub fn may_have_outlived_its_call(&self) -> bool {
         let began_ns = self.period_ns().0;
         self.span.kind == Kind::Server
-            && began_ns < self.fleet.view_began_ns()[0].min(self.ended_ns().saturating_sub(WAIT_NS))
+            && began_ns < self.fleet.view_began_ns()[0].min(self.ended_ns().saturating_sub(SECOND_NS))
     }
 
     /// Its other side is probably forgotten. A peer that is as far behind has not had its side given up.

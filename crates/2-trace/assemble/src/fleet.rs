@@ -78,7 +78,7 @@ pub(crate) struct Lessons {
     /// The services on the two sides of joined calls.
     pub services: Vec<[Name; 2]>,
     /// Requests that a monitored host sent and did not record.
-    pub missing_calls: Vec<(Name, LostCall)>,
+    pub missing_calls: Vec<(Option<Name>, LostCall)>,
     pub unjoined_ends: Vec<End>,
 }
 
@@ -171,6 +171,7 @@ impl Fleet {
         lessons.unjoined_ends.drain(..).for_each(|end| self.renumbering.note_lone(end));
         for (name, call) in lessons.missing_calls.drain(..) {
             self.lost_calls.find(call);
+            let Some(name) = name else { continue };
             let time_ns = call.from_ns.midpoint(call.until_ns);
             // A loss that the agent owns up to is marked more exactly where its requests are held.
             let mut holes = self.coverage.holes_of(name, &self.clocks);

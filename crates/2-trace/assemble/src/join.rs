@@ -5,7 +5,7 @@ mod plain;
 mod search;
 mod table;
 
-use reqpath_records::{Callee, Cause, Kind, Linked, MILLISECOND_NS, REQUEST_NS_MAX, SECOND_NS, Span};
+use reqpath_records::{Callee, Cause, Kind, Linked, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Span};
 
 use self::plain::KnownBackends;
 use self::search::{Search, search};
@@ -13,6 +13,7 @@ use self::table::{Row, Slot, Table, Waiting};
 use crate::addresses::peer_of;
 use crate::edge::{Edge, GAP_KEPT_NS, LoneSpan, RECHECK_NS, RECHECK_NS_MAX};
 use crate::fleet::{Fleet, Lessons};
+use crate::lost_calls::LostCall;
 use crate::mail::{Beyond, CalleeNote, Mail, SeqHash, Spot, Stub, Verdict, seat_at};
 use crate::pairing::{Pair, route_lesson};
 use crate::post::Post;
@@ -313,7 +314,7 @@ impl Joining<'_> {
         }
         let lone = LoneSpan::new(span, *fragment_end_ns, self.fleet);
         let Some(edge) = lone.judge(is_past_deadline) else { return self.joiner.unsettled.push(slot) };
-        self.joiner.lessons.missing_calls.extend(lone.missing_call());
+        self.joiner.lessons.missing_calls.extend(missing_call(&lone, span, self.post));
         self.joiner.lessons.unjoined_ends.extend(lone.unjoined_end());
         if let Edge::Pending(wait_ns) = edge {
             return self.wait(slot, wait_ns);
@@ -335,7 +336,7 @@ impl Joining<'_> {
             if !lone.is_due() {
                 return self.wait(slot, RECHECK_NS);
             }
-            self.joiner.lessons.missing_calls.extend(lone.missing_call());
+            self.joiner.lessons.missing_calls.extend(missing_call(&lone, span, self.post));
         }
         self.sleep(slot);
     }
@@ -502,6 +503,13 @@ impl Joining<'_> {
     fn ring_after(&mut self, slot: Slot, wait_ns: i64) {
         self.joiner.table.alarms.set(slot, self.fleet.alarm_ns.saturating_add(wait_ns));
     }
+}
+
+/// Its host is not blamed if only the sector's last seat may have known of the call.
+fn missing_call(lone: &LoneSpan, span: &Span, post: &Post) -> Option<(Option<Name>, LostCall)> {
+    let (host, call) = lone.missing_call()?;
+    let has_moved = post.has_moved(span.seq, post.view.number.saturating_sub(1));
+    Some((Some(host).filter(|_| !(has_moved && lone.may_have_outlived_its_call())), call))
 }
 
 /// For a stub that comes now.

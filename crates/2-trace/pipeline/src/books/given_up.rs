@@ -8,9 +8,10 @@ use std::collections::VecDeque;
 use reqpath_records::{SECOND_NS, Span};
 use serde::{Deserialize, Serialize};
 
-/// Every checkpoint holds them all.
 const KEPT_NS: i64 = 30 * SECOND_NS;
-const CALLS_MAX: usize = 2_000;
+/// Every checkpoint holds this many. A busy host gives up as many in 4 s of an incident, so its owner remembers more.
+const SAVED_CALLS_MAX: usize = 2_000;
+const UNSAVED_CALLS_MAX: usize = 14_000;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct GivenUp {
@@ -18,6 +19,8 @@ pub(crate) struct GivenUp {
     next_ordinal: u64,
     /// In order of arrival, each with the horizon then.
     calls: VecDeque<(i64, Span)>,
+    #[serde(skip)]
+    older: VecDeque<(i64, Span)>,
 }
 
 impl GivenUp {
@@ -26,16 +29,19 @@ impl GivenUp {
         calls.retain(|call| call.ordinal >= self.next_ordinal);
         self.next_ordinal = calls.last().map_or(self.next_ordinal, |last| last.ordinal + 1);
         self.calls.extend(calls.iter().map(|&call| (horizon_ns, call)));
-        self.calls.drain(..self.calls.len().saturating_sub(CALLS_MAX));
+        self.older.extend(self.calls.drain(..self.calls.len().saturating_sub(SAVED_CALLS_MAX)));
+        self.older.drain(..self.older.len().saturating_sub(UNSAVED_CALLS_MAX));
         calls
     }
 
     pub fn forget_old(&mut self, horizon_ns: i64) {
-        self.calls.drain(..self.calls.partition_point(|&(arrived_ns, _)| horizon_ns - arrived_ns > KEPT_NS));
-        self.calls.shrink_to_fit();
+        for calls in [&mut self.older, &mut self.calls] {
+            calls.drain(..calls.partition_point(|&(arrived_ns, _)| horizon_ns - arrived_ns > KEPT_NS));
+            calls.shrink_to_fit();
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Span> {
-        self.calls.iter().map(|&(_, call)| call)
+        self.older.iter().chain(&self.calls).map(|&(_, call)| call)
     }
 }

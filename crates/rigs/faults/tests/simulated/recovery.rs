@@ -92,3 +92,32 @@ fn what_is_known_of_unmonitored_peers_outlasts_dead_agents_and_a_rolling_restart
     (scenario.options.dead_agents, scenario.options.seconds) = (3, Some(120.0));
     assert!(survive(&scenario).0.prompt_complete.percent() >= 98.0);
 }
+
+/// One host gives up more calls than a checkpoint holds while their callees run on.
+#[test]
+fn a_lost_node_marks_no_other_request_of_a_host_whose_calls_time_out() {
+    let text = r#"
+        seconds = 20
+        [[service]]
+        name = "web"
+        runtime = "go"
+        users_per_s = 300
+        endpoint = [
+            { method = "GET /health", plan = [{ wait_ms = [1, 0.1] }] },
+            { method = "GET /quote", plan = [{ call = ["rates"], timeout_ms = 10, retries = 3 }] },
+        ]
+        [[service]]
+        name = "rates"
+        runtime = "go"
+        replicas = 4
+        endpoint = [{ method = "GET /rates", plan = [{ wait_ms = [6000, 0.02] }] }]
+    "#;
+    for (seed, aim) in [(1, Aim::Leader), (1, Aim::Follower), (2, Aim::Leader), (2, Aim::Follower)] {
+        let strike = Strike { aim, ..Strike::at_worst(Fault::Lost, WARM, 30 * SECOND) };
+        let workload = Workload::parse(text, "test".as_ref()).unwrap();
+        let (verdict, history) = survive(&Scenario { nodes: 3, workload, ..prompt(seed, &[strike]) });
+        let mut reasons = history.traces().into_iter().flat_map(|trace| trace.reasons);
+        assert_eq!(reasons.find(|it| ["calls_missing", "caller_missing"].contains(&it.code.as_str())), None);
+        assert!(verdict.prompt_complete.percent() >= 99.0);
+    }
+}
