@@ -79,7 +79,8 @@ still had pieces: that agent had just shipped into the slice, so the main lane s
 
 On a branch with one more field in each pulse, seed 1,000,054 failed because a reason blamed a prompt agent. That agent had been down for 118 ms during the very call, and had declared it.
 `was_prompt` sees only gaps of over one and a half batches, and should count any restart. A rule that accepts a reason if the agent was down while the root was open was rejected by an independent review (by a model).
-It excused even `agent_late`, for a restart anywhere in the root. A replacement needs a scene of its own, and a planted false reason that it still catches. The judge is not changed yet, so the seed can fail again when timing shifts.
+It excused even `agent_late`, for a restart anywhere in the root. Seed 1,700,479 then failed alike, by 196 ms. The judge now excuses only `agent_silent`, and only if a span that lacks its other side lies within 30 ms of a gap between that host's runs.
+`a_restart_between_two_batches_excuses_only_silence_during_a_broken_call` plants both reasons on every trace of a run with 20 such restarts. Another review (by a model) accepted that.
 
 ## A dead agent's last report, told again too low
 
@@ -89,21 +90,41 @@ The furthest that a quiet host has ever reached now counts. `a_dead_host_is_not_
 ## A proof from a forgotten callee
 
 A seat that was 12 ms old, and had never met a virtual IP, took two calls of a backlog to it for outside, as their callees were sealed and forgotten. That proved their connection, and a later call on it passed as complete.
-A late call now goes by its address if nearly all calls there join. The first two verdicts are still given, in traces that are marked only `late`.
+A late call now goes by its address if nearly all calls there join.
+
+That left the root, which seed 1,000,002 then showed for a NAT on a cluster that was cut up in its sixth second. A span whose other side may be forgotten now proves nothing and counts as no miss.
+At a new address it says `peer_unproven`, but only if a monitored service does such work, or each late call to a database would be marked. Both have scenes in `latecomers.rs`.
+In that seed the call had been lost in a restart of 0.6 s at the start of a slice, of which the express lane knew nothing: `an_express_linker_tells_of_a_brief_restart_at_the_start_of_its_slice`.
 
 ## Very late spans, and one dated ahead
 
-These failed on `57777cce`, and were traced and mended there. They have no scenes yet.
+These failed on `57777cce`, and were traced and mended there. The scenes of the first three are in assembly's `latecomers.rs`.
 
 | Seed | Cause | Now |
 | --- | --- | --- |
 | 1,700,263 | A trace was dated an hour ahead, and so passed as in time | One that begins over 10 s ahead is `late`. Its date is still wrong |
 | 1,700,216 | A request came 30 s late. Its call had passed for outside, and was forgotten | It says `caller_apart` |
 | 1,700,111 | A host was named for a time that it had reported in an earlier view | It is not named |
-| The same | Two hosts claimed an address, the true one was behind, and a request denied its call at the other | Open |
+| The same | Two hosts claimed an address, the true one was behind, and a request denied its call at the other. That one's agent had been down then, and an owner with a hole excused every other claimant | It says `caller_apart`. `nor_is_it_denied_because_the_other_claimants_agent_was_restarting`. The cause is read from the old run's log, and the seed was not replayed with the fix |
 
 ## Spans that were called sealed too soon
 
 The burst on full links once denied two stored calls. The express lane told the main one of an incomplete trace's spans as it assembled that trace. Its commits were queued, the slice ended, and the trace was
 fenced off. When the main lane linked those spans again, the first side of a call met its partner's stale record and was `sealed_apart`, and the second met nobody. They are now told after the commit.
 `a_trace_that_a_slices_end_fences_off_is_not_taken_for_sealed` has lossy agents and slow disks. With the fault planted, two seeds of six showed it, and those are the test's. Starved processors hardly did, since few commits are then queued.
+
+## The last sweeps
+
+| Seed | Cause | Now |
+| --- | --- | --- |
+| 1,701,221 | A host rebooted several times in an outage. Its first answer came from a node that had been paused, and was 1.5 s off. Earlier boots were dated by it, and claimed to be within 0.5 s, so the host seemed to have reported past calls that were yet to come | They carry that answer's uncertainty too. `such_a_boot_is_dated_no_more_surely_than_the_answer_that_the_next_one_got` |
+| 1,700,539 | A call that had timed out was kept for 7.2 s, in case its callee's seat was lost. It was, but the callee's host was taken over only 3 s after the horizon had gone on | A new view keeps such calls for 2 minutes. `a_callee_that_is_linked_again_after_its_deadline_still_names_the_call_that_gave_it_up` |
+| 10,400,061 | The ordeal's. Its operator waited a minute for third copies, and restored the backup after every agent had stopped | Agents hold their farewell until the restore. No check changed, and a review (by a model) accepted it |
+
+The last is a limit of any restore. Agents that shipped for a minute after the backup and then stopped for good leave the same disks as agents that died at the backup. Only an agent that is still there can tell the two apart.
+
+## The status after a leap
+
+With one of three nodes unplugged, cluster time leapt by 20 s, and shipments were pushed back for 1.9 s. The status waited 1.5 s for agents to follow a leap, and then showed all as 21 s late.
+It now waits 2.5 s. That narrows the window and does not close it: an agent needs one answer to learn the time and another for its next batch, so two waits of 1.3 s would still show it late for a moment.
+Taking the leap off the agents' ages was considered and not built. A node that starts with a wrong clock sees a leap too, and would then show a dead agent as prompt.

@@ -267,7 +267,7 @@ impl<'a> LoneSpan<'a> {
             _ if self.absent_claimant().is_some() && can_wait => return Edge::Pending(RECHECK_NS / 2),
             _ if let Some(host) = self.absent_claimant() => self.fleet.coverage.blame(host),
             _ if self.may_be_forgotten() || self.may_have_outlived_its_call() || !self.is_due() => apart(),
-            _ if self.may_have_passed_for_outside() => apart(),
+            _ if self.may_have_passed_for_outside() || self.other_claimant_behind().is_some() => apart(),
             None if !self.is_contested() => Gap::PeerUnproven(None),
             owner if is_call => Gap::CalleeMissing(owner),
             owner => Gap::CallerMissing(owner),
@@ -327,13 +327,16 @@ impl<'a> LoneSpan<'a> {
         self.fleet.coverage.holes_of(host, &self.fleet.clocks).any(|hole| hole.overlaps(from_ns, until_ns))
     }
 
-    /// Another host that claims the address, and may yet report the other side, unless the owner admits to a loss.
-    fn absent_claimant(&self) -> Option<Name> {
+    /// Another host that claims the address, and may yet report the other side.
+    fn other_claimant_behind(&self) -> Option<Name> {
         let needed_ns = self.needed_ns();
         let mut claimants = self.fleet.addresses.holders(peer_of(self.span), needed_ns);
-        let absent =
-            claimants.find(|&host| Some(host) != self.owner && self.fleet.coverage.may_yet_report(host, needed_ns));
-        absent.filter(|_| !self.owner.is_some_and(|owner| self.has_hole(owner)))
+        claimants.find(|&host| Some(host) != self.owner && self.fleet.coverage.may_yet_report(host, needed_ns))
+    }
+
+    /// It is at fault, unless the owner admits to a hole. Either could then have had the other side.
+    fn absent_claimant(&self) -> Option<Name> {
+        self.other_claimant_behind().filter(|_| !self.owner.is_some_and(|owner| self.has_hole(owner)))
     }
 
     /// The hosts that are known by name to be able to hold the other side.

@@ -164,8 +164,12 @@ impl Joining<'_> {
             if self.post.has_moved(waiting.stub.span.seq, since_view) || is_lost && !waiting.answered {
                 self.joiner.to_examine.extend(waiting.partner);
                 table.remove(slot);
-            } else if is_lost {
-                waiting.stub.spot = None;
+                continue;
+            }
+            waiting.stub.spot.take_if(|_| is_lost);
+            if waiting.answered && waiting.stub.span.went_unanswered() {
+                // Its callee may be linked again, and the horizon may go on before that one's host is taken over.
+                waiting.deadline_ns = waiting.deadline_ns.max(self.fleet.horizon_ns.saturating_add(GAP_KEPT_NS));
             }
         }
     }

@@ -13,8 +13,10 @@ use crate::{Command, Controller, DraftStatus, Join, LEVEL, Rejection, Reply, Sta
 
 const CONTROL_INTERVAL: Duration = Duration::from_millis(50);
 /// After cluster time leaps, every agent seems that late until it has had an answer and shipped its next batch,
-/// which is pushed back until linking has leapt too. One that takes longer than this is late by any clock.
+/// which is pushed back until linking has leapt too. One that waits over 2 s for that is late by any clock.
 const LEAP_SETTLES_IN: Duration = Duration::from_millis(2500);
+/// The status must be answered within 4 s.
+const LEAPS_SETTLE_IN: Duration = Duration::from_secs(3);
 /// Linking this far behind is close to making traces late.
 const BEHIND_NS: i64 = 2 * SECOND_NS;
 
@@ -80,9 +82,10 @@ impl Catalog {
     pub async fn draft_status(&self) -> Result<DraftStatus, Unavailable> {
         self.replica.barrier().await?;
         // A leap may begin on this node, and reach the others during the first wait.
+        let limit = tokio::time::Instant::now() + LEAPS_SETTLE_IN;
         for _ in 0..2 {
             let Some(leapt_at) = self.time_leapt_at().filter(|at| at.elapsed() < LEAP_SETTLES_IN) else { break };
-            tokio::time::sleep_until(leapt_at + LEAP_SETTLES_IN).await;
+            tokio::time::sleep_until(limit.min(leapt_at + LEAP_SETTLES_IN)).await;
             self.replica.barrier().await?;
         }
         let (members, leader, ahead_ns) = (self.members(), self.leader(), self.ahead_ns());

@@ -395,6 +395,21 @@ fn nor_is_that_of_one_that_is_silent_for_minutes() {
 }
 
 #[test]
+fn nor_is_it_denied_because_the_other_claimants_agent_was_restarting() {
+    let [client, server] = call(1, 2, 1, 10_000, 10_010);
+    let pause = Uncovered::declared(START_NS + 9 * SECOND_NS, START_NS + 11 * SECOND_NS).as_pause();
+    let mut inputs = shipped(vec![lone(client), request(server, &[])], |progress| {
+        if progress.host == host_name(3) {
+            progress.addresses.push(client.local.ip());
+            progress.uncovered.extend((progress.watermark_ns == pause.until_ns).then_some(pause));
+        }
+        progress.host != host_name(3) || !(pause.from_ns + 1..pause.until_ns).contains(&progress.watermark_ns)
+    });
+    hold_up(&mut inputs, 2, 1..30);
+    assert_eq!(outline(&[trace_of(&assemble_inputs(inputs), 3).clone()]), ["3 caller_apart"]);
+}
+
+#[test]
 fn a_leap_of_cluster_time_makes_no_agent_late() {
     let ([client, server], leap_ns) = (call(1, 1, 2, 4000, 4010), 3600 * SECOND_NS);
     let mut inputs = shipped(vec![lone(client), request(server, &[])], |_| true);

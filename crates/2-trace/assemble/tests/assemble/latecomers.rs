@@ -1,7 +1,7 @@
 //! Spans that come long after their time, or to a seat that knows little.
 
 use reqpath_assemble::{Assembler, Backlog, Holder};
-use reqpath_records::{Endpoint, Fragment, SECOND_NS, Span, Trace};
+use reqpath_records::{Endpoint, Fragment, SECOND_NS, Seat, Span, SpanId, Trace, View};
 
 use crate::coverage::trace_of;
 use crate::scenes::{
@@ -77,4 +77,21 @@ fn a_host_is_not_named_for_a_time_that_it_reported_before_it_was_linked_again() 
         seat.note_backlogs(Vec::from_iter((second > 20).then_some((host_name(2), backlog))));
     });
     assert_eq!(outline(&traces), ["2 peer_unproven"]);
+}
+
+/// The callee's trace is lost with a seat in second 6, and its host is taken over only in second 11.
+#[test]
+fn a_callee_that_is_linked_again_after_its_deadline_still_names_the_call_that_gave_it_up() {
+    let [client, server] = call(1, 1, 2, 1000, 1100);
+    let client = Span { end_ns: Some(client.start_ns + 1000), status: 0, error: Some(true), ..client };
+    let mut view = View::alone(Seat::default());
+    let traces = play(0..30, |seat, second| {
+        if [0, 6].contains(&second) {
+            view = view.next(view.seats, []);
+            seat.enter_view(view.clone().into());
+        }
+        report(seat, 1, second, (second == 2).then(|| lone(client)));
+        report(seat, 2, second, [2, 11].contains(&second).then(|| request(server, &[])));
+    });
+    assert_eq!(traces[2].caused_by.map(|cause| cause.span), Some(SpanId(2)));
 }
