@@ -227,6 +227,10 @@ impl Joining<'_> {
         }
         if let Some(slot) = announced {
             let waiting = &mut self.joiner.table[slot];
+            // A next owner meets a sealed span again in the lists of open ones.
+            if waiting.answered && waiting.stub.span.end_ns.is_some() && (stub.spot, stub.span.end_ns) == (None, None) {
+                return None;
+            }
             // Its partner has an alarm of its own, and a span with no end has nothing to decide.
             let needs_no_look = waiting.is_open()
                 && (waiting.partner.is_some() || !waiting.has_company && stub.span.end_ns.is_none())

@@ -1,7 +1,7 @@
 //! Spans that come long after their time, or to a seat that knows little.
 
 use reqpath_assemble::{Assembler, Backlog, Holder};
-use reqpath_records::{Endpoint, Fragment, SECOND_NS, Seat, Span, SpanId, Trace, View};
+use reqpath_records::{Endpoint, Fragment, SECOND_NS, SECTORS, Seat, Span, SpanId, Trace, View};
 
 use crate::coverage::trace_of;
 use crate::scenes::{
@@ -94,4 +94,22 @@ fn a_callee_that_is_linked_again_after_its_deadline_still_names_the_call_that_ga
         report(seat, 2, second, [2, 11].contains(&second).then(|| request(server, &[])));
     });
     assert_eq!(traces[2].caused_by.map(|cause| cause.span), Some(SpanId(2)));
+}
+
+#[test]
+fn a_sealed_call_that_a_next_owner_announces_as_open_is_still_named_by_its_callee() {
+    let [client, server] = call(1, 1, 2, 1000, 9000);
+    let sealed = Span { end_ns: Some(at_ns(2)), status: 0, error: Some(true), ..client };
+    let traces = play(3..30, |seat, second| {
+        if second == 3 {
+            let alone = View::alone(Seat::default());
+            seat.enter_view(alone.next(alone.seats, (0..SECTORS).map(|sector| (sector, Seat::default()))).into());
+            seat.announce_again(0, &[], &[sealed]);
+        }
+        let (_, mut linked) = batch(1, at_ns(second), Vec::new());
+        linked.unfinished.extend((second == 4).then_some(Span { end_ns: None, ..client }));
+        seat.accept(&[&linked]);
+        report(seat, 2, second, (second == 10).then(|| request(server, &[])));
+    });
+    assert_eq!((outline(&traces), traces[0].caused_by.map(|cause| cause.span)), (vec!["3".into()], Some(SpanId(2))));
 }
