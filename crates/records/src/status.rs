@@ -85,7 +85,7 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// In `unseen`: spans that another copy of their machine may have shipped too, into traces that have expired.
+    /// In `unseen`: spans that another copy of their machine may have shipped too.
     pub const POSSIBLE_COPIES: &str = "possible_copies";
 
     pub fn adds_up(&self) -> bool {

@@ -270,7 +270,7 @@ impl Account {
         (self.stored, self.memo.copies) = (self.stored - spans, self.memo.copies + spans);
     }
 
-    /// For stored spans that another branch may have brought too, in traces that are gone.
+    /// For stored spans that another branch may have brought too.
     pub fn count_possible_copies(&mut self, spans: u64) {
         add_count(&mut self.folded.unseen, Ledger::POSSIBLE_COPIES.into(), spans);
     }

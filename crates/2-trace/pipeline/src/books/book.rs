@@ -164,11 +164,7 @@ impl Book {
     }
 
     fn note_progress(&mut self, arrival: &Arrival, origin: Origin, Entered { position, at, .. }: Entered) {
-        // The previous release would forget which spans were copies, and count them as pending for ever.
-        if arrival.stream != origin.stream
-            && self.account.last_heard(arrival.stream).is_none()
-            && arrival.recalled.is_some()
-        {
+        if arrival.stream != origin.stream && self.account.last_heard(arrival.stream).is_none() {
             self.suspects.note_fork(arrival, origin.stream, &self.account, at.time_ns);
         }
         self.doubt.hear(arrival, &self.account, self.next_ordinal);

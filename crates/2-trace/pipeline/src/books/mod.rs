@@ -148,13 +148,18 @@ impl Books {
         self.packs_position = end;
     }
 
-    /// The same, and what the catalog knows of the reports in packs that are lost.
+    /// The same, and what the catalog knows of the hosts and reports in packs that are lost.
     pub fn take_packs_with(&mut self, context: &Context, reads: Vec<Read<Vec<Arrival>>>, end: u64, horizon_ns: i64) {
-        let is_any_lost = reads.iter().any(Read::is_lost_pack);
+        let lost_at = reads.iter().rfind(|read| read.is_lost_pack()).map(|read| read.entry.at);
         self.take_packs(reads, end, horizon_ns);
-        for (&name, book) in self.hosts.iter_mut().take_while(|_| is_any_lost) {
-            context.catalog.read(|state| state.hosts.get(name).map(|host| book.account.note_unread(&host.ended)));
-        }
+        let Some(heard) = lost_at else { return };
+        context.catalog.read(|state| {
+            for (name, host) in state.hosts.iter().filter(|&(name, _)| self.groups.contains_key(&Group::of(name))) {
+                // One that was in no other pack needs a book too, to keep what was sealed of it.
+                let book = self.hosts.entry(name).or_insert_with(|| Book { heard, ..Book::default() });
+                book.account.note_unread(&host.ended);
+            }
+        });
     }
 
     /// Applies what [`read_receipts`] gave for the entries up to `end`.

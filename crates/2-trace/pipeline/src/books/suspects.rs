@@ -31,6 +31,8 @@ pub(crate) struct Suspects {
     pub holes_ns: Vec<(i64, i64)>,
     pub forks: Vec<Fork>,
     successions: Vec<Succession>,
+    /// The branches that began during an upgrade, each with its first cut.
+    pub unsought: Vec<(StreamId, i64)>,
 }
 
 /// A stream that an agent ended while it ran, and the one in which it went on.
@@ -223,6 +225,12 @@ impl Suspects {
     /// For the arrival with which a branch of `origin` begins.
     pub(super) fn note_fork(&mut self, arrival: &Arrival, origin: StreamId, account: &Account, now_ns: i64) {
         let Some(first) = arrival.batches.first() else { return };
+        if arrival.recalled.is_none() {
+            // Such a pack cannot date the snapshot, and the previous release would count a dropped copy as pending for ever.
+            self.unsought.push((arrival.stream, first.cluster_cut_ns()));
+            self.unsought.drain(..self.unsought.len().saturating_sub(FORKS_MAX));
+            return;
+        }
         let before_ns = arrival.position.and_then(|it| it.after).map(|it| it.cut_ns);
         let (host_ns, between_ns) = gathered_ns(first, before_ns, now_ns);
         let mut streams = account.lineage(arrival.stream);

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use bytes::Bytes;
-use reqpath_records::{Batch, Lapse, Name, Span, Uncovered};
-use rustc_hash::FxHashSet;
+use reqpath_records::{Batch, Lapse, Name, Span, StreamId, Uncovered};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::REACH_NS;
 use super::job::{Output, decode};
@@ -21,6 +21,8 @@ pub(super) struct Doubles {
     /// The unsealed spans before the job's, while a snapshot has yet to be looked up.
     earlier: (Vec<Stored>, Vec<Identity>),
     known: Known,
+    /// The first cuts of the unsought branches, on their host's clock.
+    unsought_ns: FxHashMap<StreamId, i64>,
 }
 
 #[derive(Default)]
@@ -138,6 +140,11 @@ impl Doubles {
                 finished.insert(span.ordinal);
             }
             batch.open.retain(|span| !is_sealed(span));
+        }
+        if let Some(&(branch, cut_ns)) = self.suspects.unsought.iter().find(|it| it.0 == stored.stream) {
+            let host_ns = cut_ns.saturating_add(batch.anchor.map_or(0, |anchor| anchor.offset_ns));
+            let host_ns = *self.unsought_ns.entry(branch).or_insert(host_ns);
+            output.possible_copies.extend(batch.spans.iter().filter(|it| it.start_ns <= host_ns).map(|it| it.ordinal));
         }
         if self.suspects.forks.is_empty() {
             return;

@@ -108,7 +108,7 @@ pub(super) struct Output {
     pub found: Vec<u64>,
     /// Those that another copy of their machine has shipped before.
     pub copies: Vec<Span>,
-    /// Those that it may have shipped, into traces that are gone.
+    /// Those of which that cannot be told.
     pub possible_copies: Vec<u64>,
     pub redone: Vec<Seat>,
     pub retired: Vec<(Range<u64>, Vec<Span>)>,

@@ -3,8 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::Result;
+use reqpath_catalog::FeedItem;
 use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Cluster, SECOND, Scenario, eventually};
+use reqpath_node::operator::Order;
+use reqpath_platform::Disk;
 use reqpath_records::status::Ledger;
 use reqpath_records::{
     Batch, BatchId, EncodedBatch, Kind, Overtaken, Position, SECOND_NS, Shipment, Span, SpanId, StreamId, StreamReport,
@@ -335,4 +338,43 @@ fn the_ledger_says_how_many_it_may_count_twice_once_their_first_traces_have_expi
         Ok(())
     };
     scenario.run_bare(script).unwrap();
+}
+
+/// Its first spans are sealed before any checkpoint has its book.
+#[test]
+fn a_new_hosts_repeats_double_nothing_though_all_of_its_packs_were_written_off() {
+    for seed in 17..20 {
+        let scenario = Scenario::calm(seed);
+        let script = async |cluster: &Cluster| {
+            sleep(seed as u32 * SECOND).await;
+            let (mut agent, mut made) = (Agent::of_server(&scenario, cluster), 0);
+            let catalog = cluster.any().catalog().unwrap();
+            let position = catalog.read(|state| state.feed.end());
+            agent.time_ns -= 10 * SECOND_NS;
+            (0..50).for_each(|_| agent.cut(&mut made));
+            agent.clone().ship_all(cluster, usize::MAX).await?;
+            while stored_spans(cluster).await?.is_empty() {
+                sleep(SECOND / 20).await;
+            }
+            let entries = catalog.read(|state| state.feed.since(position)).unwrap();
+            let servers = cluster.in_service();
+            servers.iter().for_each(|server| server.kill());
+            for (server, entry) in servers.iter().flat_map(|server| entries.iter().map(move |entry| (server, entry))) {
+                if let FeedItem::Pack { blob, .. } = entry.item {
+                    server.host.disk.remove(&format!("blobs/{blob}.v1")).await?;
+                }
+            }
+            servers.iter().for_each(|server| server.release());
+            sleep(15 * SECOND).await;
+            cluster.order(Order::WriteOff).await?;
+            sleep(10 * SECOND).await;
+            agent.ship_all(cluster, usize::MAX).await?;
+            sleep(30 * SECOND).await;
+            let (stored, ledger) = (stored_spans(cluster).await?, cluster.any().status().await?.ledger);
+            assert_eq!(stored.len(), BTreeSet::from_iter(&stored).len(), "seed {seed}");
+            assert_eq!([ledger.captured, stored.len() as u64 + ledger.dropped], [made; 2], "seed {seed}");
+            Ok(())
+        };
+        scenario.run_bare(script).unwrap();
+    }
 }

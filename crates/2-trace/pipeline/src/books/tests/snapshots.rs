@@ -312,3 +312,25 @@ fn run_copies(is_chained: bool, has_fingerprints: bool) -> Vec<Copies> {
     println!("{} seeds mix copies", outcomes.iter().filter(|it| it.are_mixed).count());
     outcomes
 }
+
+#[test]
+fn during_an_upgrade_the_spans_that_a_branch_may_have_copied_are_counted() {
+    let mut books = Books::of_all();
+    let arrivals = [cut_from(900, arrival("h", 1, 0..2)), cut_from(950, arrival("h", 1, 1..3))];
+    arrivals.into_iter().for_each(|it| books.ship(Arrival { recalled: None, ..it }));
+    let mut books = books.through_checkpoint_as(false);
+    // The host's clock is 100 s ahead. So many of each batch's spans began before the branch's first cut.
+    let batches = [(0, 10), (10, 10), (20, 10), (30, 2)].map(|(first, old)| {
+        let start_ns = |id| if id < first + old { 1049 } else { 1051 } * SECOND_NS;
+        let span = |id| Span { start_ns: start_ns(id), end_ns: Some(1052 * SECOND_NS), ..call(id) };
+        let anchor = Some(ClockAnchor { offset_ns: 100 * SECOND_NS, uncertainty_ns: 0 });
+        Batch {
+            spans: (first..first + 10).map(span).collect(),
+            anchor,
+            ..Batch::empty("host".into(), 1053 * SECOND_NS)
+        }
+    });
+    link(books.book("h"), &batches, |_| Default::default());
+    let ledger = books.through_checkpoint_as(false).ledger("h");
+    assert_eq!((ledger.stored, ledger.unseen), (40, [(Ledger::POSSIBLE_COPIES.into(), 12)].into()));
+}
