@@ -1,4 +1,4 @@
-//! The stated limits of what agents send, and files as the first release wrote them, which are never regenerated.
+//! The stated limits of what agents send, and files as releases wrote them, which are never regenerated.
 
 use bytes::Bytes;
 use reqpath_records::*;
@@ -55,6 +55,24 @@ fn the_first_formats_still_open() {
     assert_eq!(Batch::decode(&shipment.batches[0].body), Ok(batch));
     assert_eq!(shipment, shipment_of(4..5, shipment.batches[0].body.clone()));
     assert_eq!(Ack::decode(include_bytes!("fixtures/ack-v1")), Ok(ack));
+}
+
+#[test]
+fn a_shipment_with_sections_still_opens() {
+    let batch = Batch { coverage: Some(Coverage::since(3, 4, Vec::new())), ..batch_of(vec![span()]) };
+    let (mut shipment, parting) = (shipment_of(4..5, batch.encode()), BatchId { number: 9, cut_ns: 10 });
+    shipment.batches[0].cut_offset_ns = -2;
+    shipment.position = Some(Position {
+        run: StreamId(78),
+        after: Some(BatchId { number: 3, cut_ns: 4 }),
+        unsent: Some(Unsent { first_number: 4, at_ns: 6, is_from_disk: true }),
+        overtaken: Some(Overtaken { spans: 11, stream: StreamId(76), parting, since_ns: 1, first_unsent: 7 }),
+        parting: Some(parting),
+    });
+    let stored = Shipment::decode(&std::fs::read("tests/fixtures/shipment-v2").unwrap().into()).unwrap();
+    assert_eq!(Batch::decode(&stored.batches[0].body), Ok(batch));
+    shipment.batches[0].body = stored.batches[0].body.clone();
+    assert_eq!(stored, shipment);
 }
 
 #[test]

@@ -30,11 +30,22 @@ fn the_second_release_keeps_its_traces_and_links_its_pending_spans() {
 
 #[test]
 fn the_third_release_keeps_its_traces_and_its_cursors_and_links_its_pending_spans() {
-    let cluster = check("tests/data/cluster-4");
+    check_cursor(&check("tests/data/cluster-4"), include_str!("../data/cluster-4/cursor"));
+}
+
+/// Its spans have labels, and what probes observe.
+#[test]
+fn the_fourth_release_keeps_its_traces_and_its_cursors_and_links_its_pending_spans() {
+    check_cursor(&check("tests/data/cluster-5"), include_str!("../data/cluster-5/cursor"));
+}
+
+fn check_cursor(cluster: &Cluster, cursor: &str) {
     let page_after = |cursor: &str| cluster.export_page(&format!("limit=100&after={cursor}")).1;
     let same_place = cluster.export_page("limit=100").0["reqpath-next"].to_str().unwrap().to_owned();
-    let page = page_after(include_str!("../data/cluster-4/cursor"));
+    let page = page_after(cursor);
     assert!(!page.is_empty() && page == page_after(&same_place));
+    // The first two releases' cursors had only these fields.
+    assert!(page == page_after(&Vec::from_iter(cursor.split('.').take(3)).join(".")));
 }
 
 fn check(fixture: &str) -> Cluster {

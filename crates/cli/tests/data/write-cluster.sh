@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Writes a fixture into the new folder $2 with the program $1: the data of a one-node cluster that was killed with
 # spans still pending, the traces that it had shown before, a cursor after their first 100 spans, and its ledger.
-# Add one whenever a stored format changes.
+# Further arguments go to `sim`, such as `--probes --labels`. Add one whenever a stored format changes.
 set -euo pipefail
 reqpath=$(realpath "$1")
 port=${PORT:-9900}
@@ -14,7 +14,7 @@ cd "$scratch"
 
 "$reqpath" cluster up --nodes 1 --dir . --port "$port" &
 until "$reqpath" status >/dev/null 2>&1; do sleep 0.2; done
-"$reqpath" sim tiny --seed 1 --seconds 600 --load 0.1 --to "$REQPATH_FROM" &
+"$reqpath" sim tiny --seed 1 --seconds 600 --load 0.1 "${@:3}" --to "$REQPATH_FROM" &
 agents=$!
 until [[ -f node-1/consensus/snapshot ]]; do sleep 1; done
 sleep 25

@@ -1,6 +1,7 @@
 use bytes::Bytes;
 use reqpath_platform::Disk;
-use reqpath_platform::simulation::run;
+use reqpath_platform::simulation::{World, run};
+use reqpath_records::{Batch, Coverage};
 
 use crate::cluster::Ingest;
 use crate::rig::{ROOMY, Rig, batch, wait_ms};
@@ -142,16 +143,21 @@ fn a_spool_from_a_later_release_is_refused_by_name() {
     });
 }
 
+async fn ship_fixture(world: World, name: &str) -> Rig {
+    let rig = Rig::new(world);
+    for file in std::fs::read_dir(format!("tests/fixtures/{name}")).unwrap().map(Result::unwrap) {
+        let path = format!("spool/{}", file.file_name().display());
+        rig.host.disk.write(&path, vec![std::fs::read(file.path()).unwrap().into()]).await.unwrap();
+    }
+    rig.finish(&*rig.boot(ROOMY).await).await;
+    rig
+}
+
 /// The files are never regenerated: they hold spans 100..300 under an alias, and 7 spans dropped since it began.
 #[test]
 fn a_spool_in_the_first_format_still_ships() {
     run(1, |world| async move {
-        let rig = Rig::new(world);
-        for file in std::fs::read_dir("tests/fixtures/spool-v1").unwrap().map(Result::unwrap) {
-            let path = format!("spool/{}", file.file_name().display());
-            rig.host.disk.write(&path, vec![std::fs::read(file.path()).unwrap().into()]).await.unwrap();
-        }
-        rig.finish(&*rig.boot(ROOMY).await).await;
+        let rig = ship_fixture(world, "spool-v1").await;
         let ingest = rig.ingest();
         let spans: Vec<_> = ingest.batches.iter().flat_map(|batch| batch.spans.clone()).collect();
         assert_eq!((spans, ingest.ledger().dropped), (batch(100..300).spans, 7));
@@ -208,4 +214,24 @@ fn later_starts_know_which_batches_of_a_backlog_were_never_sent() {
             assert!(rig.host.disk.paths().is_empty());
         });
     }
+}
+
+fn covered(round: u64) -> Batch {
+    let batch = batch(round * 50..round * 50 + 50);
+    Batch { coverage: Some(Coverage::since(0, batch.watermark_ns, Vec::new())), ..batch }
+}
+
+/// The files are never regenerated. They hold `covered(1..20)`, of which the first has been sent.
+#[test]
+fn a_spool_with_trailers_and_a_note_still_ships() {
+    run(1, |world| async move {
+        // They were cut in the first minute of a world.
+        wait_ms(120_000).await;
+        let rig = ship_fixture(world, "spool-v1-trailers").await;
+        let ingest = rig.ingest();
+        let spans: Vec<_> = ingest.batches.iter().flat_map(|batch| batch.spans.clone()).collect();
+        assert_eq!(spans, Vec::from_iter((1..20).flat_map(|round| covered(round).spans)));
+        assert!(ingest.batches.iter().all(|batch| batch.coverage.is_some()));
+        assert_eq!(ingest.streams.values().map(|stream| stream.vouched).sum::<u64>(), 18);
+    });
 }

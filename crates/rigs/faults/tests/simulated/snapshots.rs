@@ -373,6 +373,7 @@ fn a_new_hosts_repeats_double_nothing_though_all_of_its_packs_were_written_off()
             let (stored, ledger) = (stored_spans(cluster).await?, cluster.any().status().await?.ledger);
             assert_eq!(stored.len(), BTreeSet::from_iter(&stored).len(), "seed {seed}");
             assert_eq!([ledger.captured, stored.len() as u64 + ledger.dropped], [made; 2], "seed {seed}");
+            assert!(ledger.dropped < made / 2, "seed {seed}: only unsealed spans may be given up");
             Ok(())
         };
         scenario.run_bare(script).unwrap();
