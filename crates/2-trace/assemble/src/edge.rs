@@ -465,7 +465,9 @@ impl<'a> LoneSpan<'a> {
 
     /// A call to an address that has led to no agent is let go at once, and is forgotten by its deadline.
     fn may_have_passed_for_outside(&self) -> bool {
-        self.span.kind == Kind::Server && self.fragment_end_ns.saturating_add(2 * WAIT_NS) < self.fleet.horizon_ns
+        self.span.kind == Kind::Server
+            && self.fragment_end_ns.saturating_add(2 * WAIT_NS) < self.fleet.horizon_ns
+            && !self.owner.is_some_and(|owner| self.has_hole(owner))
     }
 
     /// A long request's caller may have given up before the present view, whose seats are told only some such calls.
