@@ -242,7 +242,7 @@ impl Stage {
 fn backlogs(state: &State, slice: Option<Slice>, hosts: &HostsByKey, now_ns: i64) -> Vec<(Name, Backlog)> {
     let convert = |backlog: &reqpath_catalog::Backlog| {
         let held_by = match backlog.cause {
-            Cause::Cluster => Holder::Cluster,
+            Cause::Cluster | Cause::FormerLateness => Holder::Cluster,
             Cause::Agent | Cause::Lateness => Holder::Agent,
             Cause::Silence => return None,
         };

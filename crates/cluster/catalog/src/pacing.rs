@@ -83,6 +83,8 @@ pub enum Cause {
     Silence,
     /// Its batches are stored, but came after their time.
     Lateness,
+    /// The same, and its agent has caught up since. So newer ones came in time, and wait behind those.
+    FormerLateness,
 }
 
 impl Backlog {

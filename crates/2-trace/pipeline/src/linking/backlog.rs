@@ -6,7 +6,7 @@ use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS};
 
 use super::credit::WINDOW_NS;
 use super::work::Moment;
-use crate::books::{Book, Books};
+use crate::books::{Book, Books, Stored};
 
 /// More than shipping and linking usually take.
 const BACKLOG_NS_MIN: i64 = 2 * SECOND_NS;
@@ -32,6 +32,10 @@ pub(super) struct Patience {
     gathering: Option<(i64, i64)>,
 }
 
+fn came_late(batch: &Stored) -> bool {
+    batch.due_ns.saturating_sub(batch.cut_ns) > BACKLOG_NS_MIN
+}
+
 impl Book {
     /// All that was cut before this is linked.
     pub(super) fn position_ns(&self) -> i64 {
@@ -40,7 +44,13 @@ impl Book {
 
     /// Of its next batch.
     pub(super) fn came_late(&self) -> bool {
-        self.unlinked.front().is_some_and(|it| it.due_ns.saturating_sub(it.cut_ns) > BACKLOG_NS_MIN)
+        self.unlinked.front().is_some_and(came_late)
+    }
+
+    /// It goes by the batches of the traces whose deadlines are near.
+    fn lateness(&self, now: Moment) -> Cause {
+        let needed = self.unlinked.iter().rfind(|batch| batch.cut_ns < now.time_ns - BEHIND_NS);
+        if needed.is_none_or(came_late) { Cause::Lateness } else { Cause::FormerLateness }
     }
 
     fn follow_agent(&mut self, now: Moment, fleet_shipped_ns: i64) {
@@ -64,7 +74,7 @@ impl Book {
         let front_ns = gathering.map_or(i64::MAX, |(_, front_ns)| front_ns).min(self.position_ns());
         let (cause, is_awaited) = match () {
             () if front_ns > now.read_at.time_ns - BACKLOG_NS_MIN => return None,
-            () if self.came_late() && !self.work.is_stuck(now) => (Cause::Lateness, true),
+            () if self.came_late() && !self.work.is_stuck(now) => (self.lateness(now), true),
             () if !self.unlinked.is_empty() => (Cause::Cluster, !self.work.is_stuck(now)),
             () if self.account.is_closed() => return None,
             () if self.shipped_through_ns < self.heard.time_ns - BACKLOG_NS_MIN => (Cause::Agent, true),

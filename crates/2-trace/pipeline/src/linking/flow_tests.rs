@@ -1,3 +1,4 @@
+use reqpath_catalog::Cause;
 use reqpath_records::{Announced, Batch, BatchEnd, ClockAnchor, Coverage, Fragment, Kind, Seats, Span, Uncovered};
 
 use super::job::Output;
@@ -51,6 +52,15 @@ fn a_backlog_is_linked_in_order_of_time_and_within_its_credit() {
     assert_eq!([0.0, 0.5, 1.0].map(&mut linked), [61, 61, 122], "only a pause that frees nothing gives more");
     books.hosts.values_mut().for_each(|book| book.follow_joining(0, now));
     assert!(books.hosts.values().all(|book| book.unjoined_since_ns().is_none()), "the horizon cannot move");
+}
+
+#[test]
+fn an_agent_that_has_caught_up_is_not_blamed_while_its_backlog_is_linked() {
+    let mut book = shipped_through(NOW_NS, with_backlog());
+    let cause = |book: &Book, seconds| book.backlog(after(seconds, at(NOW_NS))).unwrap().cause;
+    assert_eq!(cause(&book, 5.0), Cause::Lateness);
+    book.unlinked.push_back(Stored { due_ns: NOW_NS, cut_ns: NOW_NS, ..book.unlinked[0].clone() });
+    assert_eq!([cause(&book, 1.0), cause(&book, 5.0)], [Cause::Lateness, Cause::FormerLateness]);
 }
 
 #[test]

@@ -157,7 +157,8 @@ fn is_behind(state: &State, slice: Option<Slice>) -> bool {
 
 /// Once an agent has shipped into the slice, only the express lane sees how far.
 fn is_an_agent_nearly_back(state: &State, slice: Slice) -> bool {
-    let is_catching_up = |it: &&Backlog| it.is_awaited && matches!(it.cause, Cause::Agent | Cause::Lateness);
+    let is_catching_up =
+        |it: &&Backlog| it.is_awaited && matches!(it.cause, Cause::Agent | Cause::Lateness | Cause::FormerLateness);
     let within = state.backlogs(Some(slice)).filter(|it| it.front_ns > slice.from_ns);
     let mut agents = state.backlogs(None).chain(within).filter(is_catching_up);
     agents.any(|it| NEARLY_BACK_NS.contains(&state.now.time_ns.saturating_sub(it.front_ns)))
