@@ -209,7 +209,7 @@ impl Assembler {
 
     /// Replaces those of all hosts.
     pub fn note_backlogs(&mut self, backlogs: Vec<(Name, Backlog)>) {
-        self.fleet.coverage.backlogs = backlogs.into_iter().collect();
+        self.fleet.coverage.note_backlogs(backlogs);
     }
 
     /// While it rests, waiting spans are judged again only as the horizon moves, and not as time passes.

@@ -5,7 +5,9 @@ mod holes;
 mod lapses;
 mod survey;
 
-use reqpath_records::{ClockAnchor, KnownHost, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Seat, Uncovered};
+use reqpath_records::{
+    ClockAnchor, FINAL_WITHIN_NS, KnownHost, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Seat, Uncovered,
+};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -452,6 +454,19 @@ impl Coverage {
 
     fn is_heard_lately(&self, host: &Host) -> bool {
         self.stop_ns(host).is_none() && host.heard_ns > self.horizon_ns.saturating_sub(WAIT_NS / 2)
+    }
+
+    /// One that the cluster has worked off lingers while the host's progress is on its way, which full links delay.
+    pub fn note_backlogs(&mut self, backlogs: Vec<(Name, Backlog)>) {
+        let earlier = std::mem::take(&mut self.backlogs);
+        let is_behind = |name| self.reported_ns(name) < self.horizon_ns.saturating_sub(WAIT_NS / 2);
+        let lingers = |&(name, backlog): &(Name, Backlog)| {
+            matches!(backlog.held_by, Holder::Cluster)
+                && self.now_ns.saturating_sub(backlog.awaited_until_ns) < FINAL_WITHIN_NS + WAIT_NS / 2
+                && is_behind(name)
+                && self.host(name).is_some_and(|host| self.is_heard_lately(&host))
+        };
+        self.backlogs = earlier.into_iter().filter(lingers).chain(backlogs).collect();
     }
 
     /// Why a host has not reported something.
