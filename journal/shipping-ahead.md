@@ -39,9 +39,23 @@ Neither drain was followed to its end. In the simulation, with links of six time
 - The backlog's end was deduced from a shipment with nothing left over. A repeat whose batches ingest has left out looks the same. The agent now names the last batch.
 - The judge objected to an agent shown as late while its present was acknowledged. The state now goes by the present, and `lag_ms` by the backlog.
 
+## After a restart
+
+A restarted agent's backlog lies in several streams, and it shipped them in order. One reservation for all seemed to need their order, but the agent ships them in order anyway. So it ends its running stream as ever,
+however short that is, and the backlog is all that names the parting. A later start finds the parting again, since the last cut of a stream gives its successor's id.
+
+| Simulated cut of 2 minutes; late requests from 3 s after it, or after the restart | In order | Ahead |
+| --- | --- | --- |
+| Restarts 1 s before its end | 281 of 832 | under 1% |
+| Two restarts during it | 284 of 817 | under 1% |
+| Restarts 5 s into the overtaking | 257 of 673 | under 1%; at first 55 of 671 |
+
+Those 55 waited for a new start's first request of 64 KiB, on a link of six times the need. A start with a backlog now begins with the least size.
+A present that ships used to prove that no earlier stream was left, so a stream that waited its turn for a minute would have shown as `spool_lost`.
+
 ## Not solved
 
-- An agent that restarts with a backlog ships it in order. One reservation for several streams would need their order.
+- A book keeps one reservation. What is spooled in a second cut during an overtaking is shipped before the present.
 - The present's batches stay in the book until the main lane passes them, so after 8 to 40 minutes of catching up the present is pushed back too.
 - A backlog now stays in its spool for the whole catch-up, and goes with its host if that is lost meanwhile.
 - A backlog that comes after 10 minutes of silence is linked after later batches. Only its counts are tested.

@@ -77,13 +77,42 @@ A model that had not written the code read it beside [shipping ahead](shipping-a
 
 The snapshots have a scene on a simulated cluster, with a model of the agent. The others have tests of the books alone.
 
+## What the agent now tells
+
+Four cases were left. Each has a scene on a simulated cluster, which was run with its mend switched off.
+
+| Case | Without | With | Mend |
+| --- | --- | --- | --- |
+| The original overtakes and never ships its backlog, and a copy ships it in order | 197 spans stored of 194 | 194 | The present says from which batch on its backlog is unsent, and the backlog's shipments name the parting. Such a batch that names none is another machine's |
+| The same with the two exchanged. Found in mending the first | 197 of 194 | 194 | The cluster has a batch that the present says is unsent |
+| Services' counters, after two reverts | 113 requests of 107 | 107 | Ingest notes when a batch's oldest span began. If a snapshot may hold that, the batch's counts wait for the linker, which takes the copies out |
+| The first copies' traces have expired | 3 too many, unsaid | `possible_copies` is 5 | It cannot be known. The two others began between a revert and its first cut |
+| A restart, and a write-off of a checkpoint and a segment | 1,204 of one host's spans given up | 16, which had been sent | The spool notes where its unsent batches begin |
+
+| Option | Outcome |
+| --- | --- |
+| Take every overtaking for a snapshot | On paper. After a cut of the fleet, each host would read the whole backlog's traces |
+| Take a backlog from another run for a copy's | On paper. So is a restarted agent's, and a shipment that a slow node held up |
+| Count a reverted host's requests at linking from then on | On paper. Its counters would lag in every later overload |
+| Release a batch's counts when that batch is linked | On paper. The twin that was counted at once can be linked later, behind the backlog, and is then the one that is dropped. So the counts wait for all that the book held |
+| Keep the ids of expired spans | On paper. 16 bytes a span for as long as a snapshot may be old, which defeats retention |
+| Put "unsent as of now" into each frame | On paper. It needs no extra write and is never untrue. But it says nothing of the time after the last frame, so it fails if the pack is lost later |
+| **A note of its own, changed before the batches leave** | **Chosen.** One synced write for each shipment of a backlog, and none in steady running. The previous release removes it as a torn file, so a rollback leaves no stale one |
+
+A review then pointed at a host whose greeting and batches were all in lost packs. It had no book, so its receipts were passed over, and its repeat was stored again: 97 spans of 50.
+Every host that the catalog knows now gets a book when a pack is lost.
+
+The first scene for the note passed without it. With every agent cut off the feed stands still, so a lost checkpoint doubts nothing after the cut. Half of the agents must go on.
+
+In the exchanged case the snapshot may lie anywhere in the backlog, and the look-up reads all of that time. It is dropped once the backlog is in, since a branch then dates the snapshot to seconds.
+
 ## What stays
 
-- **A limit.** The original shipped the span and its trace has expired; or it was switched off while the span was open, and that trace held another. Both leave the same cluster and the same shipment. The copy is stored, so it is in one trace, and `captured` may count it twice.
+- **A limit.** The original shipped the span and its trace has expired; or it was switched off while the span was open, and that trace held another. Both leave the same cluster and the same shipment. The copy is stored, so it is in one trace, and `possible_copies` bounds what `captured` counts twice.
 - Ids repeat between copies until a batch after their first answers. That shows more cluster time than uptime to have passed, and the agent skips up to 2^46 numbers at random. Only bits of each span's own start could part them sooner,
   at about 3 bytes for every id and every reference to one. Giving a branch other ids in the cluster would store spans otherwise than they were sent. No real machine was copied.
 - The look-up reads whole segments: seconds of the whole cluster's traces for each reverted host, and up to a minute's after a lost checkpoint. Its cost at the peak was not measured.
-- The counts of each service's requests are made at ingest, and count each copy.
-- A host whose greeting and all batches were in lost packs has no book to keep the period in.
-- By reading, with no test: the original overtakes and never ships its backlog past the snapshot, and the copy ships that without overtaking. There is then no branch and no second successor, and the spans that both had in memory are stored twice.
-- Copies are not looked for until an upgrade is finished.
+- **A limit.** A disk's note says that a backlog was never sent, and packs, receipts and traces of a later time are written off. Either the host rebooted, and the lost blobs held other hosts' spans. Or it shipped that backlog into them, and is back with an old copy of its disk.
+  The cluster and the shipment are the same, unless a remaining trace has one of its spans. What those lack is stored, and [counted as `possible_copies`](bugs/L16-two-doubles-of-the-mends.md). Giving it up would lose all of it in the first, far likelier case.
+  A disk that fails from before a shipment until a crash is such an old copy.
+- Until an upgrade from `f070e7d` is finished, copies are stored and counted as `possible_copies`. The earlier form of a pack has neither anchors nor the chain, so it cannot date the snapshot. A node of `f070e7d` counts nothing.

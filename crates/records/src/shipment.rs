@@ -19,6 +19,8 @@ impl Shipment {
     pub const LEVEL_HEADER: &str = "reqpath-level";
     /// The least feature level at which a cluster reads the tagged sections of shipments and batches.
     pub const LEVEL_WITH_SECTIONS: u32 = 3;
+    /// The least at which it takes a present ahead of a backlog that lies in several streams.
+    pub const LEVEL_WITH_PARTINGS: u32 = 4;
 
     pub fn new(host: Name, stream: StreamId, report: StreamReport, batches: Vec<EncodedBatch>) -> Self {
         Shipment { host, stream, report, batches, position: None }
@@ -71,9 +73,18 @@ pub struct Position {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Overtaken {
     pub spans: u64,
-    /// The last of those streams, and the greeting with which it ends.
+    /// The last of those streams, and the number of its last batch.
     pub stream: StreamId,
-    pub parting: BatchId,
+    pub last_number: u64,
+    /// `None` from an agent of an earlier release.
+    #[serde(default)]
+    pub parting: Option<Parting>,
+}
+
+/// The greeting with which a backlog's last stream ends.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parting {
+    pub cut_ns: i64,
     /// When that stream's oldest waiting batch was cut, and the number of its first that this machine has never sent.
     pub since_ns: i64,
     pub first_unsent: u64,
@@ -82,6 +93,10 @@ pub struct Overtaken {
 impl Overtaken {
     /// Its host's owner keeps a bit for each. A spool of the usual size holds fewer.
     pub const SPANS_MAX: u64 = 1 << 24;
+
+    pub fn parting_id(&self) -> Option<BatchId> {
+        Some(BatchId { number: self.last_number, cut_ns: self.parting?.cut_ns })
+    }
 }
 
 /// The batches from this number on had never been sent at this cluster time.
@@ -90,6 +105,7 @@ pub struct Unsent {
     pub first_number: u64,
     pub at_ns: i64,
     /// An earlier run left word of that. It is untrue if the disk is an old copy.
+    #[serde(default)]
     pub is_from_disk: bool,
 }
 

@@ -105,7 +105,7 @@ prop_compose! {
         let position = position.map(|(run, after, _)| {
             let unsent = run.is_multiple_of(2).then_some(reqpath_records::Unsent { first_number: run >> 20, at_ns: cut_offset_ns, is_from_disk: run.is_multiple_of(4) });
             let parting = BatchId { number: run >> 30, cut_ns: cut_offset_ns / 2 };
-            let overtaken = run.is_multiple_of(3).then_some(reqpath_records::Overtaken { stream: StreamId(!run), spans: run >> 20, parting, since_ns: cut_offset_ns / 3, first_unsent: run >> 31 });
+            let overtaken = run.is_multiple_of(3).then_some(reqpath_records::Overtaken { stream: StreamId(!run), spans: run >> 20, last_number: parting.number, parting: run.is_multiple_of(2).then_some(reqpath_records::Parting { cut_ns: parting.cut_ns, since_ns: cut_offset_ns / 3, first_unsent: run >> 31 }) });
             Position { run: StreamId(run), after: after.map(|(number, cut_ns)| BatchId { number, cut_ns }), unsent, overtaken, parting: run.is_multiple_of(5).then_some(parting) }
         });
         let batches = (first.into()..).zip(bodies).map(|(number, (spans, cut_ns, body))| {

@@ -57,22 +57,31 @@ fn the_first_formats_still_open() {
     assert_eq!(Ack::decode(include_bytes!("fixtures/ack-v1")), Ok(ack));
 }
 
-#[test]
-fn a_shipment_with_sections_still_opens() {
+fn assert_opens(fixture: &str, position: Position) {
     let batch = Batch { coverage: Some(Coverage::since(3, 4, Vec::new())), ..batch_of(vec![span()]) };
-    let (mut shipment, parting) = (shipment_of(4..5, batch.encode()), BatchId { number: 9, cut_ns: 10 });
+    let mut shipment = Shipment { position: Some(position), ..shipment_of(4..5, batch.encode()) };
     shipment.batches[0].cut_offset_ns = -2;
-    shipment.position = Some(Position {
-        run: StreamId(78),
-        after: Some(BatchId { number: 3, cut_ns: 4 }),
-        unsent: Some(Unsent { first_number: 4, at_ns: 6, is_from_disk: true }),
-        overtaken: Some(Overtaken { spans: 11, stream: StreamId(76), parting, since_ns: 1, first_unsent: 7 }),
-        parting: Some(parting),
-    });
-    let stored = Shipment::decode(&std::fs::read("tests/fixtures/shipment-v2").unwrap().into()).unwrap();
+    let stored = Shipment::decode(&std::fs::read(format!("tests/fixtures/{fixture}")).unwrap().into()).unwrap();
     assert_eq!(Batch::decode(&stored.batches[0].body), Ok(batch));
     shipment.batches[0].body = stored.batches[0].body.clone();
     assert_eq!(stored, shipment);
+}
+
+#[test]
+fn shipments_with_sections_still_open() {
+    let unsent = Unsent { first_number: 4, at_ns: 6, is_from_disk: false };
+    let overtaken = Overtaken { spans: 11, stream: StreamId(76), last_number: 9, parting: None };
+    let (run, after) = (StreamId(78), Some(BatchId { number: 3, cut_ns: 4 }));
+    assert_opens(
+        "shipment-v2",
+        Position { run, after, unsent: Some(unsent), overtaken: Some(overtaken), parting: None },
+    );
+
+    let unsent = Some(Unsent { is_from_disk: true, ..unsent });
+    let overtaken =
+        Some(Overtaken { parting: Some(Parting { cut_ns: 10, since_ns: 1, first_unsent: 7 }), ..overtaken });
+    let parting = Some(BatchId { number: 9, cut_ns: 10 });
+    assert_opens("shipment-v2-parting", Position { run, after, unsent, overtaken, parting });
 }
 
 #[test]

@@ -49,8 +49,6 @@ pub(crate) struct Sender {
     size: RequestSize,
     /// The present's while a backlog has its turn, and the other way round. Either may be pushed back alone.
     other_size: RequestSize,
-    /// The cluster's, by the latest answer.
-    level: u32,
     answered_ns: Option<i64>,
 }
 
@@ -58,7 +56,7 @@ impl Sender {
     pub fn new(shared: Arc<Shared>, transport: Arc<dyn Transport>, urls: &Urls, mut random: SmallRng) -> Self {
         let nodes = Nodes::new(urls, &mut random);
         let size = if shared.state.lock().spool.has_backlog() { RequestSize::least() } else { RequestSize::new() };
-        Sender { shared, transport, nodes, random, size, other_size: RequestSize::new(), level: 0, answered_ns: None }
+        Sender { shared, transport, nodes, random, size, other_size: RequestSize::new(), answered_ns: None }
     }
 
     pub async fn run(mut self) {
@@ -73,7 +71,7 @@ impl Sender {
     fn begin_turn(&mut self) {
         let spool = &mut self.shared.state.lock().spool;
         let was_present = spool.is_present_due();
-        spool.begin_turn(self.level >= Shipment::LEVEL_WITH_SECTIONS);
+        spool.begin_turn();
         if spool.is_present_due() != was_present {
             std::mem::swap(&mut self.size, &mut self.other_size);
         }
@@ -156,7 +154,7 @@ impl Sender {
             }
             anchor.into_iter().for_each(|anchor| add_anchor(batch, anchor));
         }
-        if self.level < Shipment::LEVEL_WITH_SECTIONS {
+        if self.shared.state.lock().spool.level < Shipment::LEVEL_WITH_SECTIONS {
             shipment.remove_sections();
         }
         (shipment, report)
@@ -165,7 +163,7 @@ impl Sender {
     async fn handle_ack(&mut self, Request { node, numbers, report, sent }: Request, ack: &Ack) {
         let took = sent.elapsed();
         self.nodes.answered(node, took, ack.owner_url.as_deref());
-        (self.level, self.answered_ns) = (ack.level, Some(ack.replied_ns));
+        self.answered_ns = Some(ack.replied_ns);
         let sample = ClusterTime::from_round_trip(took, (self.shared.boot.uptime_ns)(), ack);
         let stream_is_done = report.ended && numbers.is_none() && {
             let spool = &mut self.shared.state.lock().spool;
@@ -174,7 +172,7 @@ impl Sender {
         let is_pushed_back = numbers.as_ref().is_some_and(|numbers| ack.next_number < numbers.end);
         let (order, spent_segments) = {
             let mut state = self.shared.state.lock();
-            (state.error, state.may_overtake) = (None, !is_pushed_back && ack.level >= Shipment::LEVEL_WITH_SECTIONS);
+            (state.error, state.may_overtake, state.spool.level) = (None, !is_pushed_back, ack.level);
             if state.cluster_time.is_none() {
                 state.spool.learn_time(sample, (self.shared.clock)());
             }

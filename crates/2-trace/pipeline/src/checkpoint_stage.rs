@@ -9,6 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use reqpath_catalog::{Command, Cost, Group, Progress, State};
 use reqpath_platform::Class;
+use reqpath_records::ServedByService;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -46,7 +47,7 @@ pub(crate) async fn run(main: Arc<Lane>) -> Result<()> {
 async fn commit(main: &Arc<Lane>, number: u64, is_overdue: bool) -> Result<()> {
     let (context, shared) = (&main.context, main.clone());
     let lore = main.with_assembler(|assembler| assembler.lore()).await;
-    let (bytes, progress) = context.platform.compute(move || draft(&shared, lore)).await;
+    let (bytes, progress, released) = context.platform.compute(move || draft(&shared, lore)).await;
     // The next owner's progress must not overtake what this seat has linked.
     let (sent, all_sent) = oneshot::channel();
     if progress.handed_over.is_empty() {
@@ -61,10 +62,12 @@ async fn commit(main: &Arc<Lane>, number: u64, is_overdue: bool) -> Result<()> {
     let mut keeps: Vec<Group> = main.assembled.lock().hosts.iter().copied().map(Group::of).collect();
     keeps.retain(|group| progress.groups.binary_search_by_key(group, |&(group, ..)| group).is_err());
     context.catalog.propose(Command::Checkpoint { seat: main.seat, number, blob, progress, keeps }).await?;
+    main.books.lock().forget_released();
+    context.served.lock().add(&released);
     Ok(())
 }
 
-fn draft(main: &Lane, lore: Vec<u8>) -> (Bytes, Progress) {
+fn draft(main: &Lane, lore: Vec<u8>) -> (Bytes, Progress, ServedByService) {
     let (now, doubted) = main.context.catalog.read(|state| (state.now(), state.hosts.doubted()));
     let (horizon_ns, is_tagged) = (main.flow.lock().horizon_ns, main.context.catalog.has_third_level());
     let read_at = main.flow.lock().read_at;
@@ -83,6 +86,7 @@ fn draft(main: &Lane, lore: Vec<u8>) -> (Bytes, Progress) {
         *costs.entry(Group::of(host)).or_default() += book.work.cost(horizon_ns);
     }
     books.saved_horizon_ns = Some(horizon_ns);
+    let released = books.release_served();
     let (bytes, head) = books.encode(lore, is_tagged);
     let cost = |group| costs.get(group).copied().unwrap_or_default();
     let progress = Progress {
@@ -96,5 +100,5 @@ fn draft(main: &Lane, lore: Vec<u8>) -> (Bytes, Progress) {
         long_gone: books.long_gone(now),
         quiet: main.context.catalog.read(|state| books.quiet_streams(state)),
     };
-    (bytes, progress)
+    (bytes, progress, released)
 }

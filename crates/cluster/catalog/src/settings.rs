@@ -76,6 +76,11 @@ impl Settings {
         self.level >= 3
     }
 
+    /// The same for level 4.
+    pub fn has_fourth_level(&self) -> bool {
+        self.level >= 4
+    }
+
     pub fn check_level(&self) -> Result<(), Unreadable> {
         let refusal =
             || Unreadable::because(format!("the cluster is at level {}, and this node at {LEVEL}", self.level));

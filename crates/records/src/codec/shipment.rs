@@ -12,7 +12,7 @@ use super::batch::checked_time;
 use super::wire::{Reader, Writer};
 use super::{DecodeError, check_limit};
 use crate::{
-    Ack, BatchId, CaptureGap, EncodedBatch, Name, Overtaken, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId,
+    Ack, BatchId, CaptureGap, EncodedBatch, Name, Overtaken, Parting, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId,
     StreamReport, Unsent,
 };
 
@@ -25,6 +25,9 @@ const CUT_OFFSETS: usize = 2;
 const UNSENT: usize = 3;
 const OVERTAKEN: usize = 4;
 const PARTING: usize = 5;
+/// These two add to the sections that they follow.
+const UNSENT_BY_DISK: usize = 6;
+const OVERTAKEN_PARTING: usize = 7;
 
 pub const SHIPMENT_BATCHES_MAX: usize = 1024;
 /// Applies to each of a report's lists: drop reasons, unseen reasons and gaps.
@@ -63,20 +66,27 @@ impl Shipment {
             out.section(UNSENT, |out| {
                 out.number(unsent.first_number);
                 out.signed(unsent.at_ns);
-                out.flags([unsent.is_from_disk]);
             });
         }
         if let Some(overtaken) = overtaken {
             out.section(OVERTAKEN, |out| {
                 out.fixed(overtaken.stream.0, 8);
                 out.number(overtaken.spans);
-                write_id(overtaken.parting, out);
-                out.signed(overtaken.since_ns);
-                out.number(overtaken.first_unsent);
+                out.number(overtaken.last_number);
             });
         }
         if let Some(parting) = parting {
             out.section(PARTING, |out| write_id(parting, out));
+        }
+        if unsent.is_some_and(|unsent| unsent.is_from_disk) {
+            out.section(UNSENT_BY_DISK, |out| out.flags([true]));
+        }
+        if let Some(parting) = overtaken.and_then(|overtaken| overtaken.parting) {
+            out.section(OVERTAKEN_PARTING, |out| {
+                out.signed(parting.cut_ns);
+                out.signed(parting.since_ns);
+                out.number(parting.first_unsent);
+            });
         }
         out.end_sections();
     }
@@ -122,17 +132,21 @@ fn read_sections(input: &mut Reader, batches: &mut [EncodedBatch]) -> Result<Pos
             RUN => position.run = StreamId(section.fixed(8)?),
             CUT_OFFSETS => batches.iter_mut().try_for_each(|it| time(section).map(|ns| it.cut_offset_ns = ns))?,
             UNSENT => {
-                let (first_number, at_ns, [is_from_disk]) = (read_count(section)?, time(section)?, section.flags()?);
-                position.unsent = Some(Unsent { first_number, at_ns, is_from_disk });
+                let (first_number, at_ns) = (read_count(section)?, time(section)?);
+                position.unsent = Some(Unsent { first_number, at_ns, is_from_disk: false });
             }
+            UNSENT_BY_DISK if let Some(unsent) = &mut position.unsent => [unsent.is_from_disk] = section.flags()?,
             OVERTAKEN => {
                 position.overtaken = Some(Overtaken {
                     stream: StreamId(section.fixed(8)?),
                     spans: read_count(section)?,
-                    parting: read_id(section)?,
-                    since_ns: time(section)?,
-                    first_unsent: read_count(section)?,
+                    last_number: read_count(section)?,
+                    parting: None,
                 })
+            }
+            OVERTAKEN_PARTING if let Some(overtaken) = &mut position.overtaken => {
+                let (cut_ns, since_ns, first_unsent) = (time(section)?, time(section)?, read_count(section)?);
+                overtaken.parting = Some(Parting { cut_ns, since_ns, first_unsent });
             }
             _ => {}
         }

@@ -11,7 +11,7 @@ mod unsent;
 
 use std::collections::VecDeque;
 
-use reqpath_records::{BatchId, Overtaken, Position, SECOND_NS, Shipment, StreamReport, TIME_NS_MAX, Unsent};
+use reqpath_records::{BatchId, Overtaken, Parting, Position, SECOND_NS, Shipment, StreamReport, TIME_NS_MAX, Unsent};
 
 use crate::clock::ClusterTime;
 
@@ -37,6 +37,8 @@ pub(crate) struct Spool {
     due: usize,
     /// The order of this start's first stream.
     own_order: u64,
+    /// The cluster's feature level, by the latest answer.
+    pub level: u32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -52,7 +54,7 @@ enum Turn {
 impl Spool {
     pub fn new(streams: Vec<Stream>) -> Self {
         let own_order = streams.last().map_or(0, |running| running.order);
-        Spool { streams: streams.into(), owes_greeting: false, turn: None, due: 0, own_order }
+        Spool { streams: streams.into(), owes_greeting: false, turn: None, due: 0, own_order, level: 0 }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -85,11 +87,17 @@ impl Spool {
         self.streams.iter().map(|it| it.next_number() - it.first_number).sum::<u64>() >= BACKLOG_BATCHES_MIN
     }
 
+    /// Whether the cluster takes a present ahead of so many streams.
+    fn may_overtake(&self, streams: usize) -> bool {
+        self.level >= if streams > 1 { Shipment::LEVEL_WITH_PARTINGS } else { Shipment::LEVEL_WITH_SECTIONS }
+    }
+
     /// Whether a backlog that has not been overtaken would keep the present from the cluster for seconds.
     pub fn should_overtake(&self, bytes_min: u64) -> bool {
         // A first batch that is a greeting would not be taken for a parting.
         let has_begun = !self.owes_greeting && self.streams.back().is_some_and(|running| running.next_number() > 0);
         has_begun
+            && self.may_overtake(self.streams.len())
             && self.has_backlog()
             && self.bytes() >= bytes_min
             && self.streams.iter().map(Stream::in_flight).sum::<u64>() <= Overtaken::SPANS_MAX
@@ -107,9 +115,9 @@ impl Spool {
 
     /// Settles which stream is `due` until the next answer: the oldest, but the running one is heard of first. The present
     /// gets every other turn beside a backlog that it has overtaken, if the cluster can take that.
-    pub fn begin_turn(&mut self, may_overtake: bool) {
+    pub fn begin_turn(&mut self) {
         let running = self.streams.len() - 1;
-        let parting = self.parting().filter(|_| may_overtake && !self.streams[running].counts.ended);
+        let parting = self.parting().filter(|_| self.may_overtake(running) && !self.streams[running].counts.ended);
         let present = parting.and_then(|(last, _)| (last + 1..=running).find(|&index| !self.streams[index].is_empty()));
         let (turn, due) = match (std::mem::take(&mut self.owes_greeting), self.turn, present) {
             _ if running == 0 => (Turn::Oldest, 0),
@@ -165,10 +173,9 @@ impl Spool {
                 let (stream, spans) = (&self.streams[last], self.streams.range(..=last).map(Stream::in_flight).sum());
                 let since_ns = stream.first_cut_ns().unwrap_or(parting.cut_ns);
                 let first_unsent = stream.first_unsent.unwrap_or(stream.next_number());
-                Position {
-                    overtaken: Some(Overtaken { spans, stream: stream.id, parting, since_ns, first_unsent }),
-                    ..position
-                }
+                let (last_number, parting) =
+                    (parting.number, Some(Parting { cut_ns: parting.cut_ns, since_ns, first_unsent }));
+                Position { overtaken: Some(Overtaken { spans, stream: stream.id, last_number, parting }), ..position }
             }
             Some((last, parting)) if self.due <= last => Position { parting: Some(parting), ..position },
             _ => position,

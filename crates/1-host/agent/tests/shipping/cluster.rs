@@ -24,6 +24,7 @@ pub struct Ingest {
     pub owner_url: Option<String>,
     /// It reads no sections.
     pub is_older: bool,
+    pub knows_no_partings: bool,
     pub pushing_back: bool,
     pub silent: BTreeSet<String>,
     pub unable_to_commit: bool,
@@ -77,7 +78,7 @@ impl Ingest {
                 Ok(batch) => {
                     assert_eq!(batch.spans.len(), encoded.spans as usize);
                     let Position { parting, overtaken, .. } = position.unwrap_or_default();
-                    let passed = self.ahead.filter(|(it, _)| it.stream == id || Some(it.parting) == parting);
+                    let passed = self.ahead.filter(|(it, _)| it.stream == id || it.parting_id() == parting);
                     self.batches.insert(self.batches.len() - passed.map_or(0, |it| it.1), batch);
                     if let Some(overtaken) = overtaken {
                         let earlier = self.ahead.filter(|(it, _)| it.stream == overtaken.stream);
@@ -88,6 +89,13 @@ impl Ingest {
             }
         }
         stream.next_number
+    }
+
+    fn level(&self) -> u32 {
+        match self.is_older {
+            true => Shipment::LEVEL_WITH_SECTIONS - 1,
+            false => Shipment::LEVEL_WITH_PARTINGS - u32::from(self.knows_no_partings),
+        }
     }
 
     pub fn span_ids(&self) -> Vec<u64> {
@@ -145,7 +153,7 @@ impl Transport for Cluster {
         if is_lost {
             Err("connection reset".into())
         } else {
-            let level = Shipment::LEVEL_WITH_SECTIONS - u32::from(self.ingest.lock().is_older);
+            let level = self.ingest.lock().level();
             Ok(Ack { next_number, received_ns, replied_ns, owner_url, level })
         }
     }

@@ -235,3 +235,26 @@ fn a_spool_with_trailers_and_a_note_still_ships() {
         assert_eq!(ingest.streams.values().map(|stream| stream.vouched).sum::<u64>(), 18);
     });
 }
+
+#[test]
+fn a_restarted_agent_overtakes_only_once_the_cluster_knows_of_partings() {
+    for (restarts, knows_no_partings) in [(false, true), (true, true), (true, false)] {
+        run(1, |world| async move {
+            let rig = Rig::new(world);
+            rig.ingest().knows_no_partings = knows_no_partings;
+            let mut shipper = rig.boot(1 << 20).await;
+            rig.ingest().commit_time = std::time::Duration::from_millis(200);
+            for round in 0..220 {
+                rig.ingest().unable_to_commit = (1..200).contains(&round);
+                shipper.ship(batch(round * 50..round * 50 + 50)).await;
+                wait_ms(250).await;
+                if restarts && round == 190 {
+                    rig.lose_power();
+                    shipper = rig.boot(1 << 20).await;
+                }
+            }
+            rig.finish(&shipper).await;
+            assert_eq!(rig.ingest().ahead.is_none(), restarts && knows_no_partings);
+        });
+    }
+}

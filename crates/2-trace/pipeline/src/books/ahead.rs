@@ -19,7 +19,11 @@ const AWAITED_NS: i64 = 600 * SECOND_NS;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ahead {
-    backlog: Overtaken,
+    /// The backlog's last stream as its agent calls it, and its last batch.
+    backlog: StreamId,
+    last_number: u64,
+    #[serde(default)]
+    parting: Option<BatchId>,
     /// The ordinals that are left for it.
     pub(super) reserved: Range<u64>,
     /// When the first of the batches was cut.
@@ -46,15 +50,15 @@ impl Origin {
         Origin { stream: arrival.stream, parting: arrival.position.and_then(|it| it.parting) }
     }
 
-    /// A shipment that left before the parting names none.
-    pub fn is_in(self, backlog: &Overtaken) -> bool {
-        self.stream == backlog.stream || self.parting == Some(backlog.parting)
+    /// Whether it is of the backlog that ends so. A shipment that left before the parting names none.
+    pub fn is_in(self, last_stream: StreamId, parting: Option<BatchId>) -> bool {
+        self.stream == last_stream || parting.is_some() && self.parting == parting
     }
 }
 
 impl Ahead {
     pub(super) fn awaits(&self, origin: Origin) -> bool {
-        origin.is_in(&self.backlog)
+        origin.is_in(self.backlog, self.parting)
     }
 
     /// For an arrival of the present. If its agent has restarted, later streams have more of that.
@@ -66,7 +70,7 @@ impl Ahead {
 
     pub(super) fn is_reached_by(&self, arrival: &Arrival) -> bool {
         let last = arrival.batches.last().map(|batch| batch.id()).or(arrival.position.and_then(|it| it.after));
-        self.backlog.stream == arrival.stream && last.is_some_and(|last| last.number >= self.backlog.parting.number)
+        self.backlog == arrival.stream && last.is_some_and(|last| last.number >= self.last_number)
     }
 }
 
@@ -78,7 +82,9 @@ impl Book {
             let (watermark_ns, batches) = (self.watermark_ns, VecDeque::new());
             self.next_ordinal = reserved.end;
             self.ahead = Some(Ahead {
-                backlog: overtaken,
+                backlog: overtaken.stream,
+                last_number: overtaken.last_number,
+                parting: overtaken.parting_id(),
                 reserved,
                 from_ns,
                 shipped_through_ns: from_ns,
@@ -86,16 +92,16 @@ impl Book {
                 batches,
                 is_lent: false,
             });
-            self.losses.set_aside(present, overtaken, from_ns);
+            self.losses.set_aside(present, overtaken);
         }
     }
 
     /// Gives the main lane the batches that went ahead, as if they came now.
     pub(super) fn end_ahead(&mut self, horizon_ns: i64) {
-        let Some(Ahead { reserved, shipped_through_ns, watermark_ns, batches, .. }) = self.ahead.take() else {
+        let Some(Ahead { reserved, from_ns, shipped_through_ns, watermark_ns, batches, .. }) = self.ahead.take() else {
             return;
         };
-        self.losses.stop_waiting(!reserved.is_empty());
+        self.losses.stop_waiting(Some(from_ns).filter(|_| !reserved.is_empty()));
         reserved.for_each(|ordinal| self.sealed.insert(ordinal));
         (self.shipped_through_ns, self.watermark_ns) = (shipped_through_ns, watermark_ns.max(self.watermark_ns));
         self.unlinked.extend(batches.into_iter().map(|batch| Stored { due_ns: batch.due_ns.max(horizon_ns), ..batch }));

@@ -350,7 +350,10 @@ impl Book {
         (from_ns, until_ns): (i64, i64),
         gone_until_ns: Option<i64>,
     ) {
-        gone_until_ns.into_iter().for_each(|gone_ns| self.give_up_repeats(gone_ns.min(sent_ns)));
+        if let Some(gone_ns) = gone_until_ns {
+            self.give_up_repeats(gone_ns.min(sent_ns));
+            self.suspects.note_unknowable(gone_ns.min(sent_ns), (from_ns, until_ns));
+        }
         if gone_until_ns < Some(sent_ns) {
             self.suspects.note_unexplained(sent_ns, (gone_until_ns.unwrap_or(from_ns), until_ns));
         }

@@ -3,10 +3,11 @@
 //! Only the linker can tell such a span from a new one. Services' counters can never fall, so the requests of a batch that
 //! may hold one are withheld from them until then.
 
+use reqpath_catalog::Group;
 use reqpath_records::{ServedByService, Span};
 use serde::{Deserialize, Serialize};
 
-use super::Book;
+use super::{Book, Books};
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -38,11 +39,28 @@ impl Book {
     }
 
     /// The withheld requests, once no copy can be among them.
-    pub fn release_served(&mut self) -> ServedByService {
+    fn release_served(&mut self) -> ServedByService {
         let next = self.unlinked.iter().chain(self.batches_ahead()).next();
         match next.is_none_or(|batch| batch.ordinals.start >= self.copies.twins_end) {
             true => std::mem::take(&mut self.copies.withheld),
             false => ServedByService::default(),
         }
+    }
+}
+
+impl Books {
+    /// The requests to count once a checkpoint of these books is committed. Before that, a next owner would count them too.
+    pub fn release_served(&mut self) -> ServedByService {
+        for (&host, book) in &mut self.hosts {
+            self.groups.entry(Group::of(host)).and_modify(|kept| kept.released.add(&book.release_served()));
+        }
+        let mut all = ServedByService::default();
+        self.groups.values().for_each(|kept| all.add(&kept.released));
+        all
+    }
+
+    /// Those requests have been counted.
+    pub fn forget_released(&mut self) {
+        self.groups.values_mut().for_each(|kept| kept.released = ServedByService::default());
     }
 }

@@ -21,19 +21,12 @@ pub(crate) struct Losses {
     reached: Option<Reached>,
     /// Batches are missing after that.
     has_hole: bool,
-    backlog: Option<Aside>,
-}
-
-/// A backlog that is shipped beside the present that has overtaken it, until its last batch is in.
-#[derive(Clone, Serialize, Deserialize)]
-struct Aside {
-    overtaken: Overtaken,
-    /// When it ended.
-    until_ns: i64,
-    reached: Option<Reached>,
-    has_hole: bool,
-    /// Spans of it are no longer waited for. They count as a loss for as long as they have not come.
-    is_missed: bool,
+    /// The last stream of a backlog that is shipped beside the present, with those two of its own, until its last batch is in.
+    aside: Option<(StreamId, Option<Reached>, bool)>,
+    /// What the present says of that backlog.
+    overtaken: Option<Overtaken>,
+    /// When it ended, if spans of it are no longer waited for. They count as a loss for as long as they have not come.
+    missed_until_ns: Option<i64>,
 }
 
 impl Losses {
@@ -75,14 +68,15 @@ impl Losses {
     }
 
     /// The present follows on from the overtaken stream's end, which may be yet to come.
-    pub(super) fn set_aside(&mut self, present: StreamId, overtaken: Overtaken, until_ns: i64) {
-        if let Some(aside) = self.backlog.as_mut().filter(|aside| aside.overtaken.stream == overtaken.stream) {
-            (aside.overtaken, aside.is_missed) = (overtaken, false);
-        } else if self.last_stream() != Some(present) {
+    pub(super) fn set_aside(&mut self, present: StreamId, overtaken: Overtaken) {
+        if self.aside.is_none_or(|(stream, ..)| stream != overtaken.stream) {
+            if self.last_stream() == Some(present) {
+                return;
+            }
             self.give_up_aside();
-            let reached = self.reached.take();
-            self.backlog = Some(Aside { overtaken, until_ns, reached, has_hole: false, is_missed: false });
+            self.aside = Some((overtaken.stream, self.reached.take(), false));
         }
+        (self.overtaken, self.missed_until_ns) = (Some(overtaken), None);
     }
 
     /// Does something for a stream.
@@ -93,24 +87,27 @@ impl Losses {
     }
 
     fn swap_if_aside(&mut self, origin: Origin) {
-        if let Some(Aside { reached, has_hole, .. }) = self.backlog.as_mut().filter(|it| origin.is_in(&it.overtaken)) {
+        let parting = self.overtaken.and_then(|it| it.parting_id());
+        if let Some((_, reached, has_hole)) = self.aside.as_mut().filter(|it| origin.is_in(it.0, parting)) {
             std::mem::swap(reached, &mut self.reached);
             std::mem::swap(has_hole, &mut self.has_hole);
         }
     }
 
-    pub(super) fn stop_waiting(&mut self, has_spans_left: bool) {
-        self.backlog.iter_mut().for_each(|aside| aside.is_missed = has_spans_left);
+    /// With the time at which the backlog ended, if it has not been shipped up to there.
+    pub(super) fn stop_waiting(&mut self, unreached_ns: Option<i64>) {
+        self.missed_until_ns = unreached_ns;
     }
 
     /// For a batch that was just taken of a stream, as its agent calls it.
     pub(super) fn settle_aside(&mut self, stream: StreamId, number: u64) {
-        self.backlog
-            .take_if(|Aside { overtaken, .. }| overtaken.stream == stream && number >= overtaken.parting.number);
+        if self.overtaken.take_if(|it| it.stream == stream && number >= it.last_number).is_some() {
+            self.aside = None;
+        }
     }
 
     fn give_up_aside(&mut self) {
-        if let Some(Aside { reached: Some((_, from_ns)), until_ns, is_missed: true, .. }) = self.backlog.take() {
+        if let Some(((_, from_ns), until_ns)) = self.aside.take().and_then(|it| it.1).zip(self.missed_until_ns) {
             self.note(from_ns, until_ns);
         }
     }

@@ -80,6 +80,8 @@ pub(crate) struct Kept {
     pub counts_from: u64,
     /// The intake of its hosts that were forgotten.
     pub forgotten: Ledger,
+    /// Requests that its hosts' books no longer withhold, though the last checkpoint may.
+    pub released: ServedByService,
 }
 
 #[derive(Default)]

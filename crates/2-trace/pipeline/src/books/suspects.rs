@@ -4,10 +4,12 @@
 //! off, or a machine was copied with spans that were in no batch yet. Such spans are linked only once the stored traces
 //! are known to lack them.
 
+mod saved;
+
 use std::ops::Range;
 
 use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS};
-use reqpath_records::{BatchId, Overtaken, SECOND_NS, StreamId};
+use reqpath_records::{BatchId, Overtaken, Parting, SECOND_NS, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::Stored;
@@ -21,12 +23,14 @@ const PERIODS_MAX: usize = 16;
 const BETWEEN_CUTS_NS_MAX: i64 = 5 * SECOND_NS;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
+#[serde(from = "saved::Saved", into = "saved::Saved")]
 pub(crate) struct Suspects {
     /// Oldest first. Each stays, since an agent may be away for any time with a batch that it will send again.
     pub(super) unexplained: Vec<Unexplained>,
     /// Some such traces up to this time are gone, so a batch that may have been sent by then is given up.
     pub unknowable_until_ns: Option<i64>,
+    /// Where the others of those traces are, for the batches that are spared on a disk's word.
+    unknowable: Option<Unexplained>,
     /// The cluster times that the batches cover which were given up, in order.
     pub holes_ns: Vec<(i64, i64)>,
     pub forks: Vec<Fork>,
@@ -39,13 +43,13 @@ pub(crate) struct Suspects {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Succession {
     ended: StreamId,
-    parting: BatchId,
+    parting: Option<BatchId>,
     next: StreamId,
     /// When that was, as in a [`Fork`].
     host_ns: i64,
     between_ns: (i64, i64),
     /// Until the ended stream is in.
-    overtaken: Option<Overtaken>,
+    overtaken: Option<Parting>,
 }
 
 impl Succession {
@@ -54,7 +58,7 @@ impl Succession {
     }
 
     /// For a snapshot that was taken at some time in the backlog.
-    fn wide_fork(&self, backlog: Overtaken) -> Fork {
+    fn wide_fork(&self, backlog: Parting) -> Fork {
         let from_ns = backlog.since_ns.saturating_sub(BETWEEN_CUTS_NS_MAX + CLOCK_SLACK_NS);
         Fork { streams: vec![self.next], host_ns: self.host_ns, between_ns: (from_ns, self.between_ns.1) }
     }
@@ -68,13 +72,24 @@ pub(super) struct Unexplained {
     sent_ns: i64,
     /// Of the batches that may have been sent by then.
     ordinals: Vec<Range<u64>>,
+    /// Of those that their agent's disk says were not. That is untrue if the disk is an old copy.
+    vouched: Vec<Range<u64>>,
 }
 
 impl Unexplained {
+    fn new(sent_ns: i64, between_ns: (i64, i64)) -> Self {
+        Unexplained { between_ns, sent_ns, ordinals: Vec::new(), vouched: Vec::new() }
+    }
+
     fn add(&mut self, other: Unexplained) {
         (self.between_ns, self.sent_ns) = (hull(self.between_ns, other.between_ns), self.sent_ns.max(other.sent_ns));
         self.ordinals.extend(other.ordinals);
+        self.vouched.extend(other.vouched);
     }
+}
+
+fn holds(ordinals: &[Range<u64>], batch: &Stored) -> bool {
+    ordinals.iter().any(|it| it.contains(&batch.ordinals.start))
 }
 
 fn meet(one: (i64, i64), other: (i64, i64)) -> bool {
@@ -114,12 +129,24 @@ impl Suspects {
 
     /// The periods in whose traces the batch's spans may be.
     pub fn periods_ns(&self, batch: &Stored) -> impl Iterator<Item = (i64, i64)> {
-        let has_it = |period: &&Unexplained| period.ordinals.iter().any(|it| it.contains(&batch.ordinals.start));
-        self.unexplained.iter().filter(has_it).map(|period| period.between_ns)
+        let has_it = |period: &&Unexplained| holds(&period.ordinals, batch) || holds(&period.vouched, batch);
+        self.unexplained.iter().chain(&self.unknowable).filter(has_it).map(|period| period.between_ns)
+    }
+
+    /// Whether the batch is given up if some of that period's traces are gone.
+    pub fn needs_all_of(&self, between_ns: (i64, i64), batch: &Stored) -> bool {
+        self.unexplained.iter().any(|period| period.between_ns == between_ns && holds(&period.ordinals, batch))
+    }
+
+    /// Batches that came by `sent_ns` were sealed between these times, and some of those traces are gone.
+    pub(super) fn note_unknowable(&mut self, sent_ns: i64, between_ns: (i64, i64)) {
+        let earlier = self.unknowable.take();
+        let period = self.unknowable.insert(Unexplained::new(sent_ns, between_ns));
+        earlier.into_iter().for_each(|earlier| period.add(earlier));
     }
 
     pub(super) fn note_unexplained(&mut self, sent_ns: i64, between_ns: (i64, i64)) {
-        let mut period = Unexplained { between_ns, sent_ns, ordinals: Vec::new() };
+        let mut period = Unexplained::new(sent_ns, between_ns);
         self.unexplained.extract_if(.., |it| meet(it.between_ns, between_ns)).for_each(|met| period.add(met));
         self.unexplained.push(period);
         if self.unexplained.len() > PERIODS_MAX {
@@ -133,9 +160,10 @@ impl Suspects {
         if Some(*sent_after_ns) <= self.unknowable_until_ns {
             return false;
         }
-        for period in self.unexplained.iter_mut().filter(|period| surely_after_ns <= period.sent_ns) {
-            let before = period.ordinals.pop_if(|last| last.end == ordinals.start);
-            period.ordinals.push(before.map_or(ordinals.start, |it| it.start)..ordinals.end);
+        for period in self.periods().filter(|period| surely_after_ns <= period.sent_ns) {
+            let held = if *sent_after_ns <= period.sent_ns { &mut period.ordinals } else { &mut period.vouched };
+            let before = held.pop_if(|last| last.end == ordinals.start);
+            held.push(before.map_or(ordinals.start, |it| it.start)..ordinals.end);
         }
         true
     }
@@ -149,7 +177,12 @@ impl Suspects {
     }
 
     pub(super) fn forget_before(&mut self, ordinal: u64) {
-        self.unexplained.iter_mut().for_each(|period| period.ordinals.retain(|ordinals| ordinals.end > ordinal));
+        let held = self.periods().flat_map(|period| [&mut period.ordinals, &mut period.vouched]);
+        held.for_each(|held| held.retain(|ordinals| ordinals.end > ordinal));
+    }
+
+    fn periods(&mut self) -> impl Iterator<Item = &mut Unexplained> {
+        self.unexplained.iter_mut().chain(&mut self.unknowable)
     }
 
     /// For the first batch of `next`.
@@ -162,7 +195,7 @@ impl Suspects {
         now_ns: i64,
     ) {
         let (host_ns, between_ns) = gathered_ns(batch, None, now_ns);
-        self.add_succession(Succession { ended, parting, next, host_ns, between_ns, overtaken: None });
+        self.add_succession(Succession { ended, parting: Some(parting), next, host_ns, between_ns, overtaken: None });
     }
 
     /// The same, ahead of the ended stream's last batches. If the cluster has any that this machine never sent, it is a copy.
@@ -174,18 +207,22 @@ impl Suspects {
         account: &Account,
         now_ns: i64,
     ) {
-        let (Overtaken { stream: ended, parting, .. }, (host_ns, between_ns)) =
-            (backlog, gathered_ns(batch, None, now_ns));
-        let succession = Succession { ended, parting, next, host_ns, between_ns, overtaken: Some(backlog) };
-        if self.add_succession(succession) && account.next_number(ended) > backlog.first_unsent {
-            self.add_fork(succession.wide_fork(backlog));
+        let (ended, parting, (host_ns, between_ns)) =
+            (backlog.stream, backlog.parting_id(), gathered_ns(batch, None, now_ns));
+        let succession = Succession { ended, parting, next, host_ns, between_ns, overtaken: backlog.parting };
+        if self.add_succession(succession)
+            && let Some(parting) = backlog.parting.filter(|it| account.next_number(ended) > it.first_unsent)
+        {
+            self.add_fork(succession.wide_fork(parting));
         }
     }
 
     /// Returns false if it is known. Only copies of a machine give a stream two successors, and the spans that both may hold
     /// were in no batch when the first began.
     fn add_succession(&mut self, new: Succession) -> bool {
-        if self.successions.iter().any(|it| (it.ended, it.parting) == (new.ended, new.parting)) {
+        let is_same =
+            |it: &Succession| it.parting.zip(new.parting).map_or(it.next == new.next, |both| both.0 == both.1);
+        if self.successions.iter().any(|it| it.ended == new.ended && is_same(it)) {
             return false;
         }
         let forks = Vec::from_iter(self.successions.iter().filter(|it| it.ended == new.ended).map(Succession::fork));
@@ -200,14 +237,12 @@ impl Suspects {
     pub(super) fn follow_overtaken(&mut self, origin: Origin, batch: BatchId) {
         let mut shown = Vec::new();
         for succession in self.successions.iter_mut().filter(|it| it.ended == origin.stream) {
-            let Some(backlog) = succession.overtaken else { continue };
-            if batch == backlog.parting {
+            let Some((backlog, parting)) = succession.overtaken.zip(succession.parting) else { continue };
+            if batch == parting {
                 // Any branch has shown by now, which dates its snapshot far more closely.
                 self.forks.retain(|fork| !fork.began_as(&succession.wide_fork(backlog)));
                 succession.overtaken = None;
-            } else if origin.parting != Some(backlog.parting)
-                && batch.number >= backlog.first_unsent.min(backlog.parting.number)
-            {
+            } else if origin.parting != Some(parting) && batch.number >= backlog.first_unsent.min(parting.number) {
                 shown.push(succession.fork());
             }
         }

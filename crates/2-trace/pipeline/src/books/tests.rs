@@ -8,7 +8,7 @@ use reqpath_blobs::BlobId;
 use reqpath_catalog::migration::LeftHost;
 use reqpath_catalog::{Arrival, BatchArrival, Taken};
 use reqpath_platform::NodeId;
-use reqpath_records::{Batch, BatchId, ClockAnchor, Overtaken, Position, SpanId, StreamId, StreamReport, Unsent};
+use reqpath_records::{Batch, ClockAnchor, Overtaken, Parting, Position, SpanId, StreamId, StreamReport, Unsent};
 
 use super::*;
 use crate::linking::tests::{call, hanging, link};
@@ -638,8 +638,8 @@ fn where_traces_are_gone_only_a_batch_that_may_have_been_sent_by_then_is_given_u
 
 /// Of the second stream, while the first has four batches.
 fn ahead(numbers: Range<u64>, spans: u64) -> Arrival {
-    let parting = BatchId { number: 3, cut_ns: 990 * SECOND_NS };
-    let overtaken = Some(Overtaken { stream: StreamId(1), spans, parting, since_ns: 901 * SECOND_NS, first_unsent: 4 });
+    let parting = Some(Parting { cut_ns: 990 * SECOND_NS, since_ns: 901 * SECOND_NS, first_unsent: 4 });
+    let overtaken = Some(Overtaken { stream: StreamId(1), spans, last_number: 3, parting });
     Arrival { position: Some(Position { overtaken, ..Position::default() }), ..arrival("h", 2, numbers) }
 }
 

@@ -50,7 +50,7 @@ impl Book {
     /// It goes by the batches of the traces whose deadlines are near.
     fn lateness(&self, now: Moment) -> Cause {
         let needed = self.unlinked.iter().rfind(|batch| batch.cut_ns < now.time_ns - BEHIND_NS);
-        if needed.is_none_or(came_late) { Cause::Lateness } else { Cause::FormerLateness }
+        if needed.is_none_or(came_late) || !now.has_fourth_level { Cause::Lateness } else { Cause::FormerLateness }
     }
 
     fn follow_agent(&mut self, now: Moment, fleet_shipped_ns: i64) {

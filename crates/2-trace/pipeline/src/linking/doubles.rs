@@ -123,7 +123,8 @@ impl Doubles {
 
     /// Whether the batch is left out whole, so that its host's coverage has a hole where its spans are given up.
     pub fn gives_up(&self, stored: &Stored) -> bool {
-        self.sealed_for(stored).any(|sealed| sealed.gone_until_ns.is_some())
+        let is_needed = |sealed: &Sealed| self.suspects.needs_all_of(sealed.between_ns, stored);
+        self.known.sealed.iter().any(|sealed| sealed.gone_until_ns.is_some() && is_needed(sealed))
     }
 
     /// For each batch in its turn. Of a span's copies the first is kept, so every owner decides alike.
@@ -131,11 +132,15 @@ impl Doubles {
         let (sealed, gives_up) = (Vec::from_iter(self.sealed_for(stored)), self.gives_up(stored));
         if !sealed.is_empty() {
             let is_sealed = |span: &Span| sealed.iter().any(|sealed| sealed.spans.contains(&identity(span)));
+            let are_some_gone = sealed.iter().any(|sealed| sealed.gone_until_ns.is_some());
             for span in &batch.spans {
                 match is_sealed(span) {
                     true => output.found.push(span.ordinal),
                     false if gives_up => output.lost.push(span.ordinal),
-                    false => continue,
+                    false => {
+                        output.possible_copies.extend(are_some_gone.then_some(span.ordinal));
+                        continue;
+                    }
                 }
                 finished.insert(span.ordinal);
             }

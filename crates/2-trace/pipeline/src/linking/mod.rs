@@ -178,7 +178,7 @@ fn moment(lane: &Lane, others: &Others) -> Moment {
     let (catalog, is_express) = (&lane.context.catalog, lane.slice.is_some());
     let agreed_ns = if is_express { i64::MIN } else { catalog.read(|state| state.roster.linked_ns()) };
     let (slowest_ns, stuck_after) = (lane.assembled.lock().slowest_ns.max(agreed_ns), lane.stuck_after());
-    let (time_ns, flow) = (catalog.now_ns(), lane.flow.lock());
+    let (time_ns, has_fourth_level, flow) = (catalog.now_ns(), catalog.has_fourth_level(), lane.flow.lock());
     Moment {
         instant: Instant::now(),
         time_ns,
@@ -190,6 +190,7 @@ fn moment(lane: &Lane, others: &Others) -> Moment {
         gives_way: others.is_express_short && !is_express,
         is_overloaded: others.is_overloaded,
         reach_ns_max: others.reach_ns_max,
+        has_fourth_level,
     }
 }
 
@@ -296,7 +297,6 @@ fn finish(lane: &Lane, books: &mut Books, done: Done, now: Moment) {
     // The host may have been forgotten meanwhile.
     let Some(book) = books.hosts.get_mut(&done.host).filter(|book| book.work.is_running()) else { return };
     let (linked, sealed_calls) = book.finish(done, now);
-    books.served.add(&book.release_served());
     if book.note_robbed() && book.has_been_flushed() {
         // A next owner must know of them by the time that their calls are sealed.
         lane.checkpoint_now.notify_one();

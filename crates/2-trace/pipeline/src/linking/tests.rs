@@ -58,6 +58,7 @@ pub(super) fn at(time_ns: i64) -> Moment {
     Moment {
         instant: Instant::now(),
         time_ns,
+        has_fourth_level: true,
         read_at: reqpath_catalog::Moment { time_ns, uptime_ns: time_ns },
         horizon_ns: time_ns,
         slowest_ns: time_ns,
@@ -86,13 +87,22 @@ fn step(book: &mut Book, output: Output) -> Vec<u64> {
 
 /// Runs a real job on the book's next batches, with these contents. `sealed_ids` stands for the stored traces.
 pub(crate) fn link(book: &mut Book, batches: &[Batch], sealed_ids: impl Fn((i64, i64)) -> FxHashSet<SpanId>) -> Linked {
+    link_with_some_gone(book, batches, sealed_ids, None)
+}
+
+pub(crate) fn link_with_some_gone(
+    book: &mut Book,
+    batches: &[Batch],
+    sealed_ids: impl Fn((i64, i64)) -> FxHashSet<SpanId>,
+    gone_until_ns: Option<i64>,
+) -> Linked {
     let mut job =
         Job { batches: book.unlinked.range(..batches.len()).cloned().collect(), flushes: true, ..begin(book) };
     job.linker.begin(book, &job.batches, false);
     let bodies = Vec::from_iter(batches.iter().map(|batch| Some(batch.encode())));
     let sealed = job.linker.doubles.unread_ns(&job.batches).into_iter().map(|between_ns| {
         let spans = sealed_ids(between_ns).into_iter().map(|id| (id, START_NS)).collect();
-        crate::books::Sealed { between_ns, spans, gone_until_ns: None }
+        crate::books::Sealed { between_ns, spans, gone_until_ns }
     });
     let sealed = doubles::Known { sealed: sealed.collect(), ..Default::default() };
     let done = job.run(bodies.into_iter(), &sealed, &Library::default(), &SharedLibrary::default());

@@ -51,6 +51,7 @@ pub(super) struct Moment {
     pub is_overloaded: bool,
     /// Later batches wait for the slowest seat, since the slice may end before that gets to them.
     pub reach_ns_max: i64,
+    pub has_fourth_level: bool,
 }
 
 /// What a lane notes on a batch.

@@ -10,7 +10,8 @@ use reqpath_node::operator::Order;
 use reqpath_platform::Disk;
 use reqpath_records::status::Ledger;
 use reqpath_records::{
-    Batch, BatchId, EncodedBatch, Kind, Overtaken, Position, SECOND_NS, Shipment, Span, SpanId, StreamId, StreamReport,
+    Batch, BatchId, EncodedBatch, Kind, Overtaken, Parting, Position, SECOND_NS, Shipment, Span, SpanId, StreamId,
+    StreamReport,
 };
 use reqpath_sim::Mesh;
 use reqpath_store::ExportCursor;
@@ -86,9 +87,8 @@ impl Agent {
         next.overtaken = Some(Overtaken {
             stream: self.stream,
             spans: self.report.in_flight,
-            parting,
-            since_ns: first.cut_ns,
-            first_unsent: first.number,
+            last_number: parting.number,
+            parting: Some(Parting { cut_ns: parting.cut_ns, since_ns: first.cut_ns, first_unsent: first.number }),
         });
         next
     }
@@ -257,12 +257,15 @@ fn also_if_the_copy_overtakes_a_backlog_before_it_has_cut_a_batch() {
     }
 }
 
+fn counted_requests(cluster: &Cluster) -> u64 {
+    cluster.in_service().into_iter().flat_map(|server| server.served().0.into_values()).map(|it| it.requests()).sum()
+}
+
 async fn assert_each_request_counts_once(cluster: &Cluster, all: u64, seed: u64) -> Result<()> {
     let (stored, ledger) = (stored_spans(cluster).await?, cluster.any().status().await?.ledger);
     assert_eq!([stored.len(), BTreeSet::from_iter(&stored).len()], [all as usize; 2], "seed {seed}: stored");
     assert_eq!((ledger.captured, ledger.in_traces, ledger.dropped, ledger.unseen.len()), (all, all, 0, 0));
-    let counters = cluster.in_service().into_iter().flat_map(|server| server.served().0.into_values());
-    assert_eq!(counters.map(|served| served.requests()).sum::<u64>(), all, "seed {seed}: counted");
+    assert_eq!(counted_requests(cluster), all, "seed {seed}: counted");
     Ok(())
 }
 
@@ -324,6 +327,31 @@ fn services_count_such_a_request_once() {
         assert_each_request_counts_once(cluster, revert_twice(&scenario, cluster, 30).await?, 15).await
     };
     scenario.run_bare(script).unwrap();
+}
+
+/// A scrape just before the crash has what the nodes had counted.
+#[test]
+fn nor_twice_if_the_nodes_crash_just_after_it_was_linked() {
+    for batches in (2..20).step_by(3) {
+        let scenario = Scenario::calm(20);
+        let script = async |cluster: &Cluster| {
+            sleep(5 * SECOND).await;
+            let (mut original, mut made) = (Agent::of_server(&scenario, cluster), 0);
+            original.run(cluster, 50, &mut made).await?;
+            (1_000_000..).zip(0..20).for_each(|(id, outlasted_cuts)| original.begin(id, outlasted_cuts));
+            for batches in [30, batches] {
+                original.clone().run(cluster, batches, &mut made).await?;
+            }
+            let (before, servers) = (counted_requests(cluster), cluster.in_service());
+            servers.iter().for_each(|server| server.kill());
+            servers.iter().for_each(|server| server.release());
+            sleep(30 * SECOND).await;
+            let (counted, all) = (before + counted_requests(cluster), made + 20);
+            assert!((all - batches as u64..=all).contains(&counted), "{counted} of {all} after {batches} batches");
+            Ok(())
+        };
+        scenario.run_bare(script).unwrap();
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Write-offs, snapshots and further cuts while an agent's present goes ahead of its backlog.
 
 use super::*;
+use crate::linking::tests::link_with_some_gone;
 
 /// Its batches are cut a second apart from this time on, each a little after its watermark.
 fn dated(first_s: i64, arrival: Arrival) -> Arrival {
@@ -126,10 +127,15 @@ fn the_spans_that_a_reverted_agent_takes_into_its_next_stream_are_suspects() {
 #[test]
 fn one_machine_is_not_taken_for_a_copy_for_a_held_up_shipment_or_a_restart() {
     let mut present = dated(990, ahead(0..1, 20));
-    present.position.iter_mut().flat_map(|it| &mut it.overtaken).for_each(|it| it.first_unsent = 2);
+    present
+        .position
+        .iter_mut()
+        .flat_map(|it| &mut it.overtaken)
+        .flat_map(|it| &mut it.parting)
+        .for_each(|it| it.first_unsent = 2);
     let held_up = Arrival { position: Some(Position::default()), ..dated(901, arrival("h", 1, 1..2)) };
     let restarted = Arrival { position: present.position, ..dated(995, arrival("h", 3, 0..1)) };
-    let parting = present.overtaken().map(|it| it.parting);
+    let parting = present.overtaken().and_then(|it| it.parting_id());
     let rest = Arrival { position: Some(Position { parting, ..Position::default() }), ..backlog(2) };
     let mut books = Books::of_all();
     for arrival in [dated(900, arrival("h", 1, 0..1)), present, held_up, restarted, rest] {
@@ -162,4 +168,39 @@ fn batches_that_only_a_disk_says_were_never_sent_are_looked_for_in_the_traces() 
         let book = books.book("h");
         assert_eq!(book.suspects.periods_ns(&book.unlinked[1]).count(), usize::from(is_from_disk));
     }
+}
+
+/// The disk is an old copy. Its batch was sent, and only half of its traces are left.
+#[test]
+fn also_in_those_that_a_write_off_has_left() {
+    let (mut books, gone_ns) = (Books::of_all(), at(5.0).time_ns);
+    books.ship(dated(900, arrival("h", 1, 0..1)));
+    books.book("h").suspect_repeats(gone_ns, (at(-60.0).time_ns, gone_ns), Some(gone_ns));
+    let mut books = books.through_checkpoint_as(true);
+    let unsent = Some(Unsent { first_number: 1, at_ns: at(8.0).time_ns, is_from_disk: true });
+    let backlog = Arrival { position: Some(Position { unsent, ..Position::default() }), ..arrival("h", 1, 1..2) };
+    books.enter(pack(), at(9.0), Some(vec![dated(901, backlog)]));
+    let batch = Batch { spans: (0..10).map(call).collect(), ..Batch::empty("host".into(), call(0).last_ns()) };
+    let linked = link_with_some_gone(books.book("h"), &[batch], |_| (0..5).map(SpanId).collect(), Some(gone_ns));
+    let stored = BTreeSet::from_iter(linked.fragments.iter().flat_map(|it| it.spans()).map(|span| span.id.0));
+    assert_eq!(stored, (5..10).collect());
+    assert_eq!(books.ledger("h").unseen, [(Ledger::POSSIBLE_COPIES.into(), 5)].into());
+}
+
+#[test]
+fn an_agent_that_names_no_parting_still_overtakes() {
+    let mut present = dated(990, ahead(0..1, 20));
+    present
+        .position
+        .iter_mut()
+        .flat_map(|it| &mut it.overtaken)
+        .for_each(|it| (it.last_number, it.parting) = (2, None));
+    let (mut books, mut rest) = (Books::of_all(), backlog(1));
+    rest.batches.pop();
+    for arrival in [dated(900, arrival("h", 1, 0..1)), present, rest, dated(991, arrival("h", 2, 1..2))] {
+        books.ship(arrival);
+        books = books.through_checkpoint_as(true);
+    }
+    assert_eq!((books.ordinals("h"), losses_s(&mut books)), (vec![0, 10, 20, 30, 40], vec![]));
+    assert!(books.book("h").suspects.forks.is_empty());
 }
