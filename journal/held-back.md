@@ -2,7 +2,7 @@
 
 ## The problem
 
-`b7474d63` makes the flow the first engine and deletes the cheap matcher. On top of that it mends most of the wrong answers that were still open. It is in the history, but **only its changes to the agent and to CI are in the product.**
+`b7474d63` makes the flow the first engine and deletes the cheap matcher. On top of that it mends most of the wrong answers that were still open. It is in the history, but **its matcher and its speed work are not in the product.** Its mends of the cluster were [taken later](fourth-level.md).
 `.ci/run` failed on it, at `32258df4`, in three ways that were not mended.
 
 | Check | What it showed | Cause |
@@ -20,7 +20,7 @@ Two of its own new tests also had their floor on sure requests lowered, from 75 
 | Scenarios A to D, a copy that ships an overtaken backlog, a host with no book | No span is stored twice. Each test fails without its mend, and a second model accepted them |
 | Request counters after a revert | Each request counts once; 113 of 107 before |
 | An agent that restarts with a backlog | Under 1% of new requests late at first, against 34 to 38% |
-| Failing seeds | 2 of 2,237 failed, against 10 of about 3,400. `e9a8082c` mends those two |
+| Failing seeds | 2 of 2,237 failed, against 10 of about 3,400. `093f41c1` and `e9a8082c` mend those two |
 | Scenario E | Mended for skips. A change of owner still parts late calls from their requests |
 | The worst day's dip | A host that gives up 500 calls a second overflowed a table of 2,000, and after a node's loss all its requests were marked. At 0.02 of the fleet the worst 5 s went from 82.9% to 93.3, 99.1 and 99.7% |
 | Rows 93 and 108 | Better, and still open. Late calls that pass as sure background work fell from 47 to 29% |

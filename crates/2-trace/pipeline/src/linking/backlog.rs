@@ -47,10 +47,11 @@ impl Book {
         self.unlinked.front().is_some_and(came_late)
     }
 
-    /// It goes by the batches of the traces whose deadlines are near.
+    /// It goes by the batches of the traces whose deadlines are near. One that was cut long after its watermark is late too.
     fn lateness(&self, now: Moment) -> Cause {
         let needed = self.unlinked.iter().rfind(|batch| batch.cut_ns < now.time_ns - BEHIND_NS);
-        if needed.is_none_or(came_late) || !now.has_fourth_level { Cause::Lateness } else { Cause::FormerLateness }
+        let has_caught_up = needed.is_some_and(|batch| batch.due_ns.saturating_sub(batch.reach_ns()) <= BACKLOG_NS_MIN);
+        if has_caught_up && now.has_fourth_level { Cause::FormerLateness } else { Cause::Lateness }
     }
 
     fn follow_agent(&mut self, now: Moment, fleet_shipped_ns: i64) {
