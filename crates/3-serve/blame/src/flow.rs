@@ -17,6 +17,8 @@ pub(crate) const PATIENT_FROM_NS: f64 = 3.0 * SECOND_NS as f64;
 const POLL_FROM_NS: f64 = 0.1 * SECOND_NS as f64;
 /// Users notice this much more.
 pub(crate) const NOTICED_NS: f64 = 50.0 * MILLISECOND_NS as f64;
+/// And this much if it lasts.
+pub(crate) const MILD_NS: f64 = 10.0 * MILLISECOND_NS as f64;
 
 pub(crate) const FAILED: [Trouble; 6] = {
     use Trouble::*;
@@ -119,6 +121,11 @@ impl Track {
 
     pub fn troubles(&self, kinds: &[Trouble]) -> Measure {
         self.ratio(|it| it.troubled(kinds).spans, |it| it.spans)
+    }
+
+    /// Those that took at least the time of this class of the tail.
+    pub fn stalls(&self, class: usize) -> Measure {
+        self.ratio(|it| it.in_tail(class), |it| it.spans)
     }
 
     /// Some of its spans, for each second or for each of another's.
@@ -226,6 +233,27 @@ impl Series {
             Sample { amount: all.own_ns - ns, exposure: all.in_requests - spans, spans: all.durations }
         };
         self.steps().iter().enumerate().map(sample).collect()
+    }
+
+    /// Callers often leave a poll before it ends.
+    fn ways_of_failing(&self) -> &[Trouble] {
+        if self.is_patient { &[Trouble::Error] } else { &FAILED }
+    }
+
+    pub fn failures(&self) -> Measure {
+        self.troubles(self.ways_of_failing())
+    }
+
+    /// The period, and the steps before it whose spans failed within it. Spans are filed by when they began, so the newest
+    /// steps hold none that has timed out.
+    pub fn failing_in_period(&self, timeline: &Timeline) -> Steps {
+        let earlier = timeline.recent().before(timeline.period.first().unwrap_or(0));
+        timeline.period
+            | earlier.filter(|step| {
+                let failed = self.steps()[step].troubled(self.ways_of_failing());
+                let since_seconds = HALF * timeline.seconds[step] + earlier.after(step).sum(&timeline.seconds);
+                failed.ns > failed.spans * since_seconds * SECOND_NS as f64
+            })
     }
 
     /// The mean duration in the quicker steps.

@@ -15,6 +15,7 @@ mod inquiry;
 mod open;
 mod purpose;
 mod scale;
+mod share;
 mod steps;
 mod verdict;
 

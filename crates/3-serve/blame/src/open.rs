@@ -3,10 +3,11 @@
 use reqpath_records::{SECOND_NS, Stuck, Trouble};
 use reqpath_store::figures::{Figures, TAIL_FROM_NS};
 
-use crate::change::{Contrast, quantile};
+use crate::change::{Contrast, Measure, quantile};
 use crate::flow::{Flow, Series};
 use crate::purpose::{is_connect, sounds_patient};
 use crate::scale::*;
+use crate::share::ShareTest;
 use crate::{Steps, Timeline};
 
 /// An agent that ends loses the answers of about this long.
@@ -29,6 +30,11 @@ fn by_chance(usually: f64) -> f64 {
     usually + CLEAR * usually.sqrt()
 }
 
+/// The class of the tail from which spans have been overdue.
+fn overdue_class() -> usize {
+    (Stuck::AFTER_NS as f64 / TAIL_FROM_NS).log2().round() as usize
+}
+
 impl Series {
     /// Forgets the open spans that are usual. What has never been seen to end may be a stream, and so may what is named like
     /// one, unless its answers are missing.
@@ -36,16 +42,37 @@ impl Series {
         if self.overdue.is_empty() || is_connect(self.method) {
             return;
         }
-        let class = (Stuck::AFTER_NS as f64 / TAIL_FROM_NS).log2().round() as usize;
-        let ended = self.steps().iter().zip(&timeline.seconds).filter(|(it, _)| it.served().0 > 0.0);
-        let open = |(it, seconds): (&Figures, &f64)| {
-            let long_ns = (class..it.tail.len()).map(|class| it.tail[class] * TAIL_FROM_NS * (class as f64).exp2());
-            long_ns.sum::<f64>() / SECOND_NS as f64 / seconds.max(1.0)
-        };
-        let is_unusual = quantile(ended.map(open), HALF).is_some_and(|usually| self.held() > by_chance(usually));
+        let seconds = self.overdue_seconds(timeline);
+        let open = self.sound_steps(timeline).iter().map(|step| seconds.at(step).rate());
+        let is_unusual = quantile(open, HALF).is_some_and(|usually| self.held() > by_chance(usually));
         if self.is_patient || !is_unusual || sounds_patient(self.method) && self.lacks_answers(timeline).is_none() {
             self.overdue.clear();
         }
+    }
+
+    /// Those before long spans became commoner. Timeouts that have gone on for a while would otherwise be what is usual.
+    fn sound_steps(&self, timeline: &Timeline) -> Steps {
+        let test = ShareTest { timeline, judged: timeline.recent(), chances: 1, burst_share_min: 0.0 };
+        let stalls = self.stalls(overdue_class());
+        let rise = test.rise(&stalls).filter(|&it| stalls.change(it).factor() >= DOUBLED);
+        rise.map_or(timeline.all(), |it| it.calm).filter(|step| self.steps()[step].served().0 > 0.0)
+    }
+
+    /// At most how long its spans were overdue, for each second. That is how many were at once.
+    fn overdue_seconds(&self, timeline: &Timeline) -> Measure {
+        let seconds = |it: &Figures| {
+            let classes = overdue_class()..it.tail.len();
+            classes.map(|class| it.tail[class] * TAIL_FROM_NS * (class as f64).exp2()).sum::<f64>() / SECOND_NS as f64
+        };
+        self.per(seconds, &Vec::from_iter(timeline.seconds.iter().map(|it| it.max(1.0))))
+    }
+
+    /// How many are overdue now, if that is beyond chance. What was open before the recent steps began is a stream.
+    pub fn held_up(&self, timeline: &Timeline) -> Option<f64> {
+        let seconds = timeline.length(timeline.recent());
+        let open = self.overdue.iter().filter(|it| it.age_seconds < seconds).map(|it| it.count).reduce(|a, b| a + b)?;
+        let usually = self.overdue_seconds(timeline).over(self.sound_steps(timeline)).rate();
+        (open > by_chance(usually)).then_some(open)
     }
 
     /// How many are overdue now.

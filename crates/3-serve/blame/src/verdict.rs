@@ -10,15 +10,14 @@ use reqpath_store::figures::Accusation;
 
 use crate::change::{Contrast, Measure, largest, quantile};
 use crate::culprit::SURE_FROM;
-use crate::flow::{Flow, NOTICED_NS};
+use crate::flow::{Flow, MILD_NS, NOTICED_NS};
 use crate::harm::Expenses;
 use crate::scale::*;
 use crate::{Doubt, Evidence, Expense, Fault, Harm, Part, Party, Sign, Stalls, Symptom, Unusual};
 
 /// Less than this for the average request is never a finding.
 const SLOW_NS_MIN: f64 = 2.0 * MILLISECOND_NS as f64;
-/// A mild slowdown must add this to each span that it hits, for this many steps.
-const MILD_NS_MIN: f64 = 10.0 * MILLISECOND_NS as f64;
+/// A mild slowdown must last for this many steps.
 const MILD_STEPS_MIN: usize = 4;
 /// The requests of the newest seconds have had no time to be slow, or to time out.
 const UNSETTLED_SECONDS: f64 = 5.0;
@@ -157,7 +156,7 @@ impl Case<'_> {
         let is_large =
             added_ns >= (HALF * usual_ns).max(SLOW_NS_MIN * timeline.period.sum(requests)) && part >= MOST * HALF;
         let is_alone = added_ns >= TENTH * usual_ns && part >= SURE_FROM && !is_busier;
-        let is_mild = is_alone && (adds(MILD_NS_MIN, 0.0, MILD_STEPS_MIN) || adds(NOTICED_NS, FAR - 1.0, 2));
+        let is_mild = is_alone && (adds(MILD_NS, 0.0, MILD_STEPS_MIN) || adds(NOTICED_NS, FAR - 1.0, 2));
         let is_sharp = adds(DOUBLED * NOTICED_NS, DOUBLED, 2);
         let is_tenfold = added_ns >= TENTH * usual_ns && adds(SLOW_NS_MIN, 1.0 / TENTH, 2);
         let stands_out = || (is_tenfold || !harm.culprit.has(Doubt::ShortHistory)) && self.company(harm) != Some(false);

@@ -15,7 +15,7 @@ use super::judge::{Accused, Look, REACHES_MS, Suspicion, Turn, Vigil};
 use crate::problem::Problem;
 use crate::reads::Unread;
 use crate::sources::Sources;
-use crate::v1::{Mood, OverviewQuery, Suspect, overview_of};
+use crate::v1::{Asker, Mood, OverviewQuery, Suspect, overview_of};
 use crate::{Moment, Period};
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
@@ -118,8 +118,12 @@ impl Watch {
 
     async fn look(&self, period: Period, usual_until_ms: Option<i64>) -> Result<Look, Problem> {
         let [since, until] = [period.since_ns(), period.until_ns()].map(|time_ns| Some(Moment::UnixNs(time_ns)));
-        let (overview, suspects) =
-            overview_of(&self.sources, OverviewQuery { since, until, ..Default::default() }, usual_until_ms).await?;
+        let (overview, suspects) = overview_of(
+            &self.sources,
+            OverviewQuery { since, until, ..Default::default() },
+            Asker::Watch { usual_until_ms },
+        )
+        .await?;
         let (is_all_clear, requests) = (overview.finding.mood == Mood::Calm, overview.totals.requests.calls);
         let has_failed_requests = overview.totals.requests.failed > 0;
         Ok(Look {

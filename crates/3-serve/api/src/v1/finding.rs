@@ -79,6 +79,7 @@ pub(crate) struct Suspect {
 }
 
 /// All that a finding is made from.
+#[derive(Clone)]
 pub(super) struct Grounds<'a> {
     pub verdict: &'a Verdict,
     pub inquest: &'a Inquest,
@@ -95,6 +96,7 @@ pub(super) struct Grounds<'a> {
     /// Whether stored traces are out of reach, and whether retention has removed some of the period's.
     pub is_unread: bool,
     pub is_expired: bool,
+    pub odd_instance: Option<Unusual>,
     /// What else is missing from the period.
     pub blind_spot: Option<String>,
 }
@@ -107,6 +109,18 @@ fn describe(Unusual { entry, sign }: Unusual) -> String {
     let to = entry.map_or(String::new(), |(service, method)| format!(" to {service} {method}"));
     match sign {
         Sign::Failing(share) => format!("{} of the requests{to} fail", percent(share)),
+        Sign::FailingMore { share, usual_share } => {
+            format!("{} of the requests{to} fail, against {} before", percent(share), percent(usual_share))
+        }
+        Sign::OddInstance { instance, share, slower_than_ns } => format!(
+            "{} of the requests to {} on {} {}, unlike those to the rest of {}",
+            percent(share),
+            instance.name(),
+            instance.host(),
+            slower_than_ns.map_or("fail".into(), |ns| format!("take over {}", duration(ns as i64))),
+            instance.service()
+        ),
+        Sign::Refused(service) => format!("Connections from outside to {service} are refused, which is new"),
         Sign::TurnedDown(share) => format!("{} of the requests{to} are turned down", percent(share)),
         Sign::Redirected(share) => format!("{} of the requests{to} are redirected, which is new", percent(share)),
         Sign::NoLongerRedirected(share) => {
@@ -319,7 +333,7 @@ impl Grounds<'_> {
         let why = match now.calls {
             0 => "No requests in this period",
             _ if self.quiet().is_some() => return self.quiet(),
-            _ if let Some(unusual) = self.verdict.unusual => return Some(describe(unusual)),
+            _ if let Some(unusual) = self.verdict.unusual.or(self.odd_instance) => return Some(describe(unusual)),
             _ if self.verdict.has_late_failures => "Some requests fail, but too few to be sure that something broke",
             _ if self.hidden_share > HIDDEN_SHARE_MAX => {
                 "Cannot tell whether requests fail: their answers cannot be read"
@@ -351,6 +365,7 @@ impl Grounds<'_> {
                 (0, _) => None,
                 (_, 0) if hidden_requests > 0 => Some(format!("None of {all} was seen to fail.")),
                 (_, 0) => Some(format!("None of {all} failed.")),
+                (_, failed) if self.verdict.unusual.is_some() => Some(format!("{} of {all} failed.", count(failed))),
                 (_, failed) => Some(format!("{} of {all} failed, which is no clear rise.", count(failed))),
             },
             self.failures

@@ -1,9 +1,9 @@
 //! Gathers what the model of blame needs to judge a period: its steps, those before it, and what is open now.
 
 use futures::future::{OptionFuture, try_join_all};
-use reqpath_blame::{Case, Evidence, Steps, Timeline};
+use reqpath_blame::{Case, Evidence, Steps, Timeline, Unusual};
 use reqpath_records::{MILLISECOND_NS, Name};
-use reqpath_store::{OPERATION_GRAIN_NS, Rollup, RollupQuery, round_grain_ns};
+use reqpath_store::{About, OPERATION_GRAIN_NS, Rollup, RollupQuery, round_grain_ns};
 
 use super::tally::whole;
 use crate::Period;
@@ -41,6 +41,7 @@ pub(super) struct Inquest {
     pub lacks_open_requests: bool,
 
     steps: Vec<Period>,
+    queries: Vec<RollupQuery>,
 }
 
 impl Scope {
@@ -171,7 +172,16 @@ impl Inquest {
             rollups = scope.rollups(sources, &queries).await?;
             narrowed = Some(evidence(&rollups, stuck.as_deref()));
         }
-        Ok(Inquest { fleet, narrowed, lacks_open_requests, steps })
+        Ok(Inquest { fleet, narrowed, lacks_open_requests, steps, queries })
+    }
+
+    /// It reads every instance's roll-ups, so it is asked last.
+    pub async fn odd_instance(&self, sources: &Sources, scope: &Scope) -> Result<Option<Unusual>, Problem> {
+        let scope = Scope { entry_service: None, entry_method: None, ..scope.clone() };
+        let of_members =
+            |query: &RollupQuery| RollupQuery { about: About::Members, operations: false, ..query.clone() };
+        let rollups = scope.rollups(sources, &Vec::from_iter(self.queries.iter().map(of_members))).await?;
+        Ok(self.case().requests.odd_instance(&rollups))
     }
 
     pub fn case(&self) -> Case<'_> {

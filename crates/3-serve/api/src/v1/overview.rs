@@ -15,7 +15,7 @@ use super::finding::{Grounds, Suspect};
 use super::inquest::{Inquest, Scope};
 use super::recurrence::recurring;
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
-use super::{Coverage, Finding, Label, Place};
+use super::{Coverage, Finding, Label, Mood, Place};
 use crate::problem::{Answer, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources, unreported_share};
@@ -106,15 +106,25 @@ pub struct Baseline {
 #[utoipa::path(get, path = "/api/v1/overview", params(OverviewQuery),
     responses((status = OK, body = Overview), (status = "default", body = Problem)))]
 pub(super) async fn overview(State(sources): Shared, Query(query): Query<OverviewQuery>) -> Answer<Overview> {
-    overview_of(&sources, query, None).await.map(|(overview, _)| Json(overview))
+    overview_of(&sources, query, Asker::Reader).await.map(|(overview, _)| Json(overview))
 }
 
-/// With `usual_until_ms`, the period is held against the time before that, and not the time just before itself.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Asker {
+    Reader,
+    /// It asks every few seconds, so single instances are left out. With `usual_until_ms`, the period is held against the
+    /// time before that, and not the time just before itself.
+    Watch {
+        usual_until_ms: Option<i64>,
+    },
+}
+
 pub(crate) async fn overview_of(
     sources: &Sources,
     query: OverviewQuery,
-    usual_until_ms: Option<i64>,
+    asker: Asker,
 ) -> Result<(Overview, Vec<Suspect>), Problem> {
+    let usual_until_ms = if let Asker::Watch { usual_until_ms } = asker { usual_until_ms } else { None };
     let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
     let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
     let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(REQUEST_GRAIN_NS);
@@ -165,10 +175,15 @@ pub(crate) async fn overview_of(
         silenced_share: unreported_share(&now.requests),
         quiet_ms: last_request_ms(&chart).map_or(0, |last_ms| watched.until_ms - last_ms),
         is_unread: scope.unread.cause().is_some(),
+        odd_instance: None,
         is_expired: removals.is_some(),
         blind_spot: pulse.blind_spot(asked),
     };
     let mut finding = grounds.finding();
+    if finding.mood == Mood::Calm && asker == Asker::Reader {
+        let odd_instance = inquest.odd_instance(sources, &scope).await?;
+        finding = Grounds { odd_instance, is_unread: scope.unread.cause().is_some(), ..grounds.clone() }.finding();
+    }
     if let Some(harm) = verdict.headline.as_ref().filter(|harm| harm.symptom == Symptom::Slowness) {
         finding.example = slow_example(sources, &scope, period, &inquest, &verdict, harm.culprit.party).await?;
     }

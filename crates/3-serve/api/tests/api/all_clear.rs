@@ -52,7 +52,7 @@ async fn graded(traces: &[Trace]) -> String {
     crate::blame::outline(&overview(traces, Cluster::default()).await.finding)
 }
 
-fn holding(method: &str, count: u32, age_s: i64) -> Cluster {
+pub fn holding(method: &str, count: u32, age_s: i64) -> Cluster {
     let stuck =
         Stuck { kind: Kind::Server, method: method.into(), peer: None, count, oldest_age_ns: age_s * SECOND_NS };
     Cluster { stuck: vec![("web", stuck)], ..Cluster::default() }

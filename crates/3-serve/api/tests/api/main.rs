@@ -14,6 +14,7 @@ mod overview;
 mod queues;
 mod reach;
 mod scene;
+mod shares;
 mod status;
 mod support;
 mod traces;

@@ -22,6 +22,7 @@ pub struct Hop {
     calls: Vec<Hop>,
     /// It begins together with the call before it.
     is_parallel: bool,
+    instance: u8,
     port: u16,
     exchange: Option<&'static str>,
 }
@@ -38,6 +39,7 @@ pub fn hop(service: &'static str, method: &'static str, own_ms: i64) -> Hop {
         is_seen: true,
         calls: Vec::new(),
         is_parallel: false,
+        instance: 0,
         port: 80,
         exchange: None,
     }
@@ -81,6 +83,16 @@ impl Hop {
         Hop { exchange: Some(word), ..self }
     }
 
+    /// Each has a host of its own.
+    pub fn on_instance(self, instance: u8) -> Self {
+        Hop { instance, ..self }
+    }
+
+    /// Its host's sign that a connection to it was refused.
+    pub fn refusing(self) -> Self {
+        Hop { is_seen: true, ..self.refused().exchange("connect") }
+    }
+
     pub fn on_port(self, port: u16) -> Self {
         Hop { port, ..self }
     }
@@ -112,9 +124,11 @@ impl Hop {
         let mut add = |service: &str, kind: &str, start_ns: i64| {
             let ends = [address_of(self.service).replace(":80", &format!(":{}", self.port)), "203.0.113.7:5000".into()];
             let is_client = kind == "client";
+            let host =
+                if is_client || self.instance == 0 { service.into() } else { format!("{service}-{}", self.instance) };
             spans.push(json!({
                 "parent": parent.replace(spans.len()), "confidence": (is_client && !spans.is_empty()).then_some(1.0),
-                "host": service, "service": service, "instance": service, "kind": kind, "method": self.method,
+                "host": host, "service": service, "instance": host, "kind": kind, "method": self.method,
                 "local": ends[usize::from(is_client)], "peer": ends[usize::from(!is_client)], "seq": 1,
                 "start_ns": start_ns, "status": self.status, "opaque": self.is_hidden,
                 "error": (!self.is_hidden).then_some(self.status == 0 || self.status >= 500),

@@ -2,12 +2,13 @@
 //! accusation does, so what is too faint or too ambiguous for one is still told.
 
 mod answers;
+mod shares;
 mod stalls;
 mod succession;
 mod traffic;
 mod unread;
 
-use reqpath_records::{Name, Trouble};
+use reqpath_records::{Instance, Name, Trouble};
 
 use crate::change::Contrast;
 use crate::flow::{Flow, PATIENT_FROM_NS, Series};
@@ -35,6 +36,18 @@ pub enum Sign {
     Redirected(f64),
     NoLongerRedirected(f64),
     NewSizes(f64),
+    FailingMore {
+        share: f64,
+        usual_share: f64,
+    },
+    /// This share of an instance's requests fail, or else take so long.
+    OddInstance {
+        instance: Instance,
+        share: f64,
+        slower_than_ns: Option<f64>,
+    },
+    /// Connections from outside to this service are refused.
+    Refused(Name),
     /// Of its service's requests, this share now goes to what sounds like an error page or a login.
     Diverted(f64),
     /// This share is left.
@@ -101,13 +114,14 @@ impl Evidence {
             let unread = self.unread_services();
             let of_traffic = |it: &Comparison| it.fewer(&self.requests).map(Sign::Fewer).or_else(|| it.background());
             let of_unread = comparisons.iter().find_map(|it| it.behind_unread(&unread));
-            of_unread.or_else(|| comparisons.iter().find_map(of_traffic).map(general))
+            of_unread.or_else(|| comparisons.iter().find_map(of_traffic).map(general)).or_else(|| self.risen_share())
         })
     }
 
     /// Whether too many requests have failed since some step of the period for an all-clear.
     pub(crate) fn has_late_failures(&self) -> bool {
-        let (failures, period) = (self.all_failures(), self.timeline.period);
+        let steps = self.entries().map(|(.., series)| series.failing_in_period(&self.timeline));
+        let (failures, period) = (self.all_failures(), steps.fold(self.timeline.period, |all, more| all | more));
         period.iter().any(|onset| {
             let change = failures
                 .change(Contrast { hot: period - period.before(onset), calm: self.timeline.recent().before(onset) });
@@ -128,14 +142,11 @@ impl Evidence {
         timeline.ends(END_SECONDS_MIN).map(|contrast| Comparison { evidence, timeline, contrast }).collect()
     }
 
-    /// What is never usual, however long it has lasted. But what was open before the recent steps began is a stream.
+    /// What is never usual, however long it has lasted.
     fn plain_sign(&self, series: &Series) -> Option<Sign> {
         let errors = series.troubles(&[Trouble::Error]).over(self.timeline.period);
-        let seconds = self.timeline.length(self.timeline.recent());
-        let open: f64 = series.overdue.iter().filter(|it| it.age_seconds < seconds).map(|it| it.count).sum();
-        let usually_open = series.durations().over(self.timeline.recent()).amount / 1e9 / seconds;
         let failing = (errors.amount >= SEVERAL && errors.rate() >= HALF).then(|| Sign::Failing(errors.rate()));
-        failing.or((open >= SEVERAL + DOUBLED * usually_open).then_some(Sign::Open(open)))
+        failing.or_else(|| series.held_up(&self.timeline).filter(|&open| open >= SEVERAL).map(Sign::Open))
     }
 }
 

@@ -74,7 +74,7 @@ impl Comparison<'_> {
     /// Stalls are held against the earlier answers of half that time. If there were none, a hint will do for long ones.
     fn stalls(&self, track: &Track, class: usize) -> Option<f64> {
         let Contrast { hot, calm } = self.contrast;
-        let tail = |class, steps| track.ratio(|it| it.in_tail(class), |it| it.spans).over(steps);
+        let tail = |class, steps| track.stalls(class).over(steps);
         let change = Change { now: tail(class, hot), usual: tail(class - 1, calm) };
         let deviations = match (change.usual.amount, class) {
             (0.0, 2) => LIKELY,

@@ -1,0 +1,105 @@
+//! The last test of an all-clear: no share of bad requests has risen, at any entry or instance.
+
+use reqpath_api::v1::{Mood, OverviewQuery};
+use reqpath_records::Trace;
+
+use crate::all_clear::holding;
+use crate::scene::{Hop, hop, play};
+use crate::support::{Cluster, Server, client};
+
+/// Of the last so many seconds.
+async fn headline(traces: &[Trace], cluster: Cluster, seconds: u32) -> String {
+    let server = Server::with(traces, cluster).await;
+    let query = OverviewQuery { since: format!("{seconds}s").parse().ok(), ..OverviewQuery::default() };
+    let finding = client(&[&server.url]).overview(&query).await.unwrap().finding;
+    if finding.mood == Mood::Calm { "Calm".into() } else { finding.headline }
+}
+
+fn items() -> Hop {
+    hop("web", "GET /items", 5)
+}
+
+fn checkout(pay: Hop, fails: bool) -> Hop {
+    hop("web", "POST /checkout", 2).calling([pay.failing_if(fails)]).failing_if(fails)
+}
+
+fn pay(own_ms: i64) -> Hop {
+    hop("pay", "POST /charges", own_ms)
+}
+
+/// True for so many ticks in a hundred, evenly spread.
+fn draw(tick: i64, percent: i64) -> bool {
+    tick * 37 % 100 < percent
+}
+
+#[tokio::test]
+async fn timeouts_that_have_gone_on_are_not_what_is_usual() {
+    for (percent, open) in [(30, 84), (4, 3)] {
+        let traces = play(840..1000, |tick| match tick >= 8_650 && draw(tick, percent) {
+            true => (tick < 9_700).then(|| checkout(pay(30_000), true)),
+            false => Some(checkout(pay(8), false)),
+        });
+        assert_ne!(headline(&traces, holding("POST /checkout", open, 30), 15).await, "Calm");
+    }
+}
+
+#[tokio::test]
+async fn nor_are_requests_that_have_long_taken_25_s_to_succeed() {
+    let traces = play(840..1000, |tick| match tick >= 8_650 && draw(tick, 5) {
+        true => (tick < 9_750).then(|| checkout(pay(25_000), false)),
+        false => Some(checkout(pay(8), false)),
+    });
+    let headline = headline(&traces, holding("POST /checkout", 11, 25), 15).await;
+    assert!(headline.ends_with("open for unusually long"), "{headline}");
+}
+
+#[tokio::test]
+async fn a_route_that_fails_more_often_withholds_it_without_doubling() {
+    for (percent, expected) in
+        [(24, "Calm"), (40, "40% of the requests to web POST /checkout fail, against 24% before")]
+    {
+        let traces = play(860..1000, |tick| {
+            let fails = draw(tick, if tick >= 9_400 { percent } else { 24 });
+            vec![items(); 45].into_iter().chain([checkout(pay(8), fails)])
+        });
+        for seconds in [30, 300] {
+            assert_eq!(headline(&traces, Cluster::default(), seconds).await, expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn what_is_left_of_a_fault_is_not_held_against_its_peak() {
+    for (percent, is_calm) in [(0, true), (10, false)] {
+        let traces = play(850..1000, |tick| {
+            let fails = tick >= 9_000 && (tick < 9_250 || draw(tick, percent));
+            vec![items(); 20].into_iter().chain([checkout(pay(8), fails)])
+        });
+        assert_eq!(headline(&traces, Cluster::default(), 20).await == "Calm", is_calm);
+    }
+}
+
+#[tokio::test]
+async fn an_instance_that_goes_on_refusing_users_withholds_it_and_a_restart_does_not() {
+    for (down, is_calm) in [(9_400..9_440, true), (9_400..10_000, false)] {
+        let traces = play(880..1000, |tick| {
+            let mark = (down.contains(&tick) && tick % 10 == 0).then(|| items().refusing());
+            vec![items(); if down.contains(&tick) { 11 } else { 12 }].into_iter().chain(mark)
+        });
+        assert_eq!(headline(&traces, Cluster::default(), 300).await == "Calm", is_calm);
+    }
+}
+
+#[tokio::test]
+async fn one_instance_of_twenty_withholds_it_once_it_is_slower_than_it_was() {
+    for (slow, is_calm) in [(0..10_000, true), (9_400..9_460, true), (9_400..10_000, false)] {
+        let traces = play(860..1000, |tick| {
+            [2 * tick % 20, 2 * tick % 20 + 1].map(|instance| {
+                let own_ms = if instance == 7 && slow.contains(&tick) { 80 } else { 10 };
+                checkout(pay(own_ms).on_instance(instance as u8), false)
+            })
+        });
+        let headline = headline(&traces, Cluster::default(), 300).await;
+        assert!(if is_calm { headline == "Calm" } else { headline.contains("pay-7") }, "{headline}");
+    }
+}

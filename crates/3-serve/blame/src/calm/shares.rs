@@ -1,0 +1,116 @@
+//! The last test of an all-clear: at no entry and no instance has the share of bad requests risen beyond chance.
+
+use std::collections::BTreeMap;
+
+use reqpath_records::{Member, Name, Trouble};
+use reqpath_store::figures::TAIL_FROM_NS;
+use reqpath_store::{Requests, Rollup};
+
+use super::{Sign, Unusual};
+use crate::change::{Change, Measure, Sample, quantile};
+use crate::evidence::add_to;
+use crate::flow::{MILD_NS, Series};
+use crate::purpose::is_probe;
+use crate::scale::*;
+use crate::share::ShareTest;
+use crate::{Evidence, Party};
+
+impl Evidence {
+    pub(super) fn risen_share(&self) -> Option<Unusual> {
+        let entries = Vec::from_iter(self.entries().filter(|it| !is_probe(it.2.method)));
+        let test = self.share_test(entries.len());
+        let mut of_entries = entries.iter().filter_map(|&(service, _, series)| {
+            let sign = self.more_failures(series, test).or_else(|| more_stalls(series, test))?;
+            Some(Unusual { entry: Some((service, series.method)), sign })
+        });
+        of_entries.next().or_else(|| {
+            let is_refused = |&&service: &&Name| self.users_refused(service).is_some_and(|it| test.rise(&it).is_some());
+            Some(Unusual { entry: None, sign: Sign::Refused(*self.refusals.keys().find(is_refused)?) })
+        })
+    }
+
+    fn share_test(&self, chances: usize) -> ShareTest<'_> {
+        ShareTest { timeline: &self.timeline, judged: self.timeline.period, chances, burst_share_min: f64::INFINITY }
+    }
+
+    fn more_failures(&self, series: &Series, test: ShareTest) -> Option<Sign> {
+        let failures = series.failures();
+        let test = ShareTest { judged: series.failing_in_period(&self.timeline), burst_share_min: RARE, ..test };
+        let change = failures.change(test.rise(&failures)?);
+        Some(Sign::FailingMore { share: change.now.rate(), usual_share: change.usual.rate() })
+    }
+
+    /// Of the attempts to reach an entry. A host tells of only some refusals, so there were at least so many.
+    pub(crate) fn users_refused(&self, service: Name) -> Option<Measure> {
+        let marks = self.refusals.get(&service).filter(|_| self.has_entries(service))?;
+        let calls =
+            Vec::from_iter(self.edges_to(Party::Service(service)).map(|it| it.flow.troubles(&[Trouble::Refused])));
+        let sample = |(step, served): (usize, f64)| {
+            let refused = (marks[step] - calls.iter().map(|it| it.at(step).amount).sum::<f64>()).max(0.0);
+            Sample::count(refused, refused + served)
+        };
+        Some(self.served[&service].counts().into_iter().enumerate().map(sample).collect())
+    }
+
+    /// An instance that fails or is slow more often than it was, and than the others of its service are. Their sum may hide
+    /// that. `rollups` are of members, and follow each other on the timeline.
+    pub fn odd_instance(&self, rollups: &[Rollup]) -> Option<Unusual> {
+        let (length, mut first) = (self.timeline.seconds.len(), 0);
+        let mut services = BTreeMap::<Name, BTreeMap<Member, Vec<Requests>>>::new();
+        for rollup in rollups {
+            for cell in &rollup.members {
+                let steps = services.entry(cell.member.instance.service()).or_default().entry(cell.member);
+                steps.or_insert_with(|| vec![Requests::default(); length])[first + cell.step] += &cell.requests;
+            }
+            first += rollup.steps.len();
+        }
+        services.retain(|service, members| {
+            let flow = self.served.get(service).filter(|_| members.len() > 1);
+            flow.is_some_and(|flow| flow.total(|it| it.in_requests) > 0.0)
+        });
+        let test = self.share_test(services.values().map(BTreeMap::len).sum());
+        let sign = services.iter().find_map(|(&service, members)| self.odd_among(service, members, test))?;
+        Some(Unusual { entry: None, sign })
+    }
+
+    fn odd_among(&self, service: Name, members: &BTreeMap<Member, Vec<Requests>>, test: ShareTest) -> Option<Sign> {
+        let mut all = vec![Requests::default(); self.timeline.seconds.len()];
+        members.values().for_each(|steps| all.iter_mut().zip(steps).for_each(|(sum, more)| *sum += more));
+        let usual_ns = quantile(all.iter().filter(|it| it.count() > 0).map(|it| it.load().p90_ns as f64), TENTH)?;
+        let limit_ns = DOUBLED * usual_ns + MILD_NS;
+        // Retries may get past all errors of an instance.
+        let mut felt = vec![0.0; all.len()];
+        let began_here = self.failures.iter().filter(|((site, _), _)| self.party(site) == Party::Service(service));
+        began_here.for_each(|(_, more)| add_to(&mut felt, more.iter().copied()));
+        [None, Some(limit_ns)].into_iter().find_map(|slower_than_ns| {
+            let bad = |it: &Requests| slower_than_ns.map_or(it.failed(), |ns| it.slower_than(ns as i64)) as f64;
+            let of_all: Measure = all.iter().map(|it| Sample::count(bad(it), it.count() as f64)).collect();
+            members.iter().find_map(|(member, steps)| {
+                let counted = |it: &Requests| Sample::count(bad(it), it.count() as f64);
+                let own: Measure = steps.iter().map(counted).collect();
+                // A new instance has its service's past.
+                let past = (0..all.len()).map(|it| if own.at(it).exposure > 0.0 { own.at(it) } else { of_all.at(it) });
+                let hot = test.rise_over(&own, &past.collect())?.hot;
+                let (now, whole) = (own.over(hot), of_all.over(hot));
+                let others = Sample::count(whole.amount - now.amount, whole.exposure - now.exposure);
+                let apart = Change { now, usual: others };
+                let is_felt = slower_than_ns.is_some() || hot.sum(&felt) >= HALF * apart.excess();
+                (is_felt && apart.odds_rose(DOUBLED, LIKELY)).then(|| Sign::OddInstance {
+                    instance: member.instance,
+                    share: now.rate(),
+                    slower_than_ns,
+                })
+            })
+        })
+    }
+}
+
+/// Against the earlier requests of half that time, so that a slight shift across the edge of a class is none.
+fn more_stalls(series: &Series, test: ShareTest) -> Option<Sign> {
+    let classes = (1..series.over(test.judged).tail.len()).rev().filter(|_| !series.is_patient);
+    classes.into_iter().find_map(|class| {
+        let stalls = series.stalls(class);
+        let requests = stalls.over(test.rise_over(&stalls, &series.stalls(class - 1))?.hot).amount;
+        Some(Sign::Stalling { requests, from_ns: TAIL_FROM_NS * (class as f64).exp2() })
+    })
+}

@@ -1,0 +1,138 @@
+//! Whether a share of some requests has risen beyond chance, by however little.
+//!
+//! An accusation needs a large change. An all-clear must not, or every smaller one would pass. So chance is taken from the
+//! baseline's own steps here, and every onset is tried, so that one of the baselines lies before the trouble.
+
+use crate::change::{Change, Contrast, Measure, Sample, largest, quantile};
+use crate::scale::*;
+use crate::{Steps, Timeline};
+
+/// One pause or restart harms many requests at once, and may straddle two steps.
+const BURST_STEPS: usize = 2;
+
+#[derive(Clone, Copy)]
+pub(crate) struct ShareTest<'a> {
+    pub timeline: &'a Timeline,
+    /// The steps in which it must be higher.
+    pub judged: Steps,
+    /// How many shares have their chance to rise.
+    pub chances: usize,
+    /// A smaller share must have risen in more than one burst.
+    pub burst_share_min: f64,
+}
+
+impl Change {
+    /// The same for the rest of the exposure.
+    fn rest(&self) -> Change {
+        let rest = |it: Sample| Sample::count(it.exposure - it.amount, it.exposure);
+        Change { now: rest(self.now), usual: rest(self.usual) }
+    }
+
+    fn share_deviations(&self) -> f64 {
+        self.deviations().hypot(self.rest().deviations())
+    }
+
+    /// For a share. It goes by the odds, since a large share cannot double.
+    pub fn odds_rose(&self, factor: f64, deviations: f64) -> bool {
+        self.excess() > 0.0 && self.factor() >= factor * self.rest().factor() && self.share_deviations() >= deviations
+    }
+}
+
+impl Measure {
+    /// How many times as much these steps differ as chance alone would make them.
+    fn spread(&self, steps: Steps) -> f64 {
+        let share = self.over(steps).rate();
+        let squares = steps.iter().map(|step| {
+            let Sample { amount, exposure, .. } = self.at(step);
+            (amount - share * exposure).powi(2) / (exposure * share * (1.0 - share)).max(1.0)
+        });
+        (squares.sum::<f64>() / (steps.len().max(2) - 1) as f64).sqrt()
+    }
+
+    /// The same from one step to the next, which an onset does not add to. Chance keeps two in three within one deviation.
+    fn unrest(&self, steps: Steps) -> f64 {
+        let changes =
+            steps.iter().zip(steps.iter().skip(1)).map(|(a, b)| Change { now: self.at(b), usual: self.at(a) });
+        quantile(changes.map(|it| it.share_deviations()), 2.0 / 3.0).unwrap_or(0.0)
+    }
+
+    fn without_burst(&self, steps: Steps) -> Steps {
+        let bursts = steps.iter().map(|first| steps.before(first + BURST_STEPS) - steps.before(first));
+        steps - largest(bursts, |&burst| self.over(burst).amount).unwrap_or_default()
+    }
+}
+
+impl ShareTest<'_> {
+    /// The judged steps since its likeliest onset, with the baseline before that.
+    pub fn rise(&self, share: &Measure) -> Option<Contrast> {
+        self.rise_over(share, share)
+    }
+
+    /// The same, where the baseline is counted more widely.
+    pub fn rise_over(&self, share: &Measure, usual: &Measure) -> Option<Contrast> {
+        if share.over(self.judged).amount < FEW {
+            return None;
+        }
+        let steps = self.timeline.recent().before(self.judged.last()? + 1).filter(|it| share.at(it).exposure > 0.0);
+        // What began high and came down was warming up.
+        let warm = steps - steps.before((steps - usual.high(steps, steps, DOUBLED)).first().unwrap_or(0));
+        let onsets = warm.iter().skip(2).map(|onset| (warm - warm.before(onset), warm.before(onset), 1.0 + TENTH));
+        // Hours ago the load was another.
+        let candidates = onsets.chain(self.timeline.distant_samples().map(|calm| (steps, calm, DOUBLED)));
+        let by_chance = (LIKELY.powi(2) + 2.0 * (self.chances.max(1) as f64).ln()).sqrt();
+        let unrest = share.unrest(warm).max(1.0);
+        let risen = candidates.filter_map(|(since, calm, factor)| {
+            let (hot, before) = (since & self.judged, usual.over(calm));
+            let change = |steps| Change { now: share.over(steps), usual: before };
+            // A short baseline may be steady by luck. But the unrest of a far larger share is the trouble's own.
+            let is_far = change(since).odds_rose(FAR, 0.0);
+            let deviations = by_chance * usual.spread(calm).max(if is_far { 1.0 } else { unrest });
+            let is_beyond_chance = |steps| {
+                let is_large = change(steps).now.rate() >= self.burst_share_min;
+                let change = change(if is_large { steps } else { share.without_burst(steps) });
+                change.now.amount >= SEVERAL && change.odds_rose(factor, deviations)
+            };
+            // What comes and goes is held against its own earlier bouts.
+            let lead_up = since - self.judged;
+            let has_lasted = || {
+                lead_up.filter(|it| change(Steps::from_iter([it])).odds_rose(factor, 0.0)).len()
+                    >= (MOST * lead_up.len() as f64) as usize
+            };
+            (change(hot).odds_rose(factor, HINT) && [hot, since].into_iter().any(is_beyond_chance) && has_lasted())
+                .then(|| (Contrast { hot, calm }, change(since).deviations()))
+        });
+        largest(risen, |it| it.1).map(|it| it.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    /// Of 200 runs of 24 steps with 400 requests each, those in which the last three steps have risen.
+    fn rises(chance: impl Fn(usize, &mut StdRng) -> f64) -> usize {
+        let random = &mut StdRng::seed_from_u64(1);
+        let timeline = &Timeline { seconds: vec![10.0; 24], period: (21..24).collect(), ..Timeline::default() };
+        let test = ShareTest { timeline, judged: timeline.period, chances: 1, burst_share_min: RARE };
+        let mut failed = |step| {
+            let chance = chance(step, random);
+            (0..400).filter(|_| random.random_bool(chance)).count() as f64
+        };
+        let runs = (0..200).map(|_| Measure::of(&Vec::from_iter((0..24).map(&mut failed)), &[400.0; 24]));
+        runs.filter_map(|share| test.rise(&share)).count()
+    }
+
+    #[test]
+    fn a_steady_or_restless_share_seldom_rises() {
+        assert!([0.002, 0.02, 0.3].into_iter().all(|chance| rises(|_, _| chance) <= 5));
+        assert!(rises(|_, random| random.random_range(0.1..0.3)) <= 20);
+    }
+
+    #[test]
+    fn a_share_has_risen_though_it_is_far_from_double_or_from_its_peak() {
+        assert_eq!(rises(|step, _| if step < 12 { 0.24 } else { 0.34 }), 200);
+        assert_eq!(rises(|step, _| [0.0, 0.9, 0.02][step / 8]), 200);
+    }
+}

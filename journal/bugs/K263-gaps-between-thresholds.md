@@ -1,0 +1,21 @@
+# K263: each gap between two thresholds was an all-clear
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `calm` while a sixth of users were refused, while a route's failures rose from 24% to 44%, and while one instance of 20 was ten times slower.
+
+**Cause.** The all-clear was what remained when no detector fired. They needed a fifth of the answers gone, doubled failures, and stalls in 5% of requests.
+
+**Fix.** One last test of each entry's and each instance's share of bad requests, in `share.rs` and `calm/shares.rs`. It asks only whether the share has risen
+beyond chance, and tries every earlier step as the onset.
+
+**Tried in vain.** Chance as the spread of the baseline alone. With every onset tried, some two steps are steady by luck, and a share that
+wandered between 10% and 30% rose in over a tenth of runs. The change from step to step over all steps now sets a floor.
+
+**Not taken.** An instance's errors by themselves: a balancer may get past all of them, as in the shop's `healthy-retries`.
+An instance against its own past alone: a new heavy route slows all instances alike.
+
+**Tests.** Those of `tests/api/shares.rs` and `share.rs`.
+
+**Cost.** An overview that would be calm also reads the instances' roll-ups. Seven recorded healthy runs of the shop, four with pauses of
+`web`, were calm in 84 of 84 overviews.
