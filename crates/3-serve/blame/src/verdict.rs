@@ -13,7 +13,7 @@ use crate::culprit::SURE_FROM;
 use crate::flow::{Flow, MILD_NS, NOTICED_NS};
 use crate::harm::Expenses;
 use crate::scale::*;
-use crate::{Doubt, Evidence, Expense, Fault, Harm, Part, Party, Sign, Stalls, Symptom, Unusual};
+use crate::{Doubt, Evidence, Expense, Fault, Harm, Part, Party, Sign, Slowdown, Stalls, Symptom, Unusual};
 
 /// Less than this for the average request is never a finding.
 const SLOW_NS_MIN: f64 = 2.0 * MILLISECOND_NS as f64;
@@ -147,9 +147,13 @@ impl Case<'_> {
         let Evidence { timeline, requests, .. } = self.requests;
         let (added_ns, party) = (self.added_ns(harm), harm.culprit.party);
         let part = harm.amount / expenses.iter().map(|expense| expense.added_ns).sum::<f64>();
+        // Of a party's many places one always stands out, so it takes those that have half of its added time.
+        let mostly = |holds: &dyn Fn(&Slowdown) -> bool| {
+            let is_such = |it: &&Expense| it.slowdown.as_ref().is_some_and(|it| it.culprit.party == party && holds(it));
+            expenses.iter().filter(is_such).map(|it| it.added_ns).sum::<f64>() >= HALF * harm.amount
+        };
         let adds = |ns: f64, factor: f64, steps: usize| {
-            let mut own = expenses.iter().filter_map(|it| it.slowdown.as_ref()).filter(|it| it.culprit.party == party);
-            own.any(|it| it.rise_ns >= ns.max(factor * it.usual_ns) && it.steps >= steps)
+            mostly(&|it| it.rise_ns >= ns.max(factor * it.usual_ns) && it.steps >= steps)
         };
         let is_busier =
             harm.spell.is_some_and(|it| Measure::of(requests, &timeline.seconds).change(it).factor() >= RISEN);
@@ -158,7 +162,9 @@ impl Case<'_> {
         let is_alone = added_ns >= TENTH * usual_ns && part >= SURE_FROM && !is_busier;
         let is_mild = is_alone && (adds(MILD_NS, 0.0, MILD_STEPS_MIN) || adds(NOTICED_NS, FAR - 1.0, 2));
         let is_sharp = adds(DOUBLED * NOTICED_NS, DOUBLED, 2);
-        let is_tenfold = added_ns >= TENTH * usual_ns && adds(SLOW_NS_MIN, 1.0 / TENTH, 2);
+        // A service that only passes requests on has so little time of its own that a short wait for a core is ten times that.
+        let is_tenfold =
+            added_ns >= TENTH * usual_ns && adds(SLOW_NS_MIN, 1.0 / TENTH, 2) && mostly(&|it| it.rise_ns >= it.span_ns);
         let stands_out = || (is_tenfold || !harm.culprit.has(Doubt::ShortHistory)) && self.company(harm) != Some(false);
         (is_tenfold || is_large || is_mild || is_sharp).then(stands_out)
     }

@@ -2,7 +2,7 @@
 
 use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
 
-use crate::blame::{cart, finding_in, outline, web};
+use crate::blame::{cart, finding_in, outline, verdict, web};
 use crate::scene::{hop, play};
 use crate::support::Cluster;
 
@@ -119,4 +119,19 @@ async fn a_short_history_does_not_make_a_route_with_cache_misses_slow() {
         });
         assert_ne!(outline(&finding_in(&traces, Cluster::default()).await), "web slow", "it is surely slow");
     }
+}
+
+#[tokio::test]
+async fn a_few_milliseconds_in_a_service_that_only_passes_requests_on_accuse_nobody() {
+    let page = |method, own_ms| hop("web", method, own_ms).calling([cart(22)]);
+    let evenly = |waits: bool, _| [page("GET /", if waits { 3 } else { 0 })];
+    assert_eq!(verdict(evenly).await, "Calm");
+    // Its one heavy page is a small part of that.
+    let unevenly = |waits: bool, tick: i64| match tick % 10 {
+        0 => vec![page("GET /all", if waits { 17 } else { 5 }); 3],
+        _ => vec![page("GET /", if waits { 4 } else { 1 }); 3],
+    };
+    assert_eq!(verdict(unevenly).await, "Calm");
+    let cache = |is_slow: bool, _| [web([hop("cache", "GET", if is_slow { 3 } else { 0 }), cart(22)])];
+    assert_eq!(verdict(cache).await, "cache slow");
 }

@@ -35,6 +35,8 @@ pub struct Slowdown {
     /// For each span of the hot steps.
     pub usual_ns: f64,
     pub rise_ns: f64,
+    /// What such a span usually takes, with its calls.
+    pub(crate) span_ns: f64,
 }
 
 pub(crate) struct Expenses {
@@ -137,13 +139,21 @@ impl Case<'_> {
         })
     }
 
-    fn slowdown(&self, measure: &Measure, spell: Contrast, mut culprit: Culprit, added_ns: f64) -> Slowdown {
+    fn slowdown(
+        &self,
+        measure: &Measure,
+        series: &Series,
+        spell: Contrast,
+        mut culprit: Culprit,
+        added_ns: f64,
+    ) -> Slowdown {
         if self.requests.timeline.length(spell.calm) * 1e9 < HALF * OPERATION_GRAIN_NS as f64 {
             culprit.doubt(Doubt::ShortHistory);
         }
         let Change { now, usual } = measure.change(spell);
         let steps = spell.since_onset().hot.filter(|step| measure.at(step).rate() >= RISEN * usual.rate()).len();
-        Slowdown { culprit, spell, steps, usual_ns: usual.rate(), rise_ns: added_ns / now.exposure }
+        let span_ns = series.durations().over(spell.calm).rate();
+        Slowdown { culprit, spell, steps, usual_ns: usual.rate(), rise_ns: added_ns / now.exposure, span_ns }
     }
 
     /// `awaited` says how much of each step's measure requests waited for.
@@ -171,7 +181,13 @@ impl Case<'_> {
         let own_added_ns = beyond(contrast.hot, rate);
         let added_ns = own_added_ns.min(series.durations().change(contrast).excess()).max(0.0);
         let slowdown = spell.filter(|_| added_ns > SOME * own_added_ns.abs()).map(|spell| {
-            self.slowdown(measure, spell, blame(&Inquiry { evidence: self.fleet, contrast }, added_ns), added_ns)
+            self.slowdown(
+                measure,
+                series,
+                spell,
+                blame(&Inquiry { evidence: self.fleet, contrast }, added_ns),
+                added_ns,
+            )
         });
         Expense {
             all_ns,
@@ -212,7 +228,7 @@ impl Case<'_> {
         if let (Some(cache), Fault::Floods) = (grown.iter().find(|it| it.callee != edge.callee), culprit.fault) {
             culprit.doubt(Doubt::OtherEnd(cache.callee));
         }
-        let slowdown = Some(self.slowdown(&whole, contrast, culprit, left_ns));
+        let slowdown = Some(self.slowdown(&whole, series, contrast, culprit, left_ns));
         let place = Expense::new(service, series.method, Kind::Server, Party::Service(service));
         Some(Expense { all_ns: left_ns, added_ns: left_ns, slowdown, ..place })
     }
