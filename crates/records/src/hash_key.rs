@@ -51,19 +51,28 @@ fn trace_id_in(header: &[u8]) -> Option<&[u8]> {
     if let Some(root) = header.split(|byte| *byte == b';').find_map(|field| field.trim_ascii().strip_prefix(b"Root=")) {
         return Some(root);
     }
-    let is_hex = |field: &[u8]| field.iter().all(u8::is_ascii_hexdigit);
-    let mut fields = header.split(|byte| b"-:/%".contains(byte));
-    let (first, second) = (fields.next()?, fields.next()?);
-    match (first.len(), header[first.len()], second.len()) {
-        (2, b'-', 32) if fields.next()?.len() == 16 => Some(second),
-        (16 | 32, b'-', 16) | (16 | 32, b'/', _) | (13..=32, b':' | b'%', 1..=18)
-            if is_hex(second) || first.len() == 32 =>
-        {
-            Some(first)
-        }
-        _ => None,
+    let text = str::from_utf8(header).ok()?;
+    let is_hex = |field: &str| !field.is_empty() && field.bytes().all(|byte| byte.is_ascii_hexdigit());
+    // The first fields, with their lengths if they are hexadecimal.
+    let fields = |separator| {
+        let mut fields =
+            text.split(separator).map(|field| (field, if is_hex(field) { field.len() } else { usize::MAX }));
+        std::array::from_fn::<_, 5, _>(|_| fields.next().unwrap_or_default())
+    };
+    let of_google = text.split_once('/').filter(|(id, rest)| {
+        id.len() == 32 && is_hex(id) && rest.split(";o=").all(|number| number.parse::<u64>().is_ok())
+    });
+    let of_jaeger = || {
+        [":", "%3A", "%3a"].into_iter().find_map(|separator| match fields(separator) {
+            [(id, 13..=32), (_, 1..=16), (_, 1..=16), (_, 1..=2), (_, 0)] => Some(id),
+            _ => None,
+        })
+    };
+    match fields("-") {
+        [(_, 2), (id, 32), (_, 16), ..] | [(id, 16 | 32), (_, 16), (_, 0 | 1), (_, 0 | 16), (_, 0)] => Some(id),
+        _ => of_google.map(|(id, _)| id).or_else(of_jaeger),
     }
-    .filter(|id| is_hex(id))
+    .map(str::as_bytes)
 }
 
 /// A trace id or a UUID: in either case, with or without its dashes and leading zeros, or as X-Ray writes it.
@@ -119,7 +128,7 @@ mod tests {
 
     #[test]
     fn spellings_of_one_id_agree_and_different_ids_do_not() {
-        let groups: [&[&str]; 10] = [
+        let groups: [&[&str]; _] = [
             &[
                 "4bf92f3577b34da6a3ce929d0e0e4736",
                 " 4BF92F35-77B3-4DA6-A3CE-929D0E0E4736\n",
@@ -139,6 +148,11 @@ mod tests {
             &["order-ab"],
             &["1799150000123456-1"],
             &["1799150000123456-2"],
+            &["1799150000123:7"],
+            &["1799150000123:8"],
+            &["9f86d081884c7d65/7"],
+            &["9f86d081884c7d65/8"],
+            &["4bf92f3577b34da6a3ce929d0e0e4736/job-7"],
         ];
         let key = HashKey::derive(b"one");
         let mut seen = Vec::new();
