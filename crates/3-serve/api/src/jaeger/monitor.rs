@@ -68,7 +68,8 @@ async fn family(sources: &Sources, figure: Figure, parameters: &Parameters) -> R
     let lookback_ms: i64 = parameters.get(&["lookback"])?.unwrap_or(USUAL_LOOKBACK_MS);
     let lookback = Length(lookback_ms.saturating_mul(MILLISECOND_NS));
     let asked = Period::asked(None, parameters.get(&["endts"])?, lookback, pulse.now_ns)?;
-    let watched = stored.and_then(|stored| pulse.observed(stored).overlap(asked));
+    let observed = stored.map(|stored| pulse.observed(stored));
+    let watched = observed.and_then(|observed| observed.overlap(asked));
     let period = watched.unwrap_or(asked).widened(OPERATION_GRAIN_NS);
     let least_ms = (period.length_ms() - 1) / ROLLUP_OPERATION_STEPS_MAX as i64 + 1;
     let step_ms = parameters.get(&["step"])?.unwrap_or(0).clamp(least_ms, period.length_ms());
@@ -83,14 +84,15 @@ async fn family(sources: &Sources, figure: Figure, parameters: &Parameters) -> R
     let rollup = sources.traces.rollup(&query).await?.whole()?;
     let point = |(step, spread): (i64, &Spread)| {
         let from_ns = rollup.from_ns + step * rollup.step_ns;
-        let covered = Period::around(from_ns, from_ns.saturating_add(rollup.step_ns)).overlap(watched?)?;
+        // A step is counted whole, also where it reaches beyond the period.
+        let covered = Period::around(from_ns, from_ns.saturating_add(rollup.step_ns)).overlap(observed?)?;
         let load = spread.load();
         let value = match figure {
             Figure::Latencies => spread.quantile_ns(quantile)? as f64 / 1e6,
             Figure::Calls => load.count as f64 / (covered.length_ms() as f64 / 1e3).max(1.0),
             Figure::Errors => (load.count > 0).then(|| load.failed as f64 / load.count as f64)?,
         };
-        let time = Timestamp::from_millisecond(covered.until_ms).ok()?;
+        let time = Timestamp::from_millisecond(covered.overlap(asked)?.until_ms).ok()?;
         Some(json!({ "gaugeValue": { "doubleValue": value }, "timestamp": time.to_string() }))
     };
     let series = rollup.spreads.by(|site| {

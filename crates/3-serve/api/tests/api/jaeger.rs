@@ -127,6 +127,13 @@ async fn the_monitor_tab_gets_rates_errors_and_latencies() {
     };
     let cart = json!([{ "name": "service_name", "value": "cart" }]);
     assert_eq!(ask("calls", "service=cart").await, ("service_call_rate".into(), cart.clone(), vec![10.0, 10.0]));
+    for (end_ms, step_ms) in [(960_500, 10_000), (953_000, 30_000), (977_700, 25_000)] {
+        let period = format!("endTs={}&lookback=41000&step={step_ms}", START_NS / 1_000_000 + end_ms);
+        let family = server.json(&format!("/api/metrics/calls?{period}&service=cart"), 200).await;
+        let points = family["metrics"][0]["metricPoints"].as_array().unwrap();
+        let is_true = |point: &Value| (point["gaugeValue"]["doubleValue"].as_f64().unwrap() - 10.0).abs() < 0.1;
+        assert!(points.len() > 1 && points.iter().all(is_true), "{family}");
+    }
     assert_eq!(
         ask("errors", "service=cart&spanKind=server").await,
         ("service_error_rate".into(), cart, vec![0.0, 0.2])
