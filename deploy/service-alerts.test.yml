@@ -42,3 +42,17 @@ tests:
         exp_alerts:
           - exp_labels: { job: s, severity: warning }
             exp_annotations: { summary: "New traces are not being counted, so the burn-rate alerts are blind" }
+
+  - name: the targets have the labels that a ServiceMonitor gives them
+    interval: 1m
+    input_series:
+      - series: traces_spanmetrics_calls_total{job="s", pod="a", service="reqpath", exported_service="cart", span_name="GET /", span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_UNSET"}
+        values: 0+180x10
+      - series: traces_spanmetrics_calls_total{job="s", pod="a", service="reqpath", exported_service="cart", span_name="GET /", span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}
+        values: 0+60x10
+      - series: traces_spanmetrics_calls_total{job="s", pod="b", service="reqpath", exported_service="cart", span_name="GET /", span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_UNSET"}
+        values: 0+180x10
+    promql_expr_test:
+      - eval_time: 10m
+        expr: service:errors:ratio_rate5m and on (service) service:error_budget:ratio
+        exp_samples: [{ labels: 'service:errors:ratio_rate5m{job="s", service="cart"}', value: 0.25 }]

@@ -1,5 +1,6 @@
 # Burn-rate alerts on /metrics/services. Copy the file, and set each service's objective in the first group.
-# Every node gives the same counters, so `max without (instance)` makes it safe to scrape several.
+# Every node gives the same counters, so `max by` their own labels makes it safe to scrape several.
+# Where a target has a label `service`, as with a ServiceMonitor, Prometheus renames ours `exported_service`.
 groups:
   - name: reqpath-objectives
     rules:
@@ -7,26 +8,26 @@ groups:
       - record: service:error_budget:ratio
         expr: |
           label_replace(vector(0.01), "service", "a-service-with-its-own-objective", "", "")
-          or on (service) 0.001 * group by (service) (traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"})
+          or on (service) 0.001 * group by (service) (label_replace(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}, "service", "$1", "exported_service", "(.+)"))
 
   - name: reqpath-services
     rules:
       - record: service:errors:ratio_rate5m
         expr: |
-          sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[5m])))
-          / sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[5m])))
+          sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[5m]), "service", "$1", "exported_service", "(.+)")))
+          / sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[5m]), "service", "$1", "exported_service", "(.+)")))
       - record: service:errors:ratio_rate30m
         expr: |
-          sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[30m])))
-          / sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[30m])))
+          sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[30m]), "service", "$1", "exported_service", "(.+)")))
+          / sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[30m]), "service", "$1", "exported_service", "(.+)")))
       - record: service:errors:ratio_rate1h
         expr: |
-          sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[1h])))
-          / sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[1h])))
+          sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[1h]), "service", "$1", "exported_service", "(.+)")))
+          / sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[1h]), "service", "$1", "exported_service", "(.+)")))
       - record: service:errors:ratio_rate6h
         expr: |
-          sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[6h])))
-          / sum by (job, service) (max without (instance) (rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[6h])))
+          sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[6h]), "service", "$1", "exported_service", "(.+)")))
+          / sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[6h]), "service", "$1", "exported_service", "(.+)")))
 
       - alert: ServiceErrorBudgetBurningFast
         expr: |
