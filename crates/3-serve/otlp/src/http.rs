@@ -22,7 +22,7 @@ impl HttpTransport {
             url.set_path(TRACES_PATH);
         }
         // A redirect would turn the POST into a GET, or carry the credentials elsewhere.
-        let builder = Client::builder().redirect(reqwest::redirect::Policy::none());
+        let builder = Client::builder().http1_only().redirect(reqwest::redirect::Policy::none());
         let client = builder.default_headers(headers).timeout(ANSWER_WITHIN).build();
         Ok(HttpTransport { client: client.map_err(describe)?, url })
     }

@@ -41,7 +41,8 @@ impl Api {
     pub fn new(url: String, account: &Path) -> Result<Self> {
         reqpath_access::install_crypto();
         let authorities = Certificate::from_pem_bundle(read(account, "ca.crt")?.as_bytes())?;
-        let http = Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+        // In HTTP/2 a time limit ends only the stream, so each new try would go to the same frozen server.
+        let http = Client::builder().http1_only().no_proxy().redirect(reqwest::redirect::Policy::none());
         let http = http.tls_certs_only(authorities).user_agent("reqpath").timeout(ANSWER_LIMIT).build()?;
         Ok(Api { http, url, account: account.into() })
     }

@@ -77,3 +77,15 @@ async fn an_agent_follows_only_its_own_pods_and_lists_them_again_when_its_place_
     assert_eq!(Vec::from_iter(versions.take(4)), ["0", "1", "4", "0"]);
     assert!(asked.iter().all(|it| it.contains("ame=app-2 ")));
 }
+
+#[tokio::test]
+async fn only_http1_is_offered_so_that_a_time_limit_ends_the_connection() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, account) = (format!("https://{}", listener.local_addr().unwrap()), tempfile::tempdir().unwrap());
+    ["ca.crt", "token"].iter().for_each(|file| std::fs::write(account.path().join(file), "").unwrap());
+    tokio::spawn(OwnNode::default().follow(Api::new(url, account.path()).unwrap(), "app-2".into()));
+    let mut hello = Vec::with_capacity(4096);
+    tokio::io::AsyncReadExt::read_buf(&mut listener.accept().await.unwrap().0, &mut hello).await.unwrap();
+    let protocols = b"\0\x09\x08http/1.1";
+    assert!(hello.windows(protocols.len()).any(|bytes| bytes == protocols));
+}
