@@ -46,6 +46,9 @@ pub struct Facts {
     /// The same where a message is sent and where it is processed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub message_key: Option<Fingerprint>,
+    /// A message's topic, if its key does not hold that. Its name may stand for several.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub destination: Option<Fingerprint>,
     #[serde(skip_serializing_if = "Ids::is_empty")]
     pub ids: Ids,
     /// Of its instance. Batches, messages and segments write each instance's once.
@@ -129,7 +132,7 @@ macro_rules! number {
 }
 
 /// A field's tag is its place here.
-const NUMBERS: [Number; 11] = [
+const NUMBERS: [Number; 12] = [
     number!([observed], |SpanId(other), id: u64| id.wrapping_sub(other) as i64, |back, id: u64| SpanId(
         id.wrapping_sub(back as u64)
     )),
@@ -143,6 +146,7 @@ const NUMBERS: [Number; 11] = [
     number!(fingerprint ids.0[4]),
     number!(fingerprint ids.0[5]),
     number!(made_lag_us),
+    number!(fingerprint destination),
 ];
 
 /// What many spans' facts have in common: the repeating fields, and which numbers they have.

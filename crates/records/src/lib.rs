@@ -14,6 +14,7 @@ mod json;
 mod labels;
 pub mod lines;
 mod lull;
+mod message;
 mod name;
 mod record;
 mod served;
@@ -45,6 +46,7 @@ pub use fragment::{
 pub use hash_key::HashKey;
 pub use labels::{Labels, Member};
 pub use lull::Lull;
+pub use message::MessageEnd;
 pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::{Record, Recorder};
 pub use served::{Served, ServedByService};

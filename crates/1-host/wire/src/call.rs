@@ -28,6 +28,7 @@ pub struct Call {
     pub(crate) outcome: Option<Outcome>,
     pub(crate) statement: Option<Name>,
     pub(crate) message_key: Option<Fingerprint>,
+    pub(crate) destination: Option<Fingerprint>,
     /// What a send keeps of its message for the broker's answer: Kafka's timestamp, or a hash in AMQP.
     pub(crate) message_stamp: u64,
     /// It is a send that the answer to the call before it ends too.
@@ -103,6 +104,7 @@ impl Call {
             exchange: Some(self.exchange).filter(|exchange| *exchange != Exchange::Call),
             statement: self.statement,
             message_key: self.message_key,
+            destination: self.destination,
             made_lag_us: self.made_lag_us,
             ids: self.ids,
             ..Facts::default()

@@ -130,6 +130,7 @@ impl Findings {
             outcome: None,
             statement: None,
             message_key: None,
+            destination: None,
             message_stamp: 0,
             shares_answer: false,
             made_lag_us: None,

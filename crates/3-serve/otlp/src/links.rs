@@ -2,12 +2,12 @@
 //! the one that is exported later links to the other.
 
 use opentelemetry_proto::tonic::trace::v1::span::Link;
-use reqpath_records::{Exchange, Fingerprint, Name, SpanId, Trace, TraceId};
+use reqpath_records::{Exchange, Fingerprint, MessageEnd, SpanId, Trace, TraceId};
 use rustc_hash::FxHashMap;
 
 use crate::span_id;
 
-/// At least this many of the latest keys are remembered, and at most twice as many besides one page's: about 60 MB.
+/// At least this many of the latest keys are remembered, and at most twice as many besides one page's: about 70 MB.
 const KEYS_KEPT: usize = 200_000;
 /// Of one message, before its send has come.
 const CONSUMERS_MAX: usize = 16;
@@ -16,7 +16,7 @@ const CONSUMERS_MAX: usize = 16;
 struct End {
     trace: TraceId,
     span: SpanId,
-    method: Name,
+    message: MessageEnd,
     is_send: bool,
 }
 
@@ -29,10 +29,9 @@ pub struct Links(FxHashMap<SpanId, Vec<End>>);
 pub struct Messages([FxHashMap<Fingerprint, Vec<End>>; 2]);
 
 impl End {
-    /// Kafka's keys hold no topic, since one end may not know it.
     fn fits(&self, other: &End) -> bool {
-        let [own, others] = [self, other].map(|it| it.method.as_str().split_once(' ').map(|(_, topic)| topic));
-        self.is_send != other.is_send && own.zip(others).is_none_or(|(own, others)| own == others)
+        let [send, process] = if self.is_send { [self, other] } else { [other, self] };
+        self.is_send != other.is_send && send.message.may_reach(&process.message)
     }
 }
 
@@ -40,7 +39,7 @@ fn ends_of(traces: &[Trace], are_sends: bool) -> impl Iterator<Item = (Fingerpri
     let spans = traces.iter().flat_map(|trace| trace.spans.iter().map(|placed| (trace.id, placed)));
     spans.flat_map(move |(trace, placed)| {
         let is_send = placed.span.facts.exchange != Some(Exchange::Process);
-        let end = End { trace, span: placed.span.id, method: placed.span.method, is_send };
+        let end = End { trace, span: placed.span.id, message: MessageEnd::of(&placed.span), is_send };
         placed.message_keys().filter(move |_| is_send == are_sends).map(move |key| (key, end))
     })
 }

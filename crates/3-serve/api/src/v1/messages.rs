@@ -5,8 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use futures::future::{try_join, try_join_all};
-use reqpath_blame::topic;
-use reqpath_records::{Exchange, Fingerprint, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId};
+use reqpath_records::{Exchange, Fingerprint, MILLISECOND_NS, MessageEnd, PlacedSpan, SpanId, Trace, TraceId};
 use reqpath_store::{KeyQuery, QueryError};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -111,18 +110,17 @@ fn pair(mut spans: Vec<&PlacedSpan>, may_lack_sends: bool) -> Vec<(SpanId, Deliv
     let (processes, sends): (Vec<_>, Vec<_>) =
         spans.into_iter().partition(|it| it.span.exchange() == Exchange::Process);
     let mut consumers = BTreeMap::<_, Vec<&PlacedSpan>>::new();
-    processes
-        .into_iter()
-        .for_each(|it| consumers.entry((it.span.instance.service(), it.span.method)).or_default().push(it));
+    processes.into_iter().for_each(|it| {
+        consumers.entry((it.span.instance.service(), it.span.method, it.span.facts.destination)).or_default().push(it)
+    });
     let mut deliveries = Vec::new();
-    for ((_, method), mut processes) in consumers {
+    for mut processes in consumers.into_values() {
         // A correction may step, which one host's own clock does not.
         if processes.iter().all(|it| it.span.instance.host() == processes[0].span.instance.host()) {
             processes.sort_by_key(|it| (it.span.start_ns, it.span.id));
         }
-        // Kafka's keys hold no topic, since one end may not know it.
         let fits = |send: &&PlacedSpan| {
-            topic(send.span.method, Exchange::Send).zip(topic(method, Exchange::Process)).is_none_or(|(a, b)| a == b)
+            processes.iter().any(|process| MessageEnd::of(&send.span).may_reach(&MessageEnd::of(&process.span)))
         };
         let mut sends = Vec::from_iter(sends.iter().copied().filter(fits));
         let (processed_before, lag_ns) = by_rhythm(&sends, &processes).unwrap_or_default();
@@ -163,4 +161,49 @@ fn by_rhythm(sends: &[&PlacedSpan], processes: &[&PlacedSpan]) -> Option<(usize,
     fits.sort_unstable();
     let &[(best_ns, wait_ns, skipped), (next_ns, ..)] = fits.first_chunk()?;
     (2 * best_ns < next_ns).then_some((skipped, (-wait_ns).clamp(0, CLOCK_ERROR_NS)))
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::{HashKey, Instance, Kind, Protocol, SECOND_NS, Span};
+
+    use super::*;
+
+    fn end(id: u8, exchange: Exchange, change: impl Fn(&mut Span)) -> PlacedSpan {
+        let (instance, start_ns) = (Instance::named("host", "app", "app-1"), i64::from(id) * SECOND_NS);
+        let mut span = Span::new(SpanId(id.into()), instance, Kind::Client, exchange.word().into(), start_ns);
+        span.facts.exchange = Some(exchange);
+        change(&mut span);
+        let (parent, end_ns, inference, unobserved_beyond, callee) = Default::default();
+        PlacedSpan { span, parent, start_ns, end_ns, inference, unobserved_beyond, callee }
+    }
+
+    fn sends_of(spans: &[PlacedSpan]) -> Vec<u64> {
+        pair(spans.iter().collect(), false).iter().map(|(_, delivery)| delivery.send.0).collect()
+    }
+
+    #[test]
+    fn a_send_that_its_broker_refused_has_no_consumer() {
+        let refuse = |protocol| {
+            move |it: &mut Span| {
+                (it.status, it.error, it.resp_bytes, it.facts.protocol) = (503, Some(true), 9, Some(protocol))
+            }
+        };
+        let [retry, process] = [end(2, Exchange::Send, |_| ()), end(3, Exchange::Process, |_| ())];
+        for protocol in [Protocol::Nats, Protocol::Amqp, Protocol::Redis] {
+            assert_eq!(sends_of(&[end(1, Exchange::Send, refuse(protocol)), retry.clone(), process.clone()]), [2]);
+        }
+        let by_consumer = refuse(Protocol::Nats);
+        assert_eq!(sends_of(&[end(1, Exchange::Send, by_consumer), end(3, Exchange::Process, by_consumer)]), [1]);
+    }
+
+    #[test]
+    fn topics_of_one_name_are_told_apart_under_one_key() {
+        let at = |id, exchange, secret: &[u8], topic: &[u8]| {
+            end(id, exchange, |it| it.facts.destination = Some(HashKey::derive(secret).of_destination(topic)))
+        };
+        let [first, second] = [at(1, Exchange::Send, b"a", b"orders_1"), at(2, Exchange::Send, b"a", b"orders_2")];
+        assert_eq!(sends_of(&[first, second.clone(), at(3, Exchange::Process, b"a", b"orders_2")]), [2]);
+        assert_eq!(sends_of(&[second, at(3, Exchange::Process, b"b", b"orders_2")]), [2]);
+    }
 }

@@ -207,6 +207,7 @@ impl Walk {
             let place = (self.partition, batch.offset.wrapping_add(batch.records));
             calls.findings.shared::<Topics>().deliver(self.topic, place);
         }
+        let destination = calls.findings.hash_key.filter(|_| !topic.is_empty()).map(|key| key.of_destination(&topic));
         let mut records = records::records(&plain);
         let send = self.send_tag();
         let first = calls.open.back().filter(|call| call.tag == send).map(|call| call.for_server);
@@ -237,6 +238,7 @@ impl Walk {
                 send.message_key = if send.for_server { None } else { self.unconfirmed_key(&batch, delta) };
                 send.made_lag_us = record.as_ref().and_then(|record| record.made_lag_us(&batch, send.start_ns));
             }
+            calls.open.back_mut().into_iter().for_each(|message| message.destination = destination);
             calls.pass_over(batch.records - messages);
             calls.add_bytes(Role::Client, batch.length / batch.messages);
             record.into_iter().for_each(|record| calls.search(Role::Client, |scanner| record.scan(scanner)));
