@@ -168,7 +168,7 @@ impl Shipper {
         let entry = tally.as_ref().map_or_else(Entry::default, |tally| earlier.latest_tally(tally.entry(), boot.id));
         let lossy = earlier.lost_in_crash(entry) > 0;
         if let Some(log) = &log {
-            earlier.count_in_crashed_stream(entry, log).await;
+            earlier.count_in_crashed_stream(entry, host, log).await;
         }
         let lost = earlier.lost_in_crash(entry);
         let blind_since_ns = earlier.watermark_ns.max(Some(entry.watermark_ns).filter(|&ns| ns != 0));
@@ -208,7 +208,7 @@ impl Shipper {
             accounted = shipper.commit(&mut *shipper.tail.lock().await, None).await;
         }
         let watermark_ns = blind_since_ns.unwrap_or(0);
-        shipper.change_tally(|entry| *entry = Entry { order, made: lost, accounted, watermark_ns });
+        shipper.change_tally(|entry| *entry = Entry { order, made: lost, accounted, watermark_ns, synced: (run, 0) });
         Ok(shipper)
     }
 
@@ -287,7 +287,7 @@ impl Shipper {
         }
         drop(tail);
         self.wait_until(|state| state.finished).await;
-        self.change_tally(|entry| entry.accounted = entry.made);
+        self.change_tally(|entry| (entry.accounted, entry.synced) = (entry.made, Default::default()));
         self.status().report
     }
 
@@ -375,7 +375,13 @@ impl Shipper {
             drop(state);
             tail.place = None;
             self.change_tally(|it| {
-                *it = Entry { order, made: it.made.saturating_sub(ended.captured), accounted: 0, ..*it }
+                *it = Entry {
+                    order,
+                    made: it.made.saturating_sub(ended.captured),
+                    accounted: 0,
+                    synced: Default::default(),
+                    ..*it
+                }
             });
         }
     }
@@ -468,18 +474,20 @@ impl Shipper {
         };
         frame.cut_uptime_ns = cut_uptime_ns;
         frame.begun = self.tally.as_ref().map(|it| it.entry()).filter(|it| it.order == order).map(|it| it.made);
-        let mut safe_spans = counts.captured;
+        let (mut safe_spans, mut synced) = (counts.captured, Some((frame.shipment.stream, counts.captured)));
         if let Some(log) = &self.shared.log
             && !self.write(tail, log, order, &frame).await
         {
             // What waits only in memory would go with a crash, and so would a count that no node has heard.
             let heard = self.shared.state.lock().spool.running().confirmed_drops();
-            safe_spans = frame.shipment.report.acknowledged + heard;
+            (safe_spans, synced) = (frame.shipment.report.acknowledged + heard, None);
         }
         if let Some(tally) = &self.tally {
             // Until the new stream takes the tally over, it must still tell of the old one.
             tally.change(|entry| {
-                entry.accounted = entry.accounted.max(if entry.order == order { safe_spans } else { 0 })
+                if entry.order == order {
+                    (entry.accounted, entry.synced) = (entry.accounted.max(safe_spans), synced.unwrap_or(entry.synced));
+                }
             });
             if counts.ended {
                 tally.sync();

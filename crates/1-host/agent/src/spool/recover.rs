@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use reqpath_records::{AGENT_CRASHED, Batch, EncodedBatch, StreamReport};
+use reqpath_records::{AGENT_CRASHED, Batch, EncodedBatch, Name, StreamReport};
 
 use super::frame::Frame;
 use super::log::{ALIAS, FOLDER, UNSENT, VERSION, WRITE_ERRORS};
@@ -28,7 +28,7 @@ impl Recovered {
         match self.streams.last().filter(|stream| stream.dating.boot != Some(boot)).zip(self.begun) {
             Some((stream, begun)) if stream.order == tally.order => Entry { made: tally.made.max(begun), ..tally },
             Some((stream, made)) if stream.order > tally.order => {
-                Entry { order: stream.order, made, accounted: 0, ..tally }
+                Entry { order: stream.order, made, accounted: 0, synced: Default::default(), ..tally }
             }
             _ => tally,
         }
@@ -47,16 +47,32 @@ impl Recovered {
 
     /// Counts those spans in the stream that made them, if its counts on the disk are whole and can be added to. This
     /// may be an old copy of the disk, and only there can the cluster set them against what the original has shipped.
-    pub async fn count_in_crashed_stream(&mut self, tally: Entry, log: &Log) {
+    pub async fn count_in_crashed_stream(&mut self, mut tally: Entry, host: Name, log: &Log) {
+        let is_damaged = self.find_damaged_end(tally, host);
+        if is_damaged {
+            (tally.made, tally.accounted) = (tally.made.max(tally.synced.1), 0);
+        }
         let lost = self.lost_in_crash(tally);
         let is_whole = |stream: &&mut Stream| stream.order == tally.order && stream.counts.captured >= tally.accounted;
         let Some(stream) = self.streams.last_mut().filter(is_whole).filter(|_| lost > 0) else { return };
         let mut counts = stream.counts.clone();
         counts.captured += lost;
         *counts.dropped.entry(AGENT_CRASHED.into()).or_default() += lost;
-        if log.write_counts(stream.order, &stream.frame(u64::MAX, counts.clone(), None)).await.is_ok() {
+        if log.write_counts(stream.order, &stream.frame(u64::MAX, counts.clone(), None)).await.is_ok() || is_damaged {
             stream.counts = counts;
         }
+    }
+
+    /// Whether the last stream's files lack frames that were synced. One of which nothing is left is made again.
+    fn find_damaged_end(&mut self, Entry { order, synced: (id, synced), .. }: Entry, host: Name) -> bool {
+        if synced > 0 && self.streams.last().is_none_or(|stream| stream.order < order) {
+            self.streams.push_mut(Stream::new(order, host, id)).counts.ended = true;
+        }
+        let is_damaged = self.streams.last().is_some_and(|it| it.order == order && it.counts.captured < synced);
+        if is_damaged {
+            tracing::error!("the end of the spool is damaged; its unshipped spans count as dropped");
+        }
+        is_damaged
     }
 }
 

@@ -4,20 +4,21 @@
 //! the kernel keeps it however the process ends. After a power loss it is merely old.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
+use crc32fast::Hasher;
 use parking_lot::Mutex;
+use reqpath_records::StreamId;
 
 use super::errand::Errands;
 
 const WRITE_LIMIT: Duration = Duration::from_secs(1);
 const FILE_NAME: &str = "tally.v1";
-const FIELD_BYTES: usize = 32;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Entry {
@@ -28,6 +29,8 @@ pub(crate) struct Entry {
     pub accounted: u64,
     /// The latest watermark that was shipped, by this start or an earlier one. Zero if there is none.
     pub watermark_ns: i64,
+    /// The stream, and the spans that it had captured at its last sync, for as long as it has files.
+    pub synced: (StreamId, u64),
 }
 
 pub struct Tally {
@@ -59,11 +62,10 @@ impl Tally {
         let before = *entry;
         change(&mut entry);
         if *entry != before {
-            let mut bytes = Vec::with_capacity(FIELD_BYTES + 4);
-            for field in [entry.order, entry.made, entry.accounted, entry.watermark_ns as u64] {
-                bytes.put_u64_le(field);
-            }
-            bytes.put_u32_le(crc32fast::hash(&bytes));
+            let (mut bytes, mut checksum) = (Vec::new(), Hasher::new());
+            let Entry { order, made, accounted, watermark_ns, synced: (StreamId(stream), synced) } = *entry;
+            write_part(&[order, made, accounted, watermark_ns as u64], &mut checksum, &mut bytes);
+            write_part(&[stream, synced], &mut checksum, &mut bytes);
             let file = self.file.clone();
             self.errands.lock().run(move || drop(file.write_all_at(&bytes, 0)));
         }
@@ -76,11 +78,26 @@ impl Tally {
     }
 }
 
-fn read(file: &File) -> Option<Entry> {
-    let mut bytes = [0; FIELD_BYTES + 4];
-    file.read_exact_at(&mut bytes, 0).ok()?;
-    let mut fields = &bytes[..];
-    let [order, made, accounted, watermark_ns] = [(); _].map(|()| fields.get_u64_le());
-    let entry = Entry { order, made, accounted, watermark_ns: watermark_ns as i64 };
-    (fields.get_u32_le() == crc32fast::hash(&bytes[..FIELD_BYTES])).then_some(entry)
+/// Earlier releases write only the first part. So a checksum covers the parts before it too.
+fn write_part(fields: &[u64], checksum: &mut Hasher, out: &mut Vec<u8>) {
+    for field in fields {
+        checksum.update(&field.to_le_bytes());
+        out.put_u64_le(*field);
+    }
+    out.put_u32_le(checksum.clone().finalize());
+}
+
+fn read_part<const N: usize>(checksum: &mut Hasher, input: &mut &[u8]) -> Option<[u64; N]> {
+    checksum.update(input.get(..8 * N)?);
+    let fields = [(); N].map(|()| input.get_u64_le());
+    (input.try_get_u32_le().ok()? == checksum.clone().finalize()).then_some(fields)
+}
+
+fn read(mut file: &File) -> Option<Entry> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes).ok()?;
+    let (checksum, input) = (&mut Hasher::new(), &mut &bytes[..]);
+    let [order, made, accounted, watermark_ns] = read_part(checksum, input)?;
+    let [stream, synced] = read_part(checksum, input).unwrap_or_default();
+    Some(Entry { order, made, accounted, watermark_ns: watermark_ns as i64, synced: (StreamId(stream), synced) })
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reqpath_agent::{Shipper, Tally};
+use reqpath_platform::Disk;
 use reqpath_platform::simulation::run;
 use reqpath_records::CaptureGap;
 use tempfile::TempDir;
@@ -41,6 +42,31 @@ fn spans_that_never_reached_the_spool_are_counted_once() {
             rig.finish(&boot(&rig, &folder).await.0).await;
             rig.finish(&boot(&rig, &folder).await.0).await;
             assert_eq!(rig.ingest().ledger().captured, made, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn spans_of_a_spools_damaged_end_are_counted_once() {
+    for kept_percent in (0..100).step_by(9) {
+        run(1, |world| async move {
+            let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+            let (shipper, tally) = boot(&rig, &folder).await;
+            for first in (0..1000).step_by(100) {
+                rig.ingest().pushing_back = first >= if kept_percent < 40 { 0 } else { 300 };
+                tally.add(100);
+                shipper.ship(batch(first..first + 100)).await;
+                wait_ms(250).await;
+            }
+            rig.host.process().kill();
+            let (disk, path) = (&rig.host.disk, &rig.host.disk.paths()[0]);
+            let file = disk.read(path).await.unwrap();
+            disk.write(path, vec![file.slice(..file.len() * kept_percent / 100)]).await.unwrap();
+            rig.ingest().pushing_back = false;
+            rig.finish(&boot(&rig, &folder).await.0).await;
+            rig.finish(&boot(&rig, &folder).await.0).await;
+            let ledger = rig.ingest().ledger();
+            assert_eq!([ledger.captured, ledger.stored + ledger.dropped + ledger.refused], [1000; 2], "{ledger:?}");
         });
     }
 }
