@@ -58,6 +58,8 @@ pub struct StreamMemo {
     unread: Vec<Stream>,
     /// Spans that several branches report as captured, beyond the first time.
     copies: u64,
+    /// Only an old copy of the disk has said that the running stream ended, as a machine from its image does.
+    ended_by_copy: Option<StreamId>,
 }
 
 /// The latest time at which a stream's spans were counted as missing. Their batches' numbers are not known.
@@ -123,6 +125,10 @@ impl Account {
         self.memo.shipping_ns = Some(self.shipping_ns());
         if let Some(stream) = self.streams.iter().rfind(|stream| stream.id == id) {
             self.memo.branches.note_backlog(stream, &report);
+            let was_open = !stream.report.ended || self.memo.ended_by_copy == Some(id);
+            if report.ended && was_open && self.memo.running == Some(id) {
+                self.memo.ended_by_copy = (report.captured < stream.report.captured).then_some(id);
+            }
         }
         let stream = self.note_report(id, report, now_ns);
         let (acknowledged, has_ended) = (stream.report.acknowledged, stream.report.ended);
@@ -355,7 +361,8 @@ impl Account {
     pub fn is_closed(&self) -> bool {
         // A slow node can commit an earlier start's greeting after the present one's.
         let present = [self.memo.running, self.memo.branches.newest()].into_iter().filter_map(|id| self.stream(id?));
-        self.retired || present.chain(self.streams.last()).map(Stream::is_done).min() == Some(true)
+        let may_run_on = self.memo.running.is_some() && self.memo.running == self.memo.ended_by_copy;
+        self.retired || !may_run_on && present.chain(self.streams.last()).map(Stream::is_done).min() == Some(true)
     }
 
     pub fn gaps(&self) -> Vec<CaptureGap> {

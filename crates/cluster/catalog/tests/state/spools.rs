@@ -153,6 +153,7 @@ fn a_host_runs_on_though_a_machine_from_its_image_has_ended_its_stream() {
         let image = spool.clone();
         spool.run(100, &mut account);
         image.ship_after_restart(1, &mut account);
+        assert!(!account.is_closed(), "it shows as stopped while it is silent");
         spool.skew_ns = NOW_NS;
         spool.cut(spans);
         spool.send_at(NOW_NS + 30 * SECOND_NS, 1, &mut account);
