@@ -10,7 +10,21 @@ const PERIODS_MAX: usize = 32;
 /// To make room, a period this much older than the newest is forgotten. Otherwise the nearest two become one.
 const KEPT_NS: i64 = 24 * 3600 * SECOND_NS;
 
+/// A stream whose next batch reaches further than this has not run all along.
+const BATCH_NS_MAX: i64 = 10 * SECOND_NS;
+const LEFT_KEPT_NS: i64 = 120 * SECOND_NS;
+const LEFT_MAX: usize = 32;
+
 type Reached = (StreamId, i64);
+
+/// A stream after whose batch came another's. If it goes on, two agents run under one name, and neither has restarted.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Left {
+    stream: StreamId,
+    reached_ns: i64,
+    /// When the stream began that may have taken its place.
+    followed_ns: i64,
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -27,12 +41,14 @@ pub(crate) struct Losses {
     overtaken: Option<Overtaken>,
     /// When it ended, if spans of it are no longer waited for. They count as a loss for as long as they have not come.
     missed_until_ns: Option<i64>,
+    left: Vec<Left>,
 }
 
 impl Losses {
     pub fn periods(&self) -> Vec<CaptureGap> {
         let mut all = self.clone();
         all.give_up_aside();
+        all.give_up_left(|_| true);
         all.periods
     }
 
@@ -55,10 +71,29 @@ impl Losses {
             Taken::Refused(_) => (batch.cluster_cut_ns().min(now_ns), true),
         };
         let has_hole = std::mem::take(&mut self.has_hole);
-        if let Some((earlier, from_ns)) = self.reached.replace((stream, until_ns))
-            && (has_hole || is_refused || earlier != stream)
-        {
-            self.note(from_ns, until_ns);
+        let Some((earlier, reached_ns)) = self.reached.replace((stream, until_ns)) else { return };
+        let is_full = self.left.len() >= LEFT_MAX;
+        self.give_up_left(|it| {
+            let limit_ns = if it.stream == stream { BATCH_NS_MAX } else { LEFT_KEPT_NS };
+            is_full || until_ns.saturating_sub(it.reached_ns) > limit_ns
+        });
+        if earlier != stream && self.left.iter().all(|it| it.stream != earlier) {
+            self.left.push(Left { stream: earlier, reached_ns, followed_ns: reached_ns });
+        }
+        let own = self.left.iter_mut().find(|it| it.stream == stream);
+        let own_ns = own.map(|own| std::mem::replace(&mut own.reached_ns, until_ns));
+        if own_ns.is_none() && earlier != stream {
+            let running = self.left.iter_mut().filter(|it| it.followed_ns <= it.reached_ns);
+            running.for_each(|it| it.followed_ns = until_ns);
+        }
+        if has_hole || is_refused {
+            self.note(own_ns.unwrap_or(reached_ns), until_ns);
+        }
+    }
+
+    fn give_up_left(&mut self, is_over: impl FnMut(&mut Left) -> bool) {
+        for left in Vec::from_iter(self.left.extract_if(.., is_over)) {
+            self.note(left.reached_ns, left.followed_ns);
         }
     }
 

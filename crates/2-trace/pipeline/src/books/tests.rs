@@ -577,6 +577,23 @@ fn each_kind_of_loss_gets_its_time_and_a_next_owner_knows_it() {
 }
 
 #[test]
+fn two_agents_under_one_name_lose_only_the_time_in_which_one_restarts() {
+    let mut books = Books::of_all();
+    for at_s in 0..200 {
+        for (stream, seconds) in [(1, 0..200), (2, 5..30), (3, 40..200)].into_iter().filter(|it| it.1.contains(&at_s)) {
+            let (number, cut_ns) = (at_s - seconds.start, START_NS + at_s as i64 * SECOND_NS + stream as i64);
+            let mut arrival = arrival("h", stream, number..number + 1);
+            (arrival.batches[0].cut_ns, arrival.batches[0].taken) =
+                (cut_ns, Taken::Stored { bytes: 0..1, watermark_ns: cut_ns });
+            books.enter(pack(), at(at_s as f64 + 0.5), Some(vec![arrival]));
+        }
+        let periods = books.through_checkpoint().book("h").losses.periods();
+        let seconds = periods.iter().map(|it| [it.from_ns, it.until_ns].map(|ns| (ns - START_NS) / SECOND_NS));
+        assert!(at_s == 5 || seconds.eq((at_s >= 40).then_some([29, 40])), "at {at_s} s: {periods:?}");
+    }
+}
+
+#[test]
 fn a_next_owner_answers_with_the_last_reports_and_not_for_a_host_that_has_none() {
     let mut books = Books::of_all();
     books.ship(arrival("host", 1, 0..1));
