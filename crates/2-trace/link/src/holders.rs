@@ -3,7 +3,8 @@
 //! A request that works for a while before each call leaves no prompt step for an engine to find. But such calls come in
 //! proportion to the requests of its method that are open, and background work comes regardless. So each class has odds for
 //! each method that may *hold* it, and each lone call multiplies them by how many more of those requests were open than is usual.
-//! Where that number never varies the odds stay at their prior, and neither the calls nor the requests are sure.
+//! Where that number never varies the odds stay at their prior, and neither the calls nor the requests are sure,
+//! and the process expects to have lost those calls.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,6 +20,8 @@ use crate::window::clamp_time;
 /// A request pauses if it has no call out for this long in all.
 const PAUSE_NS_MIN: i64 = 20 * MILLISECOND_NS;
 const PAUSING_SHARE_MIN: f32 = 0.2;
+/// Stalls of the process give a few of any method's requests a pause.
+const CALLING_SHARE_MIN: f32 = 0.1;
 /// A method's first long requests leave while an engine still holds their calls, among those of others.
 const FIRST_REQUESTS: f32 = 2.5;
 const FIRST_CALLS_MIN: f32 = 20.0;
@@ -59,6 +62,14 @@ const MEMORY_CALLS: f32 = 500.0;
 /// Chance repeats about one interval in ten, and in a short run more.
 const IRREGULAR_BY_CHANCE: f32 = 0.85;
 
+/// A method, or all together.
+type Key = Option<Name>;
+const ANY_METHOD: Key = None;
+
+fn keys_of(request: &Span) -> [Key; 2] {
+    [Some(request.method), ANY_METHOD]
+}
+
 /// What is said of a lone call that a request made with this probability.
 pub fn parentless(of_request: f32) -> Parentless {
     match of_request {
@@ -66,6 +77,12 @@ pub fn parentless(of_request: f32) -> Parentless {
         UNPROVEN_MIN.. => Parentless::Unproven,
         _ => Parentless::Background,
     }
+}
+
+/// How far a request is presumed to have made a lone call, at this probability. A class is the requests' as a whole or not at
+/// all, so a process may not be sure of what holds only if an unproven one is a job's.
+fn presumption(of_request: f32) -> f32 {
+    of_request.max((2.0 * of_request / UNPROVEN_MIN - 1.0).min(1.0))
 }
 
 fn times_ns(span: &Span) -> Range<i64> {
@@ -95,12 +112,25 @@ struct Requests {
     /// For each that has left: whether it paused, and its length.
     paused: Share,
     length_ns: Share,
+    /// Of those lengths, from each to the next.
+    variance: Share,
     /// All that have ended.
     ends: u64,
     first_ns: i64,
 }
 
 impl Requests {
+    fn note_ended(&mut self, times_ns: Range<i64>) {
+        let length_ns = |it: &Range<i64>| (it.end - it.start) as f32;
+        let change_ns = self.ended_ns.back().map_or(0.0, |last| length_ns(&times_ns) - length_ns(last));
+        self.variance.add_fading(1.0, change_ns.abs().min(WORKING_NS_MAX).powi(2) / 2.0, MEMORY_CALLS);
+        self.length_ns.add_fading(1.0, length_ns(&times_ns), MEMORY_COUNT);
+        self.ends += 1;
+        self.ended_ns.push_back(times_ns);
+        let kept = 1.0 - 1.0 / (MEMORY_TURNOVERS * (1.0 + self.usual_open()));
+        self.open.fade_down_to(kept, 2.0 * SECOND_NS as f32);
+    }
+
     fn usual_open(&self) -> f32 {
         self.open.leaning_on(0.0, 1.0).max(USUAL_OPEN_MIN)
     }
@@ -117,15 +147,20 @@ impl Requests {
         (at_ns >= self.known_from_ns).then(|| count() as f32 / self.usual_open())
     }
 
-    /// How well they suit lone calls at this rate, from zero to one.
-    fn suitability(&self, calls_per_ns: f32, now_ns: i64) -> f32 {
-        let pausing = self.paused.leaning_on(1.0, 0.1);
+    /// How well they suit a class's lone calls, from zero to one.
+    fn suitability(&self, class: &Class, now_ns: i64) -> f32 {
+        let calling = self.calls_each(class.calls_per_ns(), now_ns).min(1.0);
+        // Only those that call need pause.
+        let pausing = (self.paused.leaning_on(1.0, 0.1) / calling.max(CALLING_SHARE_MIN)).min(1.0);
         if pausing < PAUSING_SHARE_MIN {
             return 0.0;
         }
-        pausing
-            * (WORKING_NS_MAX / self.usual_ns(now_ns)).min(1.0)
-            * (2.0 * self.calls_each(calls_per_ns, now_ns)).min(1.0)
+        // However few call, they would take longer than the others.
+        let room =
+            self.variance.leaning_on(0.0, 1.0) / (calling * class.length_ns.leaning_on(0.0, 0.01).powi(2)).max(1.0);
+        // An engine's ratings allow for the few calls that it loses of a step which it knows.
+        let room = room.min(1.0) * (2.0 * class.unlinked.leaning_on(1.0, 1.0)).min(1.0);
+        pausing * (WORKING_NS_MAX / self.usual_ns(now_ns)).min(1.0) * room.max(2.0 * calling).min(1.0)
     }
 
     fn usual_ns(&self, now_ns: i64) -> f32 {
@@ -171,15 +206,20 @@ struct Class {
     irregular: Share,
     /// For each nanosecond: its lone calls.
     lone: Share,
+    /// Of all its calls: the lone ones.
+    unlinked: Share,
+    length_ns: Share,
     /// The start of the latest of all its calls, which an engine may still hold.
     last_ns: i64,
-    holders: FxHashMap<Name, Holder>,
+    holders: FxHashMap<Key, Holder>,
 }
 
 impl Class {
     fn note_lone(&mut self, call: &Span) {
         let beat = self.spacing.note(clamp_time(call.start_ns));
         self.lone.add(0.0, 1.0);
+        self.unlinked.add(0.0, 1.0);
+        self.length_ns.add_fading(1.0, (times_ns(call).end - times_ns(call).start) as f32, MEMORY_COUNT);
         self.onsets.add_fading(1.0, (!beat.is_in_burst).into(), MEMORY_CALLS);
         if !beat.is_in_burst {
             self.irregular.add_fading(1.0, beat.is_irregular.into(), MEMORY_COUNT);
@@ -187,43 +227,56 @@ impl Class {
     }
 
     /// Learns from a lone call that stands for so many. Returns the probability that a request made it.
-    fn weigh(&mut self, at_ns: i64, calls: f32, methods: &FxHashMap<Name, Requests>, prior: f32, now_ns: i64) -> f32 {
+    fn weigh(&mut self, at_ns: i64, calls: f32, methods: &FxHashMap<Key, Requests>, prior: f32, now_ns: i64) -> f32 {
         let calls_per_ns = self.calls_per_ns();
-        let suited = methods.iter().map(|(&method, it)| (method, it, it.suitability(calls_per_ns, now_ns)));
-        let suited = Vec::from_iter(suited.filter(|it| it.2 > 0.0));
+        let suited = methods.iter().map(|(&method, it)| (method, it, it.suitability(self, now_ns)));
+        // Single methods compete. A crowd of all of them gains little evidence, and would lose to any that chance favours.
+        let (pooled, single): (Vec<_>, Vec<_>) = suited.filter(|it| it.2 > 0.0).partition(|it| it.0 == ANY_METHOD);
         let of_rhythm = (self.irregular.leaning_on(1.0, 0.1) / IRREGULAR_BY_CHANCE).powi(4).clamp(UNLIKELY, 1.0);
-        let prior = prior * of_rhythm / suited.iter().map(|it| it.2).sum::<f32>().max(1.0);
         self.holders.values_mut().for_each(|holder| holder.beliefs = [0.0; 2]);
-        let (mut all_odds, mut held, bursts) = (1.0, 0.0, calls * self.onsets.leaning_on(1.0, 1.0));
-        for (method, requests, suitability) in suited {
-            // The calls of an older class came without it.
-            let evidence = [if self.lone.all > (now_ns - requests.first_ns) as f32 { EVIDENCE.start } else { 1.0 }; 2];
-            let new = Holder { evidence, beliefs: [0.0; 2], draws: 0.0, arrivals: 0 };
-            let (holder, crowding) =
-                (self.holders.entry(method).or_insert(new), requests.crowding(at_ns).unwrap_or(1.0));
-            holder.learn(requests, crowding, [calls, bursts, requests.calls_each(calls_per_ns, now_ns)]);
-            for (place, share) in HELD_SHARES.into_iter().enumerate() {
-                holder.beliefs[place] = prior * suitability * PRIOR_ODDS[place] * holder.evidence[place];
-                all_odds += holder.beliefs[place];
-                held += holder.beliefs[place] * share * crowding / (1.0 - share + share * crowding);
+        let bursts = calls * self.onsets.leaning_on(1.0, 1.0);
+        let weigh_rivals = |rivals: Vec<(Key, &Requests, f32)>| {
+            let prior = prior * of_rhythm / rivals.iter().map(|it| it.2).sum::<f32>().max(1.0);
+            let (mut all_odds, mut held) = (1.0, 0.0);
+            for &(method, requests, suitability) in &rivals {
+                // The calls of an older class came without it.
+                let evidence =
+                    [if self.lone.all > (now_ns - requests.first_ns) as f32 { EVIDENCE.start } else { 1.0 }; 2];
+                let new = Holder { evidence, beliefs: [0.0; 2], draws: 0.0, arrivals: 0 };
+                let (holder, crowding) =
+                    (self.holders.entry(method).or_insert(new), requests.crowding(at_ns).unwrap_or(1.0));
+                holder.learn(requests, crowding, [calls, bursts, requests.calls_each(calls_per_ns, now_ns)]);
+                for (place, share) in HELD_SHARES.into_iter().enumerate() {
+                    holder.beliefs[place] = prior * suitability * PRIOR_ODDS[place] * holder.evidence[place];
+                    all_odds += holder.beliefs[place];
+                    held += holder.beliefs[place] * share * crowding / (1.0 - share + share * crowding);
+                }
             }
-        }
-        self.holders.values_mut().for_each(|holder| holder.beliefs = holder.beliefs.map(|odds| odds / all_odds));
-        held / all_odds
+            for (method, ..) in rivals {
+                self.holders.entry(method).and_modify(|it| it.beliefs = it.beliefs.map(|odds| odds / all_odds));
+            }
+            held / all_odds
+        };
+        [pooled, single].map(weigh_rivals).into_iter().fold(0.0, f32::max)
     }
 
     fn calls_per_ns(&self) -> f32 {
         self.lone.leaning_on(0.0, SECOND_NS as f32)
     }
 
-    /// The probability that a request lacks one of its calls.
-    fn risk_for(&self, request: &Span, requests: &Requests) -> f32 {
+    /// The probability that a request which paused lacks one of its calls, as one of these requests.
+    fn risk_for(&self, request: &Span, (key, requests): (&Key, &Requests)) -> f32 {
         let times_ns = times_ns(request);
-        let Some(holder) = self.holders.get(&request.method).filter(|_| self.last_ns >= times_ns.start) else {
-            return 0.0;
+        let Some(holder) = self.holders.get(key).filter(|_| self.last_ns >= times_ns.start) else { return 0.0 };
+        // A short one may call as often as any.
+        let length_ns = ((times_ns.end - times_ns.start) as f32).max(requests.length_ns.leaning_on(0.0, 0.01));
+        let calls = self.calls_per_ns() * length_ns / requests.usual_open() / requests.paused.leaning_on(1.0, 0.1);
+        let risk = |(&belief, share): (&f32, f32)| {
+            let if_held = 1.0 - (-share * calls).exp();
+            // A slight risk leaves it rightly sure either way.
+            if_held * belief.max(presumption(belief) * (if_held / UNPROVEN_MIN).min(1.0))
         };
-        let calls = self.calls_per_ns() * (times_ns.end - times_ns.start) as f32 / requests.usual_open();
-        holder.beliefs.iter().zip(HELD_SHARES).map(|(belief, share)| belief * (1.0 - (-share * calls).exp())).sum()
+        holder.beliefs.iter().zip(HELD_SHARES).map(risk).sum::<f32>().min(1.0)
     }
 }
 
@@ -231,23 +284,28 @@ impl Class {
 pub struct Holders {
     /// From its first watermark to its latest.
     watched_ns: Range<i64>,
-    methods: FxHashMap<Name, Requests>,
+    methods: FxHashMap<Key, Requests>,
     classes: FxHashMap<Name, Class>,
-    /// Of all calls: those whose parent was observed, and those that are found to have lost their request.
+    /// Of all calls: those whose parent was observed, and those that are presumed to have lost their request, apart by
+    /// whether the engine said so too.
     observed: Share,
-    lost: Share,
+    lost: [Share; 2],
 }
 
 impl Holders {
-    /// What is left of the engine's expected accuracy.
-    pub fn accuracy_factor(&self) -> f32 {
-        (1.0 - self.lost.leaning_on(0.0, 1.0)).max(0.0)
+    /// What is left of an engine's expected accuracy, which allows only briefly for the calls that it gave up as not found.
+    pub fn discount(&self, accuracy: f32) -> f32 {
+        // A quiet process gives up a few as it starts.
+        let [disowned, not_found] =
+            [self.lost[0].leaning_on(0.0, 1.0), self.lost[1].leaning_on(0.0, 2.0 * MEMORY_COUNT)];
+        (accuracy.min(1.0 - not_found) - disowned).max(0.0)
     }
 
     /// The method whose requests are shown to make nearly all of a class's lone calls.
     pub fn of(&self, class: Name) -> Option<Name> {
-        let (&method, _) = self.classes.get(&class)?.holders.iter().find(|(_, it)| it.beliefs[0] > SHOWN_MIN)?;
-        (self.methods.get(&method)?.usual_open() < SHOWN_OPEN_MAX).then_some(method)
+        let mut holders = self.classes.get(&class)?.holders.iter();
+        let method = holders.find_map(|(method, it)| method.filter(|_| it.beliefs[0] > SHOWN_MIN))?;
+        (self.methods.get(&Some(method))?.usual_open() < SHOWN_OPEN_MAX).then_some(method)
     }
 
     /// `fragments` are those that the round's spans led to.
@@ -264,23 +322,30 @@ impl Holders {
         self.note_calls(finished, (now_ns - round_ns.start) as f32);
         for fragment in &*fragments {
             if let Fragment::Request { request, calls, .. } = fragment
-                && let Some(requests) = self.methods.get_mut(&request.method)
+                && self.methods.contains_key(&Some(request.method))
             {
-                requests.paused.add_fading(1.0, (pause_ns(request, calls) >= PAUSE_NS_MIN).into(), MEMORY_COUNT);
+                let has_paused = f32::from(pause_ns(request, calls) >= PAUSE_NS_MIN);
+                for key in keys_of(request) {
+                    self.methods.entry(key).and_modify(|it| it.paused.add_fading(1.0, has_paused, MEMORY_COUNT));
+                }
             }
         }
         self.weigh_lone_calls(fragments, now_ns);
-        let may_hold_calls = self.lost.all > FIRST_CALLS_MIN && !self.is_observed();
-        let is_suspect = |class: &&Class| class.holders.values().any(|it| it.beliefs.iter().sum::<f32>() > 0.01);
-        let suspects = Vec::from_iter(self.classes.values().filter(is_suspect).take(NAMES_MAX));
+        let may_hold_calls = self.observed.all > FIRST_CALLS_MIN && !self.is_observed();
+        let is_suspect =
+            |(_, class): &(&Name, &Class)| class.holders.values().any(|it| it.beliefs.iter().sum::<f32>() > 0.01);
+        let suspects = Vec::from_iter(self.classes.iter().filter(is_suspect).take(NAMES_MAX));
+        let unplaced = Vec::from_iter(suspects.iter().copied().filter(|it| self.of(*it.0).is_none()));
         for fragment in fragments {
             if let Fragment::Request { request, calls, confidence } = fragment
-                && let Some(requests) = self.methods.get(&request.method)
+                && let [Some(own), Some(any)] = keys_of(request).map(|key| self.methods.get_key_value(&key))
                 && let pause_ns @ PAUSE_NS_MIN.. = pause_ns(request, calls)
             {
-                let is_first = requests.paused.all < FIRST_REQUESTS && pause_ns > LONG_PAUSE_NS && may_hold_calls;
+                let is_first = own.1.paused.all < FIRST_REQUESTS && pause_ns > LONG_PAUSE_NS && may_hold_calls;
                 let most = confidence.min(if is_first { FIRST_CONFIDENCE_MAX } else { 1.0 });
-                *confidence = suspects.iter().map(|class| 1.0 - class.risk_for(request, requests)).fold(most, f32::min);
+                let pairs = suspects.iter().map(|it| (it.1, own)).chain(unplaced.iter().map(|it| (it.1, any)));
+                *confidence =
+                    pairs.map(|(class, requests)| 1.0 - class.risk_for(request, requests)).fold(most, f32::min);
             }
         }
     }
@@ -299,18 +364,12 @@ impl Holders {
                 if end - start < PAUSE_NS_MIN {
                     continue;
                 }
-                let new = || Requests { open: earlier, first_ns: start, ..Requests::default() };
-                let requests = self.methods.entry(request.method).or_insert_with(new);
-                requests.open.add(0.0, (end.min(round_ns.end) - start.max(round_ns.start)).max(0) as f32);
-                if is_open {
-                    requests.open_ns.push(start);
-                    continue;
+                for key in keys_of(request) {
+                    let new = || Requests { open: earlier, first_ns: start, ..Requests::default() };
+                    let requests = self.methods.entry(key).or_insert_with(new);
+                    requests.open.add(0.0, (end.min(round_ns.end) - start.max(round_ns.start)).max(0) as f32);
+                    if is_open { requests.open_ns.push(start) } else { requests.note_ended(start..end) }
                 }
-                requests.ends += 1;
-                requests.ended_ns.push_back(start..end);
-                requests.length_ns.add_fading(1.0, (end - start) as f32, MEMORY_COUNT);
-                let kept = 1.0 - 1.0 / (MEMORY_TURNOVERS * (1.0 + requests.usual_open()));
-                requests.open.fade_down_to(kept, 2.0 * SECOND_NS as f32);
             }
         }
         for requests in self.methods.values_mut() {
@@ -323,16 +382,18 @@ impl Holders {
     }
 
     fn note_calls(&mut self, finished: &[&Span], elapsed_ns: f32) {
-        let kept = kept_over(elapsed_ns);
-        [&mut self.observed, &mut self.lost].into_iter().for_each(|share| share.fade_down_to(kept, MEMORY_COUNT));
+        self.observed.fade_down_to(kept_over(elapsed_ns), MEMORY_COUNT);
+        // Lone calls leave in heaps, as the oldest request does.
+        self.lost.iter_mut().for_each(|lost| lost.fade_down_to(kept_over(elapsed_ns / 5.0), MEMORY_COUNT));
         for class in self.classes.values_mut() {
             class.lone.fade_down_to(0.0, KEPT_NS as f32);
             class.lone.add(elapsed_ns, 0.0);
         }
         for call in finished.iter().filter(|span| span.kind == Kind::Client) {
             self.observed.add(1.0, call.facts.observed.is_some().into());
-            self.lost.add(1.0, 0.0);
+            self.lost.iter_mut().for_each(|lost| lost.add(1.0, 0.0));
             if let Some(class) = self.classes.get_mut(&call.method) {
+                class.unlinked.add_fading(1.0, 0.0, 10.0 * MEMORY_CALLS);
                 class.last_ns = class.last_ns.max(call.start_ns);
             }
         }
@@ -340,9 +401,10 @@ impl Holders {
 
     fn weigh_lone_calls(&mut self, fragments: &mut [Fragment], now_ns: i64) {
         let mut lone = Vec::from_iter(fragments.iter_mut().filter_map(|fragment| match fragment {
-            Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::NotFound) } => {
-                (!call.is_blind_mark() && call.facts.exchange != Some(Exchange::Wait)).then_some((&*call, why))
-            }
+            Fragment::Lone {
+                call,
+                why: why @ (Parentless::Background | Parentless::Unproven | Parentless::NotFound),
+            } => (!call.is_blind_mark() && call.facts.exchange != Some(Exchange::Wait)).then_some((&*call, why)),
             _ => None,
         }));
         lone.sort_by_key(|(call, _)| (call.method, call.start_ns));
@@ -355,10 +417,13 @@ impl Holders {
                 let call = calls[0].0;
                 let prior = if is_observed && call.facts.start_lag_us.is_some() { UNLIKELY } else { 1.0 };
                 let at_ns = clamp_time(call.start_ns);
-                let why = parentless(class.weigh(at_ns, calls.len() as f32, &self.methods, prior, now_ns));
-                for call in calls.iter_mut().filter(|call| *call.1 == Parentless::Background) {
-                    *call.1 = why;
-                    self.lost.add(0.0, f32::from(why == Parentless::NotFound));
+                let of_request = class.weigh(at_ns, calls.len() as f32, &self.methods, prior, now_ns);
+                for (_, why) in calls {
+                    let is_not_found = **why == Parentless::NotFound;
+                    self.lost[usize::from(is_not_found)].add(0.0, presumption(of_request));
+                    if !is_not_found && of_request >= UNPROVEN_MIN {
+                        **why = parentless(of_request);
+                    }
                 }
             }
         }

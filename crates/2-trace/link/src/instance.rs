@@ -210,13 +210,9 @@ impl InstanceLinker {
     }
 
     fn expected_accuracy(&self) -> Option<f32> {
-        Some(
-            self.decider.engine().expected_accuracy()
-                * self.late_calls.accuracy_factor()
-                * self.holders.accuracy_factor()
-                * self.unproven.accuracy_factor(),
-        )
-        .filter(|&it| self.window.tally.linked_calls > 0 || it < 1.0)
+        let accuracy = self.holders.discount(self.decider.engine().expected_accuracy());
+        Some(accuracy * self.late_calls.accuracy_factor() * self.unproven.accuracy_factor())
+            .filter(|&it| self.window.tally.linked_calls > 0 || it < 1.0)
     }
 
     pub fn report(&self, with_plans: bool) -> InstanceReport {

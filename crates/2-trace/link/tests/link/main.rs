@@ -1,6 +1,7 @@
 //! The link stage through its public interface, on small seeded processes.
 
 mod accuracy;
+mod background;
 mod blind;
 mod clocks;
 mod confidence;
