@@ -22,6 +22,7 @@ macro_rules! helpers {
 helpers! {
     1: map_lookup_elem(map, key);
     2: map_update_elem(map, key, value, flags);
+    3: map_delete_elem(map, key);
     14: get_current_pid_tgid();
     112: probe_read_user(to, bytes, from);
     113: probe_read_kernel(to, bytes, from);
@@ -83,6 +84,9 @@ pub unsafe fn masked(value: u64, mask: u64) -> u64 {
     read_volatile(&value) & mask
 }
 
+/// An odd factor that spreads a number's bits.
+pub const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
+
 pub const HASH: u32 = 1;
 pub const ARRAY: u32 = 2;
 pub const PER_CPU_ARRAY: u32 = 6;
@@ -111,6 +115,11 @@ impl<Key: Copy, Value> Map<Key, Value> {
     #[inline(always)]
     pub unsafe fn insert(&self, key: Key, value: Value) {
         map_update_elem(self.address(), &raw const key as u64, &raw const value as u64, 0);
+    }
+
+    #[inline(always)]
+    pub unsafe fn remove(&self, key: Key) {
+        map_delete_elem(self.address(), &raw const key as u64);
     }
 
     /// An entry that another core has just made stays.

@@ -6,6 +6,7 @@
 #![allow(unsafe_op_in_unsafe_fn, dead_code)]
 
 mod abi;
+mod calls;
 mod dns;
 mod go;
 mod kernel;

@@ -12,6 +12,8 @@ mod of_target {
     pub const ARGUMENTS: [u64; 5] = [112, 104, 96, 88, 72];
     pub const GO_ARGUMENTS: [u64; 6] = [80, 40, 88, 112, 104, 72];
     pub const GOROUTINE: u64 = 8;
+    /// r12 to r15, rbp, rbx and rsp.
+    pub const PRESERVED: [u64; 7] = [0, 8, 16, 24, 32, 40, 152];
 
     pub const READ: u32 = 0;
     pub const WRITE: u32 = 1;
@@ -32,6 +34,8 @@ mod of_target {
     pub const ARGUMENTS: [u64; 5] = [0, 8, 16, 24, 32];
     pub const GO_ARGUMENTS: [u64; 6] = [0, 8, 16, 24, 32, 40];
     pub const GOROUTINE: u64 = 224;
+    /// x19 to x29, and sp.
+    pub const PRESERVED: [u64; 12] = [152, 160, 168, 176, 184, 192, 200, 208, 216, 224, 232, 248];
 
     pub const READ: u32 = 63;
     pub const WRITE: u32 = 64;

@@ -45,8 +45,8 @@ unsafe fn own_state(task: Task, thread: &mut Thread, layout: &Layout, now_ns: i6
 
 program! {
     /// On the return of `PyContext_CopyCurrent`, and of `Context()`.
-    "uretprobe" fn python_make_context(task, registers) {
-        task.report_step(Action::Spawn, registers.register(machine::RESULT))
+    "uprobe" fn python_make_context(task, registers) {
+        task.report_step(Action::Spawn, Some(registers.register(machine::RESULT)).filter(|context| *context != 0)?)
     }
 }
 
@@ -58,7 +58,8 @@ program! {
 }
 
 program! {
-    "uretprobe" fn python_get(task, registers) {
+    /// On the return of `SimpleQueue.get`.
+    "uprobe" fn python_get(task, registers) {
         task.thread()?.task = registers.register(machine::RESULT);
         Some(())
     }

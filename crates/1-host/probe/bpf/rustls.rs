@@ -5,9 +5,10 @@
 
 use crate::abi::Field::WriteSeq;
 use crate::abi::{Action, Event, hook};
+use crate::calls::{self, Pending, process};
 use crate::kernel::{Context, get_attach_cookie, read, read_user};
 use crate::machine::ARGUMENTS;
-use crate::tls::{self, APPLICATION_DATA, HEADER_BYTES, Pending, process};
+use crate::tls::{self, APPLICATION_DATA, HEADER_BYTES};
 use crate::watch::{Task, emit, emit_copy};
 use crate::{map, program};
 
@@ -106,7 +107,8 @@ unsafe fn enter(task: Task, registers: Context, place: u64) -> Option<()> {
     if is_new {
         tls::tie(cipher, 0, 0);
     }
-    let call = tls::begin_call(Pending { count: result, ..Pending::on(cipher) })?;
+    let call =
+        calls::begin(registers, Pending { hook: place, connection: cipher, buffer: 0, capacity: 0, count: result })?;
     if place & hook::DECRYPT == 0 {
         let sealer = SEALERS.get_or_insert([process(), cipher], core::mem::zeroed())?;
         sealer.untied = if is_new { 0 } else { sealer.untied };
@@ -128,9 +130,9 @@ program! {
 }
 
 program! {
-    "uretprobe" fn rustls_return(task, registers) {
-        let (place, call) = (get_attach_cookie(registers.0), tls::end_call()?);
-        if place & hook::DECRYPT == 0 {
+    "uprobe" fn rustls_return(task, registers) {
+        let call = calls::end(registers)?;
+        if call.hook & hook::DECRYPT == 0 {
             tls::socket_of(call.connection).is_none().then_some(())?;
             let is_vector = |[room, address, len]: [u64; 3]| (len..=2 * RECORD_BYTES_MAX).contains(&room) && address > 2 * RECORD_BYTES_MAX;
             let [record, len] = find_slice(call.count, RESULT_WORDS, is_vector);
@@ -139,7 +141,7 @@ program! {
         let is_inside = |[_, text, len]: [u64; 3]| text >= call.buffer && text + len < call.buffer + call.capacity;
         let [text, len] = find_slice(call.count, RESULT_WORDS, is_inside);
         // TLS 1.3 has a record's true type after its text.
-        let kind: u8 = read_user(if place & hook::TLS_13 != 0 { text + len } else { call.buffer - HEADER_BYTES });
+        let kind: u8 = read_user(if call.hook & hook::TLS_13 != 0 { text + len } else { call.buffer - HEADER_BYTES });
         (len > 0 && kind == APPLICATION_DATA).then_some(())?;
         tls::report_read(task, tls::socket_of(call.connection)?, text, len as u32, true)
     }

@@ -5,7 +5,8 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event, TlsLayout, hook};
-use crate::kernel::{Context, UNTYPED, get_attach_cookie, get_current_pid_tgid, read, read_user};
+use crate::calls::{self, Pending, process};
+use crate::kernel::{Context, UNTYPED, get_attach_cookie, read, read_user};
 use crate::machine::{ARGUMENTS, CALL_ARGUMENTS, GO_ARGUMENTS, GOROUTINE, RESULT};
 use crate::watch::{COPIED_BYTES_MAX, Task, emit_copy};
 use crate::{go, machine, map, payload, program, rustls, sockets, tcp};
@@ -19,24 +20,8 @@ const PARTS_MAX: u32 = 16;
 type Sample = [u64; 2];
 /// From the record's start.
 const SAMPLE_OFFSET: u64 = 8;
-
-/// A call that has yet to return.
-#[derive(Clone, Copy)]
-#[repr(C)]
-pub struct Pending {
-    pub connection: u64,
-    pub buffer: u64,
-    pub capacity: u64,
-    /// Where it leaves the number of bytes, unless it returns that.
-    pub count: u64,
-}
-
-impl Pending {
-    #[inline(always)]
-    pub fn on(connection: u64) -> Self {
-        Pending { connection, buffer: 0, capacity: 0, count: 0 }
-    }
-}
+/// An `SSL` has its `BIO`s within so many words, in OpenSSL and its forks.
+const BIO_WORDS: u64 = 24;
 
 /// Plain text is counted here, so that a lost event shows as a hole.
 #[repr(C)]
@@ -51,8 +36,8 @@ map!(
     /// A process is listed once all of its uprobes are in place.
     TLS_PROCESSES: HASH<u32, TlsLayout>, 4096
 );
-// These are by process, and then by thread or goroutine, by sample, and by the library's object.
-map!(TLS_CALLS: LRU_HASH<[u64; 2], Pending>, 16_384);
+// These are by process, and then by goroutine, by sample, and by the library's object.
+map!(GO_READERS: LRU_HASH<[u64; 2], u64>, 16_384);
 map!(TLS_SAMPLES: LRU_HASH<(u64, Sample), [u64; 2]>, 8192);
 map!(TLS_SOCKETS: LRU_HASH<[u64; 2], [u64; 2]>, 32_768);
 map!(
@@ -63,28 +48,6 @@ map!(
 #[inline(always)]
 pub unsafe fn layout_of(task: Task) -> Option<&'static mut TlsLayout> {
     TLS_PROCESSES.get(task.thread()?.pid)
-}
-
-#[inline(always)]
-pub unsafe fn process() -> u64 {
-    get_current_pid_tgid() >> 32
-}
-
-#[inline(always)]
-unsafe fn thread() -> [u64; 2] {
-    [process(), get_current_pid_tgid()]
-}
-
-/// BoringSSL's reads and writes call `SSL_do_handshake`, so that has a key of its own.
-#[inline(always)]
-unsafe fn handshake() -> [u64; 2] {
-    [process(), !get_current_pid_tgid()]
-}
-
-/// Or zero.
-#[inline(always)]
-unsafe fn connection_in(call: [u64; 2]) -> u64 {
-    TLS_CALLS.get(call).map_or(0, |call| call.connection)
 }
 
 /// A `struct sock`, and its inode.
@@ -120,21 +83,6 @@ pub unsafe fn tie(connection: u64, sock: u64, inode: u32) {
 #[inline(always)]
 pub unsafe fn sample(record: u64, connection: u64, start: u64) {
     TLS_SAMPLES.insert((process(), read_user(record + SAMPLE_OFFSET)), [connection, start]);
-}
-
-#[inline(always)]
-pub unsafe fn begin_call(call: Pending) -> Option<&'static mut Pending> {
-    let pending = TLS_CALLS.get_or_insert(thread(), call)?;
-    *pending = call;
-    Some(pending)
-}
-
-#[inline(always)]
-pub unsafe fn end_call() -> Option<Pending> {
-    let pending = TLS_CALLS.get(thread())?;
-    let call = *pending;
-    pending.connection = 0;
-    (call.connection != 0).then_some(call)
 }
 
 #[inline(always)]
@@ -191,10 +139,10 @@ pub unsafe fn see_write(task: Task, sock: u64, write: &Event) -> Option<()> {
 }
 
 #[inline(always)]
-unsafe fn enter(task: Task, registers: Context, place: u64) -> Option<Pending> {
-    layout_of(task)?;
+unsafe fn enter(registers: Context, place: u64) -> Option<Pending> {
     let [fourth, fifth] = [registers.register(ARGUMENTS[3]), registers.register(ARGUMENTS[4])];
     let call = Pending {
+        hook: place,
         connection: registers.register(ARGUMENTS[0]),
         buffer: registers.register(ARGUMENTS[1]),
         capacity: u64::from(registers.register::<u64>(ARGUMENTS[2]) as u32),
@@ -206,54 +154,59 @@ unsafe fn enter(task: Task, registers: Context, place: u64) -> Option<Pending> {
             0
         },
     };
-    begin_call(call)?;
+    calls::begin(registers, call)?;
     Some(call)
 }
 
 /// The call that returns, its socket, and how many bytes it has moved.
 #[inline(always)]
 unsafe fn leave(registers: Context) -> Option<(Pending, Socket, u32)> {
-    let (call, result) = (end_call()?, registers.register::<u64>(RESULT) as i32);
+    let (call, result) = (calls::end(registers)?, registers.register::<u64>(RESULT) as i32);
     (result > 0).then_some(())?;
     let len = if call.count == 0 { result as u32 } else { read_user(call.count) };
     (len > 0).then_some((call, socket_of(call.connection)?, len))
 }
 
+/// A thread may have switched to another fiber since it entered the library, and so to another connection.
+#[inline(always)]
+unsafe fn holds(connection: u64, bio: u64) -> bool {
+    for word in 0..BIO_WORDS {
+        if read_user::<u64>(connection + 8 * word) == bio {
+            return true;
+        }
+    }
+    false
+}
+
 /// A handshake shows that the object is new, though its address may be known.
 #[inline(always)]
-unsafe fn sample_output(registers: Context) -> Option<()> {
-    let connection = match connection_in(thread()) {
-        0 => connection_in(handshake()),
-        connection => connection,
-    };
+unsafe fn sample_output(connection: u64, registers: Context) -> Option<()> {
     let (record, len): (u64, u64) = (registers.register(ARGUMENTS[1]), registers.register(ARGUMENTS[2]));
     (connection != 0 && len as i32 >= SAMPLE_OFFSET as i32 + size_of::<Sample>() as i32).then_some(())?;
-    (read_user::<u8>(record) == HANDSHAKE || socket_of(connection).is_none()).then(|| sample(record, connection, 0))
+    (read_user::<u8>(record) == HANDSHAKE || socket_of(connection).is_none()).then_some(())?;
+    holds(connection, registers.register(ARGUMENTS[0])).then(|| sample(record, connection, 0))
 }
 
 program! {
     /// What is written is reported here, ahead of its packets.
     "uprobe" fn ssl_entry(task, registers) {
-        match get_attach_cookie(registers.0) {
-            hook::OUTPUT => sample_output(registers),
-            hook::HANDSHAKE => Some(TLS_CALLS.insert(handshake(), Pending::on(registers.register(ARGUMENTS[0])))),
-            place => {
-                let call = enter(task, registers, place)?;
-                (place & hook::WRITE != 0 && call.capacity as i32 > 0).then_some(())?;
-                report_offer(task, socket_of(call.connection)?, call.buffer, call.capacity as u32).map(drop)
-            }
+        let (place, task) = (get_attach_cookie(registers.0), task.with_thread()?);
+        layout_of(task)?;
+        if place == hook::OUTPUT {
+            return sample_output(task.known_thread()?.tls_connection, registers);
         }
+        task.known_thread()?.tls_connection = registers.register(ARGUMENTS[0]);
+        (place != hook::HANDSHAKE).then_some(())?;
+        let call = enter(registers, place)?;
+        (place & hook::WRITE != 0 && call.capacity as i32 > 0).then_some(())?;
+        report_offer(task, socket_of(call.connection)?, call.buffer, call.capacity as u32).map(drop)
     }
 }
 
 program! {
-    "uretprobe" fn ssl_return(task, registers) {
-        let place = get_attach_cookie(registers.0);
-        if place == hook::HANDSHAKE {
-            return Some(TLS_CALLS.get(handshake())?.connection = 0);
-        }
+    "uprobe" fn ssl_return(task, registers) {
         let (call, socket, len) = leave(registers)?;
-        match place & hook::WRITE {
+        match call.hook & hook::WRITE {
             // A read takes from one record only, so one that leaves room in its buffer has finished that.
             0 => report_read(task, socket, call.buffer, len, u64::from(len) < call.capacity),
             _ => Some(accept(stream_of(socket.1)?, len)),
@@ -270,8 +223,7 @@ unsafe fn go_socket(task: Task, half: u64, direction: usize) -> Option<Socket> {
 }
 
 program! {
-    /// Where a `halfConn`'s `encrypt` and `decrypt` are called, and just after the latter. A return probe would break Go's
-    /// moving stacks.
+    /// Where a `halfConn`'s `encrypt` and `decrypt` are called, and just after the latter.
     "uprobe" fn go_tls(task, registers) {
         let value = |index: usize| registers.register::<u64>(GO_ARGUMENTS[index]);
         let (first, second, goroutine) = (value(0), value(1), [process(), registers.register(GOROUTINE)]);
@@ -282,10 +234,10 @@ program! {
                 (read_user::<u8>(second) == APPLICATION_DATA).then_some(())?;
                 Some(accept(report_offer(task, go_socket(task, first, 1)?, payload, len)?, len))
             }
-            hook::DECRYPT => Some(TLS_CALLS.get_or_insert(goroutine, Pending::on(0))?.connection = first),
+            hook::DECRYPT => Some(*GO_READERS.get_or_insert(goroutine, 0)? = first),
             // It has returned the payload, and then the record's type.
             _ => {
-                let half = core::mem::take(&mut TLS_CALLS.get(goroutine)?.connection);
+                let half = core::mem::take(GO_READERS.get(goroutine)?);
                 (half != 0 && second > 0 && value(3) as u8 == APPLICATION_DATA).then_some(())?;
                 report_read(task, go_socket(task, half, 0)?, first, second as u32, true)
             }

@@ -2,7 +2,7 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event, UNIX_SERVER};
-use crate::kernel::{masked, offset, probe_read_kernel, read};
+use crate::kernel::{SCATTER, masked, offset, probe_read_kernel, read};
 use crate::map;
 use crate::sockets::{inode, mapped};
 use crate::tcp::SOCK_STREAM;
@@ -10,7 +10,6 @@ use crate::watch::Task;
 
 const AF_UNIX: u16 = 1;
 const SHUT_RECEIVING: u8 = 1;
-const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Counted here, so that a lost event shows as a hole.
 #[repr(C)]

@@ -55,6 +55,8 @@ pub struct Thread {
     pub node_ids: u64,
     /// The task that Tokio last polled on it in this round, or the item that it last took from a queue of Python's.
     pub task: u64,
+    /// The `SSL` with which it last entered OpenSSL.
+    pub tls_connection: u64,
     image: u64,
     pub polls: u32,
     pub wakeups: u32,

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
 
 use aya::maps::{Array, HashMap, Map, MapData, PerCpuArray, RingBuf};
 use aya::programs::uprobe::{UProbeAttachPoint, UProbeScope};
@@ -16,6 +15,7 @@ use crate::abi::{Bucket, Event, FIELDS, Layout, Network, Settings, TlsLayout};
 use crate::btf::Types;
 use crate::multi::Multi;
 use crate::runtimes::Plan;
+use crate::runtimes::image::OpenFile;
 use crate::tls::TlsPlan;
 
 static OBJECT: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/probes.o"));
@@ -50,8 +50,13 @@ fn has_capability(number: u32) -> bool {
     status.is_ok_and(|status| status.capeff >> number & 1 == 1)
 }
 
+fn has_shadow_stack(status: &[u8]) -> bool {
+    let status = String::from_utf8_lossy(status);
+    status.lines().any(|line| line.starts_with("x86_Thread_features:") && line.contains("shstk"))
+}
+
 /// A program, a file, an offset in that, and a cookie for the program.
-pub(crate) type Uprobe = (&'static str, PathBuf, u64, u64);
+pub(crate) type Uprobe = (&'static str, OpenFile, u64, u64);
 /// The uprobes stay until these are dropped.
 type Links = Vec<Box<dyn Send>>;
 
@@ -150,13 +155,17 @@ impl Probes {
         let bucket = self.watched.get(&Bucket::index_of(network));
         let pid = NonZeroU32::new(pid).filter(|_| bucket.is_some_and(|it| it.inodes.contains(&network)));
         let pid = pid.ok_or(Error::Lacks("a process that is watched"))?;
+        // A kernel that emulates a call may leave the shadow stack as it was, and the return would then end the process.
+        if !uprobes.is_empty() && has_shadow_stack(&std::fs::read(format!("/proc/{pid}/status")).map_err(failed)?) {
+            return Err(Error::Lacks("a process with no shadow stack"));
+        }
         let (mut groups, mut links) = (BTreeMap::<_, Vec<_>>::new(), Links::new());
         for (name, file, offset, cookie) in uprobes {
-            groups.entry((*name, file)).or_default().push([*offset, *cookie]);
+            groups.entry((*name, file.path())).or_default().push([*offset, *cookie]);
         }
         for ((name, file), places) in groups {
             // Only aya says why a program is refused.
-            if let Some(link) = self.multi.as_mut().and_then(|multi| multi.attach(name, file, &places, pid.get()).ok())
+            if let Some(link) = self.multi.as_mut().and_then(|multi| multi.attach(name, &file, &places, pid.get()).ok())
             {
                 links.push(Box::new(link));
                 continue;
@@ -168,7 +177,7 @@ impl Probes {
             }
             for [offset, cookie] in places {
                 let point = UProbeAttachPoint { location: offset.into(), cookie: Some(cookie) };
-                let link = program.attach(point, file, UProbeScope::OneProcess(pid)).map_err(failed)?;
+                let link = program.attach(point, &file, UProbeScope::OneProcess(pid)).map_err(failed)?;
                 links.push(Box::new(program.take_link(link).map_err(failed)?));
             }
         }
@@ -241,5 +250,17 @@ impl Events {
     pub fn take_lost(&mut self) -> Result<u64, Error> {
         let lost = self.lost.get(&0, 0).map_err(failed)?.iter().sum();
         Ok(lost - std::mem::replace(&mut self.lost_before, lost))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use aya_obj::{Object, ProgramSection};
+
+    #[test]
+    fn no_program_is_of_a_kind_that_replaces_a_return_address() {
+        for (name, program) in Object::parse(super::OBJECT).unwrap().programs {
+            assert!(matches!(program.section, ProgramSection::UProbe { .. } | ProgramSection::BtfTracePoint), "{name}");
+        }
     }
 }

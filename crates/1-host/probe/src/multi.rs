@@ -14,10 +14,10 @@ use std::path::Path;
 
 use aya::Ebpf;
 use aya::maps::Map;
+use aya_obj::Object;
 use aya_obj::generated::bpf_attach_type::BPF_TRACE_UPROBE_MULTI;
+use aya_obj::generated::bpf_cmd;
 use aya_obj::generated::bpf_prog_type::BPF_PROG_TYPE_KPROBE;
-use aya_obj::generated::{BPF_F_UPROBE_MULTI_RETURN, bpf_cmd};
-use aya_obj::{Object, ProgramSection};
 use procfs::KernelVersion;
 
 /// The first fields of `union bpf_attr`, for `BPF_PROG_LOAD`.
@@ -90,7 +90,6 @@ impl Multi {
             let load = Load { kind, count, instructions, license, attach_type, ..Load::default() };
             self.loaded.insert(name, bpf(bpf_cmd::BPF_PROG_LOAD, &load)?);
         }
-        let is_return = matches!(program.section, ProgramSection::URetProbe { .. });
         let path = CString::new(file.as_os_str().as_bytes())?;
         let [offsets, cookies] = [0, 1].map(|index| Vec::from_iter(places.iter().map(|place| place[index])));
         let link = Link {
@@ -100,7 +99,6 @@ impl Multi {
             offsets: offsets.as_ptr() as u64,
             cookies: cookies.as_ptr() as u64,
             count: places.len() as u32,
-            uprobe_flags: if is_return { BPF_F_UPROBE_MULTI_RETURN } else { 0 },
             pid,
             ..Link::default()
         };

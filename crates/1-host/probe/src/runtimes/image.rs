@@ -2,8 +2,10 @@
 #![allow(unsafe_code)]
 
 use std::fs::File;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use memmap2::Mmap;
 use object::{Object, ObjectSection, ObjectSegment, ObjectSymbol};
@@ -13,9 +15,29 @@ use crate::loader::Uprobe;
 
 pub(crate) type Elf<'a> = object::read::elf::ElfFile64<'a>;
 
+/// Offsets hold only in the file that they were read from. Any path may lead to another by the time that they are used,
+/// as `/proc/PID/exe` does after an `exec`. So the file stays open, and the kernel is given its descriptor.
+#[derive(Clone, Debug)]
+pub(crate) struct OpenFile {
+    file: Arc<File>,
+    /// Its device and inode.
+    identity: [u64; 2],
+}
+
+impl OpenFile {
+    pub fn path(&self) -> PathBuf {
+        format!("/proc/self/fd/{}", self.file.as_raw_fd()).into()
+    }
+}
+
+impl PartialEq for OpenFile {
+    fn eq(&self, other: &Self) -> bool {
+        self.identity == other.identity
+    }
+}
+
 pub(crate) struct Image {
-    /// As the agent can open it.
-    pub path: PathBuf,
+    pub file: OpenFile,
     /// Where its first byte is mapped.
     pub start: u64,
     bytes: Mmap,
@@ -39,15 +61,17 @@ impl Image {
                 false => format!("/proc/{}/root{}", process.pid, name.display()),
             };
             std::fs::metadata(&path).ok().filter(|file| file.is_file() && file.size() > 0)?;
+            let file = Arc::new(File::open(&path).ok()?);
+            let identity = file.metadata().map(|it| [it.dev(), it.ino()]).ok()?;
             // SAFETY: a process runs this file, so nobody writes to it.
-            let bytes = unsafe { Mmap::map(&File::open(&path).ok()?) }.ok()?;
-            Some(Image { path: path.into(), start: map.address.0, bytes })
+            let bytes = unsafe { Mmap::map(&*file) }.ok()?;
+            Some(Image { file: OpenFile { file, identity }, start: map.address.0, bytes })
         })
     }
 
     /// For programs, and their offsets in this file.
     pub fn uprobes(&self, places: impl IntoIterator<Item = (&'static str, u64)>) -> Vec<Uprobe> {
-        places.into_iter().map(|(program, offset)| (program, self.path.clone(), offset, 0)).collect()
+        places.into_iter().map(|(program, offset)| (program, self.file.clone(), offset, 0)).collect()
     }
 
     pub fn elf(&self) -> Option<Elf<'_>> {

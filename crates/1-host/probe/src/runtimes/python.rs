@@ -3,7 +3,6 @@
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use procfs::KernelVersion;
 use procfs::process::Process;
 
 use super::image::{Elf, Image, file_offset, symbol};
@@ -11,6 +10,7 @@ use super::{Plan, python_queue};
 use crate::Error;
 use crate::abi::{Layout, Traits};
 use crate::tls::code::{Needs, cheap_place};
+use crate::tls::functions::returns;
 
 /// `offsetof(PyThreadState, context)`, which is the same in all releases of a minor version.
 const CONTEXT_OFFSETS: [(&str, u64); 7] =
@@ -30,9 +30,6 @@ pub(super) fn inspect(process: &Process, traits: Traits) -> Option<Result<Plan, 
     Image::all(process, |path| version(path).is_some()).find_map(|image| {
         let elf = image.elf()?;
         symbol(&elf, "_PyRuntime")?;
-        if traits != Traits::default() && dies_of_return_probes(process) {
-            return Some(Err(Error::Lacks("Linux 6.14 or later, for a process under seccomp")));
-        }
         let for_threads = Plan { pid: process.pid as u32, layout: Layout::default(), uprobes: Vec::new() };
         let mut plan = if traits.has_event_loop { plan(process, &image, &elf) } else { Some(for_threads) };
         if let Some(plan) = plan.as_mut().filter(|_| traits.has_helpers) {
@@ -49,12 +46,6 @@ pub(super) fn inspect(process: &Process, traits: Traits) -> Option<Result<Plan, 
     })
 }
 
-/// These kernels return from a probe by a system call, which a container's filter refuses.
-fn dies_of_return_probes(process: &Process) -> bool {
-    KernelVersion::current().is_ok_and(|linux| linux.major == 6 && (11..14).contains(&linux.minor))
-        && !process.status().is_ok_and(|status| status.seccomp == Some(0))
-}
-
 /// `3.11` for `python3.11` or `libpython3.11.so.1.0`. Other builds keep their letter, as in `3.13t`.
 fn version(path: &Path) -> Option<&str> {
     let name = path.file_name()?.to_str()?.trim_end_matches(" (deleted)");
@@ -62,11 +53,14 @@ fn version(path: &Path) -> Option<&str> {
 }
 
 fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
-    let name = std::fs::read_link(&image.path).unwrap_or_else(|_| image.path.clone());
+    let name = std::fs::read_link(image.file.path()).ok()?;
     let (_, context) = CONTEXT_OFFSETS.iter().find(|(known, _)| Some(*known) == version(&name))?;
     let state = main_thread(process, image.mapped(elf, symbol(elf, "_PyRuntime")?)?)?;
-    let makers = [symbol(elf, "PyContext_CopyCurrent")?, context_constructor(process, image, elf)?];
-    let makers = [file_offset(elf, makers[0])?, file_offset(elf, makers[1])?];
+    // In a shared library the constructor may end by jumping to `PyContext_New` through the table of imports.
+    let new = returns(elf, context_constructor(process, image, elf)?);
+    let new = new.or_else(|| returns(elf, symbol(elf, "PyContext_New")?))?;
+    let places = &new | &returns(elf, symbol(elf, "PyContext_CopyCurrent")?)?;
+    let uprobes = places.into_iter().map(|place| Some(("python_make_context", file_offset(elf, place)?)));
     Some(Plan {
         pid: process.pid as u32,
         layout: Layout {
@@ -75,7 +69,7 @@ fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<Plan> {
             python_thread_id: thread_id_offset(process, state).unwrap_or(0),
             ..Layout::default()
         },
-        uprobes: image.uprobes(makers.map(|maker| ("python_make_context", maker))),
+        uprobes: image.uprobes(uprobes.collect::<Option<Vec<_>>>()?),
     })
 }
 

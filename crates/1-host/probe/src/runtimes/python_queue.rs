@@ -1,6 +1,7 @@
 //! The methods of Python's `SimpleQueue`, through which a `ThreadPoolExecutor` hands out its work. They have no symbols,
 //! so they are found in their class's table.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
@@ -11,6 +12,7 @@ use procfs::process::Process;
 use super::image::{Image, file_offset, find};
 use crate::loader::Uprobe;
 use crate::tls::code::{Needs, cheap_place};
+use crate::tls::functions::{function_around, returns};
 
 /// In the table's order, with their programs.
 const METHODS: [(&str, &str); 4] =
@@ -34,18 +36,23 @@ pub(super) fn uprobes(process: &Process, interpreter: &Image) -> Option<Vec<Upro
     let section = elf.section_by_name(".data")?;
     let start = image.mapped(&elf, section.address())?;
     let data = read(start, section.data().ok()?.len())?;
-    let uprobe = |entry: u64, (name, program): (&str, &'static str)| {
+    let places = |entry: u64, (name, program): (&str, &'static str)| {
         (read(word(entry)?, name.len() + 1)?.strip_suffix(b"\0")? == name.as_bytes()).then_some(())?;
         let function = word(entry + 8)?.checked_sub(start - section.address())?;
-        let place = match program {
-            "python_put" => cheap_place(&elf, function, Needs::Arguments)
-                .filter(|_| word(entry + 16).is_some_and(|it| it as u32 == TAKES_ARRAY)),
-            _ => cheap_place(&elf, function, Needs::Entry).or(Some(function)),
+        // The address is from the process's memory, so only the file can say that an instruction begins there.
+        function_around(&elf, function).filter(|code| code.start == function)?;
+        let places = match program {
+            "python_put" if word(entry + 16)? as u32 != TAKES_ARRAY => return None,
+            "python_put" => [cheap_place(&elf, function, Needs::Arguments)?].into(),
+            _ => returns(&elf, function)?,
         };
-        Some((program, image.path.clone(), file_offset(&elf, place?)?, 0))
+        places.into_iter().map(|place| Some((program, file_offset(&elf, place)?))).collect::<Option<Vec<_>>>()
     };
     find(&elf, b"get_nowait\0").find_map(|name| {
         let second = start + memmem::find(&data, &image.mapped(&elf, name)?.to_ne_bytes())? as u64;
-        (0..).zip(METHODS).map(|(index, method)| uprobe(second - METHOD_BYTES + index * METHOD_BYTES, method)).collect()
+        let each =
+            (0..).zip(METHODS).map(|(index, method)| places(second - METHOD_BYTES + index * METHOD_BYTES, method));
+        // Two methods may end in the same code.
+        Some(image.uprobes(BTreeSet::from_iter(each.collect::<Option<Vec<_>>>()?.concat())))
     })
 }

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use super::code::{calls, fourth_arguments, function_around, third_arguments};
+use super::code::{calls, fourth_arguments, third_arguments};
+use super::functions::function_around;
 use crate::runtimes::image::{Elf, bytes_at, constant};
 
 const SHOULD_NOT_HAVE_BEEN_CALLED: u32 = 66;

@@ -5,7 +5,6 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use gimli::{BaseAddresses, CfaRule, EhFrame, EhFrameHdr, LittleEndian, UnwindContext, UnwindSection, X86_64};
 use object::{Object, ObjectSection};
 
 use crate::runtimes::image::{Elf, bytes_at};
@@ -17,7 +16,7 @@ const WRAPPER_BYTES_MAX: usize = 64;
 #[derive(Clone, Copy)]
 pub(crate) enum Needs {
     Arguments,
-    /// Also the stack pointer, by which a return probe finds the return address.
+    /// Also those that a function preserves, by which its return is paired with its call.
     Entry,
     GoResults,
 }
@@ -26,6 +25,13 @@ pub(super) struct Call {
     pub site: u64,
     pub next: u64,
     pub target: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Departure {
+    Return,
+    Jump(u64),
+    IndirectJump,
 }
 
 /// The first such instruction on the straight way from this address.
@@ -39,18 +45,9 @@ pub(super) fn calls(elf: &Elf, entry: u64, bytes: u64) -> Vec<Call> {
     of_target::calls(&code[..code.len().min(bytes as usize)], entry)
 }
 
-/// From the table for unwinding. Not a part that the compiler has moved away.
-/// A return probe there would overwrite a local variable.
-pub(super) fn function_around(elf: &Elf, address: u64) -> Option<Range<u64>> {
-    let (index, frames) = (elf.section_by_name(".eh_frame_hdr")?, elf.section_by_name(".eh_frame")?);
-    let bases = BaseAddresses::default().set_eh_frame_hdr(index.address()).set_eh_frame(frames.address());
-    let index = EhFrameHdr::new(index.data().ok()?, LittleEndian).parse(&bases, 8).ok()?;
-    let frames = EhFrame::new(frames.data().ok()?, LittleEndian);
-    let frame = index.table()?.fde_for_address(&frames, &bases, address, EhFrame::cie_from_offset).ok()?;
-    let mut context = UnwindContext::new();
-    let first = frame.unwind_info_for_address(&frames, &bases, &mut context, frame.initial_address()).ok()?;
-    let is_entry = *first.cfa() == CfaRule::RegisterAndOffset { register: X86_64::RSP, offset: 8 };
-    is_entry.then(|| frame.initial_address()..frame.end_address())
+/// Each instruction of this code that does not lead to the next one. `None` unless all of it is instructions.
+pub(super) fn departures(elf: &Elf, code: &Range<u64>) -> Option<Vec<(u64, Departure)>> {
+    of_target::departures(bytes_at(elf, code.start)?.get(..code.end.checked_sub(code.start)? as usize)?, code.start)
 }
 
 /// The constants that this code puts where a call has its third argument.
@@ -81,7 +78,7 @@ mod of_target {
     use iced_x86::Register::*;
     use iced_x86::{Code, Decoder, FlowControl, Instruction, InstructionInfoFactory, Mnemonic, OpAccess, Register};
 
-    use super::{BTreeSet, Call, Needs};
+    use super::{BTreeSet, Call, Departure, Needs};
 
     const LOOKS_MAX: usize = 32;
 
@@ -92,7 +89,7 @@ mod of_target {
     pub fn cheap_place(code: &[u8], address: u64, needs: Needs) -> Option<u64> {
         let kept: &[_] = match needs {
             Needs::Arguments => &[RSI, RDX],
-            Needs::Entry => &[RDI, RSI, RDX, RCX, R8, RSP],
+            Needs::Entry => &[RDI, RSI, RDX, RCX, R8, RSP, RBX, RBP, R12, R13, R14, R15],
             Needs::GoResults => &[RAX, RBX, RDI],
         };
         let mut effects = InstructionInfoFactory::new();
@@ -111,6 +108,19 @@ mod of_target {
     pub fn calls(code: &[u8], entry: u64) -> Vec<Call> {
         let calls = decode(code, entry).filter(Instruction::is_call_near);
         calls.map(|call| Call { site: call.ip(), next: call.next_ip(), target: call.near_branch_target() }).collect()
+    }
+
+    pub fn departures(code: &[u8], start: u64) -> Option<Vec<(u64, Departure)>> {
+        (decode(code, start).map(|it| it.len()).sum::<usize>() == code.len()).then_some(())?;
+        let departure = |it: &Instruction| match it.flow_control() {
+            FlowControl::Return => Some(Departure::Return),
+            FlowControl::IndirectBranch => Some(Departure::IndirectJump),
+            FlowControl::ConditionalBranch | FlowControl::UnconditionalBranch => {
+                Some(Departure::Jump(it.near_branch_target()))
+            }
+            _ => Option::None,
+        };
+        Some(decode(code, start).filter_map(|it| Some((it.ip(), departure(&it)?))).collect())
     }
 
     pub fn third_arguments(code: &[u8]) -> BTreeSet<u32> {
@@ -200,7 +210,7 @@ mod of_target {
 
 #[cfg(not(target_arch = "x86_64"))]
 mod of_target {
-    use super::{BTreeSet, Call, Needs};
+    use super::{BTreeSet, Call, Departure, Needs};
 
     pub fn cheap_place(_code: &[u8], address: u64, _needs: Needs) -> Option<u64> {
         Some(address)
@@ -223,10 +233,31 @@ mod of_target {
         None
     }
 
+    pub fn departures(code: &[u8], start: u64) -> Option<Vec<(u64, Departure)>> {
+        let departure = |(site, word): (u64, i32)| {
+            let jump = |instructions: i32| Departure::Jump(site.wrapping_add_signed(4 * i64::from(instructions)));
+            let kind = match word as u32 {
+                // `ret`, and `br`, also in the forms that authenticate their address.
+                bits if bits & 0xffff_f000 == 0xd65f_0000 => Departure::Return,
+                bits if bits & 0xfeff_f000 == 0xd61f_0000 => Departure::IndirectJump,
+                // `b`; `b.cond` and `cbz`; `tbz`.
+                bits if bits >> 26 == 0b101 => jump(word << 6 >> 6),
+                bits if bits >> 24 == 0x54 || bits & 0x7e00_0000 == 0x3400_0000 => jump(word << 8 >> 13),
+                bits if bits & 0x7e00_0000 == 0x3600_0000 => jump(word << 13 >> 18),
+                _ => return None,
+            };
+            Some((site, kind))
+        };
+        Some(words(code, start).filter_map(departure).collect())
+    }
+
+    fn words(code: &[u8], start: u64) -> impl Iterator<Item = (u64, i32)> {
+        (start..).step_by(4).zip(code.as_chunks().0.iter().map(|word| i32::from_le_bytes(*word)))
+    }
+
     /// `bl`, whose low 26 bits count instructions.
     pub fn calls(code: &[u8], entry: u64) -> Vec<Call> {
-        let words = (entry..).step_by(4).zip(code.as_chunks().0.iter().map(|word| i32::from_le_bytes(*word)));
-        let calls = words.filter(|(_, word)| *word as u32 >> 26 == 0b10_0101);
+        let calls = words(code, entry).filter(|(_, word)| *word as u32 >> 26 == 0b10_0101);
         let call = |(site, word): (u64, i32)| Call {
             site,
             next: site + 4,

@@ -29,7 +29,7 @@ fn plan(process: &Process, image: &Image, elf: &Elf) -> Option<TlsPlan> {
     let (encrypt, decrypt) = (call("writeRecordLocked", "encrypt")?, call("readRecordOrCCS", "decrypt")?);
     let decrypted = cheap_place(elf, decrypt.next, Needs::GoResults).unwrap_or(decrypt.next);
     let sites = [(hook::ENCRYPT, encrypt.site), (hook::DECRYPT, decrypt.site), (hook::DECRYPTED, decrypted)];
-    let uprobes = sites.iter().map(|&(hook, site)| Some(("go_tls", image.path.clone(), file_offset(elf, site)?, hook)));
+    let uprobes = sites.iter().map(|&(hook, site)| Some(("go_tls", image.file.clone(), file_offset(elf, site)?, hook)));
     let ([_, 0, incoming, outgoing], scale) = (offsets(elf, ["closeNotifyErr", "conn", "in", "out"])?, scale(elf)?)
     else {
         return None;

@@ -4,6 +4,7 @@
 
 mod boringssl;
 pub(crate) mod code;
+pub(crate) mod functions;
 mod go;
 mod openssl;
 mod rustls;
@@ -11,9 +12,10 @@ mod rustls;
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use procfs::KernelVersion;
 use procfs::process::Process;
 
+use self::code::{Needs, cheap_place};
+use self::functions::returns;
 use crate::Error;
 use crate::abi::{TlsLayout, hook};
 use crate::loader::Uprobe;
@@ -29,10 +31,20 @@ const FILE_NAMES: [&str; 6] = ["libssl", "libcrypto", "libnode", "libboringssl",
 /// One library in one file.
 struct Found {
     library: &'static str,
-    /// For entries, and for returns.
-    programs: [&'static str; 2],
-    /// Hooks, and their addresses.
-    sites: Vec<(u64, u64)>,
+    sites: BTreeSet<Site>,
+}
+
+/// A program, its hook, and its address.
+type Site = (&'static str, u64, u64);
+
+fn entry_site(elf: &Elf, program: &'static str, hook: u64, entry: u64) -> Site {
+    (program, hook, cheap_place(elf, entry, Needs::Entry).unwrap_or(entry))
+}
+
+/// A return that went unseen would leave out bytes with no sign, so such a library is not read at all.
+fn return_sites(elf: &Elf, program: &'static str, entry: u64) -> Result<impl Iterator<Item = Site> + use<>, Error> {
+    let places = returns(elf, entry).ok_or(Error::Lacks("a build in which each function's returns can be found"))?;
+    Ok(places.into_iter().map(move |place| (program, 0, place)))
 }
 
 /// How to read one process's TLS.
@@ -63,9 +75,9 @@ impl TlsPlan {
             let Some(elf) = image.elf() else { continue };
             for found in LIBRARIES.iter().filter_map(|inspect| inspect(&elf)) {
                 let Ok(found) = found.map_err(|cause| hindrance = Some(cause)) else { continue };
-                for (hook, offset) in found.sites.iter().filter_map(|&(it, at)| Some((it, file_offset(&elf, at)?))) {
-                    let programs = &found.programs[..if hook == hook::OUTPUT { 1 } else { 2 }];
-                    uprobes.extend(programs.iter().map(|program| (*program, image.path.clone(), offset, hook)));
+                for (program, hook, address) in found.sites {
+                    uprobes
+                        .extend(file_offset(&elf, address).map(|offset| (program, image.file.clone(), offset, hook)));
                     libraries.extend((hook != hook::OUTPUT).then_some(found.library));
                 }
             }
@@ -76,20 +88,8 @@ impl TlsPlan {
         if libraries.is_empty() || has("ssl_return", None) && !has("ssl_entry", Some(hook::OUTPUT)) {
             return Err(hindrance.unwrap_or(Error::Lacks("Go, BoringSSL, or OpenSSL or rustls with its symbols")));
         }
-        if is_killed_by_return_probes(process) {
-            return Err(Error::Lacks("Linux 6.14 or later for a process under seccomp"));
-        }
         let rest = hindrance.map(|why| format!("; the rest {why}")).unwrap_or_default();
         let libraries = Vec::from_iter(libraries).join(" and ") + &rest;
         Ok(TlsPlan { libraries, pid: process.pid as u32, layout: TlsLayout::default(), uprobes })
     }
-}
-
-/// From 6.11 a return probe makes a system call, which seccomp's filters saw until 6.12.14, 6.13.3 and 6.14.
-fn is_killed_by_return_probes(process: &Process) -> bool {
-    let is_filtered = process.status().is_ok_and(|status| status.seccomp.is_some_and(|mode| mode != 0));
-    let is_affected = |KernelVersion { major, minor, patch }| {
-        matches!((major, minor, patch), (6, 11, _) | (6, 12, ..14) | (6, 13, ..3))
-    };
-    cfg!(target_arch = "x86_64") && is_filtered && KernelVersion::current().is_ok_and(is_affected)
 }

@@ -1,9 +1,12 @@
 //! OpenSSL and its forks, by their public functions, in shared libraries or in the program itself.
 
+use std::collections::BTreeSet;
+
 use object::{Object, ObjectSymbol, SymbolKind};
 
-use super::code::{Needs, cheap_place, leads_to, wrapped};
-use super::{Found, boringssl};
+use super::code::{leads_to, wrapped};
+use super::functions::returns;
+use super::{Found, Site, boringssl, entry_site, return_sites};
 use crate::Error;
 use crate::abi::hook;
 use crate::runtimes::image::Elf;
@@ -16,11 +19,11 @@ pub(super) fn inspect(elf: &Elf) -> Option<Result<Found, Error>> {
     // Its symbols would not tell that it has come to write by `BIO_write_ex`.
     let functions = is_boring.then(|| boringssl::functions(elf)).flatten().unwrap_or_else(|| functions(elf));
     let sites = sites(elf, &|name| functions.iter().find(|(known, _)| *known == name).map(|(_, entry)| *entry));
-    if sites.is_empty() {
+    if sites.as_ref().is_ok_and(BTreeSet::is_empty) {
         return is_boring.then_some(Err(Error::Lacks("a known build of BoringSSL")));
     }
     let library = if is_boring { "BoringSSL" } else { "OpenSSL" };
-    Some(Ok(Found { library, programs: ["ssl_entry", "ssl_return"], sites }))
+    Some(sites.map(|sites| Found { library, sites }))
 }
 
 /// Those of the library that this file defines, with their entries.
@@ -31,20 +34,23 @@ fn functions<'a>(elf: &Elf<'a>) -> Vec<(&'a str, u64)> {
     named.filter(|(name, _)| ["SSL_", "BIO_"].iter().any(|prefix| name.starts_with(prefix))).collect()
 }
 
-/// Hooks, and their addresses.
-fn sites(elf: &Elf, find: &dyn Fn(&str) -> Option<u64>) -> Vec<(u64, u64)> {
+fn sites(elf: &Elf, find: &dyn Fn(&str) -> Option<u64>) -> Result<BTreeSet<Site>, Error> {
     let mut entries = vec![(hook::HANDSHAKE, find("SSL_do_handshake")), (hook::OUTPUT, find("BIO_write"))];
+    let mut sites = BTreeSet::new();
     for (hook, forms) in TRANSFERS {
         let [plain, extended] = forms.map(find);
         // Both forms mostly wrap one function that has no symbol, and are themselves costly to probe.
-        let body = plain.and_then(|plain| wrapped(elf, plain));
-        entries.push(body.map_or((hook, plain), |(body, count)| (hook | hook::COUNTED[count], Some(body))));
+        let body = plain.and_then(|plain| wrapped(elf, plain)).filter(|(body, _)| returns(elf, *body).is_some());
         let is_covered = |entry: &u64| body.is_some_and(|(body, _)| leads_to(elf, *entry, body));
-        entries.push((hook | hook::COUNTED[0], extended.filter(|entry| !is_covered(entry))));
+        let transfers = [
+            body.map_or((hook, plain), |(body, count)| (hook | hook::COUNTED[count], Some(body))),
+            (hook | hook::COUNTED[0], extended.filter(|entry| !is_covered(entry))),
+        ];
+        for entry in transfers.iter().filter_map(|(_, entry)| *entry) {
+            sites.extend(return_sites(elf, "ssl_return", entry)?);
+        }
+        entries.extend(transfers);
     }
-    let site = |(hook, entry): (u64, Option<u64>)| {
-        let needs = if hook == hook::OUTPUT { Needs::Arguments } else { Needs::Entry };
-        Some((hook, cheap_place(elf, entry?, needs).or(entry)?))
-    };
-    entries.into_iter().filter_map(site).collect()
+    sites.extend(entries.into_iter().filter_map(|(hook, entry)| Some(entry_site(elf, "ssl_entry", hook, entry?))));
+    Ok(sites)
 }

@@ -1,0 +1,101 @@
+"""Checks that uprobes harm no program that switches stacks, unwinds, execs or exits, and that a rule removes them."""
+
+import json
+import random
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from common import REQPATH, Span, expect, run_all, start_nginx
+from harmless import has_uprobes
+from harness import sandbox
+from harness.sandbox import Host, Word, wait_for
+from harness.servers import make_certificate
+from stack import HERE, PEERS
+
+STARTS = 1000
+RULES = "[[service]]\nname = 'billing'\nport = 8445\nprobes = false\n"
+# It listens only once it is told to.
+LATE_LISTENER = """
+import http.server as h, os, ssl, time, urllib.request
+while not os.path.exists("listen"):
+    urllib.request.urlopen("https://127.0.0.1:8443/", context=ssl._create_unverified_context()).read()
+    time.sleep(0.05)
+h.HTTPServer(("127.0.0.1", 8445), h.SimpleHTTPRequestHandler).serve_forever()
+"""
+
+
+def named(service: str, *command: Word) -> tuple[Word, ...]:
+    return ("env", f"OTEL_SERVICE_NAME={service}", *command)
+
+
+def read_calls(host: Host, service: str) -> list[Span]:
+    spans = map(json.loads, (host.folder / "spans.jsonl").read_text().split("\n")[:-1])
+    return [span for span in spans if span["service"] == service and span["status"] == 200]
+
+
+def greenlets_yield_inside_handshakes(host: Host, keys: tuple[Path, Path]) -> None:
+    server = host.serve("greenlets", 8444, *named("greenlets", sys.executable, HERE / "peer_greenlets.py", 8444, *keys))
+
+    def is_done() -> bool:
+        at_once = ("--parallel", "--parallel-immediate")
+        host.run("curl", "--silent", "--insecure", *at_once, "https://127.0.0.1:8444/orders/[1-8]", check=False)
+        return server.child.poll() is not None or len(read_calls(host, "greenlets")) >= 100
+
+    wait_for("the greenlets' calls to be read", is_done)
+    expect(server.child.poll(), None, "the server's end")
+    server.stop()
+
+
+def fibers_yield_and_throw_inside_reads(host: Host) -> None:
+    client = host.start("fibers", PEERS / "fibers", "ask", 8443)
+    wait_for("the fibers' calls", lambda: client.child.poll() is not None or len(read_calls(host, "fibers")) >= 400)
+    expect(client.child.poll(), None, "the client's end")
+    client.stop()
+    served = {(span["peer"], span["seq"]): span["method"] for span in read_calls(host, "nginx-host")}
+    names = [(it["method"], served.get((it["local"], it["seq"]))) for it in read_calls(host, "fibers")]
+    expect([pair for pair in names if pair[1] not in (pair[0], None)], [], "calls that their server read otherwise")
+    expect(sum(own == other for own, other in names) >= 200, True, "whether both ends were read")
+
+
+def launchers_exec_or_exit_while_they_are_probed(host: Host) -> str:
+    def launch(number: int) -> int:
+        service = [PEERS / "fibers", "check"] if number % 4 else []
+        command = (PEERS / "launcher", "https://127.0.0.1:8443/", random.Random(number).randint(1, 80), *service)
+        return host.start(f"launcher-{number}", *command).child.wait()
+
+    with ThreadPoolExecutor(3) as pool:
+        expect(Counter(pool.map(launch, range(STARTS))), Counter({0: STARTS}), "exit codes")
+    probed = len({span["local"] for span in read_calls(host, "launcher")})
+    expect(0 < probed < STARTS, True, f"whether the uprobes came in time for some launchers only: {probed}")
+    return f"{probed} of {STARTS} had their uprobes in time"
+
+
+def a_rule_on_a_port_removes_earlier_uprobes(host: Host) -> None:
+    service = host.start("late", sys.executable, "-c", LATE_LISTENER, cwd=host.folder)
+    wait_for("its calls to be read", lambda: read_calls(host, Path(sys.executable).resolve().name))
+    expect(has_uprobes(service), True, "uprobes before it listens")
+    (host.folder / "listen").touch()
+    wait_for("its port", lambda: host.run("curl", "--silent", "127.0.0.1:8445", check=False))
+    wait_for("the uprobes to go", lambda: not has_uprobes(service), 30)
+
+
+def main() -> None:
+    sandbox.enter()
+    folder = sandbox.make_folder()
+    host, keys = Host("host", folder), make_certificate("server", folder)
+    site = f"ssl_certificate {keys[0]}; ssl_certificate_key {keys[1]}; server {{ listen 8443 ssl; return 200 $uri; }}"
+    start_nginx(host, 8443, site)
+    (folder / "rules.toml").write_text(RULES)
+    host.start_agent(REQPATH, "--out", folder / "spans.jsonl", "--rules", folder / "rules.toml")
+    run_all({
+        "greenlets": lambda: greenlets_yield_inside_handshakes(host, keys),
+        "fibers and exceptions": lambda: fibers_yield_and_throw_inside_reads(host),
+        "launchers": lambda: launchers_exec_or_exit_while_they_are_probed(host),
+        "a rule on a port": lambda: a_rule_on_a_port_removes_earlier_uprobes(host),
+    })  # fmt: skip
+
+
+if __name__ == "__main__":
+    main()
