@@ -18,7 +18,7 @@ pub(crate) struct Actor {
     /// Its network namespace's inode.
     pub network: u32,
     /// Another after an `exec`, and for a later process with that id.
-    image: u64,
+    pub image: u64,
 }
 
 impl Actor {

@@ -166,8 +166,8 @@ pub struct Layout {
     pub python_thread_id: u64,
     pub is_tokio: u64,
     pub reports_wakeups: u64,
-    /// Only its connecting and closing is reported.
-    pub is_muted: u64,
+    /// While its events bear this image, only its connecting and closing is reported.
+    pub muted_image: u64,
 }
 
 /// Where a uprobe on a TLS library is, as its cookie. One program serves many places, since each program's uprobes are

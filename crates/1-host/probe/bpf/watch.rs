@@ -171,7 +171,7 @@ impl Task {
             ringbuf_output(NEWCOMERS.address(), &raw const *event as u64, size_of::<Event>() as u64, 0);
         }
         if let Some(layout) = LAYOUTS.get(thread.pid) {
-            (layout.is_muted == 0 || !matches!(action, Action::Read | Action::Write)).then_some(())?;
+            (layout.muted_image != thread.image || !matches!(action, Action::Read | Action::Write)).then_some(())?;
             go::name_task(self, layout, event);
             python::name_task(self, thread, layout, event);
             node::name_task(thread, event);

@@ -184,9 +184,9 @@ impl Probes {
         Ok(links)
     }
 
-    /// From now on the process's reads and writes are not reported.
-    pub fn mute(&mut self, pid: u32) -> Result<(), Error> {
-        self.layouts.insert(pid, Layout { is_muted: 1, ..Layout::default() }, 0).map_err(failed)
+    /// From now on the process's reads and writes are not reported, for as long as its events bear this image.
+    pub fn mute(&mut self, pid: u32, image: u64) -> Result<(), Error> {
+        self.layouts.insert(pid, Layout { muted_image: image, ..Layout::default() }, 0).map_err(failed)
     }
 
     /// Undoes `follow` and `mute`. Dropping the result removes the uprobes, which takes the kernel a while.

@@ -76,9 +76,28 @@ impl HostOwners {
         Ok(HostOwners { state, interfaces: HashMap::default(), resolvers: Resolvers::default(), network, scope: None })
     }
 
-    pub fn watch_newcomers(&self, newcomers: Newcomers, rules: Rules, orders: Sender<(u32, Order)>) -> io::Result<()> {
+    /// Gives the instance that an actor's process is part of by now, in any thread.
+    pub fn namer(&self) -> impl Fn(Actor) -> Option<Instance> + Send + use<> {
         let state = Arc::downgrade(&self.state);
-        let watch = move || watch_newcomers(newcomers, &state, &rules, &orders);
+        move |actor| {
+            let state = state.upgrade()?;
+            let State { actors, census, .. } = &mut *state.lock();
+            actors.successor(actor, census)?.program.instance()
+        }
+    }
+
+    /// Names each new process at once. A process is muted whenever it gets a name that the rules say so of.
+    pub fn watch_newcomers(&self, newcomers: Newcomers, rules: Rules, orders: Sender<(u32, Order)>) -> io::Result<()> {
+        let is_muted = move |program: Program| program.instance().is_none_or(|it| rules.mutes(it.service()));
+        self.state.lock().actors.on_naming = Some(Box::new(move |actor, program, former| {
+            if is_muted(program) {
+                drop(orders.send((actor.pid, Order::Mute(actor.image))));
+            } else if former.is_some_and(&is_muted) {
+                drop(orders.send((actor.pid, Order::Unmute)));
+            }
+        }));
+        let state = Arc::downgrade(&self.state);
+        let watch = move || watch_newcomers(newcomers, &state);
         std::thread::Builder::new().name("newcomers".into()).spawn(watch).map(drop)
     }
 
@@ -195,15 +214,12 @@ fn next_handshake(mut socket: &Socket) -> Option<Pair> {
     })
 }
 
-fn watch_newcomers(mut newcomers: Newcomers, state: &Weak<Mutex<State>>, rules: &Rules, orders: &Sender<(u32, Order)>) {
+fn watch_newcomers(mut newcomers: Newcomers, state: &Weak<Mutex<State>>) {
     while let Some(state) = state.upgrade() {
         ring::wait(&newcomers, 500);
         for event in &mut newcomers {
             let State { actors, census, .. } = &mut *state.lock();
-            let member = actors.member(Actor::of(&event), census);
-            if member.is_some_and(|it| it.program.instance().is_none_or(|instance| rules.mutes(instance.service()))) {
-                drop(orders.send((event.pid, Order::Mute)));
-            }
+            actors.member(Actor::of(&event), census);
         }
     }
 }

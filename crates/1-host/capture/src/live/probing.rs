@@ -34,8 +34,8 @@ impl Probing {
         let (probes, failed) = (Arc::new(Mutex::new(probes)), |cause: std::io::Error| Error::Failed(cause.to_string()));
         let runtimes = Runtimes::start(probes.clone()).map_err(failed)?;
         owners.watch_newcomers(newcomers, options.rules.clone(), runtimes.orders.clone()).map_err(failed)?;
-        let tls =
-            TlsReading::start(probes.clone(), options.rules.clone(), !scope.without_tls_probes).map_err(failed)?;
+        let tls = TlsReading::start(probes.clone(), owners.namer(), options.rules.clone(), !scope.without_tls_probes)
+            .map_err(failed)?;
         let with_loopback = scope.interfaces.is_empty() || scope.interfaces.iter().any(|name| name == "lo");
         let mut probing =
             Probing { probes, runtimes, tls, events, with_loopback, networks: Networks::new(), counted_ns: None };

@@ -104,6 +104,11 @@ pub(super) fn image(pid: i32) -> Option<Image> {
     (stat.startcode != 0).then_some([stat.starttime, stat.startcode, stat.endcode, stat.startstack])
 }
 
+/// Whether a process still has the image that it had.
+pub(super) fn runs(pid: i32, earlier: Option<Image>) -> bool {
+    earlier.is_some() && image(pid) == earlier
+}
+
 /// Lower for an older process. Ids alone would not do, as they wrap.
 pub(super) fn seniority(pid: i32) -> (u64, i32) {
     (image(pid).map_or(u64::MAX, |[started, ..]| started), pid)

@@ -4,7 +4,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -20,7 +20,9 @@ const SPAWNS_MAX: u32 = 150_000;
 
 pub(super) enum Order {
     Follow(Traits),
-    Mute,
+    /// With the image that its events bear. Its uprobes are removed.
+    Mute(u64),
+    Unmute,
     Release,
 }
 
@@ -58,15 +60,35 @@ impl Runtimes {
     }
 }
 
+/// What has been done to a process since it began this image.
+struct Subject {
+    image: Option<Image>,
+    plan: Option<Plan>,
+    is_muted: bool,
+}
+
+impl Subject {
+    fn has_gone(&self, pid: u32) -> bool {
+        !processes::runs(pid as i32, self.image)
+    }
+}
+
 fn serve(orders: &Receiver<(u32, Order)>, probes: &Mutex<Probes>, states: &Mutex<HashMap<u32, State>>) {
-    let mut images: HashMap<u32, Option<Image>> = HashMap::default();
-    let mut plans: HashMap<u32, Plan> = HashMap::default();
-    let mut reviewed = std::time::Instant::now();
+    let (mut subjects, mut reviewed) = (HashMap::<u32, Subject>::default(), Instant::now());
+    let forget = |pid| {
+        let _uprobes = probes.lock().forget(pid);
+        states.lock().remove(&pid);
+    };
     loop {
         match orders.recv_timeout(REVIEW_PERIOD) {
             Ok((pid, order)) => {
-                images.entry(pid).or_insert_with(|| processes::image(pid as i32));
-                if let Err(hindrance) = obey(pid, order, probes, &mut plans) {
+                let begins_anew = matches!(order, Order::Mute(_) | Order::Unmute);
+                if subjects.get(&pid).is_some_and(|subject| begins_anew || subject.has_gone(pid)) {
+                    subjects.remove(&pid);
+                    forget(pid);
+                }
+                let new = || Subject { image: processes::image(pid as i32), plan: None, is_muted: false };
+                if let Err(hindrance) = obey(pid, order, probes, subjects.entry(pid).or_insert_with(new)) {
                     tracing::warn!("in process {pid}, {hindrance}");
                     states.lock().entry(pid).or_default().hindrance = Some(hindrance);
                 }
@@ -75,31 +97,32 @@ fn serve(orders: &Receiver<(u32, Order)>, probes: &Mutex<Probes>, states: &Mutex
             Err(RecvTimeoutError::Disconnected) => return,
         }
         if reviewed.elapsed() >= REVIEW_PERIOD {
-            for (pid, _) in images.extract_if(|pid, image| image.is_none() || processes::image(*pid as i32) != *image) {
-                let uprobes = probes.lock().forget(pid);
-                states.lock().remove(&pid);
-                plans.remove(&pid);
-                drop(uprobes);
-            }
-            reviewed = std::time::Instant::now();
+            subjects.extract_if(|pid, subject| subject.has_gone(*pid)).for_each(|(pid, _)| forget(pid));
+            reviewed = Instant::now();
         }
     }
 }
 
-fn obey(pid: u32, order: Order, probes: &Mutex<Probes>, plans: &mut HashMap<u32, Plan>) -> Result<(), String> {
+fn obey(pid: u32, order: Order, probes: &Mutex<Probes>, subject: &mut Subject) -> Result<(), String> {
     let traits = match order {
+        // It was given under the process's former name.
+        _ if subject.is_muted => return Ok(()),
         Order::Follow(traits) => traits,
-        Order::Mute => return probes.lock().mute(pid).map_err(|cause| format!("turning the probes off {cause}")),
+        Order::Unmute => return Ok(()),
+        Order::Mute(image) => {
+            subject.is_muted = true;
+            return probes.lock().mute(pid, image).map_err(|cause| format!("turning the probes off {cause}"));
+        }
         Order::Release => {
             let _uprobes = probes.lock().forget(pid);
             return Err("following so many tasks would slow it".into());
         }
     };
-    let Some((runtime, plan)) = Runtime::of(pid, traits) else { return Ok(()) };
+    let Some((runtime, plan)) = Runtime::of(pid, traits).filter(|_| !subject.has_gone(pid)) else { return Ok(()) };
     let follow = |plan| {
-        if plans.get(&pid) != Some(&plan) {
+        if subject.plan.as_ref() != Some(&plan) {
             probes.lock().follow(&plan)?;
-            plans.insert(pid, plan);
+            subject.plan = Some(plan);
         }
         Ok(())
     };

@@ -10,67 +10,77 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
-use reqpath_probe::{Probes, TlsPlan};
+use reqpath_probe::{Error, Probes, TlsPlan};
 use reqpath_records::{Instance, Name};
 
-use super::{evidence, processes};
+use super::evidence;
+use super::processes::{self, Image};
 use crate::Rules;
+use crate::identity::Actor;
 use crate::observed::Plaintexts;
 
-/// How soon a process that has ended, or begun another program, is let go.
+/// How soon a process that has ended, begun another program or been given another name is treated as such.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 /// At a hit the kernel goes through all processes that are probed at that place, such as each of PostgreSQL's.
 const PROCESSES_MAX: usize = 256;
 
-/// A process's libraries, or why it is not read. `None` once it has gone.
-type News = (u32, Option<Result<String, String>>);
+/// What is said of a process.
+#[derive(Clone, Copy)]
+struct State {
+    instance: Instance,
+    is_read: bool,
+    /// Its libraries, or why it is not read.
+    text: Name,
+}
+
+/// `None` once the process has gone.
+type News = (u32, Option<State>);
 
 pub(super) struct TlsReading {
-    /// Unless reading is turned off.
-    orders: Option<Sender<u32>>,
+    orders: Option<Sender<Actor>>,
     news: Receiver<News>,
     thread: Option<JoinHandle<()>>,
-    rules: Rules,
-    /// Whose each process is, and what is said of it.
-    states: HashMap<u32, (Instance, Option<Name>)>,
+    /// `None` until its order has been carried out.
+    states: HashMap<u32, Option<State>>,
 }
 
 impl TlsReading {
-    pub fn start(probes: Arc<Mutex<Probes>>, rules: Rules, is_wanted: bool) -> io::Result<Self> {
+    pub fn start(
+        probes: Arc<Mutex<Probes>>,
+        namer: impl Fn(Actor) -> Option<Instance> + Send + 'static,
+        rules: Rules,
+        is_wanted: bool,
+    ) -> io::Result<Self> {
         let ((orders, taken), (told, news)) = (channel(), channel());
         // Plain text must not reach a disk in a crash either. And uprobes hold descriptors.
         let is_wanted = is_wanted && setrlimit(Resource::RLIMIT_CORE, 0, 0).is_ok();
         _ = getrlimit(Resource::RLIMIT_NOFILE).and_then(|(_, most)| setrlimit(Resource::RLIMIT_NOFILE, most, most));
-        let thread = Some(std::thread::Builder::new().name("tls".into()).spawn(move || serve(&taken, &told, &probes))?);
-        Ok(TlsReading { orders: is_wanted.then_some(orders), news, thread, rules, states: HashMap::default() })
+        let reader = Reader { probes, namer: Box::new(namer), rules, is_wanted, news: told, users: HashMap::default() };
+        let thread = Some(std::thread::Builder::new().name("tls".into()).spawn(move || reader.serve(&taken))?);
+        Ok(TlsReading { orders: Some(orders), news, thread, states: HashMap::default() })
     }
 
     /// Orders the processes that are new, and tells of those that are read by now.
     pub fn update(&mut self, plaintexts: &mut Plaintexts) {
-        for (pid, instance) in plaintexts.users.drain() {
-            self.states.entry(pid).or_insert_with(|| {
-                let is_ordered = !self.rules.mutes(instance.service())
-                    && self.orders.as_ref().is_some_and(|it| it.send(pid).is_ok());
-                (instance, (!is_ordered).then(|| "not read, as that is turned off".into()))
+        for actor in plaintexts.users.drain() {
+            self.states.entry(actor.pid).or_insert_with(|| {
+                self.orders.iter().for_each(|orders| _ = orders.send(actor));
+                None
             });
         }
-        for (pid, outcome) in self.news.try_iter() {
-            let Some(outcome) = outcome else {
-                self.states.remove(&pid);
-                plaintexts.readers.remove(&pid);
-                continue;
-            };
-            plaintexts.readers.extend(outcome.is_ok().then_some(pid));
-            let text = outcome.map_or_else(|why| format!("not read, as that {why}"), |it| format!("read, in {it}"));
-            self.states.entry(pid).and_modify(|(_, state)| *state = Some(evidence::state(&text)));
+        for (pid, state) in self.news.try_iter() {
+            self.states.remove(&pid);
+            self.states.extend(state.map(|_| (pid, state)));
+            plaintexts.readers.remove(&pid);
+            plaintexts.readers.extend(state.filter(|state| state.is_read).map(|_| pid));
         }
     }
 
     /// An instance counts as read only if all of its processes are.
     pub fn states(&self) -> HashMap<Instance, Name> {
-        let mut states = Vec::from_iter(self.states.values().filter_map(|&(instance, state)| Some((instance, state?))));
-        states.sort_by_key(|(_, state)| state.as_str().starts_with("not"));
-        states.into_iter().collect()
+        let mut states = Vec::from_iter(self.states.values().flatten());
+        states.sort_by_key(|state| !state.is_read);
+        states.into_iter().map(|state| (state.instance, state.text)).collect()
     }
 }
 
@@ -86,40 +96,97 @@ fn remove(uprobes: impl Send + 'static) -> io::Result<JoinHandle<()>> {
     std::thread::Builder::new().name("uprobes".into()).spawn(|| drop(uprobes))
 }
 
-fn serve(orders: &Receiver<u32>, news: &Sender<News>, probes: &Mutex<Probes>) {
-    let (mut known, mut reviewed) = (HashMap::default(), Instant::now());
-    loop {
-        match orders.recv_timeout(REVIEW_PERIOD) {
-            Ok(pid) => {
-                let image = processes::image(pid as i32);
-                let read = |plan: TlsPlan| Ok((plan.libraries.clone(), probes.lock().read_tls(&plan)?));
-                let outcome = match known.values().filter(|(_, uprobes): &&(_, Option<_>)| uprobes.is_some()).count() {
-                    PROCESSES_MAX.. => Err(format!("is limited to {PROCESSES_MAX} processes")),
-                    _ => TlsPlan::of(pid).and_then(read).map_err(|cause| cause.to_string()),
-                };
-                if let Some(why) = outcome.as_ref().err().filter(|_| processes::image(pid as i32).is_some()) {
-                    tracing::info!("in process {pid}, reading TLS {why}");
+/// A process that uses TLS.
+struct User {
+    actor: Actor,
+    image: Option<Image>,
+    /// `None` for one that belongs to no service.
+    state: Option<State>,
+    uprobes: Option<Box<dyn Send>>,
+}
+
+struct Reader {
+    probes: Arc<Mutex<Probes>>,
+    namer: Box<dyn Fn(Actor) -> Option<Instance> + Send>,
+    rules: Rules,
+    is_wanted: bool,
+    news: Sender<News>,
+    users: HashMap<u32, User>,
+}
+
+impl Reader {
+    fn serve(mut self, orders: &Receiver<Actor>) {
+        let mut reviewed = Instant::now();
+        loop {
+            match orders.recv_timeout(REVIEW_PERIOD) {
+                Ok(actor) => self.admit(actor),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+            if reviewed.elapsed() >= REVIEW_PERIOD {
+                std::mem::take(&mut self.users).into_values().for_each(|user| self.review(user));
+                reviewed = Instant::now();
+            }
+        }
+        let removals = Vec::from_iter(self.users.into_values().filter_map(|user| remove(user.uprobes?).ok()));
+        removals.into_iter().for_each(|removal| drop(removal.join()));
+    }
+
+    fn may_read(&self, instance: Instance) -> bool {
+        self.is_wanted && !self.rules.mutes(instance.service())
+    }
+
+    fn admit(&mut self, actor: Actor) {
+        let mut user = User { actor, image: processes::image(actor.pid as i32), state: None, uprobes: None };
+        if let Some(instance) = (self.namer)(actor) {
+            let outcome = if self.may_read(instance) { self.read(&mut user) } else { Err("is turned off".into()) };
+            let text = outcome.map_or_else(|why| format!("not read, as that {why}"), |it| format!("read, in {it}"));
+            user.state = Some(State { instance, is_read: user.uprobes.is_some(), text: evidence::state(&text) });
+            _ = self.news.send((actor.pid, user.state));
+        }
+        self.users.insert(actor.pid, user);
+    }
+
+    /// Gives its libraries.
+    fn read(&self, user: &mut User) -> Result<String, String> {
+        let pid = user.actor.pid;
+        let attach = |plan: TlsPlan| {
+            // The rules were asked about the program that it ran before.
+            (!user.has_gone()).then_some(()).ok_or(Error::Lacks("a process that lasts"))?;
+            user.uprobes = Some(Box::new(self.probes.lock().read_tls(&plan)?));
+            Ok(plan.libraries)
+        };
+        let outcome = match self.users.values().filter(|user| user.uprobes.is_some()).count() {
+            PROCESSES_MAX.. => Err(format!("is limited to {PROCESSES_MAX} processes")),
+            _ => TlsPlan::of(pid).and_then(attach).map_err(|cause| cause.to_string()),
+        };
+        if let Some(why) = outcome.as_ref().err().filter(|_| !user.has_gone()) {
+            tracing::info!("in process {pid}, reading TLS {why}");
+        }
+        outcome
+    }
+
+    /// One that is let go is ordered again when it next uses TLS.
+    fn review(&mut self, mut user: User) {
+        let (pid, instance) = (user.actor.pid, (!user.has_gone()).then(|| (self.namer)(user.actor)).flatten());
+        match user.state.as_mut().zip(instance) {
+            Some((state, instance)) if self.may_read(state.instance) == self.may_read(instance) => {
+                if std::mem::replace(&mut state.instance, instance) != instance {
+                    _ = self.news.send((pid, user.state));
                 }
-                drop(news.send((
-                    pid,
-                    Some(outcome.as_ref().map(|(libraries, _)| libraries.clone()).map_err(String::clone)),
-                )));
-                known.insert(pid, (image, outcome.ok()));
+                self.users.insert(pid, user);
             }
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => {
-                let removals = Vec::from_iter(known.into_values().filter_map(|(_, uprobes)| remove(uprobes?).ok()));
-                return removals.into_iter().for_each(|removal| drop(removal.join()));
+            _ => {
+                self.probes.lock().forget_tls(pid);
+                _ = self.news.send((pid, None));
+                drop(user.uprobes.map(remove));
             }
         }
-        if reviewed.elapsed() >= REVIEW_PERIOD {
-            let has_gone = |pid: u32, image: &Option<_>| image.is_none() || processes::image(pid as i32) != *image;
-            for (pid, (_, uprobes)) in known.extract_if(|pid, (image, _)| has_gone(*pid, image)) {
-                probes.lock().forget_tls(pid);
-                drop(news.send((pid, None)));
-                drop(uprobes.map(remove));
-            }
-            reviewed = Instant::now();
-        }
+    }
+}
+
+impl User {
+    fn has_gone(&self) -> bool {
+        !processes::runs(self.actor.pid as i32, self.image)
     }
 }

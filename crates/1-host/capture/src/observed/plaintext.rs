@@ -2,10 +2,11 @@
 
 use foldhash::{HashMap, HashSet};
 use reqpath_probe::{Action, Event};
-use reqpath_records::{Instance, SECOND_NS};
+use reqpath_records::SECOND_NS;
 use reqpath_wire::Plaintext;
 
 use super::SocketId;
+use crate::identity::Actor;
 
 /// Beyond this only sizes are kept, which costs calls their names. Those are bounded by the events that may wait.
 const WAITING_BYTES_MAX: usize = 16 << 20;
@@ -22,7 +23,7 @@ pub(crate) struct Plaintexts {
     /// The processes whose TLS is read.
     pub readers: HashSet<u32>,
     /// Those that have been seen to use TLS since this was last emptied.
-    pub users: HashMap<u32, Instance>,
+    pub users: HashSet<Actor>,
     /// With the time of the newest.
     waiting: HashMap<Holder, (Vec<Plaintext>, i64)>,
     waiting_bytes: usize,

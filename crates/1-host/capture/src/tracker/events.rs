@@ -75,7 +75,7 @@ pub(super) fn reveal(
         } else if connection.conversation.is_tls() {
             let owners = connection.owners(identity);
             let owner = if side == client { owners.client } else { owners.server };
-            observer.plaintexts.users.extend(owner.map(|instance| (actor.pid, instance)));
+            observer.plaintexts.users.extend(owner.map(|_| actor));
         }
     }
 }
