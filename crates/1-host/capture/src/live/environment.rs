@@ -1,4 +1,4 @@
-//! Reads variables of a process's environment.
+//! Reads what a process was started with, such as variables of its environment.
 //!
 //! `/proc/PID/environ` shows where the environment first lay. nginx, Redis and others move it and write their title
 //! there. Then it is found as the process itself finds it, through the C library's `environ`.
@@ -19,6 +19,7 @@ const PT_DYNAMIC: u32 = 2;
 const DT_STRTAB: u64 = 5;
 const DT_SYMTAB: u64 = 6;
 const DT_STRSZ: u64 = 10;
+const AT_EXECFN: u64 = 31;
 const SEGMENT_BYTES: usize = 56;
 const SYMBOL_BYTES: usize = 24;
 const TABLE_BYTES_MAX: u64 = 4 << 20;
@@ -33,6 +34,13 @@ pub(super) fn variables<const N: usize>(process: &Process, names: [&str; N]) -> 
         let value = entries.iter().find_map(|entry| entry.strip_prefix(name.as_bytes())?.strip_prefix(b"="))?;
         String::from_utf8(value.split(|byte| *byte == 0).next()?.to_vec()).ok()
     })
+}
+
+/// The path that `exec` was given, and the number of arguments. The kernel leaves both beyond a title's reach.
+pub(super) fn start(process: &Process, stack: u64) -> Option<(String, usize)> {
+    let memory = Memory(process.mem().ok()?);
+    let path = memory.text(*process.auxv().ok()?.get(&AT_EXECFN)?)?;
+    Some((String::from_utf8(path).ok()?, memory.word(stack)? as usize))
 }
 
 /// Without the long ones, since a value that is cut would be wrong.
@@ -51,12 +59,7 @@ fn moved_entries(process: &Process) -> Option<Vec<Vec<u8>>> {
     });
     let list = memory.word(own.chain(libraries).find_map(|(_, base)| memory.find_environ(base))?)?;
     let pointers = (0..ENTRIES_MAX).map_while(|index| memory.word(list.checked_add(8 * index)?).filter(|it| *it != 0));
-    let entry = |pointer| {
-        let mut bytes = vec![0; ENTRY_BYTES_MAX];
-        memory.0.read_at(&mut bytes, pointer).ok()?;
-        Some(bytes[..bytes.iter().position(|byte| *byte == 0)?].to_vec())
-    };
-    Some(pointers.filter_map(entry).collect())
+    Some(pointers.filter_map(|pointer| memory.text(pointer)).collect())
 }
 
 /// Another process's, so nothing in it is trusted.
@@ -78,6 +81,12 @@ impl Memory {
 
     fn word(&self, address: u64) -> Option<u64> {
         self.read(address, 8).map(|bytes| word(&bytes, 0))
+    }
+
+    fn text(&self, address: u64) -> Option<Vec<u8>> {
+        let mut bytes = vec![0; ENTRY_BYTES_MAX];
+        self.0.read_at(&mut bytes, address).ok()?;
+        Some(bytes[..bytes.iter().position(|byte| *byte == 0)?].to_vec())
     }
 
     /// Its address, if the file that is loaded at `base` defines it.

@@ -15,7 +15,7 @@ use reqpath_records::{Instance, Name};
 use super::environment;
 use super::labelling::Labelling;
 use super::names::Names;
-use super::naming::{Facts, Pod};
+use super::naming::{self, Facts, Pod};
 use super::processes::{self, Image};
 use crate::Options;
 use crate::rules::Subject;
@@ -241,8 +241,8 @@ fn facts_of(process: &Process) -> Option<Facts> {
     let [declared_name, attributes, hostname] =
         environment::variables(process, ["OTEL_SERVICE_NAME", "OTEL_RESOURCE_ATTRIBUTES", "HOSTNAME"]);
     let executable = process.exe().ok().and_then(|path| Some(path.file_name()?.to_str()?.replace(" (deleted)", "")));
-    // A script that is run by its own name, or a link to a program with many uses, is better known by that name.
-    let is_abridged = |executable: &String| executable.starts_with(&stat.comm) || stat.comm.ends_with("MainThread");
+    let (started_as, count_at_start) = environment::start(process, stat.startstack).unzip();
+    let (arguments, count) = arguments_of(process.pid);
     let cgroups = process.cgroups().map(|groups| groups.0).unwrap_or_default();
     let parent = Process::new(stat.ppid).and_then(|parent| parent.stat());
     let cgroup = cgroups.into_iter().map(|group| group.pathname).collect::<Vec<_>>().join("\n");
@@ -252,8 +252,9 @@ fn facts_of(process: &Process) -> Option<Facts> {
     Some(Facts {
         pod: Pod::find(&cgroup, hostname, &root, Path::new("/proc/1/root/var/log/pods")),
         root,
-        executable_name: executable.filter(is_abridged).unwrap_or(stat.comm.clone()),
-        arguments: arguments_of(process.pid),
+        executable_name: naming::program(&stat.comm, executable.as_deref(), started_as.as_deref(), &arguments),
+        arguments,
+        has_rewritten_arguments: count_at_start.is_some_and(|at_start| at_start != count),
         working_folder: process.cwd().unwrap_or_default(),
         cgroup,
         started_by_systemd: parent.is_ok_and(|parent| parent.comm == "systemd"),
@@ -263,10 +264,12 @@ fn facts_of(process: &Process) -> Option<Facts> {
     })
 }
 
-/// With the empty ones, or an option would seem to take the word after its value. A title is padded with zeros.
-fn arguments_of(pid: i32) -> Vec<String> {
+/// With the empty ones, or an option would seem to take the word after its value. A title is padded with zeros,
+/// which only the count includes.
+fn arguments_of(pid: i32) -> (Vec<String>, usize) {
     let line = std::fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-    String::from_utf8_lossy(&line).trim_end_matches('\0').split('\0').map(str::to_owned).collect()
+    let line = String::from_utf8_lossy(&line);
+    (line.trim_end_matches('\0').split('\0').map(str::to_owned).collect(), line.matches('\0').count())
 }
 
 fn listening_ports(pid: i32, of_whole_container: bool) -> Vec<u16> {
@@ -297,5 +300,19 @@ mod tests {
         });
         shell.wait().unwrap();
         assert_eq!(names, ["launcher", "checkout"]);
+    }
+
+    #[test]
+    fn a_running_process_that_makes_a_title_of_its_arguments_is_not_named_for_them() {
+        for title in ["qq(importer @ARGV)", "$ARGV[1]", "join(chr(0), 'perl', qq($ARGV[1].pl))"] {
+            let mut perl = Command::new("perl");
+            perl.args(["-e", &format!("$0 = {title}; $| = 1; print 1; <STDIN>"), "--", "-p", "Canary"]);
+            perl.env_remove("OTEL_SERVICE_NAME").current_dir("/").stdin(Stdio::piped()).stdout(Stdio::piped());
+            let mut perl = perl.spawn().unwrap();
+            perl.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            let facts = facts_of(&Process::new(perl.id() as i32).unwrap()).unwrap();
+            perl.wait().unwrap();
+            assert_eq!(Facts { pod: None, ..facts }.service(), "perl", "{title}");
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Servers that run somebody's app, which is what the service is named for.
 
 use super::Facts;
-use super::options::{Grammar, Others, is_among};
+use super::options::{Grammar, Others, Word, is_among};
 use super::paths::{is_plain, is_script, is_vague, script_name, telling_name};
 
 /// Their first operand is the app.
@@ -20,8 +20,17 @@ const GRAMMAR: Grammar = Grammar {
     others: Others::Valued,
 };
 
+pub(super) fn is_known(server: &str) -> bool {
+    is_among(server, WITH_OPERAND) || is_among(server, IN_FOLDER) || WITH_OPTION.iter().any(|(name, _)| *name == server)
+}
+
 pub(super) fn name(server: &str, arguments: &[&str], facts: &Facts) -> Option<String> {
-    let words = GRAMMAR.read(arguments);
+    let mut words = GRAMMAR.read(arguments);
+    // What follows one of Flask's commands is that command's own, and an app may add any.
+    if server == "flask" {
+        words.find(|word| matches!(word, Word::Operand(_)));
+        words = GRAMMAR.read(&arguments[..arguments.len() - words.rest.len()]);
+    }
     let app = match WITH_OPTION.iter().find(|(name, _)| *name == server) {
         Some((_, options)) => words.clone().values_of(options).next(),
         // Gunicorn's title is `gunicorn: master [APP]`.

@@ -11,11 +11,13 @@ mod proxies;
 mod runtimes;
 #[cfg(test)]
 mod tests;
+mod titles;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 pub(super) use self::kubernetes::Pod;
 pub(super) use self::proxies::is_sidecar;
+pub(super) use self::titles::program;
 
 const NAME_BYTES_MAX: usize = 100;
 
@@ -23,6 +25,8 @@ const NAME_BYTES_MAX: usize = 100;
 pub(super) struct Facts {
     pub executable_name: String,
     pub arguments: Vec<String>,
+    /// They are no longer as many as it was started with.
+    pub has_rewritten_arguments: bool,
     /// Where the agent finds the process's root folder.
     pub root: PathBuf,
     pub working_folder: PathBuf,
@@ -41,6 +45,8 @@ impl Facts {
         let declared = self.declared_name.as_deref().filter(|name| !name.is_empty());
         let name = declared.map(str::to_owned).or_else(|| self.workload()).or(self.unit().map(str::to_owned));
         let name = name.or_else(|| self.script()).or_else(|| proxies::name(self.program(), &self.words()));
+        let hides_script = self.title().is_some() && runtimes::is_known(self.program());
+        let name = name.or_else(|| hides_script.then(|| self.folder_name())?);
         self.qualify(name.as_deref().unwrap_or(self.program()))
     }
 
@@ -70,17 +76,15 @@ impl Facts {
         Some(runtimes::without_version(program)).filter(|name| *name == "php-fpm").unwrap_or(program)
     }
 
-    /// Those after the program's name. One that sets its title leaves its whole command line in one argument.
+    /// Those after the program's name.
     fn words(&self) -> Vec<&str> {
-        match &self.arguments[..] {
-            [title] => title.split_whitespace().skip(1).collect(),
-            arguments => {
-                // A script that is run by its `#!` line has its interpreter before it, and perhaps one option.
-                let is_itself = |word: &String| word.rsplit_once('/').is_some_and(|(_, file)| file == self.program());
-                let own = arguments.iter().take(3).rposition(is_itself).unwrap_or(0);
-                arguments.iter().skip(own + 1).map(String::as_str).collect()
-            }
+        if let Some(title) = self.title() {
+            return self.words_of(title);
         }
+        // A script that is run by its `#!` line has its interpreter before it, and perhaps one option.
+        let is_itself = |word: &String| word.rsplit_once('/').is_some_and(|(_, file)| file == self.program());
+        let own = self.arguments.iter().take(3).rposition(is_itself).unwrap_or(0);
+        self.arguments.iter().skip(own + 1).map(String::as_str).collect()
     }
 
     fn workload(&self) -> Option<String> {
@@ -93,6 +97,12 @@ impl Facts {
     fn unit(&self) -> Option<&str> {
         let unit = self.cgroup.lines().find_map(|path| path.rsplit('/').next()?.strip_suffix(".service"))?;
         unit.split('@').next().filter(|_| self.started_by_systemd)
+    }
+
+    /// `None` if the agent cannot see the process's files.
+    fn has_file(&self, path: &str) -> Option<bool> {
+        let inside = |path: &Path| Some(self.root.join(path.strip_prefix("/").ok()?));
+        inside(&self.working_folder)?.is_dir().then_some(inside(&self.working_folder.join(path))?.exists())
     }
 
     /// For an app whose command line says nothing.

@@ -30,6 +30,8 @@ pub(super) enum Word<'a> {
         value: &'a str,
     },
     Operand(&'a str),
+    /// `--`, after which no option follows.
+    Separator,
     /// No later word's meaning is known.
     Unclear,
 }
@@ -92,7 +94,8 @@ impl<'a> Iterator for Words<'a> {
                     self.rest = &[];
                     None
                 }
-                _ if word == "--" || is_among(word, flags) || word.starts_with("--no-") => continue,
+                _ if word == "--" => Some(Word::Separator),
+                _ if is_among(word, flags) || word.starts_with("--no-") => continue,
                 _ if is_among(word, valued) => self.with_next(word),
                 _ if is_short && others == Others::Java => continue,
                 _ if is_short && others == Others::Letters => match self.valued_letter(word) {

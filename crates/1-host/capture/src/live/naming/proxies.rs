@@ -35,6 +35,10 @@ pub(in crate::live) fn is_sidecar(program: &str) -> bool {
     SIDECARS.iter().any(|(sidecar, _)| program.starts_with(sidecar)) || program.ends_with("exporter")
 }
 
+pub(super) fn is_known(program: &str) -> bool {
+    SIDECARS.iter().any(|(sidecar, _)| *sidecar == program)
+}
+
 /// A proxy is what its configuration makes it, so `haproxy -f lb.cfg` is `haproxy-lb`.
 pub(super) fn name(program: &str, arguments: &[&str]) -> Option<String> {
     let files: Vec<_> = match SIDECARS.iter().find(|(sidecar, _)| program.starts_with(sidecar))? {

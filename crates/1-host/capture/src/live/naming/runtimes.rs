@@ -116,6 +116,10 @@ pub(super) fn without_version(program: &str) -> &str {
     program.trim_end_matches(|letter: char| letter.is_ascii_digit() || letter == '.')
 }
 
+pub(super) fn is_known(program: &str) -> bool {
+    RUNTIMES.iter().any(|runtime| is_among(without_version(program), runtime.names))
+}
+
 /// `arguments` are those after the program's own name.
 pub(super) fn name(program: &str, arguments: &[&str], facts: &Facts) -> Option<String> {
     if program.starts_with("beam") {
@@ -129,7 +133,10 @@ pub(super) fn name(program: &str, arguments: &[&str], facts: &Facts) -> Option<S
         match words.next()? {
             Word::Option { name, .. } if is_among(name, runtime.inline) => return None,
             Word::Option { name, value } if is_among(name, runtime.targets) => break (name, value),
-            Word::Option { .. } => {}
+            // PHP then reads its script from the standard input.
+            Word::Separator if runtime.names == "php" => return None,
+            Word::Separator if words.rest.first()?.starts_with('-') => return None,
+            Word::Option { .. } | Word::Separator => {}
             // Node.js itself has no commands, so its script may be called `start`.
             Word::Operand(word) if is_among(word, commands) && !program.starts_with("node") => commands = "",
             Word::Operand(target) => break ("", target),
@@ -138,6 +145,11 @@ pub(super) fn name(program: &str, arguments: &[&str], facts: &Facts) -> Option<S
     };
     // Java reads further arguments from `@file`, and the main class may be among them.
     if !is_plain(target) || target.starts_with('@') {
+        return facts.folder_name();
+    }
+    // A grammar can be wrong, as for another program of the same name. Node adds a missing ending itself.
+    let is_absent = ["", ".js"].iter().all(|ending| facts.has_file(&format!("{target}{ending}")) == Some(false));
+    if option.is_empty() && program != "java" && !is_script(target) && is_absent {
         return facts.folder_name();
     }
     let file = Path::new(target).file_stem().and_then(|stem| stem.to_str());

@@ -158,6 +158,10 @@ fn no_secret_becomes_a_name_whatever_its_spelling_and_place() {
         "perl -le 1 %",
         "php -r 1 %",
         "php -d % index.php",
+        "php -- -p %",
+        "php -n -- %",
+        "python3 -- - %",
+        "flask add-client --app %",
         "dotnet run %",
         "beam.smp -- -setcookie % -extra -name %",
         "oauth2-proxy --cookie-secret %",
@@ -246,4 +250,54 @@ fn a_pod_is_known_under_either_cgroup_driver_and_keeps_its_namespace() {
         }
     }
     assert_eq!(Pod::find("/system.slice/podman.service", Some("db-0".into()), Path::new("/"), Path::new("/")), None);
+}
+
+/// As the agent finds a process of this program that has set its title, and perhaps its short name with it.
+fn titled(executable: &str, title: &str, sets_short_name: bool, root: &Path) -> Facts {
+    let (arguments, short_name) =
+        (vec![title.to_owned()], format!("{:.15}", if sets_short_name { title } else { executable }));
+    let executable_name = program(&short_name, Some(executable), Some(executable), &arguments);
+    Facts { executable_name, arguments, root: root.into(), ..command(executable) }
+}
+
+#[test]
+fn no_title_of_up_to_four_words_gives_its_secret_away() {
+    let root = folder_with(&[("srv/cart/mailer.php", "")]);
+    for executable in
+        "php ruby perl node python3.11 java dotnet bun uvicorn gunicorn celery pgbouncer ledger".split(' ')
+    {
+        for secret in "Canary canary.py a.Canary /x/canary canary:app canary.ini --key=canary".split(' ') {
+            let words = ["", executable, "mailer.php", "worker", "-p", "-m", "--", secret];
+            for number in 0..words.len().pow(4) {
+                let title = [0, 1, 2, 3].map(|place| words[number / words.len().pow(place) % words.len()]).join(" ");
+                for sets_short_name in [false, true].into_iter().filter(|_| title.contains(secret)) {
+                    let name = titled(executable, &title, sets_short_name, root.path()).service();
+                    assert!(!name.to_lowercase().contains("cana"), "{executable} as `{title}` is named {name}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_title_gives_a_script_that_exists_or_a_known_servers_app() {
+    let root = folder_with(&[("srv/cart/mailer.php", ""), ("srv/search/bin/www", "")]);
+    for (executable, title, name) in [
+        ("php", "mailer.php -p Canary", "mailer"),
+        ("node", "node /srv/search/bin/www", "search"),
+        ("node", "PM2 v5.3.0: God Daemon (/root/.pm2)", "PM2"),
+        ("ruby", "importer -p Canary", "cart"),
+        ("ruby", "sidekiq 7.2.0 cart [0 of 5 busy]", "cart-sidekiq"),
+        ("python3.11", "gunicorn: master [orders:app]", "orders"),
+        ("nginx", "nginx: master process /usr/sbin/nginx -c /srv/edge.conf", "nginx-edge"),
+    ] {
+        assert_eq!(titled(executable, title, true, root.path()).service(), name);
+    }
+}
+
+#[test]
+fn an_operand_that_is_no_file_is_no_script() {
+    let root = folder_with(&[("srv/cart/ledger.js", "")]);
+    let name = |line| Facts { root: root.path().into(), ..command(line) }.service();
+    assert_eq!(["node ledger", "node Canary", "perl -i.sum -e Canary"].map(name), ["ledger", "cart", "cart"]);
 }
