@@ -222,6 +222,7 @@ fields! {
     FileCount = fdtable.max_fds,
     FileArray = fdtable.fd,
     FileData = file.private_data,
+    FileUsers = file.f_ref,
     FileInode = file.f_inode,
     SocketFile = socket.file,
     SocketSock = socket.sk,
@@ -247,6 +248,7 @@ fields! {
     ReceivedBytes = tcp_sock.bytes_received,
     UnixPeer = unix_sock.peer,
     UnixAddress = unix_sock.addr,
+    UnixNameUsers = unix_address.refcnt,
     UnixNameBytes = unix_address.len,
     UnixName = unix_address.name,
 }
@@ -257,6 +259,8 @@ fields! {
 pub struct Settings {
     /// The inode of the agent's own.
     pub pid_namespace: u64,
+    /// What `Field::FileUsers` is for a file with one descriptor.
+    pub sole_user: u64,
     /// By [`Field`], from the running kernel's BTF.
     pub offsets: [u64; FIELDS.len()],
 }

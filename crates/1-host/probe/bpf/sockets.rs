@@ -2,7 +2,7 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event};
-use crate::kernel::{Context, TYPED, UNTYPED, ktime_get_boot_ns, load, offset, read};
+use crate::kernel::{Context, SETTINGS, TYPED, UNTYPED, ktime_get_boot_ns, load, offset, read};
 use crate::machine::*;
 use crate::watch::{Read, Task, emit};
 use crate::{dns, node, outbox, payload, program, tcp, tls, unix};
@@ -27,6 +27,12 @@ pub unsafe fn typed_inode(sock: u64) -> Option<u32> {
         (pointer != 0).then_some(())?;
     }
     Some(load(pointer, InodeNumber))
+}
+
+/// Counting those of other processes, and any that is on its way to one.
+#[inline(always)]
+unsafe fn has_one_descriptor(sock: u64) -> bool {
+    read::<u64>(read(read(sock, Socket), SocketFile), FileUsers) == core::ptr::read_volatile(&SETTINGS.sole_user)
 }
 
 #[inline(always)]
@@ -110,9 +116,16 @@ program! {
         }
         (context.argument(1) as u32 == CLOSE).then_some(())?;
         let sock = subject(task)?;
-        // Any other TCP socket changes its state.
-        let action = if tcp::is_tcp::<UNTYPED>(sock) { tcp::has_failed_to_connect(sock).then_some(Action::Abandon)? } else { Action::Close };
-        report(task, sock, action)
+        if tcp::is_tcp::<UNTYPED>(sock) {
+            // Any other changes its state.
+            return report(task, sock, tcp::has_failed_to_connect(sock).then_some(Action::Abandon)?);
+        }
+        has_one_descriptor(sock).then_some(())?;
+        // Its peer may have gone with no `close`, as when a process ends.
+        if unix::has_lost_peer(sock) {
+            report(task, sock, Action::End);
+        }
+        report(task, sock, Action::Close)
     }
 }
 

@@ -25,49 +25,76 @@ map!(
     STREAMS: LRU_HASH<u32, Stream>, 32_768
 );
 
+map!(
+    /// By the server's `struct sock` and the client's, which loses its inode when it is closed.
+    CLIENTS: LRU_HASH<[u64; 2], u32>, 32_768
+);
+
+#[inline(always)]
+unsafe fn is_stream(task: Task, sock: u64) -> bool {
+    task.network.with_unix_sockets && read::<u16>(sock, Family) == AF_UNIX && read::<u16>(sock, Type) == SOCK_STREAM
+}
+
 /// Not a pair that a process made for itself, of which neither has a name.
 #[inline(always)]
 pub unsafe fn is_watched(task: Task, sock: u64) -> bool {
-    if !task.network.with_unix_sockets || read::<u16>(sock, Family) != AF_UNIX || read::<u16>(sock, Type) != SOCK_STREAM
-    {
-        return false;
-    }
-    let peer: u64 = read(sock, UnixPeer);
-    peer != 0 && is_server(sock) != is_server(peer)
+    is_stream(task, sock) && read::<u64>(sock, UnixPeer) != 0 && !is_pair(sock)
 }
 
 #[inline(always)]
 pub unsafe fn is_pair(sock: u64) -> bool {
-    read::<u16>(sock, Family) == AF_UNIX && !is_server(sock) && !is_server(read(sock, UnixPeer))
-}
-
-/// A client that can hear no answer, as when a service's output goes to the journal.
-#[inline(always)]
-unsafe fn is_log(sock: u64) -> bool {
-    read::<u8>(sock, Shutdown) == SHUT_RECEIVING && !is_server(sock)
+    read::<u16>(sock, Family) == AF_UNIX
+        && read::<u64>(sock, UnixAddress) | read::<u64>(read(sock, UnixPeer), UnixAddress) == 0
 }
 
 #[inline(always)]
-unsafe fn is_server(sock: u64) -> bool {
-    read::<u64>(sock, UnixAddress) != 0
+pub unsafe fn has_lost_peer(sock: u64) -> bool {
+    inode(read(sock, UnixPeer)).is_none()
+}
+
+/// A client may have a name too, but a server's end shares its name with the listener. Once that has gone, only the
+/// connection's earlier events tell.
+#[inline(always)]
+unsafe fn is_server(sock: u64, peer: u64) -> bool {
+    let sharers = |sock| read::<u32>(read(sock, UnixAddress), UnixNameUsers);
+    let (own, other) = (sharers(sock), sharers(peer));
+    if own == other { CLIENTS.get([sock, peer]).is_some() } else { own > other }
+}
+
+#[inline(always)]
+unsafe fn client_inode(server: u64, client: u64) -> Option<u32> {
+    if let Some(inode) = inode(client) {
+        *CLIENTS.get_or_insert([server, client], inode)? = inode;
+        return Some(inode);
+    }
+    CLIENTS.get([server, client]).copied()
+}
+
+#[inline(always)]
+fn address_of(client: u32) -> [u8; 16] {
+    mapped([127, 254, (client >> 24) as u8, (client >> 16) as u8])
 }
 
 #[inline(always)]
 pub unsafe fn describe(sock: u64, event: &mut Event) -> Option<()> {
-    (event.action != Action::Write || !is_log(sock)).then_some(())?;
-    let (peer, is_server): (u64, bool) = (read(sock, UnixPeer), is_server(sock));
+    let peer: u64 = read(sock, UnixPeer);
+    let is_server = is_server(sock, peer);
+    // A client that can hear no answer, as when a service's output goes to the journal.
+    let is_log = !is_server && read::<u8>(sock, Shutdown) == SHUT_RECEIVING;
+    (event.action != Action::Write || !is_log).then_some(())?;
     (event.socket, event.is_hidden, event.is_unix) = (inode(sock)?, true, true);
-    let client = if is_server { inode(peer)? } else { event.socket };
+    let (of_server, of_client) = if is_server { (sock, peer) } else { (peer, sock) };
+    let client = client_inode(of_server, of_client)?;
     let stream = match STREAMS.get(client) {
         Some(stream) => stream,
         None => {
             let first = (event.time_ns as u64 ^ u64::from(client)).wrapping_mul(SCATTER);
             let (requests, responses) = ([(first >> 32) as u32; 2], [(first >> 8) as u32; 2]);
-            let port = port_of(if is_server { sock } else { peer });
+            let port = port_of(of_server);
             STREAMS.get_or_insert(client, Stream { requests, responses, port })?
         }
     };
-    let of_client = mapped([127, 254, (client >> 24) as u8, (client >> 16) as u8]);
+    let of_client = address_of(client);
     let ([written, _], [_, taken]) = if is_server {
         (event.addresses, event.ports) = ([mapped(UNIX_SERVER), of_client], [stream.port, client as u16]);
         (&mut stream.responses, &mut stream.requests)

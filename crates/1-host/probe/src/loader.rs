@@ -208,11 +208,18 @@ fn settings() -> Result<Settings, Error> {
         return Err(too_old());
     }
     let mut offsets = [0; FIELDS.len()];
-    for (offset, (structure, member)) in offsets.iter_mut().zip(FIELDS) {
+    // Before 6.13 a file's users had another name, and were counted from one.
+    let is_older = types.offset("file", "f_count").is_some();
+    for (offset, &(structure, member)) in offsets.iter_mut().zip(FIELDS) {
+        let member = if is_older && member == "f_ref" { "f_count" } else { member };
         let absent = || Error::Failed(format!("this kernel has no {structure}.{member}"));
         *offset = types.offset(structure, member).ok_or_else(absent)?;
     }
-    Ok(Settings { pid_namespace: std::fs::metadata("/proc/self/ns/pid").map_err(failed)?.ino(), offsets })
+    Ok(Settings {
+        pid_namespace: std::fs::metadata("/proc/self/ns/pid").map_err(failed)?.ino(),
+        sole_user: is_older.into(),
+        offsets,
+    })
 }
 
 fn split(record: &[u8]) -> (Event, &[u8]) {

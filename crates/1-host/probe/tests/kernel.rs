@@ -12,6 +12,7 @@ use std::sync::Mutex;
 
 use nix::sched::{CloneFlags, unshare};
 use reqpath_probe::{Action, Error, Event, Events, Network, Probes, Runtime};
+use socket2::{Domain, SockAddr, Socket, Type};
 
 const HOST: Network = Network { hides_loopback: false, with_unix_sockets: true };
 const CONTAINER: Network = Network { hides_loopback: true, ..HOST };
@@ -125,6 +126,48 @@ fn a_containers_loopback_and_a_unix_socket_give_their_bytes() {
             assert_one_exchange(&events);
             assert_eq!(payload(&events), b"pingpong!");
         }
+    });
+}
+
+fn actions(events: &mut Events) -> Vec<Action> {
+    drain(events).iter().map(|(event, _)| event.action).collect()
+}
+
+#[test]
+fn a_unix_socket_is_closed_only_with_its_last_descriptor() {
+    watching(HOST, |_, events| {
+        let (_client, server) = unix_connection();
+        drop(server.try_clone());
+        assert_eq!(actions(events), [Action::Connect]);
+        drop(server);
+        assert_eq!(actions(events), [Action::Close]);
+    });
+}
+
+#[test]
+fn a_server_is_seen_to_read_and_close_after_its_unix_client_has_left() {
+    watching(HOST, |_, events| {
+        let (mut client, mut server) = unix_connection();
+        client.write_all(b"ping").unwrap();
+        drop(client);
+        let [own, peer] = drain(events)[0].0.ports;
+        server.read_exact(&mut [0; 4]).unwrap();
+        drop(server);
+        let found = Vec::from_iter(drain(events).iter().map(|(event, _)| (event.action, event.ports)));
+        assert_eq!(found, [Action::Read, Action::End, Action::Close].map(|action| (action, [peer, own])));
+    });
+}
+
+#[test]
+fn a_unix_client_with_a_name_of_its_own_is_seen_as_any_other() {
+    watching(HOST, |_, events| {
+        let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name("app").unwrap()).unwrap();
+        let client = Socket::new(Domain::UNIX, Type::STREAM, None).unwrap();
+        client.bind(&SockAddr::unix("\0client").unwrap()).unwrap();
+        client.connect(&SockAddr::unix("\0app").unwrap()).unwrap();
+        let server = { listener }.accept().unwrap().0;
+        exchange(client, server);
+        assert_one_exchange(&drain(events));
     });
 }
 
