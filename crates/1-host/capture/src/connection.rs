@@ -61,6 +61,8 @@ pub(crate) struct Connection {
     turns: [Option<u32>; 2],
     last_speaker: Option<Side>,
     pub late_answer: LateAnswer,
+    /// A probe has given only the length of some of its client's bytes.
+    pub has_cut_request: bool,
     /// When and how its attempt to connect seems to have failed, which holds unless the SYN is repeated or answered.
     /// Linux passes over an ICMP error that comes while `connect` still runs, as that of the host's own firewall does.
     failure: Option<(i64, Breakdown)>,
@@ -115,6 +117,7 @@ impl Connection {
             turns: [None; 2],
             last_speaker: None,
             late_answer: LateAnswer::default(),
+            has_cut_request: false,
             failure: None,
             dialling_ns: None,
             abandoned_ns: None,

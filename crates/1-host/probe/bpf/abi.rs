@@ -100,6 +100,14 @@ pub struct Event {
     pub runtime: Runtime,
 }
 
+/// What found no room in the ring.
+#[derive(Clone, Copy)]
+pub enum Lost {
+    Event,
+    /// All that should have followed an event.
+    Bytes,
+}
+
 /// A Unix socket is given addresses as if it were TCP on loopback. The server's is this one, with a port made from its
 /// path. The client's follows from its inode.
 pub const UNIX_SERVER: [u8; 4] = [127, 255, 0, 1];

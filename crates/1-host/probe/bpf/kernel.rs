@@ -26,6 +26,7 @@ helpers! {
     14: get_current_pid_tgid();
     112: probe_read_user(to, bytes, from);
     113: probe_read_kernel(to, bytes, from);
+    114: probe_read_user_str(to, bytes, from);
     125: ktime_get_boot_ns();
     130: ringbuf_output(map, data, bytes, flags);
     131: ringbuf_reserve(map, bytes, flags);

@@ -4,11 +4,11 @@ use crate::abi::{Action, Event};
 use crate::kernel::{masked, probe_read_user, read_user};
 use crate::machine::{CALL_ARGUMENTS, SENDMSG, SENDTO, WRITE, WRITEV};
 use crate::map;
-use crate::watch::{Task, emit_with, has_room_for_bytes};
+use crate::watch::{Task, admits_body, admits_head, emit_with};
 
 const PART_BYTES_MAX: u64 = 4095;
 /// Of one write. The rest is reported by its length alone, as with a snap length. So is all of a `sendfile`.
-const PARTS_MAX: u32 = 16;
+const PARTS_MAX: u32 = 256;
 /// Of `msg_iov` in `struct msghdr`.
 pub const MESSAGE_VECTOR: u64 = 16;
 
@@ -32,7 +32,7 @@ pub unsafe fn emit_written(task: Task, write: &Event) -> Option<()> {
     (part.event.action, part.left) = (Action::Payload, write.len.into());
     let source = task.registers().register(CALL_ARGUMENTS[1]);
     (part.buffer, part.vector) = match task.system_call() {
-        _ if !has_room_for_bytes() => return emit_with(&part.event, 0),
+        _ if !admits_head() => return emit_with(&part.event, 0),
         WRITE | SENDTO => ([source, part.left], 0),
         WRITEV => ([0; 2], source),
         SENDMSG => ([0; 2], read_user(source + MESSAGE_VECTOR)),
@@ -53,6 +53,9 @@ pub unsafe fn emit_written(task: Task, write: &Event) -> Option<()> {
         part.event.seq = part.event.seq.wrapping_add(bytes as u32);
         (part.buffer, part.left) = ([address + bytes, available - bytes], part.left - bytes);
         (part.left > 0).then_some(())?;
+        if !admits_body() {
+            break;
+        }
     }
     part.event.len = part.left as u32;
     emit_with(&part.event, 0)

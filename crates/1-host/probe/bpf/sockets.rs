@@ -80,7 +80,7 @@ program! {
         let event = &mut Event::default();
         describe::<TYPED>(task, sock, Action::Write, len as u32, event)?;
         // Its reader may have acted on it by now.
-        let since_ns = core::mem::take(&mut task.known_thread()?.writing_since_ns);
+        let since_ns = core::mem::take(&mut task.known_thread()?.entered_ns);
         if since_ns != 0 && is_write(task.system_call()) {
             event.time_ns = since_ns;
         }
@@ -111,8 +111,8 @@ program! {
 
 program! {
     "tp_btf/sys_enter" fn sys_enter(task, context) {
-        if is_write(context.argument(1) as u32) {
-            task.thread()?.writing_since_ns = ktime_get_boot_ns() as i64;
+        if is_write(context.argument(1) as u32) || context.argument(1) as u32 == CONNECT {
+            task.thread()?.entered_ns = ktime_get_boot_ns() as i64;
         }
         (context.argument(1) as u32 == CLOSE).then_some(())?;
         let sock = subject(task)?;
@@ -144,8 +144,11 @@ program! {
             tcp::report_connect(task);
             task.thread()?.is_held_up = false;
             let sock = subject(task)?;
-            (context.argument(1) == 0 && !tcp::is_tcp::<UNTYPED>(sock)).then_some(())?;
-            report(task, sock, Action::Connect);
+            (!tcp::is_tcp::<UNTYPED>(sock)).then_some(())?;
+            match context.argument(1) as i64 {
+                0 => report(task, sock, Action::Connect),
+                result => unix::report_refusal(task, sock, result.wrapping_neg()),
+            };
         }
         Some(())
     }

@@ -2,14 +2,25 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event, UNIX_SERVER};
-use crate::kernel::{SCATTER, masked, offset, probe_read_kernel, read};
+use crate::kernel::{
+    SCATTER, masked, offset, probe_read_kernel, probe_read_user, probe_read_user_str, read, read_user,
+};
+use crate::machine::CALL_ARGUMENTS;
 use crate::map;
 use crate::sockets::{inode, mapped};
 use crate::tcp::SOCK_STREAM;
-use crate::watch::Task;
+use crate::watch::{Task, emit};
 
 const AF_UNIX: u16 = 1;
 const SHUT_RECEIVING: u8 = 1;
+const ENOENT: i64 = 2;
+/// The listener's queue is full.
+const EAGAIN: i64 = 11;
+const EACCES: i64 = 13;
+const ECONNREFUSED: i64 = 111;
+/// In a `struct sockaddr_un`.
+const PATH: u64 = 2;
+const PATH_BYTES_MAX: u64 = 108;
 
 /// Counted here, so that a lost event shows as a hole.
 #[repr(C)]
@@ -110,14 +121,60 @@ pub unsafe fn describe(sock: u64, event: &mut Event) -> Option<()> {
     Some(())
 }
 
-/// Above those that mean a protocol.
+/// For a `connect` that has failed. Its socket may try again, so the attempt gets an id of its own.
+#[inline(always)]
+pub unsafe fn report_refusal(task: Task, sock: u64, error: i64) -> Option<()> {
+    (matches!(error, ENOENT | EAGAIN | EACCES | ECONNREFUSED) && is_stream(task, sock)).then_some(())?;
+    let (port, event) = (dialled_port(task)?, &mut Event::default());
+    task.begin(event, Action::Connect)?;
+    let (failed_ns, scattered) = (event.time_ns, (event.time_ns as u64 ^ sock).wrapping_mul(SCATTER));
+    (event.socket, event.seq) = ((scattered >> 32) as u32, (scattered >> 8) as u32);
+    (event.addresses, event.ports) = ([address_of(event.socket), mapped(UNIX_SERVER)], [event.socket as u16, port]);
+    (event.is_hidden, event.is_unix) = (true, true);
+    event.time_ns = Some(task.known_thread()?.entered_ns).filter(|time_ns| *time_ns != 0).unwrap_or(failed_ns);
+    emit(event);
+    (event.action, event.time_ns) = (Action::Abandon, failed_ns);
+    emit(event)
+}
+
+/// A `struct sockaddr_un`, filled up with zeros.
+type Name = [u64; 16];
+
+#[inline(always)]
+unsafe fn dialled_port(task: Task) -> Option<u16> {
+    let (registers, mut name) = (task.registers(), Name::default());
+    let (address, len): (u64, u32) = (registers.register(CALL_ARGUMENTS[1]), registers.register(CALL_ARGUMENTS[2]));
+    let (path, path_bytes) = (name.as_mut_ptr() as u64 + PATH, masked(u64::from(len).wrapping_sub(PATH), 127));
+    (path_bytes <= PATH_BYTES_MAX).then_some(())?;
+    name[0] = AF_UNIX.into();
+    // An abstract name begins with a zero and has all of its bytes. A path ends at its first.
+    match read_user::<u8>(address + PATH) {
+        0 => probe_read_user(path, path_bytes, address + PATH),
+        _ => probe_read_user_str(path, path_bytes + 1, address + PATH),
+    };
+    let start = [name[0] >> 16, name[1] << 16];
+    let is_at = |folder: &[u8; 12]| {
+        let [a, b, c, d, e, f, g, h, i, j, k, l] = *folder;
+        start[0] == u64::from_le_bytes([a, b, c, d, e, f, 0, 0])
+            && start[1] == u64::from_le_bytes([0, 0, g, h, i, j, k, l])
+    };
+    // The C library tries these for its look-ups, and expects them to be absent: nscd's, systemd's and SSSD's.
+    (!is_at(b"/var/run/nsc") && !is_at(b"/run/systemd") && !is_at(b"/var/lib/sss")).then(|| port_for(&name))
+}
+
 #[inline(always)]
 unsafe fn port_of(server: u64) -> u16 {
-    let (address, mut name): (u64, _) = (read(server, UnixAddress), [0_u64; 16]);
+    let (address, mut name): (u64, _) = (read(server, UnixAddress), Name::default());
     let bytes = masked(read::<u32>(address, UnixNameBytes).into(), 127);
     probe_read_kernel(name.as_mut_ptr() as u64, bytes, address + offset(UnixName));
+    port_for(&name)
+}
+
+/// Above those that mean a protocol.
+#[inline(always)]
+fn port_for(name: &Name) -> u16 {
     let mut hash = 0_u64;
-    for word in &name {
+    for word in name {
         hash = (hash.rotate_left(29) ^ word).wrapping_mul(SCATTER);
     }
     (hash >> 48) as u16 | 0x8000

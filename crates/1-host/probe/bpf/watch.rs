@@ -6,7 +6,7 @@
 use core::ptr::{null_mut, read_volatile};
 
 use crate::abi::Field::*;
-use crate::abi::{Action, Bucket, Event, Layout, Network};
+use crate::abi::{Action, Bucket, Event, Layout, Lost, Network};
 use crate::kernel::*;
 use crate::{go, machine, map, node, program, python, tokio};
 
@@ -18,7 +18,7 @@ map!(
     /// A copy of each thread's first event, which wakes the agent, so that it can name even a brief process.
     NEWCOMERS: RING<(), ()>, 256 << 10
 );
-map!(LOST: PER_CPU_ARRAY<u32, u64>, 1);
+map!(LOST: PER_CPU_ARRAY<u32, u64>, 2);
 
 /// The kernel's `PROC_PID_INIT_INO`. Every task has an id there.
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
@@ -46,8 +46,8 @@ pub struct Thread {
     /// The socket that it is connecting, while that has no port yet, and since when.
     pub dialling: u64,
     pub dialled_ns: i64,
-    /// When it began its latest system call that writes.
-    pub writing_since_ns: i64,
+    /// When it began its latest system call that writes or connects.
+    pub entered_ns: i64,
     /// Its `PyThreadState`, and when that was last sought.
     pub python_state: u64,
     pub sought_ns: i64,
@@ -219,10 +219,20 @@ pub unsafe fn emit(event: &Event) -> Option<()> {
     emit_with(event, 0)
 }
 
-/// Bytes give way to events, so that a bulk transfer costs only its own calls their names.
+/// Bytes give way to events. Whole calls are lost with them, so that is counted.
 #[inline(always)]
-pub unsafe fn has_room_for_bytes() -> bool {
-    waiting_bytes() < u64::from(RING_BYTES / 8 * 7)
+pub unsafe fn admits_head() -> bool {
+    let has_room = waiting_bytes() < u64::from(RING_BYTES / 8 * 7);
+    if !has_room && let Some(count) = LOST.get(Lost::Bytes as u32) {
+        *count += 1;
+    }
+    has_room
+}
+
+/// What follows a write's head gives way sooner, so that a bulk transfer harms only its own connection.
+#[inline(always)]
+pub unsafe fn admits_body() -> bool {
+    waiting_bytes() < u64::from(RING_BYTES / 4 * 3)
 }
 
 #[inline(always)]
@@ -235,7 +245,7 @@ unsafe fn waiting_bytes() -> u64 {
 #[inline(always)]
 pub unsafe fn emit_with(event: *const Event, bytes: u64) -> Option<()> {
     if ringbuf_output(EVENTS.address(), event as u64, size_of::<Event>() as u64 + bytes, NO_WAKE_UP) != 0 {
-        *LOST.get(0)? += 1;
+        *LOST.get(Lost::Event as u32)? += 1;
     }
     Some(())
 }
@@ -244,7 +254,7 @@ pub unsafe fn emit_with(event: *const Event, bytes: u64) -> Option<()> {
 /// A uprobe can be preempted, so it copies straight into the ring and uses no buffer of its core.
 #[inline(always)]
 pub unsafe fn emit_copy(event: &Event, address: u64) -> Option<()> {
-    let len = u64::from(event.len).min(COPIED_BYTES_MAX);
+    let len = u64::from(event.len).min(if admits_body() { COPIED_BYTES_MAX } else { HEAD_BYTES_MAX });
     // The verifier must know a reservation's size.
     macro_rules! reserve {
         ($($size:expr),*) => {
@@ -254,7 +264,7 @@ pub unsafe fn emit_copy(event: &Event, address: u64) -> Option<()> {
             }
         };
     }
-    if !has_room_for_bytes() || (len > HEAD_BYTES_MAX && waiting_bytes() > u64::from(RING_BYTES / 4 * 3)) {
+    if !admits_head() {
         return emit(event);
     }
     let (record, bytes) = reserve!(64, 256, 1024, 2048, 4096, 16_384, COPIED_BYTES_MAX);

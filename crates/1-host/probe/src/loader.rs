@@ -11,7 +11,7 @@ use aya::programs::uprobe::{UProbeAttachPoint, UProbeScope};
 use aya::programs::{Program, UProbe};
 use aya::{Btf, Ebpf, EbpfLoader, Pod};
 
-use crate::abi::{Bucket, Event, FIELDS, Layout, Network, Settings, TlsLayout};
+use crate::abi::{Bucket, Event, FIELDS, Layout, Lost, Network, Settings, TlsLayout};
 use crate::btf::Types;
 use crate::multi::Multi;
 use crate::runtimes::Plan;
@@ -75,7 +75,7 @@ pub struct Probes {
 pub struct Events {
     ring: RingBuf<MapData>,
     lost: PerCpuArray<MapData, u64>,
-    lost_before: u64,
+    lost_before: [u64; 2],
 }
 
 /// Each thread's first event. Unlike [`Events`], it wakes whoever polls its descriptor.
@@ -107,7 +107,7 @@ impl Probes {
         let (tls_layouts, watched, uprobes) =
             (take_map(&mut programs, "TLS_PROCESSES")?, BTreeMap::new(), BTreeMap::new());
         let probes = Probes { programs, multi, networks, watched, layouts, tls_layouts, uprobes };
-        Ok((probes, Events { ring, lost, lost_before: 0 }, newcomers))
+        Ok((probes, Events { ring, lost, lost_before: [0; 2] }, newcomers))
     }
 
     /// Watches just these network namespaces, by their inodes.
@@ -254,9 +254,9 @@ impl Events {
     }
 
     /// How many found the ring full since the last time.
-    pub fn take_lost(&mut self) -> Result<u64, Error> {
-        let lost = self.lost.get(&0, 0).map_err(failed)?.iter().sum();
-        Ok(lost - std::mem::replace(&mut self.lost_before, lost))
+    pub fn take_lost(&mut self, kind: Lost) -> Result<u64, Error> {
+        let lost = self.lost.get(&(kind as u32), 0).map_err(failed)?.iter().sum();
+        Ok(lost - std::mem::replace(&mut self.lost_before[kind as usize], lost))
     }
 }
 

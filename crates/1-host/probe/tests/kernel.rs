@@ -11,7 +11,7 @@ use std::process::{Command, Stdio};
 use std::sync::Mutex;
 
 use nix::sched::{CloneFlags, unshare};
-use reqpath_probe::{Action, Error, Event, Events, Network, Probes, Runtime};
+use reqpath_probe::{Action, Error, Event, Events, Lost, Network, Probes, Runtime};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 const HOST: Network = Network { hides_loopback: false, with_unix_sockets: true };
@@ -172,6 +172,47 @@ fn a_unix_client_with_a_name_of_its_own_is_seen_as_any_other() {
 }
 
 #[test]
+fn a_refused_unix_connection_is_an_attempt_on_its_servers_port() {
+    watching(HOST, |_, events| {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("app.sock");
+        let listener = UnixListener::bind(&path).unwrap();
+        let _client = UnixStream::connect(&path).unwrap();
+        let port = drain(events)[0].0.ports[1];
+        drop(listener);
+        UnixStream::connect(&path).unwrap_err();
+        std::fs::remove_file(&path).unwrap();
+        UnixStream::connect(&path).unwrap_err();
+        UnixStream::connect("/var/run/nscd/absent").unwrap_err();
+        let found = Vec::from_iter(drain(events).iter().map(|(event, _)| (event.action, event.ports[1])));
+        assert_eq!(found, [(Action::Connect, port), (Action::Abandon, port)].repeat(2));
+    });
+}
+
+#[test]
+fn a_long_write_of_many_buffers_gives_all_of_its_bytes() {
+    watching(HOST, |_, events| {
+        let (mut client, _server) = unix_connection();
+        assert_eq!(client.write_vectored(&[IoSlice::new(&[7; 1000]); 100]).unwrap(), 100_000);
+        assert_eq!(payload(&drain(events)).len(), 100_000);
+    });
+}
+
+#[test]
+fn writes_that_lose_their_bytes_to_a_nearly_full_ring_are_counted() {
+    watching(HOST, |_, events| {
+        let (mut client, mut server) = unix_connection();
+        for _ in 0..4000 {
+            client.write_all(&[7; 4000]).unwrap();
+            server.read_exact(&mut [0; 4000]).unwrap();
+        }
+        let bare = 4000 - payload(&drain(events)).len() as u64 / 4000;
+        assert!(bare > 0);
+        assert_eq!([Lost::Event, Lost::Bytes].map(|kind| events.take_lost(kind).unwrap()), [0, bare]);
+    });
+}
+
+#[test]
 fn a_pair_of_sockets_and_a_log_give_no_bytes() {
     watching(HOST, |_, events| {
         let (one, other) = UnixStream::pair().unwrap();
@@ -224,7 +265,7 @@ fn events_that_find_the_ring_full_are_counted() {
             client.write_all(&[7; 4000]).unwrap();
             server.read_exact(&mut [0; 4000]).unwrap();
         }
-        let (kept, lost) = (drain(events).len() as u64, events.take_lost().unwrap());
+        let (kept, lost) = (drain(events).len() as u64, events.take_lost(Lost::Event).unwrap());
         assert!(lost > 0);
         assert_eq!(kept + lost, 3 * 20_000);
     });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use reqpath_probe::{Error, Event, Events, Network, Probes};
+use reqpath_probe::{Error, Event, Events, Lost, Network, Probes};
 use reqpath_records::{Endpoint, Instance, Loss, Name};
 
 use super::clock::SteadyClock;
@@ -97,11 +97,15 @@ impl Probing {
 
     /// A lost event may have held a call on a socket that has no packets.
     pub fn count_lost(&mut self, tracker: &mut Tracker<HostOwners>, now_ns: i64) -> Result<(), Error> {
-        let lost = self.events.take_lost()?;
+        let [lost, cut] = [self.events.take_lost(Lost::Event)?, self.events.take_lost(Lost::Bytes)?];
+        let cut = cut + std::mem::take(&mut tracker.observer.get_or_insert_default().plaintexts.cut_texts);
         let from_ns = self.counted_ns.replace(now_ns).unwrap_or(now_ns);
-        if lost > 0 {
-            tracker.cutter.count("lost_probe_events", lost);
+        tracker.cutter.count("lost_probe_events", lost);
+        tracker.cutter.count("cut_probe_events", cut);
+        if lost + cut > 0 {
             tracker.cutter.declare(Loss::of_host(from_ns, now_ns));
+        }
+        if lost > 0 {
             tracker.observer.get_or_insert_default().handle_loss(now_ns);
         }
         Ok(())

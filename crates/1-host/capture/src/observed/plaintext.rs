@@ -24,6 +24,8 @@ pub(crate) struct Plaintexts {
     pub readers: HashSet<u32>,
     /// Those that have been seen to use TLS since this was last emptied.
     pub users: HashSet<Actor>,
+    /// How many have lost all of their bytes here.
+    pub cut_texts: u64,
     /// With the time of the newest.
     waiting: HashMap<Holder, (Vec<Plaintext>, i64)>,
     waiting_bytes: usize,
@@ -40,6 +42,7 @@ impl Plaintexts {
             }
             return;
         }
+        self.cut_texts += u64::from(self.waiting_bytes >= WAITING_BYTES_MAX);
         let kept = if self.waiting_bytes < WAITING_BYTES_MAX { payload.len().min(event.len as usize) } else { 0 };
         let text = Plaintext {
             is_written: event.action != Action::Decrypt,

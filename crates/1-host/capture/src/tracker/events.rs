@@ -5,7 +5,7 @@ use reqpath_wire::{Call, Findings, Side, WATERMARK_LAG_NS};
 
 use super::Tracker;
 use crate::connection::Connection;
-use crate::identity::Identity;
+use crate::identity::{Identity, Owners};
 use crate::observed::{Observer, Signal};
 use crate::packet::Segment;
 
@@ -27,7 +27,7 @@ impl<I: Identity> Tracker<I> {
                         [segment.source, segment.destination] = connection.view(side);
                     }
                     if self.is_wanted(&segment) && self.identity.is_in_scope(segment.source) {
-                        self.handle_segment(&Segment { payload: &payload, ..segment });
+                        self.handle_written(&Segment { payload: &payload, ..segment });
                     }
                 }
                 Signal::Connected(ends) => self.update(ends, |connection, _, harvest| connection.lose_sight(harvest)),
@@ -35,6 +35,24 @@ impl<I: Identity> Tracker<I> {
                 Signal::Left(ends, side, time_ns) => {
                     self.update(ends, |connection, _, harvest| connection.leave(side, time_ns, &mut harvest.findings));
                 }
+            }
+        }
+    }
+
+    /// The part of a write that no probe has copied may hold calls, unless a known body covers it. So may what follows,
+    /// until the parser has found its place again.
+    pub(super) fn handle_written(&mut self, segment: &Segment) {
+        let unparsed_bytes = self.harvest.findings.losses.unparsed_bytes;
+        self.handle_segment(segment);
+        if let Some(place) = self.place_of(segment)
+            && let Some(connection) = self.connections.get_mut(&place.ends)
+            && place.sender == connection.conversation.client()
+        {
+            connection.has_cut_request |= segment.missing > 0;
+            if connection.has_cut_request && self.harvest.findings.losses.unparsed_bytes > unparsed_bytes {
+                let mut owners = Owners::default();
+                self.update(place.ends, |connection, identity, _| owners = connection.owners(identity));
+                self.doubts.add(owners.client.into_iter().chain(owners.server), segment.time_ns, segment.time_ns + 1);
             }
         }
     }

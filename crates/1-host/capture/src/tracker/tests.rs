@@ -148,3 +148,21 @@ fn copies_of_a_machine_share_the_ids_of_their_earlier_calls_alone() {
     });
     assert!(one.len() == 2 && one[0] == other[0] && one[1] != other[1], "{one:?} {other:?}");
 }
+
+#[test]
+fn a_cut_write_is_a_loss_unless_a_known_body_covers_the_cut() {
+    let losses = |payload: &[u8]| {
+        let options = Options::new("host".into());
+        let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+        let ends = ["127.254.0.1:40000", "127.255.0.1:33000"].map(|end| end.parse().unwrap());
+        tracker.handle_written(&Segment {
+            payload,
+            missing: 902,
+            ack: Some(1),
+            ..Segment::of_socket(ends, 1, SECOND_NS)
+        });
+        tracker.cut(2 * SECOND_NS).batch.coverage.unwrap().losses.len()
+    };
+    assert_eq!(losses(b"*2\r\n$3\r\nGET\r\n$1\r\na\r\n"), 1);
+    assert_eq!(losses(b"*3\r\n$3\r\nSET\r\n$1\r\na\r\n$900\r\n"), 0);
+}
