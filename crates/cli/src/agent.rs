@@ -1,5 +1,6 @@
 //! `reqpath agent`: packets in, from this host or from a file; spans out, to a cluster or to a file.
 
+use std::io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
 use std::io::Write;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -297,7 +298,7 @@ async fn start_shipper(
                 config.tally = Some(Arc::new(tally));
             }
             // A host whose disk has failed is one worth tracing.
-            Err(cause) if cause.kind() == std::io::ErrorKind::ReadOnlyFilesystem => {
+            Err(cause) if matches!(cause.kind(), ReadOnlyFilesystem | StorageFull | QuotaExceeded) => {
                 tracing::error!(%cause, "cannot open the spool; until the next start, batches are kept only in memory");
                 config.spool_bytes_max = config.spool_bytes_max.min(UNWRITTEN_BYTES_MAX);
             }

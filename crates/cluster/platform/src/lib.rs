@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use disk::Disk;
 pub use local::{
-    LocalDisk, LocalMachine, PeerTls, TRAFFIC, TcpNetwork, is_dialled_by_node, is_reading_thread, listen,
+    LocalDisk, LocalMachine, PeerTls, TRAFFIC, TcpNetwork, is_dialled_by_node, is_reading_thread, listen, note_path,
     reading_threads,
 };
 pub use network::{Class, Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};

@@ -6,19 +6,21 @@
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use crc32fast::Hasher;
 use parking_lot::Mutex;
-use reqpath_records::StreamId;
+use reqpath_platform::note_path;
+use reqpath_records::{Name, StreamId};
 
 use super::errand::Errands;
 
 const WRITE_LIMIT: Duration = Duration::from_secs(1);
 const FILE_NAME: &str = "tally.v1";
+const RECORD_BYTES: u64 = 56;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Entry {
@@ -42,9 +44,22 @@ pub struct Tally {
 impl Tally {
     /// In the spool's folder, which must be this agent's alone.
     pub fn open(folder: &Path) -> io::Result<Tally> {
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(folder.join(FILE_NAME))?;
-        let entry = read(&file).unwrap_or_default().into();
-        Ok(Tally { file: file.into(), errands: Errands::start(WRITE_LIMIT)?.into(), entry })
+        let path = std::path::absolute(folder.join(FILE_NAME))?;
+        Self::open_with(&path, note_path(Name::new(&path.to_string_lossy()).stable_hash()))
+    }
+
+    /// While the disk takes no write, the record is kept at `spare`, in memory that outlasts the process.
+    fn open_with(path: &Path, spare: Option<PathBuf>) -> io::Result<Tally> {
+        let entry = spare.as_deref().and_then(read).or_else(|| read(path)).unwrap_or_default();
+        let write = |path: &Path| {
+            let file = File::options().write(true).create(true).truncate(false).open(path)?;
+            file.write_all_at(&encode(entry), 0).map(|()| file)
+        };
+        let file = match (write(path), spare) {
+            (Err(_), Some(spare)) => write(&spare)?,
+            (file, spare) => file.inspect(|_| drop(spare.map(std::fs::remove_file)))?,
+        };
+        Ok(Tally { file: file.into(), errands: Errands::start(WRITE_LIMIT)?.into(), entry: entry.into() })
     }
 
     /// Counts spans as they begin, once the shipper has started. One that turns out to be no call is taken off again.
@@ -62,11 +77,7 @@ impl Tally {
         let before = *entry;
         change(&mut entry);
         if *entry != before {
-            let (mut bytes, mut checksum) = (Vec::new(), Hasher::new());
-            let Entry { order, made, accounted, watermark_ns, synced: (StreamId(stream), synced) } = *entry;
-            write_part(&[order, made, accounted, watermark_ns as u64], &mut checksum, &mut bytes);
-            write_part(&[stream, synced], &mut checksum, &mut bytes);
-            let file = self.file.clone();
+            let (file, bytes) = (self.file.clone(), encode(*entry));
             self.errands.lock().run(move || drop(file.write_all_at(&bytes, 0)));
         }
     }
@@ -79,12 +90,16 @@ impl Tally {
 }
 
 /// Earlier releases write only the first part. So a checksum covers the parts before it too.
-fn write_part(fields: &[u64], checksum: &mut Hasher, out: &mut Vec<u8>) {
-    for field in fields {
-        checksum.update(&field.to_le_bytes());
-        out.put_u64_le(*field);
+fn encode(Entry { order, made, accounted, watermark_ns, synced: (StreamId(stream), synced) }: Entry) -> Vec<u8> {
+    let (mut bytes, mut checksum) = (Vec::new(), Hasher::new());
+    for part in [&[order, made, accounted, watermark_ns as u64][..], &[stream, synced]] {
+        for field in part {
+            checksum.update(&field.to_le_bytes());
+            bytes.put_u64_le(*field);
+        }
+        bytes.put_u32_le(checksum.clone().finalize());
     }
-    out.put_u32_le(checksum.clone().finalize());
+    bytes
 }
 
 fn read_part<const N: usize>(checksum: &mut Hasher, input: &mut &[u8]) -> Option<[u64; N]> {
@@ -93,11 +108,29 @@ fn read_part<const N: usize>(checksum: &mut Hasher, input: &mut &[u8]) -> Option
     (input.try_get_u32_le().ok()? == checksum.clone().finalize()).then_some(fields)
 }
 
-fn read(mut file: &File) -> Option<Entry> {
+fn read(path: &Path) -> Option<Entry> {
     let mut bytes = Vec::new();
-    file.read_to_end(&mut bytes).ok()?;
+    File::open(path).ok()?.take(RECORD_BYTES).read_to_end(&mut bytes).ok()?;
     let (checksum, input) = (&mut Hasher::new(), &mut &bytes[..]);
     let [order, made, accounted, watermark_ns] = read_part(checksum, input)?;
     let [stream, synced] = read_part(checksum, input).unwrap_or_default();
     Some(Entry { order, made, accounted, watermark_ns: watermark_ns as i64, synced: (StreamId(stream), synced) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_count_outlasts_a_disk_that_is_full_from_the_start() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, spare] = [FILE_NAME, "spare"].map(|name| folder.path().join(name));
+        let start = || Tally::open_with(&path, Some(spare.clone())).unwrap();
+        std::os::unix::fs::symlink("/dev/full", &path).unwrap();
+        start().add(7);
+        start().add(1);
+        std::fs::remove_file(&path).unwrap();
+        start().add(1);
+        assert!(!spare.exists() && start().entry().made == 9);
+    }
 }

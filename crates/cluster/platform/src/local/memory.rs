@@ -24,18 +24,19 @@ fn clear_oldest(folder: &Path, kept: usize) {
     notes.iter().rev().skip(kept).for_each(|note| _ = fs::remove_file(note.path()));
 }
 
-fn path(key: u64) -> Option<PathBuf> {
+/// Where the note with this key is kept.
+pub fn note_path(key: u64) -> Option<PathBuf> {
     Some(FOLDER.as_ref()?.join(format!("{key:016x}")))
 }
 
 pub(super) fn remember(key: u64, note: &[u8]) {
-    if let Some(path) = path(key).filter(|path| fs::write(path, note).is_err()) {
+    if let Some(path) = note_path(key).filter(|path| fs::write(path, note).is_err()) {
         let _ = fs::remove_file(path);
     }
 }
 
 pub(super) fn recall(key: u64) -> Option<Vec<u8>> {
-    fs::read(path(key)?).ok()
+    fs::read(note_path(key)?).ok()
 }
 
 #[cfg(test)]

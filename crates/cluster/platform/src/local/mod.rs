@@ -16,6 +16,7 @@ mod wire;
 
 pub use disk::LocalDisk;
 pub use machine::LocalMachine;
+pub use memory::note_path;
 pub use notices::is_dialled_by_node;
 pub use reading::{is_reading_thread, reading_threads};
 pub use tcp::{TcpNetwork, listen};
