@@ -28,7 +28,7 @@ use tower_http::compression::CompressionLayer;
 pub use client::{Client, ClientError, Export};
 pub use hash_keys::HashKeys;
 pub use health::{Health, Measure, MeasureKind};
-pub use oversight::{Courier, Letter, oversee, oversee_on};
+pub use oversight::{Courier, Letter, Past, Watch, oversee, oversee_on};
 pub use problem::Problem;
 pub use time::{Length, Moment, Period, wall_ns};
 

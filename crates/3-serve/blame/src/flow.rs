@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use reqpath_records::{Kind, MILLISECOND_NS, Name, SECOND_NS, Trouble};
-use reqpath_store::figures::{Beyond, Figures, Site};
+use reqpath_store::figures::{Beyond, Figures, Site, TAIL_FROM_NS};
 
 use crate::change::{Change, Contrast, Measure, Sample, largest, quantile};
 use crate::open::Open;
@@ -59,6 +59,10 @@ pub(crate) struct Delay {
     pub usual_ns: f64,
     /// The method with the largest part.
     pub method: Option<Name>,
+}
+
+pub(crate) fn tail_from_ns(class: usize) -> f64 {
+    TAIL_FROM_NS * (class as f64).exp2()
 }
 
 impl Deref for Series {
@@ -126,6 +130,16 @@ impl Track {
     /// Those that took at least the time of this class of the tail.
     pub fn stalls(&self, class: usize) -> Measure {
         self.ratio(|it| it.in_tail(class), |it| it.spans)
+    }
+
+    /// Those that a slight shift could add to them: all of half that time, or a few times as many if most take far less.
+    pub fn near_stalls(&self, class: usize) -> Measure {
+        let near = |it: &Figures| {
+            let wider = class.checked_sub(1).map_or(it.spans, |class| it.in_tail(class));
+            let is_far = DOUBLED * it.durations.mean_ns() <= tail_from_ns(class);
+            if is_far { wider.min(FAR * it.in_tail(class)) } else { wider }
+        };
+        self.ratio(near, |it| it.spans)
     }
 
     /// Some of its spans, for each second or for each of another's.

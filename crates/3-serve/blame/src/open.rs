@@ -4,7 +4,7 @@ use reqpath_records::{SECOND_NS, Stuck, Trouble};
 use reqpath_store::figures::{Figures, TAIL_FROM_NS};
 
 use crate::change::{Contrast, Measure, quantile};
-use crate::flow::{Flow, Series};
+use crate::flow::{Flow, Series, tail_from_ns};
 use crate::purpose::{is_connect, sounds_patient};
 use crate::scale::*;
 use crate::share::ShareTest;
@@ -62,7 +62,7 @@ impl Series {
     fn overdue_seconds(&self, timeline: &Timeline) -> Measure {
         let seconds = |it: &Figures| {
             let classes = overdue_class()..it.tail.len();
-            classes.map(|class| it.tail[class] * TAIL_FROM_NS * (class as f64).exp2()).sum::<f64>() / SECOND_NS as f64
+            classes.map(|class| it.tail[class] * tail_from_ns(class)).sum::<f64>() / SECOND_NS as f64
         };
         self.per(seconds, &Vec::from_iter(timeline.seconds.iter().map(|it| it.max(1.0))))
     }

@@ -36,7 +36,10 @@ pub use handle::{Catalog, ProposeError};
 pub use hosts::{Host, HostNews, Hosts};
 pub use ledger::{Account, Fingerprints, Recall, StreamMemo, add_intake};
 pub use level::{LEVEL, RaiseError};
-pub use oversight::{Charge, Counted, EndReason, Ending, Incident, Oversight, OversightCommand, Receiver, Stage};
+pub use oversight::{
+    Charge, Counted, EndReason, Ending, Harmed, Ill, Incident, Indicator, Oversight, OversightCommand, Receiver, Stage,
+    Subject,
+};
 pub use pacing::{Backlog, Cause, Pacing, Slice, SliceOrder};
 pub use pack::{Arrival, BatchArrival, CLOCK_SLACK_NS, Taken};
 pub use restore::Restoring;

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqpath_records::{MILLISECOND_NS, TraceId};
+use reqpath_records::{MILLISECOND_NS, Name, TraceId};
 use reqpath_segments::SlowTraces;
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +40,7 @@ pub struct Counted {
 pub struct Incident {
     /// When it was declared.
     pub id: i64,
-    /// The start of the period in which it was first seen.
+    /// When its harm began.
     pub since_ms: i64,
     pub end: Option<Ending>,
     pub charge: Charge,
@@ -62,11 +62,52 @@ pub struct Charge {
     pub detail: String,
     pub confined_to: BTreeMap<String, String>,
     pub example: Option<TraceId>,
+    /// What must be as usual again before it is over. It is emptied then.
+    pub harmed: Vec<Harmed>,
+}
+
+/// One figure of some requests.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Indicator {
+    pub subject: Subject,
+    pub ill: Ill,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Subject {
+    /// A service, and its method that users call.
+    Entry(Name, Name),
+    /// A service, or the address of a peer with no agent.
+    Culprit(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ill {
+    /// Users' requests that fail or are overdue. At a culprit, those whose failure began there.
+    Failed,
+    /// Whether or not any user feels that.
+    FailedCalls,
+    TurnedDown,
+    Refused,
+    /// The mean time. At a culprit, its own.
+    Slow,
+    /// Those that take about an eighth of a second, doubled so often, or longer.
+    Stalled(usize),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Harmed {
+    pub indicator: Indicator,
+    /// Before the incident, for each of so many requests.
+    pub usual: f64,
+    pub usual_requests: f64,
+    /// When it was first seen to have risen.
+    pub risen_to: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ending {
-    /// When it was last seen.
+    /// When its harm ended, or was last seen.
     pub until_ms: i64,
     pub reason: EndReason,
 }
@@ -184,6 +225,12 @@ impl Incident {
         self.end.map(|end| end.reason)
     }
 
+    /// One that has ended stays as it is.
+    fn finish(&mut self, end: Ending) {
+        self.slow.start_ns.max = self.end.get_or_insert(end).until_ms * MILLISECOND_NS;
+        self.charge.harmed = Vec::new();
+    }
+
     pub fn stage(&self) -> Stage {
         if self.end.is_some() { Stage::Ended } else { Stage::Begun }
     }
@@ -195,7 +242,7 @@ impl Oversight {
     }
 
     /// A leader that has been replaced may still propose, so each command says what it builds on.
-    pub(crate) fn apply(&mut self, command: OversightCommand) -> Result<(), Rejection> {
+    pub fn apply(&mut self, command: OversightCommand) -> Result<(), Rejection> {
         match command {
             OversightCommand::Count { after, counted } if after == self.counted.next_sequence => self.counted = counted,
             OversightCommand::Declare { after, incident }
@@ -211,12 +258,12 @@ impl Oversight {
             OversightCommand::Revise { id, charge, slow, end } => {
                 let incident = self.incidents.iter_mut().rfind(|it| it.id == id && it.end.is_none());
                 let incident = incident.ok_or(Rejection::Conflict)?;
-                (incident.charge, incident.slow, incident.end) = (*charge, slow, end);
+                (incident.charge, incident.slow) = (*charge, slow);
+                end.into_iter().for_each(|end| incident.finish(end));
             }
             OversightCommand::Close { id, until_ms } => {
                 let incident = self.incidents.iter_mut().rfind(|it| it.id == id).ok_or(Rejection::Conflict)?;
-                let end = incident.end.get_or_insert(Ending { until_ms, reason: EndReason::Closed });
-                incident.slow.start_ns.max = end.until_ms * MILLISECOND_NS;
+                incident.finish(Ending { until_ms, reason: EndReason::Closed });
             }
             OversightCommand::Told { id, receiver, stage } => {
                 let incident = self.incidents.iter_mut().rfind(|it| it.id == id).ok_or(Rejection::Conflict)?;

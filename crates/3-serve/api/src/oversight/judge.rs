@@ -1,4 +1,4 @@
-//! When a run of verdicts becomes an incident, and when that is over. It reads no clock.
+//! When a run of verdicts becomes an incident. It reads no clock.
 //!
 //! A verdict may be wrong once, or right about a hiccup that nobody should be woken for. A hiccup stays in view for as
 //! long as the period that is judged, so seeing it again proves nothing. Anything short of sure failures of users'
@@ -6,31 +6,32 @@
 
 use std::collections::BTreeMap;
 
-use reqpath_catalog::{Charge, EndReason, Ending};
+use reqpath_catalog::Charge;
 
 use crate::Period;
 
 /// A look takes in this much at least, and up to a roll-up's grain more. The long one is for services with few requests.
 pub(super) const REACHES_MS: [i64; 2] = [12_000, 120_000];
-const GRAIN_MS: i64 = 10_000;
+pub(super) const GRAIN_MS: i64 = 10_000;
 /// Harm goes on if it shows in a step that began at least this part of a reach after it was first seen.
 const GOES_ON_PARTS: i64 = 3;
 /// Whatever makes an incident must be seen twice, this far apart.
 const CONFIRMED_AFTER_MS: i64 = 1_500;
 /// Two rivals may be accused by turns.
 const LOOKS_MISSED_MAX: u32 = 2;
-const CLEAR_FOR_MS: i64 = 10_000;
-/// Without an all-clear, an incident ends when it has not been seen for this long: with many requests, and with few.
-const UNSEEN_FOR_MS: [i64; 2] = [60_000, 300_000];
-const MANY_REQUESTS: u64 = 100;
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Accused {
     pub charge: Charge,
     /// It would be sure if nobody else were accused.
     pub is_clear: bool,
     /// Users' requests or messages that began after this time are harmed.
     pub felt_after_ms: Option<i64>,
+    /// The steps within which its harm began, and the last that has any. `None` if it is no worse than it was.
+    pub onset: Option<Period>,
+    pub last_hot: Option<Period>,
+    /// The services that pass its trouble on.
+    pub through: Vec<String>,
 }
 
 /// The verdict on a period that ends now.
@@ -39,6 +40,7 @@ pub(super) struct Look {
     /// The gravest first.
     pub accused: Vec<Accused>,
     pub is_all_clear: bool,
+    pub is_blind: bool,
     pub requests: u64,
     pub has_failed_requests: bool,
 }
@@ -57,20 +59,7 @@ struct Sighting {
     looks_missed: u32,
 }
 
-/// Follows an incident.
-pub(super) struct Vigil {
-    seen_ms: i64,
-    /// Another service that has been surely accused in its place, and since when.
-    rival: Option<(String, i64)>,
-}
-
-pub(super) enum Turn {
-    /// A hedged charge has become sure, or has been narrowed to some of the culprit's instances.
-    Confirmed(Charge),
-    Ended(Ending),
-}
-
-fn since_ms(time_ms: i64) -> i64 {
+pub(super) fn since_ms(time_ms: i64) -> i64 {
     time_ms.div_euclid(GRAIN_MS) * GRAIN_MS
 }
 
@@ -87,98 +76,59 @@ impl Suspicion {
 
     /// It leaves out the last incident, which was seen until `after_ms`.
     pub fn period(&self, now_ms: i64, after_ms: i64) -> Period {
-        Period { since_ms: since_ms((now_ms - self.reach_ms).max(after_ms.min(now_ms - 1))), until_ms: now_ms }
+        Period {
+            since_ms: since_ms((now_ms - self.reach_ms).max((after_ms + GRAIN_MS - 1).min(now_ms - 1))),
+            until_ms: now_ms,
+        }
     }
 
-    /// If this makes an incident, gives it with the time since which it has been seen.
-    pub fn weigh(&mut self, Look { period, accused, has_failed_requests, .. }: Look) -> Option<(Charge, i64)> {
+    /// Gives the culprit, if this makes an incident.
+    pub fn weigh(&mut self, Look { period, accused, has_failed_requests, .. }: Look) -> Option<Accused> {
         self.sightings.values_mut().for_each(|it| it.looks_missed += 1);
         for Accused { charge, .. } in &accused {
             let first = self.sightings.get(&charge.service).map_or(period, |it| it.first);
             self.sightings.insert(charge.service.clone(), Sighting { first, looks_missed: 0 });
         }
         self.sightings.retain(|_, it| it.looks_missed <= LOOKS_MISSED_MAX);
-        let Some(Accused { charge, felt_after_ms, .. }) = accused.into_iter().next() else {
+        let Some(accused) = accused.into_iter().next() else {
             *self = Suspicion::new(self.reach_ms);
             return None;
         };
+        let Accused { ref charge, felt_after_ms, .. } = accused;
         let first = self.sightings[&charge.service].first;
         let is_proven = charge.is_failing && charge.is_sure && has_failed_requests
             || felt_after_ms >= Some(first.until_ms + self.reach_ms / GOES_ON_PARTS);
         let proven_ms = lasted_ms(&mut self.proven, is_proven.then_some(&charge.service), period.until_ms);
         let has_lasted = period.until_ms - first.until_ms > self.reach_ms + GRAIN_MS;
-        (proven_ms >= Some(CONFIRMED_AFTER_MS) || has_lasted).then_some((charge, first.since_ms))
-    }
-}
-
-impl Vigil {
-    pub fn new(now_ms: i64) -> Self {
-        Vigil { seen_ms: now_ms, rival: None }
-    }
-
-    /// It grows for as long as nothing is seen, so that few requests can tell too.
-    pub fn period(&self, now_ms: i64) -> Period {
-        Period { since_ms: since_ms(self.seen_ms.min(now_ms - REACHES_MS[0])), until_ms: now_ms }
-    }
-
-    pub fn weigh(&mut self, declared: &Charge, look: Look) -> Option<Turn> {
-        let now_ms = look.period.until_ms;
-        let own = look.accused.iter().position(|it| it.charge.service == declared.service);
-        let charge = look.accused.into_iter().nth(own.unwrap_or(0)).map(|it| it.charge);
-        let rival = charge.as_ref().filter(|it| it.is_sure && it.service != declared.service);
-        let rival_ms = lasted_ms(&mut self.rival, rival.map(|it| &it.service), now_ms);
-        let Some(charge) = charge else {
-            let unseen_ms = UNSEEN_FOR_MS[usize::from(look.requests < MANY_REQUESTS)];
-            let is_over = now_ms - self.seen_ms >= if look.is_all_clear { CLEAR_FOR_MS } else { unseen_ms };
-            let reason = if look.is_all_clear { EndReason::AllClear } else { EndReason::NoLongerSeen };
-            return is_over.then_some(Turn::Ended(Ending { until_ms: self.seen_ms, reason }));
-        };
-        self.seen_ms = now_ms;
-        let is_narrowed = declared.confined_to.is_empty() && !charge.confined_to.is_empty();
-        match rival_ms {
-            Some(ms) if ms > REACHES_MS[0] + GRAIN_MS => {
-                Some(Turn::Ended(Ending { until_ms: now_ms - ms, reason: EndReason::NoLongerSeen }))
-            }
-            None if own == Some(0) && charge.is_sure && (!declared.is_sure || is_narrowed) => {
-                Some(Turn::Confirmed(charge))
-            }
-            _ => None,
-        }
+        (proven_ms >= Some(CONFIRMED_AFTER_MS) || has_lasted).then_some(accused)
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
     /// A letter for each look, 2 s apart: sure failures of `A` or `B`, hedged ones of `a`, a `J`ob's, `S`low, `.` all clear, or `?`.
-    fn looks(letters: &str) -> impl Iterator<Item = Look> {
+    pub fn looks(letters: &str) -> impl Iterator<Item = Look> {
         (0..).zip(letters.chars()).map(|(step, letter)| Look {
             period: Period { since_ms: 2_000 * step - 12_000, until_ms: 2_000 * step },
             accused: Vec::from_iter(letter.is_alphabetic().then(|| accused(letter))),
             is_all_clear: letter == '.',
+            is_blind: false,
             requests: 500,
             has_failed_requests: letter != 'J',
         })
     }
 
-    fn accused(letter: char) -> Accused {
+    pub fn accused(letter: char) -> Accused {
         let (service, is_sure) = (letter.to_uppercase().collect(), letter.is_uppercase());
         let charge = Charge { service, is_failing: letter != 'S', is_sure, ..Charge::default() };
-        Accused { charge, is_clear: is_sure, felt_after_ms: None }
+        Accused { charge, is_clear: is_sure, ..Accused::default() }
     }
 
     fn declared_at(letters: &str) -> Option<usize> {
         let mut suspicion = Suspicion::new(REACHES_MS[0]);
         looks(letters).position(|look| suspicion.weigh(look).is_some())
-    }
-
-    fn ended_at(letters: &str) -> Option<(usize, bool)> {
-        let (mut vigil, declared) = (Vigil::new(0), accused('A').charge);
-        looks(letters).enumerate().find_map(|(step, look)| match vigil.weigh(&declared, look)? {
-            Turn::Ended(end) => Some((step, end.reason == EndReason::AllClear)),
-            Turn::Confirmed(_) => None,
-        })
     }
 
     #[test]
@@ -205,22 +155,5 @@ mod tests {
             })
         };
         assert_eq!([0, 10_000].map(declared_at), [None, Some(7)]);
-    }
-
-    #[test]
-    fn a_graver_incident_does_not_end_one_that_is_still_seen() {
-        let (mut vigil, declared) = (Vigil::new(0), accused('A'));
-        for mut look in looks(&"B".repeat(40)) {
-            look.accused.push(declared.clone());
-            assert!(vigil.weigh(&declared.charge, look).is_none());
-        }
-    }
-
-    #[test]
-    fn an_incident_outlasts_pauses_and_doubts_and_ends_when_clear_or_replaced() {
-        assert_eq!(ended_at(&"A....a????????BBBB".repeat(5)), None);
-        assert_eq!(ended_at("AA......"), Some((6, true)));
-        assert_eq!(ended_at(&"?".repeat(40)), Some((30, false)));
-        assert_eq!(ended_at(&"B".repeat(20)), Some((12, false)));
     }
 }

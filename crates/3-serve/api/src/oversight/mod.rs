@@ -2,8 +2,10 @@
 //! and sends notices. All that must outlast a leader is in the catalog.
 
 mod courier;
+mod dating;
 mod judge;
 mod notices;
+mod vigil;
 mod watching;
 
 use std::convert::Infallible;
@@ -18,6 +20,7 @@ use tokio::time::sleep;
 
 use self::courier::HttpCourier;
 pub use self::courier::{Courier, Letter};
+pub use self::watching::{Past, Watch};
 use crate::Health;
 use crate::isolation::THREADS;
 use crate::service_metrics::keep_counting;

@@ -8,15 +8,17 @@ use std::time::Duration;
 
 use reqpath_catalog::{Catalog, Charge, Command, EndReason, Ending, Incident, Oversight, OversightCommand};
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
-use reqpath_store::{Bounds, RollupQuery, SlowTraces};
+use reqpath_store::{Bounds, RollupQuery, SlowTraces, Traces};
 use tokio::time::{Instant, sleep};
 
-use super::judge::{Accused, Look, REACHES_MS, Suspicion, Turn, Vigil};
+use super::dating;
+use super::judge::{Accused, GRAIN_MS, Look, REACHES_MS, Suspicion};
+use super::vigil::{Check, HARMED_MAX, Turn, Vigil};
 use crate::problem::Problem;
 use crate::reads::Unread;
 use crate::sources::Sources;
-use crate::v1::{Asker, Mood, OverviewQuery, Suspect, overview_of};
-use crate::{Moment, Period};
+use crate::v1::{Asker, Mood, Overview, OverviewQuery, Review, Suspect, overview_of};
+use crate::{Health, Moment, Period};
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
 const PAUSE_MAX: Duration = Duration::from_secs(6);
@@ -31,9 +33,10 @@ const ONGOING_MAX: usize = 4;
 /// Harm that has lasted this long fills the longest look's baseline too, and accuses nobody.
 const BECOMES_USUAL_MS: i64 = 4 * REACHES_MS[1];
 
-struct Watch {
+/// Finds incidents and follows them. A test can drive it without a catalog.
+pub struct Watch {
     sources: Arc<Sources>,
-    catalog: Catalog,
+    round: u64,
     suspicions: [Suspicion; 2],
     /// By their incidents' ids.
     vigils: BTreeMap<i64, Vigil>,
@@ -41,43 +44,54 @@ struct Watch {
     company: BTreeSet<(String, bool)>,
 }
 
-/// What a new incident follows.
-struct Past {
+/// What a look builds on.
+pub struct Past {
+    ongoing: Vec<Incident>,
     last_id: Option<i64>,
     /// With its beginning.
     last_ended: Option<(i64, Ending)>,
-    /// Of the incidents that were closed before their harm could become usual.
-    accepted: Vec<Charge>,
+    /// When each service's last one ended.
+    ends_ms: BTreeMap<String, i64>,
+    /// With their ids.
+    closed: Vec<(i64, Charge)>,
 }
 
 impl Past {
-    fn of(Oversight { incidents, .. }: &Oversight, now_ms: i64) -> Self {
-        let ended = incidents.iter().filter_map(|it| Some((it.since_ms, it.end?)));
+    pub fn of(oversight @ Oversight { incidents, .. }: &Oversight) -> Self {
+        let ended = incidents.iter().filter_map(|it| Some((it, it.end?)));
         let closed = incidents.iter().filter(|it| it.end_reason() == Some(EndReason::Closed));
         Past {
+            ongoing: oversight.ongoing().cloned().collect(),
             last_id: incidents.back().map(|last| last.id),
-            last_ended: ended.max_by_key(|(_, end)| end.until_ms),
-            accepted: closed.filter(|it| now_ms - it.id < BECOMES_USUAL_MS).map(|it| it.charge.clone()).collect(),
+            last_ended: ended.clone().map(|(it, end)| (it.since_ms, end)).max_by_key(|(_, end)| end.until_ms),
+            ends_ms: ended.map(|(it, end)| (it.charge.service.clone(), end.until_ms)).collect(),
+            closed: closed.map(|it| (it.id, it.charge.clone())).collect(),
         }
     }
 }
 
 pub(super) async fn keep_watching(sources: Arc<Sources>, catalog: Catalog) -> Infallible {
-    let (vigils, company) = Default::default();
-    let mut watch = Watch { sources, catalog, suspicions: REACHES_MS.map(Suspicion::new), vigils, company };
-    let mut round = 0;
+    let mut watch = Watch::of(sources);
     loop {
         let began = Instant::now();
-        if let Err(problem) = watch.look_around(round % LONG_LOOKS_APART == 0).await {
+        let round = async {
+            for command in watch.look_around(catalog.read(|state| Past::of(&state.oversight))).await? {
+                catalog.propose(Command::Oversight(command)).await.map_err(Problem::unavailable)?;
+            }
+            Ok::<_, Problem>(())
+        };
+        if let Err(problem) = round.await {
             tracing::debug!("no verdict for now: {}", problem.error);
         }
-        round += 1;
         sleep((REST_FACTOR * began.elapsed()).clamp(PAUSE_MIN, PAUSE_MAX)).await;
     }
 }
 
-fn accused(Suspect { finding, is_clear, is_felt, last_hot }: Suspect) -> Option<Accused> {
+fn accused(
+    Suspect { finding, is_clear, is_felt, last_hot, last_calm, first_hot, mut harmed }: Suspect,
+) -> Option<Accused> {
     let place = finding.place?;
+    harmed.truncate(HARMED_MAX);
     let charge = Charge {
         headline: format!("{} {}", place.service, finding.headline),
         service: place.service,
@@ -87,8 +101,11 @@ fn accused(Suspect { finding, is_clear, is_felt, last_hot }: Suspect) -> Option<
         detail: finding.detail,
         confined_to: finding.confined_to.unwrap_or_default(),
         example: finding.example,
+        harmed,
     };
-    Some(Accused { charge, is_clear, felt_after_ms: last_hot.filter(|_| is_felt).map(|step| step.since_ms) })
+    let felt_after_ms = last_hot.filter(|_| is_felt).map(|step| step.since_ms);
+    let onset = first_hot.map(|hot| Period { since_ms: last_calm.unwrap_or(hot).since_ms, ..hot });
+    Some(Accused { charge, is_clear, felt_after_ms, onset, last_hot, through: finding.through })
 }
 
 /// Whether `other` is of the same service, and no graver.
@@ -97,51 +114,88 @@ fn covers(charge: &Charge, other: &Charge) -> bool {
 }
 
 impl Watch {
-    async fn look_around(&mut self, with_long_look: bool) -> Result<(), Problem> {
+    pub fn new(traces: Arc<dyn Traces>, health: Arc<dyn Health>) -> Self {
+        Watch::of(Arc::new(Sources::new(traces, Some(health))))
+    }
+
+    fn of(sources: Arc<Sources>) -> Self {
+        let (vigils, company) = Default::default();
+        Watch { sources, round: 0, suspicions: REACHES_MS.map(Suspicion::new), vigils, company }
+    }
+
+    /// What a reader is told.
+    pub async fn overview(&self, query: OverviewQuery) -> Result<Overview, Problem> {
+        Ok(overview_of(&self.sources, query, Asker::Reader).await?.overview)
+    }
+
+    /// Gives what is to be recorded. It is meant to be asked every few seconds.
+    pub async fn look_around(&mut self, past: Past) -> Result<Vec<OversightCommand>, Problem> {
+        let with_long_look = self.round.is_multiple_of(LONG_LOOKS_APART);
+        self.round += 1;
         if self.sources.stored().await?.is_none() {
-            return Ok(());
+            return Ok(Vec::new());
         }
-        let now_ms = self.sources.pulse().await?.now_ns / MILLISECOND_NS;
-        let (ongoing, past) = self
-            .catalog
-            .read(|state| (Vec::from_iter(state.oversight.ongoing().cloned()), Past::of(&state.oversight, now_ms)));
+        let (now_ms, ongoing) = (self.sources.pulse().await?.now_ns / MILLISECOND_NS, &past.ongoing);
         if !self.vigils.keys().eq(ongoing.iter().map(|it| &it.id)) {
             let mut vigils = std::mem::take(&mut self.vigils);
             self.vigils.extend(ongoing.iter().map(|it| (it.id, vigils.remove(&it.id).unwrap_or(Vigil::new(now_ms)))));
             (self.suspicions, self.company) = (REACHES_MS.map(Suspicion::new), BTreeSet::new());
         }
-        for incident in &ongoing {
-            self.follow(incident.clone(), &ongoing, now_ms).await?;
+        let mut commands = Vec::new();
+        for incident in ongoing {
+            commands.extend(self.follow(incident.clone(), now_ms).await?);
         }
-        if ongoing.len() < ONGOING_MAX { self.search(&ongoing, past, now_ms, with_long_look).await } else { Ok(()) }
+        if ongoing.len() < ONGOING_MAX {
+            commands.extend(self.search(&past, now_ms, with_long_look).await?);
+        }
+        Ok(commands)
     }
 
     async fn look(&self, period: Period, usual_until_ms: Option<i64>) -> Result<Look, Problem> {
+        Ok(self.look_at(&Charge::default(), period, usual_until_ms).await?.0)
+    }
+
+    async fn look_at(
+        &self,
+        charge: &Charge,
+        period: Period,
+        usual_until_ms: Option<i64>,
+    ) -> Result<(Look, Vec<Check>), Problem> {
         let [since, until] = [period.since_ns(), period.until_ns()].map(|time_ns| Some(Moment::UnixNs(time_ns)));
-        let (overview, suspects) = overview_of(
-            &self.sources,
-            OverviewQuery { since, until, ..Default::default() },
-            Asker::Watch { usual_until_ms },
-        )
-        .await?;
-        let (is_all_clear, requests) = (overview.finding.mood == Mood::Calm, overview.totals.requests.calls);
-        let has_failed_requests = overview.totals.requests.failed > 0;
-        Ok(Look {
-            period,
-            is_all_clear,
-            requests,
-            has_failed_requests,
+        let query = OverviewQuery { since, until, ..Default::default() };
+        let Review { overview, suspects, is_blind, inquest } =
+            overview_of(&self.sources, query, Asker::Watch { usual_until_ms }).await?;
+        let look = Look {
+            period: Period { since_ms: period.since_ms.max(overview.period.since_ms), ..period },
+            is_all_clear: overview.finding.mood == Mood::Calm,
+            is_blind,
+            requests: overview.totals.requests.calls,
+            has_failed_requests: overview.totals.requests.failed > 0,
             accused: suspects.into_iter().filter_map(accused).collect(),
-        })
+        };
+        let readings = charge.harmed.iter().map(|it| inquest.fleet.read(it, &charge.service));
+        Ok((
+            look,
+            readings
+                .map(|it| Check {
+                    recovery: it.recovery,
+                    last_hot: inquest.last_of(it.hot),
+                    is_anothers: it.is_anothers,
+                })
+                .collect(),
+        ))
     }
 
     async fn search(
         &mut self,
-        ongoing: &[Incident],
-        Past { last_id: after, last_ended, accepted }: Past,
+        past: &Past,
         now_ms: i64,
         with_long_look: bool,
-    ) -> Result<(), Problem> {
+    ) -> Result<Option<OversightCommand>, Problem> {
+        let &Past { ref ongoing, last_id: after, last_ended, .. } = past;
+        // Those that were closed before their harm could become usual.
+        let accepted =
+            Vec::from_iter(past.closed.iter().filter(|(id, _)| now_ms - id < BECOMES_USUAL_MS).map(|it| &it.1));
         // One that has had no all-clear must not be what the next is held against.
         let unclear = last_ended
             .filter(|(_, end)| end.reason == EndReason::NoLongerSeen && now_ms - end.until_ms < REACHES_MS[1]);
@@ -151,7 +205,7 @@ impl Watch {
             look.accused.retain(|it| !accepted.iter().any(|charge| covers(charge, &it.charge)));
             if !ongoing.is_empty() {
                 // Whoever is in doubt may only be an echo of those.
-                look.accused.retain(|Accused { charge, is_clear, felt_after_ms }| {
+                look.accused.retain(|Accused { charge, is_clear, felt_after_ms, .. }| {
                     *is_clear
                         && felt_after_ms.is_some()
                         && ongoing.iter().all(|it| it.charge.service != charge.service)
@@ -159,17 +213,27 @@ impl Watch {
                 });
                 look.accused.iter_mut().for_each(|it| it.charge.is_sure = true);
             }
-            let Some((charge, since_ms)) = self.suspicions[reach].weigh(look) else { continue };
+            let seen = look.period;
+            let Some(Accused { charge, onset, .. }) = self.suspicions[reach].weigh(look) else { continue };
             if self.began_with(ongoing, &charge).await? {
                 self.company.insert((charge.service, charge.is_failing));
                 continue;
             }
+            let since_ms = self.beginning_ms(&charge, onset, past).await?.unwrap_or(seen.since_ms).min(now_ms - 1);
             let (id, slow) = (now_ms.max(after.map_or(0, |id| id + 1)), self.slow_traces(since_ms, now_ms).await?);
             tracing::info!(id, "an incident: {}", charge.headline);
             let incident = Box::new(Incident { id, since_ms, end: None, charge, slow, told: Default::default() });
-            return self.commit(OversightCommand::Declare { after, incident }).await;
+            return Ok(Some(OversightCommand::Declare { after, incident }));
         }
-        Ok(())
+        Ok(None)
+    }
+
+    async fn beginning_ms(&self, charge: &Charge, onset: Option<Period>, past: &Past) -> Result<Option<i64>, Problem> {
+        let Some(onset) = onset else { return Ok(None) };
+        let first_hot_ms = onset.until_ms - GRAIN_MS;
+        let earliest_ms = past.ends_ms.get(&charge.service).map_or(0, |&end_ms| end_ms.min(first_hot_ms));
+        let within = Period { since_ms: onset.since_ms.max(earliest_ms), until_ms: onset.until_ms + GRAIN_MS };
+        Ok(dating::beginning_ms(&self.sources, &charge.harmed, within).await?.or(Some(first_hot_ms)))
     }
 
     /// Whether this harm was there when one of the incidents was declared. The traces tell, so a next leader agrees.
@@ -187,22 +251,25 @@ impl Watch {
     async fn follow(
         &mut self,
         Incident { id, since_ms, charge, slow, .. }: Incident,
-        ongoing: &[Incident],
         now_ms: i64,
-    ) -> Result<(), Problem> {
-        let mut look = self.look(self.vigils[&id].period(now_ms), Some(since_ms)).await?;
-        look.accused
-            .retain(|accused| ongoing.iter().all(|it| it.id == id || it.charge.service != accused.charge.service));
-        let turn = self.vigils.get_mut(&id).and_then(|vigil| vigil.weigh(&charge, look));
-        let (charge, slow, end) = match turn {
-            None => return Ok(()),
-            Some(Turn::Confirmed(charge)) => (charge, slow, None),
-            Some(Turn::Ended(end)) => {
-                let start_ns = Bounds { max: end.until_ms * MILLISECOND_NS, ..slow.start_ns };
-                (charge, SlowTraces { start_ns, ..slow }, Some(end))
+    ) -> Result<Option<OversightCommand>, Problem> {
+        let (look, checks) = self.look_at(&charge, self.vigils[&id].period(now_ms), Some(since_ms)).await?;
+        Ok(match self.vigils.get_mut(&id).and_then(|vigil| vigil.weigh(&charge, &look, &checks)) {
+            None => None,
+            Some(Turn::Revised(charge)) => Some(OversightCommand::Revise { id, charge, slow, end: None }),
+            Some(Turn::Ended(Ending { until_ms, reason })) => {
+                let last_step = Period { since_ms: until_ms - GRAIN_MS, until_ms };
+                let until_ms =
+                    dating::end_ms(&self.sources, &charge.harmed, last_step).await?.unwrap_or(until_ms).max(since_ms);
+                let slow = SlowTraces { start_ns: Bounds { max: until_ms * MILLISECOND_NS, ..slow.start_ns }, ..slow };
+                Some(OversightCommand::Revise {
+                    id,
+                    charge: Box::new(charge),
+                    slow,
+                    end: Some(Ending { until_ms, reason }),
+                })
             }
-        };
-        self.commit(OversightCommand::Revise { id, charge: Box::new(charge), slow, end }).await
+        })
     }
 
     async fn slow_traces(&self, since_ms: i64, now_ms: i64) -> Result<SlowTraces, Problem> {
@@ -227,9 +294,5 @@ impl Watch {
             usual_ns: if before.steps[0].requests.count > 0 { &before } else { &during }.steps[0].requests.p99_ns,
             usual_by_entry_ns: slowed.into_iter().take(SLOW_ENTRIES_MAX).map(|(_, entry, ns)| (entry, ns)).collect(),
         })
-    }
-
-    async fn commit(&self, command: OversightCommand) -> Result<(), Problem> {
-        self.catalog.propose(Command::Oversight(command)).await.map(drop).map_err(Problem::unavailable)
     }
 }

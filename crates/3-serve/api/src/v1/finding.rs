@@ -1,6 +1,7 @@
 //! The one sentence that an overview comes to: the model's verdict in words, or why there is none.
 
 use reqpath_blame::{Doubt, Evidence, Fault, Harm, Sign, Steps, Symptom, Unusual, Verdict};
+use reqpath_catalog::Harmed;
 use reqpath_records::{MILLISECOND_NS, TraceId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -76,6 +77,10 @@ pub(crate) struct Suspect {
     pub is_felt: bool,
     /// The last step in which it was worse than usual.
     pub last_hot: Option<Period>,
+    /// The last step before that began, and the first in which it was worse.
+    pub last_calm: Option<Period>,
+    pub first_hot: Option<Period>,
+    pub harmed: Vec<Harmed>,
 }
 
 /// All that a finding is made from.
@@ -170,6 +175,9 @@ impl Grounds<'_> {
             is_clear: culprit.is_sure() || culprit.doubts().all(|doubt| matches!(doubt, Doubt::Shared(_))),
             is_felt: harm.symptom != Symptom::FailedCalls,
             last_hot: self.inquest.last_of(harm.hot()),
+            last_calm: self.inquest.last_of(harm.last_calm() - self.inquest.fleet.timeline.distant),
+            first_hot: self.inquest.each_of(harm.hot()).next(),
+            harmed: self.inquest.fleet.harmed_by(harm),
         };
         self.harms().map(suspect).collect()
     }
@@ -326,6 +334,17 @@ impl Grounds<'_> {
             .then(|| format!("No request has arrived for {}", duration(self.quiet_ms.saturating_mul(MILLISECOND_NS))))
     }
 
+    /// What is missing from the period, if that could hide an incident.
+    pub fn missing(&self) -> Option<&str> {
+        Some(match () {
+            () if self.silenced_share > SILENCED_SHARE_MAX => "an agent was silent",
+            () if self.is_unread || self.is_expired => "some traces are out of reach",
+            () if let Some(why) = &self.blind_spot => why,
+            () if self.inquest.lacks_open_requests => "open requests are out of reach",
+            () => return None,
+        })
+    }
+
     /// Why there can be no all-clear.
     fn blindness(&self) -> Option<String> {
         let (now, before) = (self.now.requests, self.before.map(|before| before.requests));
@@ -338,10 +357,7 @@ impl Grounds<'_> {
             _ if self.hidden_share > HIDDEN_SHARE_MAX => {
                 "Cannot tell whether requests fail: their answers cannot be read"
             }
-            _ if self.silenced_share > SILENCED_SHARE_MAX => "Nothing is seen to be wrong, but an agent was silent",
-            _ if self.is_unread || self.is_expired => "Nothing is seen to be wrong, but some traces are out of reach",
-            _ if let Some(why) = &self.blind_spot => return Some(format!("Nothing is seen to be wrong, but {why}")),
-            _ if self.inquest.lacks_open_requests => "Nothing is seen to be wrong, but open requests are out of reach",
+            _ if let Some(why) = self.missing() => return Some(format!("Nothing is seen to be wrong, but {why}")),
             1..REQUESTS_MIN => "Too few requests to tell",
             _ if before.is_none_or(|before| 3 * before.calls < REQUESTS_MIN) => {
                 "Too few earlier requests to tell whether these are slow"

@@ -39,7 +39,7 @@ pub struct Incidents {
 pub struct IncidentView {
     /// When it was declared, in Unix milliseconds.
     pub id: i64,
-    /// The period in which it was seen, which may begin and end about 20 s wide of it. It has no end while it goes on.
+    /// When its harm began and ended, to between 1 and 10 s. It has no end while it goes on.
     pub since_ms: i64,
     pub until_ms: Option<i64>,
     /// It ended with an all-clear. Otherwise it goes on, was closed or no longer seen, or gave way to another.

@@ -33,7 +33,7 @@ pub(super) struct Scope {
     pub unread: Unread,
 }
 
-pub(super) struct Inquest {
+pub(crate) struct Inquest {
     /// Of all that ran, and of the requests that were asked about if those are fewer.
     pub fleet: Evidence,
     narrowed: Option<Evidence>,
@@ -141,7 +141,7 @@ fn timeline(steps: &[Period], distant: usize, period: Period, stored: Period) ->
 
 impl Inquest {
     /// Also sets the scope's fronts. They seldom change, so the last ones are tried first.
-    pub async fn hold(
+    pub(super) async fn hold(
         sources: &Sources,
         scope: &mut Scope,
         period: Period,
@@ -176,7 +176,7 @@ impl Inquest {
     }
 
     /// It reads every instance's roll-ups, so it is asked last.
-    pub async fn odd_instance(&self, sources: &Sources, scope: &Scope) -> Result<Option<Unusual>, Problem> {
+    pub(super) async fn odd_instance(&self, sources: &Sources, scope: &Scope) -> Result<Option<Unusual>, Problem> {
         let scope = Scope { entry_service: None, entry_method: None, ..scope.clone() };
         let of_members =
             |query: &RollupQuery| RollupQuery { about: About::Members, operations: false, ..query.clone() };

@@ -52,7 +52,7 @@ pub use health::{Clock, InstanceHealth, ProcessUse};
 pub use incidents::{IncidentView, Incidents, IncidentsQuery};
 pub use labels::Label;
 pub use map::ServiceMap;
-pub(crate) use overview::{Asker, overview_of};
+pub(crate) use overview::{Asker, Review, overview_of};
 pub use overview::{Overview, OverviewQuery};
 pub use releases::{Release, Releases, ReleasesQuery};
 pub use search::{Found, TraceSummary};

@@ -106,7 +106,7 @@ pub struct Baseline {
 #[utoipa::path(get, path = "/api/v1/overview", params(OverviewQuery),
     responses((status = OK, body = Overview), (status = "default", body = Problem)))]
 pub(super) async fn overview(State(sources): Shared, Query(query): Query<OverviewQuery>) -> Answer<Overview> {
-    overview_of(&sources, query, Asker::Reader).await.map(|(overview, _)| Json(overview))
+    overview_of(&sources, query, Asker::Reader).await.map(|review| Json(review.overview))
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -119,11 +119,16 @@ pub(crate) enum Asker {
     },
 }
 
-pub(crate) async fn overview_of(
-    sources: &Sources,
-    query: OverviewQuery,
-    asker: Asker,
-) -> Result<(Overview, Vec<Suspect>), Problem> {
+/// An overview, with what the watch for incidents needs of its grounds.
+pub(crate) struct Review {
+    pub overview: Overview,
+    pub suspects: Vec<Suspect>,
+    /// Whether enough is missing from the period to hide an incident.
+    pub is_blind: bool,
+    pub inquest: Inquest,
+}
+
+pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: Asker) -> Result<Review, Problem> {
     let usual_until_ms = if let Asker::Watch { usual_until_ms } = asker { usual_until_ms } else { None };
     let (pulse, stored) = tokio::try_join!(sources.pulse(), sources.stored())?;
     let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
@@ -188,7 +193,8 @@ pub(crate) async fn overview_of(
         finding.example = slow_example(sources, &scope, period, &inquest, &verdict, harm.culprit.party).await?;
     }
     finding.confine(sources, &verdict, &inquest, watched, &scope.unread).await?;
-    let mut suspects = grounds.suspects();
+    let is_blind = grounds.missing().is_some();
+    let mut suspects = if asker == Asker::Reader { Vec::new() } else { grounds.suspects() };
     suspects.iter_mut().take(1).for_each(|first| first.finding = finding.clone());
     let is_dead_end = totals.requests.calls == 0 && scope.is_narrowed() && scope.labels.is_empty();
     let reached_from = if is_dead_end { query.reached_from(sources, period, &scope.unread).await? } else { Vec::new() };
@@ -231,7 +237,7 @@ pub(crate) async fn overview_of(
         stored,
         coverage,
     };
-    Ok((overview, suspects))
+    Ok(Review { overview, suspects, is_blind, inquest })
 }
 
 fn last_request_ms(chart: &Rollup) -> Option<i64> {

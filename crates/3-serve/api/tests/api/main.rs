@@ -5,6 +5,7 @@ mod blame;
 mod client;
 mod culprits;
 mod description;
+mod drawn;
 mod export;
 mod hedges;
 mod jaeger;

@@ -1,14 +1,13 @@
 //! The last test of an all-clear: at no entry and no instance has the share of bad requests risen beyond chance.
+//! Entries' slow requests are left to `stalls`, since only their traces tell them from one pause.
 
 use std::collections::BTreeMap;
 
 use reqpath_records::{Member, Name, Trouble};
-use reqpath_store::figures::TAIL_FROM_NS;
 use reqpath_store::{Requests, Rollup};
 
 use super::{Sign, Unusual};
 use crate::change::{Change, Measure, Sample, quantile};
-use crate::evidence::add_to;
 use crate::flow::{MILD_NS, Series};
 use crate::purpose::is_probe;
 use crate::scale::*;
@@ -20,7 +19,7 @@ impl Evidence {
         let entries = Vec::from_iter(self.entries().filter(|it| !is_probe(it.2.method)));
         let test = self.share_test(entries.len());
         let mut of_entries = entries.iter().filter_map(|&(service, _, series)| {
-            let sign = self.more_failures(series, test).or_else(|| more_stalls(series, test))?;
+            let sign = self.more_failures(series, test)?;
             Some(Unusual { entry: Some((service, series.method)), sign })
         });
         of_entries.next().or_else(|| {
@@ -29,7 +28,7 @@ impl Evidence {
         })
     }
 
-    fn share_test(&self, chances: usize) -> ShareTest<'_> {
+    pub(super) fn share_test(&self, chances: usize) -> ShareTest<'_> {
         ShareTest { timeline: &self.timeline, judged: self.timeline.period, chances, burst_share_min: f64::INFINITY }
     }
 
@@ -79,9 +78,7 @@ impl Evidence {
         let usual_ns = quantile(all.iter().filter(|it| it.count() > 0).map(|it| it.load().p90_ns as f64), TENTH)?;
         let limit_ns = DOUBLED * usual_ns + MILD_NS;
         // Retries may get past all errors of an instance.
-        let mut felt = vec![0.0; all.len()];
-        let began_here = self.failures.iter().filter(|((site, _), _)| self.party(site) == Party::Service(service));
-        began_here.for_each(|(_, more)| add_to(&mut felt, more.iter().copied()));
+        let felt = self.failures_begun_at(Party::Service(service));
         [None, Some(limit_ns)].into_iter().find_map(|slower_than_ns| {
             let bad = |it: &Requests| slower_than_ns.map_or(it.failed(), |ns| it.slower_than(ns as i64)) as f64;
             let of_all: Measure = all.iter().map(|it| Sample::count(bad(it), it.count() as f64)).collect();
@@ -103,14 +100,4 @@ impl Evidence {
             })
         })
     }
-}
-
-/// Against the earlier requests of half that time, so that a slight shift across the edge of a class is none.
-fn more_stalls(series: &Series, test: ShareTest) -> Option<Sign> {
-    let classes = (1..series.over(test.judged).tail.len()).rev().filter(|_| !series.is_patient);
-    classes.into_iter().find_map(|class| {
-        let stalls = series.stalls(class);
-        let requests = stalls.over(test.rise_over(&stalls, &series.stalls(class - 1))?.hot).amount;
-        Some(Sign::Stalling { requests, from_ns: TAIL_FROM_NS * (class as f64).exp2() })
-    })
 }

@@ -30,6 +30,14 @@ impl Evidence {
         Measure::of(&counts, &self.requests)
     }
 
+    /// The failed requests whose traces name this party.
+    pub(crate) fn failures_begun_at(&self, party: Party) -> Vec<f64> {
+        let mut counts = vec![0.0; self.requests.len()];
+        let own = self.failures.iter().filter(|((site, _), _)| self.party(site) == party);
+        own.for_each(|(_, more)| add_to(&mut counts, more.iter().copied()));
+        counts
+    }
+
     fn failures_at(&self, site: &Site, reason: Name) -> Vec<f64> {
         self.failures.get(&(*site, reason)).cloned().unwrap_or_else(|| vec![0.0; self.requests.len()])
     }

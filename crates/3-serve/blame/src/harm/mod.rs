@@ -13,8 +13,8 @@ use crate::scale::*;
 use crate::{Culprit, Steps};
 
 pub use failures::Part;
-pub(crate) use time::Expenses;
 pub use time::{Expense, Slowdown};
+pub(crate) use time::{Expenses, is_awaited};
 
 /// This much waiting weighs as much as one failed request.
 const FAILURE_NS: f64 = 30.0 * SECOND_NS as f64;
@@ -52,6 +52,11 @@ impl Harm {
     /// When it was worse than usual.
     pub fn hot(&self) -> Steps {
         self.spell.map_or(Steps::default(), |spell| spell.hot)
+    }
+
+    /// The last step that was as usual before that.
+    pub fn last_calm(&self) -> Steps {
+        self.spell.and_then(|spell| spell.calm.before(spell.hot.first()?).last()).into_iter().collect()
     }
 
     /// In failed requests.

@@ -57,7 +57,7 @@ impl Expense {
     }
 }
 
-pub(super) fn is_awaited(series: &Series) -> bool {
+pub(crate) fn is_awaited(series: &Series) -> bool {
     !series.is_patient && !is_probe(series.method)
 }
 

@@ -1,0 +1,63 @@
+//! When an incident's harm began and ended. Verdicts go by steps of 10 s, but entries' requests are counted by the second.
+
+use reqpath_catalog::{Harmed, Ill, Indicator, Subject};
+use reqpath_records::MILLISECOND_NS;
+use reqpath_store::{Load, RollupQuery};
+
+use crate::Period;
+use crate::problem::Problem;
+use crate::reads::Unread;
+use crate::sources::Sources;
+
+const STEPS_MAX: i64 = 300;
+
+/// `None` unless an entry's figures show it within this period.
+pub(super) async fn beginning_ms(sources: &Sources, harmed: &[Harmed], within: Period) -> Result<Option<i64>, Problem> {
+    let steps = excesses(sources, harmed, within).await?;
+    Ok(last_of_harm(steps.into_iter().rev()).map(|step| step.since_ms))
+}
+
+pub(super) async fn end_ms(sources: &Sources, harmed: &[Harmed], within: Period) -> Result<Option<i64>, Problem> {
+    Ok(last_of_harm(excesses(sources, harmed, within).await?).map(|step| step.until_ms))
+}
+
+/// The step up to which the excesses add up to most.
+fn last_of_harm(steps: impl IntoIterator<Item = (Period, f64)>) -> Option<Period> {
+    let (mut sum, mut best) = (0.0, (None, 0.0));
+    for (step, excess) in steps {
+        sum += excess;
+        best = if sum > best.1 { (Some(step), sum) } else { best };
+    }
+    best.0
+}
+
+/// For each step, how much nearer the busiest harmed entry was to its harm than to what is usual.
+async fn excesses(sources: &Sources, harmed: &[Harmed], within: Period) -> Result<Vec<(Period, f64)>, Problem> {
+    let entry = harmed.iter().find_map(|it| match it.indicator {
+        Indicator { subject: Subject::Entry(service, method), ill: Ill::Failed | Ill::Slow } => {
+            Some((service, method, it))
+        }
+        _ => None,
+    });
+    let Some((service, method, &Harmed { ref indicator, usual, risen_to, .. })) = entry else { return Ok(Vec::new()) };
+    let (period, step_ns) = within.in_steps(STEPS_MAX);
+    let query = RollupQuery {
+        from_ns: period.since_ns(),
+        until_ns: period.until_ns(),
+        step_ns,
+        entry_service: Some(service.to_string()),
+        entry_method: Some(method.to_string()),
+        without_entries: true,
+        ..RollupQuery::default()
+    };
+    let rollup = sources.traces.rollup(&query).await?.noting(&Unread::default());
+    // At their logarithmic mean, both rates are as likely.
+    let between = (risen_to - usual) / (risen_to / usual).ln();
+    let excess = |Load { count, failed, mean_ns, .. }| match indicator.ill {
+        Ill::Slow => count as f64 * (mean_ns as f64 - between),
+        _ => failed as f64 - count as f64 * between,
+    };
+    let at_ms = |step: i64| (rollup.from_ns + step * rollup.step_ns) / MILLISECOND_NS;
+    let periods = (0..).map(|step| Period { since_ms: at_ms(step), until_ms: at_ms(step + 1) });
+    Ok(periods.zip(rollup.steps.iter().map(|step| excess(step.requests))).collect())
+}

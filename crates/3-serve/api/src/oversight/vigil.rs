@@ -1,0 +1,142 @@
+//! When an incident is over: once the figures that it harmed are back. It reads no clock.
+
+use reqpath_blame::Recovery;
+use reqpath_catalog::{Charge, EndReason, Ending, Harmed, Ill, Indicator, Subject};
+
+use super::judge::{Accused, GRAIN_MS, Look, REACHES_MS, since_ms};
+use crate::Period;
+
+const CLEAR_FOR_MS: i64 = 10_000;
+/// By then no look holds the time in which it was last seen.
+const GIVES_WAY_AFTER_MS: i64 = REACHES_MS[0] + GRAIN_MS;
+/// Without an all-clear, an incident ends when it has not been seen for this long: with enough requests to tell, and without.
+const UNSEEN_FOR_MS: [i64; 2] = [60_000, 300_000];
+const MANY_REQUESTS: u64 = 100;
+/// A database may harm every entry of a fleet. Its own figures and those of the busiest stand for the rest.
+pub(super) const HARMED_MAX: usize = 48;
+
+pub(super) struct Vigil {
+    seen_ms: i64,
+    harmed_until_ms: i64,
+}
+
+/// One of an incident's figures at one look.
+#[derive(Clone, Copy)]
+pub(super) struct Check {
+    pub recovery: Recovery,
+    pub last_hot: Option<Period>,
+    pub is_anothers: bool,
+}
+
+pub(super) enum Turn {
+    /// It has become sure, graver or narrowed to some of the culprit's instances, or has harmed more.
+    Revised(Box<Charge>),
+    Ended(Ending),
+}
+
+fn is_of_time(harmed: &Harmed) -> bool {
+    matches!(harmed.indicator.ill, Ill::Slow | Ill::Stalled(_))
+}
+
+impl Accused {
+    fn explains(&self, indicator: &Indicator) -> bool {
+        match &indicator.subject {
+            Subject::Entry(..) => self.charge.harmed.iter().any(|it| it.indicator == *indicator),
+            // A callee can fill its pool, but failures that began in it are its own.
+            Subject::Culprit(service) => {
+                indicator.ill != Ill::Failed && self.is_clear && self.through.contains(service)
+            }
+        }
+    }
+}
+
+impl Vigil {
+    pub fn new(now_ms: i64) -> Self {
+        Vigil { seen_ms: now_ms, harmed_until_ms: now_ms }
+    }
+
+    /// It grows for as long as nothing is seen, so that few requests can tell too.
+    pub fn period(&self, now_ms: i64) -> Period {
+        Period { since_ms: since_ms(self.seen_ms.min(now_ms - REACHES_MS[0])), until_ms: now_ms }
+    }
+
+    /// There is a check for each figure that the incident has harmed.
+    pub fn weigh(&mut self, declared: &Charge, look: &Look, checks: &[Check]) -> Option<Turn> {
+        let now_ms = look.period.until_ms;
+        // Errors that it has always had are not this incident's.
+        let is_own = |it: &&Accused| it.charge.service == declared.service;
+        let own = look.accused.iter().find(is_own).filter(|it| it.last_hot.is_some() || declared.harmed.is_empty());
+        let is_anothers = |(harmed, check): &(&Harmed, &Check)| {
+            check.is_anothers
+                || check.recovery != Recovery::Back
+                    && look.accused.iter().any(|it| !is_own(&it) && it.explains(&harmed.indicator))
+        };
+        let (anothers, figures): (Vec<_>, Vec<_>) = declared.harmed.iter().zip(checks).partition(is_anothers);
+        let worst = figures.iter().map(|(_, check)| check.recovery).max();
+        if own.is_some() || worst == Some(Recovery::Harmed) {
+            let hot = figures.iter().filter_map(|(_, check)| check.last_hot).map(|step| step.until_ms).max();
+            let until_ms = hot.or(own.and_then(|it| it.last_hot).map(|step| step.until_ms)).unwrap_or(now_ms);
+            (self.seen_ms, self.harmed_until_ms) = (now_ms, until_ms.min(now_ms));
+            return revised(declared, own?, look.accused.first().is_some_and(|it| is_own(&it)))
+                .map(Box::new)
+                .map(Turn::Revised);
+        }
+        // Those with many requests speak for the rest.
+        let is_proven = |(harmed, _): &(&Harmed, _)| {
+            figures.iter().any(|(it, check)| is_of_time(it) == is_of_time(harmed) && check.recovery == Recovery::Back)
+        };
+        let is_back = worst < Some(Recovery::Raised) && figures.iter().all(is_proven);
+        let (after_ms, reason) = match () {
+            // A backlog has no such figures, and nor has what was never better.
+            () if declared.harmed.is_empty() && !look.is_all_clear => {
+                (UNSEEN_FOR_MS[usize::from(look.requests < MANY_REQUESTS)], EndReason::NoLongerSeen)
+            }
+            () if !is_back || look.is_blind => (UNSEEN_FOR_MS[usize::from(!is_back)], EndReason::NoLongerSeen),
+            () if !anothers.is_empty() => (GIVES_WAY_AFTER_MS, EndReason::NoLongerSeen),
+            () => (CLEAR_FOR_MS, EndReason::AllClear),
+        };
+        (now_ms - self.seen_ms >= after_ms).then_some(Turn::Ended(Ending { until_ms: self.harmed_until_ms, reason }))
+    }
+}
+
+fn revised(declared: &Charge, Accused { charge, .. }: &Accused, is_first: bool) -> Option<Charge> {
+    let is_new = |it: &&Harmed| declared.harmed.iter().all(|known| known.indicator != it.indicator);
+    let harmed =
+        Vec::from_iter(declared.harmed.iter().chain(charge.harmed.iter().filter(is_new)).take(HARMED_MAX).cloned());
+    let is_narrowed = declared.confined_to.is_empty() && !charge.confined_to.is_empty();
+    let says_more =
+        is_first && charge.is_sure && (!declared.is_sure || is_narrowed || charge.is_failing && !declared.is_failing);
+    (says_more || harmed.len() > declared.harmed.len())
+        .then(|| Charge { harmed, ..if says_more { charge } else { declared }.clone() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::judge::tests::{accused, looks};
+    use super::*;
+
+    /// Of an incident with no figures: the look that ends it, and whether with an all-clear.
+    fn ended_at(letters: &str) -> Option<(usize, bool)> {
+        let (mut vigil, declared) = (Vigil::new(0), accused('A').charge);
+        looks(letters).enumerate().find_map(|(step, look)| match vigil.weigh(&declared, &look, &[])? {
+            Turn::Ended(end) => Some((step, end.reason == EndReason::AllClear)),
+            Turn::Revised(_) => None,
+        })
+    }
+
+    #[test]
+    fn a_graver_incident_does_not_end_one_that_is_still_seen() {
+        let (mut vigil, declared) = (Vigil::new(0), accused('A'));
+        for mut look in looks(&"B".repeat(40)) {
+            look.accused.push(declared.clone());
+            assert!(vigil.weigh(&declared.charge, &look, &[]).is_none());
+        }
+    }
+
+    #[test]
+    fn an_incident_outlasts_pauses_and_doubts_and_no_other_service_ends_or_prolongs_it() {
+        assert_eq!(ended_at(&"A....a????????BBBB".repeat(5)), None);
+        assert_eq!(ended_at("AA......"), Some((6, true)));
+        assert_eq!(["?", "B", "b"].map(|letter| ended_at(&letter.repeat(40))), [Some((30, false)); 3]);
+    }
+}

@@ -1,0 +1,63 @@
+//! An incident lasts as long as its own harm does.
+
+use std::ops::Range;
+
+use super::mesh::{Call, Effect, Fault, Mesh, call, route};
+use super::replay::{Replay, second_of};
+
+const EVER: i64 = i64::MAX;
+
+fn fault(service: &'static str, effect: Effect, bouts: impl IntoIterator<Item = (Range<i64>, f64)>) -> Fault {
+    Fault { service, effect, bouts: Vec::from_iter(bouts) }
+}
+
+fn shop(seed: u64, checkouts: f64, faults: impl IntoIterator<Item = Fault>) -> Mesh {
+    let hints = Call { is_optional: true, ..call("hints", 2, []) };
+    let routes = vec![
+        route("GET /items", 40.0, call("catalog", 3, [call("cache", 1, []), hints])),
+        route("POST /checkout", checkouts, call("orders", 3, [call("pay", 40, [])])),
+    ];
+    Mesh { seed, seconds: 170, routes, faults: Vec::from_iter(faults), steady_errors: None }
+}
+
+async fn outline(mesh: Mesh) -> Vec<String> {
+    let incidents = Replay::of(&mesh).await.incidents.into_iter();
+    let state = |reason: Option<_>| reason.map_or("goes on".into(), |it| format!("{it:?}"));
+    incidents.map(|(it, _)| format!("{} {}", it.charge.service, state(it.end_reason()))).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_goes_on_while_requests_time_out_though_the_newest_that_ended_are_well() {
+    for (effect, share) in [(Effect::Hangs(30_000), 0.05), (Effect::Hangs(12_000), 0.03), (Effect::Slow(25_000), 0.1)] {
+        assert_eq!(outline(shop(1, 30.0, [fault("orders", effect, [(25..EVER, share)])])).await, ["orders goes on"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_goes_on_while_a_fifth_of_a_rare_route_still_fails() {
+    for seed in 1..4 {
+        let mesh = |rest| shop(seed, 1.0, [fault("pay", Effect::Errors, [(50..75, 1.0), (75..EVER, rest)])]);
+        assert_eq!([outline(mesh(0.2)).await, outline(mesh(0.0)).await], [["pay goes on"], ["pay AllClear"]]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slowdown_that_began_with_a_graver_fault_outlasts_it() {
+    let faults = [fault("pay", Effect::Errors, [(50..85, 0.6)]), fault("cache", Effect::Slow(200), [(50..EVER, 1.0)])];
+    assert_eq!(outline(shop(1, 10.0, faults)).await, ["pay AllClear", "cache goes on"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mended_service_is_cleared_while_another_is_accused_with_a_hedge() {
+    let faults = [fault("pay", Effect::Errors, [(35..55, 0.6)]), fault("gateway", Effect::Rejects, [(60..EVER, 0.7)])];
+    assert_eq!(outline(shop(1, 10.0, faults)).await, ["pay AllClear", "gateway goes on"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_begins_and_ends_when_its_harm_does() {
+    for effect in [Effect::Errors, Effect::Slow(400)] {
+        let replay = Replay::of(&shop(1, 20.0, [fault("pay", effect, [(47..73, 1.0)])])).await;
+        let times = replay.incidents.iter().map(|(it, _)| [it.since_ms, it.end.unwrap().until_ms].map(second_of));
+        assert_eq!(Vec::from_iter(times), [[47, 73]]);
+    }
+}

@@ -1,0 +1,115 @@
+//! Seeded scenes whose truth is known, held against every overview and incident.
+//!
+//! `SCENES=1000..2000` runs other seeds, and `--no-capture` shows the counts.
+
+mod incidents;
+mod mesh;
+mod replay;
+
+use std::collections::BTreeMap;
+
+use reqpath_api::v1::Mood;
+
+use self::mesh::Mesh;
+use self::replay::{Replay, second_of};
+
+/// Harm is clear if so many of a route's requests have it, and this share.
+const CLEAR_HARM: (usize, f64) = (15, 0.05);
+/// A request must have begun this long ago to be known.
+const KNOWN_AFTER_S: i64 = 4;
+/// An incident must end within this time after its last harm.
+const LINGERS_S: f64 = 100.0;
+
+#[derive(Debug, Default)]
+struct Score {
+    breaches: Vec<String>,
+    counts: BTreeMap<&'static str, usize>,
+}
+
+impl Replay {
+    /// The most requests of one route that began in these seconds and were harmed by these faults, and their share.
+    fn harm(&self, faults: u8, [since, until]: [i64; 2]) -> (usize, f64) {
+        let mut routes = BTreeMap::<_, [usize; 2]>::new();
+        for it in self.requests.iter().filter(|it| (since as f64..until as f64).contains(&it.times[0])) {
+            let [harmed, all] = routes.entry(it.method).or_default();
+            (*harmed, *all) = (*harmed + usize::from(it.harmed_by & faults != 0), *all + 1);
+        }
+        routes.into_values().max().map_or((0, 0.0), |[harmed, all]| (harmed, harmed as f64 / all as f64))
+    }
+
+    fn has_clear_harm(&self, faults: u8, [since, until]: [i64; 2]) -> bool {
+        let (requests, share) = self.harm(faults, [since, until - KNOWN_AFTER_S]);
+        requests >= CLEAR_HARM.0 && share >= CLEAR_HARM.1
+    }
+
+    /// A fault that harms no request may be named for its failed calls, and for nothing else.
+    fn is_wrong(&self, mesh: &Mesh, service: &str, headline: &str, second: i64) -> bool {
+        let fault = mesh.faults.iter().position(|it| it.service == service && it.bouts[0].0.start <= second);
+        fault.is_none_or(|at| self.harm(1 << at, [0, second]).0 == 0 && !headline.contains("did not succeed"))
+    }
+}
+
+impl Score {
+    fn count(&mut self, what: &'static str, holds: bool) {
+        *self.counts.entry(what).or_default() += usize::from(holds);
+    }
+
+    fn forbid(&mut self, what: &'static str, holds: bool, mesh: &Mesh, detail: std::fmt::Arguments) {
+        self.count(what, holds);
+        self.breaches.extend(holds.then(|| format!("scene {}, {what}: {detail}. {:?}", mesh.seed, mesh.faults)));
+    }
+
+    fn judge_overviews(&mut self, mesh: &Mesh, replay: &Replay) {
+        for &(period, ref finding) in &replay.overviews {
+            let (is_calm, headline) = (finding.mood == Mood::Calm, &finding.headline);
+            let service = finding.place.as_ref().filter(|_| finding.sure).map(|it| it.service.as_str());
+            let is_wrong = service.is_some_and(|it| replay.is_wrong(mesh, it, headline, period[1]));
+            self.forbid("sure and wrong", is_wrong, mesh, format_args!("{period:?} {service:?} {headline}"));
+            let is_harmed = replay.has_clear_harm(u8::MAX, period);
+            self.forbid("calm during harm", is_calm && is_harmed, mesh, format_args!("{period:?}"));
+            self.count("overviews during harm", is_harmed);
+            self.count("overviews during harm that are sure", is_harmed && service.is_some());
+            self.count("healthy overviews", mesh.faults.is_empty());
+            self.count("healthy overviews that are calm", mesh.faults.is_empty() && is_calm);
+        }
+    }
+
+    fn judge_incidents(&mut self, mesh: &Mesh, replay: &Replay) {
+        for &(ref incident, ended_at) in &replay.incidents {
+            let (charge, declared_at) = (&incident.charge, second_of(incident.id));
+            let is_wrong = (charge.is_sure || mesh.faults.is_empty())
+                && replay.is_wrong(mesh, &charge.service, &charge.headline, ended_at.unwrap_or(mesh.seconds));
+            self.forbid("wrong incidents", is_wrong, mesh, format_args!("at {declared_at}, {}", charge.headline));
+            self.count("incidents", true);
+            let Some(at) = mesh.faults.iter().position(|it| it.service == charge.service) else { continue };
+            let goes_on = |second| mesh.faults[at].share_at(second) > 0.0;
+            let is_early = ended_at
+                .is_some_and(|end| goes_on(end) && replay.harm(1 << at, [end - 30, end + 30]).0 >= CLEAR_HARM.0);
+            self.forbid(
+                "early ends",
+                is_early,
+                mesh,
+                format_args!("{} at {ended_at:?}, {:?}", charge.service, incident.end),
+            );
+            let harmed = replay.requests.iter().filter(|it| it.harmed_by & 1 << at != 0).map(|it| it.times[1]);
+            let well_for_s = mesh.seconds as f64 - harmed.fold(mesh.faults[at].bouts[0].0.end as f64, f64::max);
+            let lingers = ended_at.is_none() && !goes_on(mesh.seconds) && well_for_s > LINGERS_S;
+            self.forbid("late ends", lingers, mesh, format_args!("{}", charge.service));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_scene_has_a_sure_wrong_culprit_an_all_clear_during_harm_or_an_early_end() {
+    let seeds = std::env::var("SCENES").unwrap_or("0..20".into());
+    let (first, end) = seeds.split_once("..").expect("SCENES is a range");
+    let mut score = Score::default();
+    for mesh in (first.parse().unwrap()..end.parse().unwrap()).map(Mesh::draw) {
+        let replay = Replay::of(&mesh).await;
+        score.judge_overviews(&mesh, &replay);
+        score.judge_incidents(&mesh, &replay);
+    }
+    println!("{:?}", score.counts);
+    assert!(score.breaches.is_empty(), "{}", score.breaches.join("\n"));
+    assert!(10 * score.counts["healthy overviews that are calm"] >= 9 * score.counts["healthy overviews"]);
+}

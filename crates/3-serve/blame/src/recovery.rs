@@ -1,0 +1,228 @@
+//! What a culprit has harmed, and whether those same figures are back.
+//!
+//! That nobody is accused any more proves little: a fault may have become too faint for that, or lie in requests that are
+//! still open. So an incident keeps its figures with their usual values, and asks only about those.
+
+use std::collections::BTreeSet;
+
+use reqpath_catalog::{Harmed, Ill, Indicator, Subject};
+use reqpath_records::{Name, Stuck, Trouble};
+use reqpath_store::figures::Figures;
+
+use crate::change::{Change, Measure, Sample};
+use crate::evidence::add_to;
+use crate::flow::{FAILED, Flow, MILD_NS, NOTICED_NS, Series, Track};
+use crate::harm::is_awaited;
+use crate::scale::*;
+use crate::{Evidence, Harm, Party, Steps, Symptom};
+
+const TURNED_DOWN: [Trouble; 2] = [Trouble::Throttled, Trouble::Rejected];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Recovery {
+    /// It is as usual, in so many requests that a tenth of the harm would have shown.
+    Back,
+    /// The same in too few, or in none.
+    Quiet,
+    /// It is higher than usual, which may be chance.
+    Raised,
+    Harmed,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub recovery: Recovery,
+    /// The period's steps in which it was harmed.
+    pub hot: Steps,
+    /// Its failures began neither at the culprit nor on the way to it.
+    pub is_anothers: bool,
+}
+
+/// An indicator by step, and what the requests that are overdue now add to it.
+struct Gauge {
+    measure: Measure,
+    open: Sample,
+}
+
+impl Gauge {
+    fn over(&self, steps: Steps) -> Sample {
+        let ended = self.measure.over(steps);
+        Sample { amount: ended.amount + self.open.amount, exposure: ended.exposure + self.open.exposure, ..ended }
+    }
+}
+
+/// What is left of its harm counts from here on: a tenth of it, but no less than a figure drifts by anyway.
+fn limit(&Harmed { ref indicator, usual, risen_to, .. }: &Harmed) -> f64 {
+    let rise = risen_to - usual;
+    let rest = if indicator.ill == Ill::Slow { (TENTH * rise).clamp(SOME * MILD_NS, NOTICED_NS) } else { TENTH * rise };
+    usual + rest.max((RISEN - 1.0) * usual).min(HALF * rise)
+}
+
+fn has_risen(ill: Ill, change: &Change, deviations: f64) -> bool {
+    match ill {
+        Ill::Slow => change.rose(1.0 + TENTH, deviations) || change.excess() > 0.0 && change.is_unprecedented(),
+        _ => change.odds_rose(NUDGED, deviations),
+    }
+}
+
+impl Evidence {
+    /// The figures that rose with a harm: its culprit's, and then those of the entries that reach it, the busiest first.
+    pub fn harmed_by(&self, Harm { culprit, symptom, spell, .. }: &Harm) -> Vec<Harmed> {
+        let Some(spell) = spell else { return Vec::new() };
+        let risen = |subject: &Subject, ill| {
+            let indicator = Indicator { subject: subject.clone(), ill };
+            let (gauge, onset) = (self.gauge(&indicator)?, spell.since_onset());
+            let usual = match (subject, ill) {
+                (&Subject::Entry(service, method), Ill::Stalled(class)) => {
+                    self.series(service, method)?.near_stalls(class).rise(onset).usual
+                }
+                _ => gauge.measure.rise(onset).usual,
+            };
+            let now = gauge.over(spell.hot);
+            (now.amount >= FEW && has_risen(ill, &Change { now, usual }, LIKELY)).then(|| Harmed {
+                indicator,
+                usual: usual.rate(),
+                usual_requests: usual.exposure,
+                risen_to: now.rate(),
+            })
+        };
+        let own = Subject::Culprit(culprit.party.to_string());
+        let shown = match symptom {
+            Symptom::FailedCalls => return Vec::from_iter(risen(&own, Ill::FailedCalls)),
+            Symptom::Backlog | Symptom::Lag => return Vec::new(),
+            Symptom::Failures | Symptom::Hanging | Symptom::Outage => Ill::Failed,
+            Symptom::Rejections => Ill::TurnedDown,
+            Symptom::Slowness => Ill::Slow,
+        };
+        let ills = [Ill::Failed, Ill::TurnedDown, Ill::Refused, Ill::Slow];
+        let mut harmed = Vec::from_iter(ills.into_iter().filter_map(|ill| risen(&own, ill)));
+        // An entry's other ills may be another culprit's.
+        let ills = ills.into_iter().filter(|&ill| ill == shown || harmed.iter().any(|it| it.indicator.ill == ill));
+        let (ills, mut entries) = (Vec::from_iter(ills), self.entries_reaching(culprit.party));
+        entries.sort_by_key(|(_, series)| std::cmp::Reverse(series.total(|it| it.spans) as u64));
+        for (service, series) in entries {
+            let entry = Subject::Entry(service, series.method);
+            harmed.extend(ills.iter().filter_map(|&ill| risen(&entry, ill)));
+            let mut classes = (0..series.over(spell.hot).tail.len()).filter(|_| ills.contains(&Ill::Slow));
+            harmed.extend(classes.find_map(|class| risen(&entry, Ill::Stalled(class))));
+        }
+        harmed
+    }
+
+    /// In the period, and in what is open now.
+    pub fn read(&self, harmed: &Harmed, culprit: &str) -> Reading {
+        let (period, ill, limit) = (self.timeline.period, harmed.indicator.ill, limit(harmed));
+        let Some(gauge) = self.gauge(&harmed.indicator) else {
+            return Reading { recovery: Recovery::Quiet, hot: Steps::default(), is_anothers: false };
+        };
+        let (now, usual) =
+            (gauge.over(period), Sample::count(harmed.usual * harmed.usual_requests, harmed.usual_requests));
+        let is_above = |deviations| {
+            has_risen(ill, &Change { now, usual }, deviations) && (ill != Ill::Slow || now.rate() >= limit)
+        };
+        let is_clearly_below = match ill {
+            Ill::Slow => now.exposure >= FEW / TENTH && now.rate() < limit,
+            _ => now.amount + HINT * now.amount.sqrt() + FEW < limit * now.exposure,
+        };
+        let recovery = match () {
+            () if now.amount >= FEW && is_above(LIKELY) => Recovery::Harmed,
+            () if is_above(HINT) => Recovery::Raised,
+            () if is_clearly_below => Recovery::Back,
+            () => Recovery::Quiet,
+        };
+        let from = limit.min(HALF * (harmed.usual + now.rate()));
+        let is_hot = |step| {
+            let now = gauge.measure.at(step);
+            gauge.open.amount > 0.0
+                || now.rate() > from && (harmed.usual == 0.0 || has_risen(ill, &Change { now, usual }, HINT))
+        };
+        let is_anothers = matches!(harmed.indicator, Indicator { subject: Subject::Entry(..), ill: Ill::Failed })
+            && recovery >= Recovery::Raised
+            && self.party_named(culprit).is_some_and(|party| {
+                let parties = self.callers_of(party).into_iter().map(Party::Service).chain([party]);
+                let own: f64 = parties.map(|it| period.sum(&self.failures_begun_at(it))).sum();
+                own + gauge.open.amount < SOME * Change { now, usual }.excess()
+            });
+        Reading { recovery, hot: period.filter(|step| recovery == Recovery::Harmed && is_hot(step)), is_anothers }
+    }
+
+    fn party_named(&self, name: &str) -> Option<Party> {
+        let services = self.served.keys().copied().map(Party::Service);
+        services.chain(self.edges.iter().map(|it| it.callee)).find(|it| it.to_string() == name)
+    }
+
+    /// In any number of hops.
+    fn callers_of(&self, party: Party) -> BTreeSet<Name> {
+        self.edges_to(party).flat_map(|edge| self.upstream(edge.caller)).collect()
+    }
+
+    /// The overdue requests to a party that do not wait for its callees.
+    fn held_up_by(&self, party: Party) -> f64 {
+        let held = |flow: &Flow| flow.work().filter_map(|it| it.held_up(&self.timeline)).sum::<f64>();
+        let asked = self.served_by(party).map_or(0.0, held).max(self.edges_to(party).map(|it| held(&it.flow)).sum());
+        (asked - self.edges_of(party).iter().map(|it| held(&it.flow)).sum::<f64>()).max(0.0)
+    }
+
+    fn entries_reaching(&self, party: Party) -> Vec<(Name, &Series)> {
+        let callers = self.callers_of(party);
+        let leads_there = |it: Party| it == party || it.service().is_some_and(|it| callers.contains(&it));
+        let entries = self.entries().filter(|&(service, _, series)| {
+            let mut edges = self.edges_from(service).iter().filter(|edge| leads_there(edge.callee));
+            Party::Service(service) == party
+                || edges.any(|edge| edge.parents.is_empty() || edge.parents.contains_key(&series.method))
+        });
+        entries.map(|(service, _, series)| (service, series)).collect()
+    }
+
+    /// `None` if nothing is known of it, or its subject cannot have that ill.
+    fn gauge(&self, Indicator { subject, ill }: &Indicator) -> Option<Gauge> {
+        let (measure, held) = match subject {
+            &Subject::Entry(service, method) => {
+                let series = self.series(service, method)?;
+                let measure = match *ill {
+                    Ill::Failed => series.failures(),
+                    Ill::TurnedDown => series.troubles(&TURNED_DOWN),
+                    Ill::Slow if !series.is_patient => series.durations(),
+                    Ill::Stalled(class) if !series.is_patient => series.stalls(class),
+                    _ => return None,
+                };
+                (measure, series.held_up(&self.timeline).unwrap_or(0.0))
+            }
+            Subject::Culprit(name) => {
+                let party = self.party_named(name)?;
+                (self.of_culprit(party, *ill)?, self.held_up_by(party))
+            }
+        };
+        let open = match ill {
+            Ill::TurnedDown | Ill::Refused => Sample::default(),
+            Ill::Slow => Sample::count(held * Stuck::AFTER_NS as f64, held),
+            Ill::Failed | Ill::FailedCalls | Ill::Stalled(_) => Sample::count(held, held),
+        };
+        Some(Gauge { measure, open })
+    }
+
+    /// Of a party with no agent only the calls to it are known.
+    fn of_culprit(&self, party: Party, ill: Ill) -> Option<Measure> {
+        let served = self.served_by(party).filter(|_| ill != Ill::FailedCalls);
+        let flows = served.map_or_else(|| self.edges_to(party).map(|edge| &edge.flow).collect(), |flow| vec![flow]);
+        let series = flows.into_iter().flat_map(|flow| &flow.series).filter(|it| is_awaited(it));
+        let track = Track::sum(series.map(|it| &**it));
+        Some(match ill {
+            Ill::Failed => {
+                // What it refuses, it does not serve.
+                let (failed, mut asked) = (self.failures_begun_at(party), self.failures_begun_at(party));
+                add_to(&mut asked, track.steps().iter().map(Figures::well));
+                Measure::of(&failed, &asked)
+            }
+            Ill::FailedCalls => track.troubles(&FAILED),
+            Ill::TurnedDown => track.troubles(&TURNED_DOWN),
+            Ill::Refused => self.users_refused(party.service()?).unwrap_or_else(|| track.troubles(&[])),
+            Ill::Slow if served.is_some() => {
+                let own = |it: &Figures| Sample { amount: it.own_ns, exposure: it.in_requests, spans: it.durations };
+                track.steps().iter().map(own).collect()
+            }
+            Ill::Slow => track.durations(),
+            Ill::Stalled(_) => return None,
+        })
+    }
+}

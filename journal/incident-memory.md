@@ -1,0 +1,25 @@
+# An incident remembers what it harmed
+
+**Problem.** Whether an incident was over was asked of a new verdict on the whole fleet. So it ended whenever the fault was too faint or too
+young for an accusation, and went on whenever somebody else was accused. [K264](bugs/K264-incident-forgets-its-harm.md) has the cases.
+
+| Question | Chosen | Dropped, on paper |
+| --- | --- | --- |
+| What is usual | Stored with the incident | Read again from the time before it. That time may hold another fault, or be gone |
+| The culprit's failures | Users' requests whose failure began there | Its own errors, which its callees' raise too. Calls to it, which a balancer's health checks of one dead instance keep up for ever |
+| The end | No figure is raised, and a tenth of the harm would have shown | A fixed time, in which a rare route proves nothing |
+| An entry that stays harmed | Prolongs it, unless its failures began elsewhere or another accused lists the same figure | Only the culprit's figures. An open breaker leaves it none |
+
+## Drawn scenes
+
+Each is a mesh of 4 to 12 services with up to two faults, played for 220 s into a store while the watch looks on. Links are exact there.
+
+| Seeds 20 to 199, or to 299 | Calm during harm | Early ends | Late ends | Sure and wrong | Healthy overviews that are calm |
+| --- | --- | --- | --- | --- | --- |
+| First draft | 27 of 3,954 | 1 of 166 | 2 | 0 | 1,774 of 1,776 |
+| With the mends below | 2 of 6,455 | 0 of 268 | 0 | 0 | 2,397 of 2,400 |
+
+- Slow requests had to show beyond their worst two steps, so a young slowdown was calm. Their traces now count the pauses instead. And a route of 20 ms that took 170 ms was in no class of the tail.
+- A callee's fault excused its caller's own refusals, which ended that incident. Failures that began in a service are never another's.
+- Requests that waited for a slow callee counted as overdue at a mended caller.
+- Failures too few to accuse their service prolonged the incident of another on the same route.
