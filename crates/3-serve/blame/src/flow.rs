@@ -127,6 +127,12 @@ impl Track {
         self.ratio(|it| it.troubled(kinds).spans, |it| it.spans)
     }
 
+    /// Of calls: whether many failed, and most of their requests went well all the same.
+    pub fn are_got_past(&self, steps: Steps) -> bool {
+        let failed = self.over(steps).troubled(&FAILED);
+        failed.spans >= MANY && failed.passed >= MOST * failed.spans
+    }
+
     /// Those that took at least the time of this class of the tail.
     pub fn stalls(&self, class: usize) -> Measure {
         self.ratio(|it| it.in_tail(class), |it| it.spans)

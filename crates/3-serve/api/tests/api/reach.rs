@@ -183,3 +183,34 @@ async fn a_related_search_pages_through_each_failure_of_a_service_once() {
         assert_eq!((ids.len(), BTreeSet::from_iter(&ids).len()), (count, count), "{query}");
     }
 }
+
+#[tokio::test]
+async fn errors_that_a_retry_gets_past_do_not_explain_requests_that_never_met_them() {
+    let stock = || hop("stock", "POST /reserve", 2);
+    for failed in [stock().status(500), stock().refused()] {
+        let order = |tick: i64, own_ms: i64, pause_ms: i64| {
+            let first = (tick >= ONSET - 100 && tick % 10 == 0).then(|| failed.clone());
+            let mark = first.as_ref().map(|_| stock().refusing());
+            let own_ms = own_ms + if first.is_some() { pause_ms } else { 0 };
+            [web([hop("orders", "POST /orders", own_ms).calling(first.into_iter().chain([stock()]))])]
+                .into_iter()
+                .chain(mark)
+        };
+        assert_eq!(verdict(|is_slow, tick| order(tick, if is_slow { 600 } else { 5 }, 0)).await, "orders slow");
+        assert!(verdict(|_, tick| order(tick, 5, 1_000)).await.starts_with("stock"));
+    }
+}
+
+#[tokio::test]
+async fn an_outage_that_requests_survive_does_not_explain_a_later_bug() {
+    for fails_first in [true, false] {
+        let list = |has_bug: bool, tick: i64| {
+            let fails = has_bug && tick % 5 < 3;
+            let calls =
+                [hop("hints", "GET /hints", 2).failing_if(tick >= ONSET - 450), hop("prices", "GET /prices", 5)];
+            let calls = calls.into_iter().filter(|_| !(fails && fails_first));
+            [web([hop("catalog", "GET /list", 3).calling(calls).failing_if(fails)]).failing_if(fails)]
+        };
+        assert_eq!(verdict(list).await, "catalog errors");
+    }
+}

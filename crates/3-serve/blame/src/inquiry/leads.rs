@@ -2,12 +2,13 @@
 
 use reqpath_records::{MILLISECOND_NS, Name, Trouble};
 
+use super::waiting::stall_ns;
 use super::{Complaint, Inquiry};
-use crate::change::largest;
+use crate::change::{Contrast, largest};
 use crate::evidence::Edge;
-use crate::flow::FAILED;
+use crate::flow::{FAILED, Track};
 use crate::scale::*;
-use crate::{Culprit, Fault};
+use crate::{Culprit, Fault, Steps};
 
 /// A sample of an unreadable connection's waits must have grown by this much.
 const SAMPLED_RISE_NS: f64 = 20.0 * MILLISECOND_NS as f64;
@@ -110,23 +111,47 @@ impl<'a> Inquiry<'a> {
         let (lead, now, load) = (self.way_of_failing(edge)?, calls.over(self.contrast.hot), self.load_of(edge.caller));
         let made = calls.per(|it| it.spans, &load).change(self.contrast);
         let (failed, share) = (now.troubled(&FAILED), lead.calls / now.spans.max(made.expected()));
-        let are_got_past = failed.spans >= MANY && failed.passed >= MOST * failed.spans;
+        let are_got_past = calls.are_got_past(self.contrast.hot);
+        let (retries, were_borne) = (made.excess().clamp(0.0, FAR * lead.calls), self.failures_were_borne(calls));
+        let are_retried = retries >= HALF * lead.calls;
         match complaint {
             Complaint::Failures(failures) => {
                 // One call may serve a batch, which then fails with it.
-                let may_be_shared = lead.calls > SEVERAL && failed.passed < SOME * failed.spans;
-                let requests = if may_be_shared { share * self.contrast.hot.sum(&load) } else { 0.0 };
-                (!are_got_past).then(|| lead.explaining(requests.max(lead.calls) / failures, FAILING))
+                let are_fatal = failed.passed < SOME * failed.spans;
+                let requests =
+                    if are_fatal && lead.calls > SEVERAL { share * self.contrast.hot.sum(&load) } else { 0.0 };
+                // Requests that did without these calls, and still do, fail of something else.
+                (!are_got_past && (are_fatal || !were_borne)).then(|| Lead {
+                    is_ambiguous: were_borne || !are_fatal && !are_retried && lead.calls >= MOST * now.spans,
+                    ..lead.explaining(requests.max(lead.calls) / failures, FAILING)
+                })
             }
             // Errors cost time only through retries.
-            Complaint::Time(_) => {
-                let are_retried = made.excess() >= HALF * lead.calls;
+            Complaint::Time(ns) => {
                 let share = lead.calls / now.spans;
-                let cost_time = are_retried || lead.fault != Fault::Errors;
-                (cost_time && share >= SLIGHT && lead.calls >= MANY)
-                    .then_some(Lead { strength: FAILING * share, ..lead })
+                let may_pause = !were_borne && (are_retried || lead.fault != Fault::Errors && !are_got_past);
+                let taken = (failed.ns + retries * now.served().1) / ns.max(1.0);
+                let explained =
+                    if may_pause { taken.max(self.share_of_slowed(edge.caller, lead.calls)) } else { taken };
+                ((are_retried || lead.fault != Fault::Errors) && share >= SLIGHT && lead.calls >= MANY)
+                    .then_some(Lead { share: explained.min(1.0), strength: FAILING * share, ..lead })
             }
         }
+    }
+
+    /// Whether as many calls had been failing for a while when their caller was last well.
+    pub(super) fn failures_were_borne(&self, calls: &Track) -> bool {
+        let (failed, Contrast { hot, calm }) = (calls.troubles(&FAILED), self.contrast);
+        let last: Steps = calm.before(hot.first().unwrap_or(0)).iter().rev().take(2).collect();
+        last.len() == 2
+            && failed.over(last).amount >= MANY
+            && last.iter().all(|step| RISEN * failed.at(step).rate() >= failed.over(hot).rate())
+    }
+
+    /// How much of a service's added time so many of its requests can have. A pause before a retry is their own time.
+    fn share_of_slowed(&self, service: Name, requests: f64) -> f64 {
+        let time = self.evidence.served.get(&service).map(|flow| flow.durations().rise(self.contrast));
+        time.and_then(|time| Some(requests * stall_ns(&time)? / time.excess())).unwrap_or(1.0)
     }
 
     /// Answers that are no errors on their face, but came with the failures: rejections, and hidden ones of a new size.

@@ -28,8 +28,12 @@ impl<'a> Inquiry<'a> {
             let last_calls = || self.way_of_failing(edge).filter(|lead| is_broken(lead) && self.has_stopped(edge));
             let lead = self.shut_connections(edge).or_else(last_calls)?;
             let is_confirmed = self.refused_calls(edge) >= FEW && self.refusals_at(edge) > 0.0;
-            let pace = self.pace(calls);
-            let share = (pace.loss() / pace.expected().max(1.0)).max(if is_confirmed { HALF } else { 0.0 });
+            let (pace, failed) = (self.pace(calls), calls.troubles(&FAILED));
+            // But nothing queues for an instance that requests keep going around.
+            let is_avoided = calls.are_got_past(self.contrast.hot)
+                && self.contrast.since_onset().hot.filter(|step| failed.at(step).rate() >= RARE).has_neighbours();
+            let share =
+                (pace.loss() / pace.expected().max(1.0)).max(if is_confirmed && !is_avoided { HALF } else { 0.0 });
             return (share > 0.0).then_some(Lead { strength: FAILING * share, ..lead });
         };
         let load = self.load_of(edge.caller);
@@ -91,7 +95,11 @@ impl<'a> Inquiry<'a> {
                 lead.method.is_some_and(|method| method == series.method || is_probe(method)) || self.has_stopped(edge);
             lead.fault != Fault::Errors || is_own && self.since_onset().extra(&edge.flow, &FAILED) >= FEW
         };
+        // No breaker fails requests over a callee that they do without, or opens long after its calls began to fail.
+        let is_harmless =
+            series.are_got_past(self.contrast.hot) && (failed_share >= MOST || self.failures_were_borne(series));
         if let Some(lead) = self.way_of_failing(edge).filter(is_telling)
+            && !is_harmless
             && (left <= SOME || failed_share >= TRIPPING_SHARE)
         {
             return Some(Lead { is_ambiguous: left > SOME && failed_share < MOST, ..lead });

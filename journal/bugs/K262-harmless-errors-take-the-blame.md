@@ -1,0 +1,21 @@
+# K262: a callee's harmless errors took the blame for its caller's fault
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `stock` failed 8% of calls in 2 ms, and was surely named for the 600 ms that `orders` spent on every request. An optional callee
+had been down for 45 s, and was surely named for a later bug in its caller.
+
+**Cause.** Failing calls explained all of a slowdown once they were 5%. They explained failures unless over 80% were got past, and the bug itself
+pushed that share down. Calls that the bug left out passed for an open breaker.
+
+**Fix.**
+
+- They explain the time that they and their retries took. Where a pause may precede a retry, they explain that of as many slowed requests as met them.
+- Calls that were failing as often while their caller was well explain no failures that many requests still escape, and others only with a hedge.
+- No breaker is assumed over a callee that requests do without.
+
+**Tests.** `errors_that_a_retry_gets_past_do_not_explain_requests_that_never_met_them`, `an_outage_that_requests_survive_does_not_explain_a_later_bug`.
+
+**Not taken.** Only the calls' own time. A pause before a retry is the caller's own time, so the caller would be named for every back-off.
+
+**Left.** A cache that hides an outage until it runs out leaves the records of a later bug that fails every request. The callee is named, with a hedge.
