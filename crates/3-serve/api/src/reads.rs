@@ -79,7 +79,10 @@ impl Reads {
         let addresses =
             BTreeSet::from_iter(sites.iter().filter(|it| is_unknown(&it.0)).filter_map(|it| it.0.address()));
         listeners.extend(addresses.into_iter().filter_map(|address| {
-            Some((Listener { address, service: Name::new(&self.name_of(address.ip())?), seen_by: "".into() }, 0))
+            Some((
+                Listener { address, service: Name::new(&self.name_of(address.ip())?), seen_by: "".into() },
+                Vec::new(),
+            ))
         }));
         rollup
     }

@@ -1,11 +1,15 @@
 //! Who is behind a call whose other side is not in its trace.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use reqpath_records::{Endpoint, Kind, Name};
+use reqpath_store::Rollup;
 use reqpath_store::figures::{Beyond, Listener, Sheet, Site};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::Steps;
+use crate::change::largest;
 use crate::evidence::add_to;
 use crate::purpose::is_connect;
 
@@ -35,9 +39,18 @@ impl fmt::Display for Party {
     }
 }
 
+/// Counts, without the steps that have none.
+type ByStep = BTreeMap<i64, f64>;
+
 #[derive(Default)]
 pub struct Directory {
-    listeners: FxHashMap<Endpoint, Vec<(Listener, u64)>>,
+    listeners: FxHashMap<Endpoint, BTreeMap<Listener, ByStep>>,
+    /// Those that went to an address.
+    calls: FxHashMap<Site, ByStep>,
+    /// Of the roll-ups that it has learned.
+    steps: i64,
+    /// Where an address has changed hands, the calls of these steps say whose it is.
+    pub(crate) asked: Steps,
     /// By caller and method: the busiest callee, with its calls.
     usual: FxHashMap<[Name; 2], (Name, f64)>,
     /// Those on which each service has had requests.
@@ -45,11 +58,25 @@ pub struct Directory {
 }
 
 impl Directory {
-    pub fn learn(&mut self, sheet: &Sheet) {
-        let marked =
-            sheet.failed_connections.iter().map(|(listener, marks)| (*listener, marks.iter().sum::<f64>() as u64));
-        for (listener, count) in sheet.listeners.iter().copied().chain(marked) {
-            self.listeners.entry(listener.address).or_default().push((listener, count));
+    /// One that was last seen so long before the first roll-up, in any unit.
+    pub fn remember(&mut self, listener: Listener, age: i64) {
+        self.sightings(listener).insert(-1 - age, 1.0);
+    }
+
+    fn sightings(&mut self, listener: Listener) -> &mut ByStep {
+        self.listeners.entry(listener.address).or_default().entry(listener).or_default()
+    }
+
+    /// Its steps follow those of the last one.
+    pub fn learn(&mut self, Rollup { sheet, steps, .. }: &Rollup) {
+        let first = self.steps;
+        self.steps += steps.len() as i64;
+        for (listener, counts) in sheet.listeners.iter().chain(&sheet.failed_connections) {
+            self.sightings(*listener).extend((first..).zip(counts.iter().copied()).filter(|it| it.1 > 0.0));
+        }
+        for (site, steps) in sheet.sites.iter().filter(|(site, _)| site.address().is_some()) {
+            let counts = (first..).zip(steps.iter().map(|figures| figures.spans));
+            self.calls.entry(*site).or_default().extend(counts.filter(|it| it.1 > 0.0));
         }
         for (listener, _) in &sheet.listeners {
             self.ports.entry(listener.service).or_default().insert(listener.address.port);
@@ -65,12 +92,41 @@ impl Directory {
         }
     }
 
-    /// A loopback address means something else on each host.
-    fn listener(&self, caller: Name, address: Endpoint) -> Option<Name> {
+    /// Whoever had the address when most of the site's calls were made.
+    fn listener(&self, site: &Site, address: Endpoint) -> Option<Name> {
+        let all = self.calls.get(site).into_iter().flatten();
+        let is_asked = |step: i64| self.asked.holds(step as usize);
+        let has_asked = all.clone().any(|(&step, _)| is_asked(step));
+        let mut calls = BTreeMap::<Name, f64>::new();
+        for (&step, count) in all.filter(|it| is_asked(*it.0) || !has_asked) {
+            self.listener_at(site.service, address, step)
+                .into_iter()
+                .for_each(|it| *calls.entry(it).or_default() += count);
+        }
+        largest(calls, |it| it.1).map(|it| it.0).or_else(|| self.listener_at(site.service, address, self.steps))
+    }
+
+    /// A loopback address means something else on each host. So may a container's, so only one that was not there at the same
+    /// time takes an address over.
+    fn listener_at(&self, caller: Name, address: Endpoint, step: i64) -> Option<Name> {
         let known = self.listeners.get(&address)?;
-        let (best, _) = known.iter().max_by_key(|(listener, count)| (listener.seen_by == caller, count))?;
-        let is_only = known.iter().all(|(other, _)| other.service == best.service);
-        (best.seen_by == caller || is_only || !address.ip().is_loopback()).then_some(best.service)
+        let any = known.keys().next()?.service;
+        if known.keys().all(|it| it.service == any) {
+            return Some(any);
+        }
+        let known = known.iter().filter(|(it, _)| it.seen_by == caller || !address.ip().is_loopback());
+        let is_there = |listener: &Listener, seen: &ByStep| {
+            let Some(((&first, _), (&last, _))) = seen.first_key_value().zip(seen.range(..=step).next_back()) else {
+                return false;
+            };
+            let follows =
+                |it: &ByStep| it.range(first..last).next().is_none() && it.range(last..=step).any(|it| *it.0 > last);
+            !known.clone().any(|(other, seen)| other.service != listener.service && follows(seen))
+        };
+        let rank = |&(it, seen): &(&Listener, &ByStep)| {
+            (is_there(it, seen), it.seen_by == caller, seen.values().sum::<f64>() as u64)
+        };
+        known.clone().max_by_key(rank).map(|(best, _)| best.service)
     }
 
     /// By step: the connections to a service that failed on a port where it has requests, or may have. A scan of a container
@@ -90,13 +146,11 @@ impl Directory {
         match site.beyond {
             _ if site.kind == Kind::Server => Party::Service(site.service),
             Beyond::Service(callee) => Party::Service(callee),
-            Beyond::MissingAt(address) => self
-                .listener(site.service, address)
-                .map(Party::Service)
-                .or_else(usual)
-                .unwrap_or(Party::Address(address)),
+            Beyond::MissingAt(address) => {
+                self.listener(site, address).map(Party::Service).or_else(usual).unwrap_or(Party::Address(address))
+            }
             Beyond::UnobservedAt(address) => {
-                self.listener(site.service, address).map_or(Party::Address(address), Party::Service)
+                self.listener(site, address).map_or(Party::Address(address), Party::Service)
             }
             Beyond::Missing => usual().unwrap_or(Party::CalleeOf(site.service)),
             Beyond::Nothing => Party::CalleeOf(site.service),

@@ -66,7 +66,8 @@ impl Evidence {
     /// The roll-ups follow each other on the timeline. `stuck` is by service, and `None` unless the period reaches the present.
     pub fn new(timeline: Timeline, rollups: &[Rollup], stuck: Option<&[(Name, Stuck)]>) -> Self {
         let mut evidence = Evidence { timeline, is_live: stuck.is_some(), ..Evidence::default() };
-        rollups.iter().for_each(|rollup| evidence.directory.learn(&rollup.sheet));
+        evidence.directory.asked = evidence.timeline.period;
+        rollups.iter().for_each(|rollup| evidence.directory.learn(rollup));
         let (mut edges, length) = (Edges::new(), evidence.timeline.seconds.len());
         rollups.iter().for_each(|rollup| evidence.append(rollup, &mut edges));
         for &(service, ref stuck @ Stuck { kind, method, peer, .. }) in stuck.into_iter().flatten() {

@@ -98,7 +98,7 @@ async fn edges(sources: &Sources, parameters: Parameters) -> Result<(Vec<Value>,
         ..RollupQuery::default()
     };
     let (rollup, mut directory) = (sources.traces.rollup(&query).await?.whole()?, Directory::default());
-    directory.learn(&rollup.sheet);
+    directory.learn(&rollup);
     let edges = rollup.calls.by(|call| (call.service, directory.party(call).service())).into_iter();
     let edges = edges.filter_map(|((caller, callee), load)| {
         Some(json!({ "parent": caller, "child": callee?, "callCount": load.count }))

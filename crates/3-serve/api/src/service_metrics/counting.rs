@@ -58,11 +58,9 @@ async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) 
     }
     let (rollup, next) = sources.traces.committed_since(before.next_sequence).await?;
     note(listeners, &rollup.sheet, now_s);
-    // The latest to listen at an address outweighs the earlier ones.
-    let earlier = listeners.iter().map(|(&listener, &seen_s)| (listener, seen_s as u64)).collect();
     let (mut directory, mut counters) = (Directory::default(), Counters::decode(&before.counters)?);
-    directory.learn(&Sheet { listeners: earlier, ..Sheet::default() });
-    directory.learn(&rollup.sheet);
+    listeners.iter().for_each(|(&listener, &seen_s)| directory.remember(listener, now_s - seen_s));
+    directory.learn(&rollup);
     counters.add(&rollup.spreads, &directory, now_s);
     let counted = Counted { next_sequence: Some(next), counters: counters.encode().into() };
     let (bytes, command) = (counted.counters.len(), OversightCommand::Count { after: before.next_sequence, counted });
@@ -72,5 +70,6 @@ async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) 
 
 fn note(listeners: &mut Listeners, sheet: &Sheet, now_s: i64) {
     listeners.retain(|_, seen_s| now_s - *seen_s < LISTENERS_KEPT_S);
-    listeners.extend(sheet.listeners.iter().filter(|(_, count)| *count > 0).map(|&(listener, _)| (listener, now_s)));
+    listeners
+        .extend(sheet.listeners.iter().filter(|(_, seen)| !seen.is_empty()).map(|&(listener, _)| (listener, now_s)));
 }

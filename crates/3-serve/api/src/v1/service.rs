@@ -161,7 +161,7 @@ pub(super) async fn service(
         statements(&sources, &name, period, &unread)
     );
     let (rollup, members, mut directory) = (rollup?.noting(&unread), members?.noting(&unread), Directory::default());
-    directory.learn(&rollup.sheet);
+    directory.learn(&rollup);
 
     let at_ns = |step: usize| rollup.from_ns.saturating_add(rollup.step_ns.saturating_mul(step as i64));
     let seconds = |step: usize| {

@@ -214,3 +214,22 @@ async fn an_outage_that_requests_survive_does_not_explain_a_later_bug() {
         assert_eq!(verdict(list).await, "catalog errors");
     }
 }
+
+#[tokio::test]
+async fn an_address_belongs_to_whoever_had_it_when_the_calls_failed() {
+    let page = |callee: Hop, fails| web([if fails { callee.refused() } else { callee }]).failing_if(fails);
+    for (crash, expected) in [(9_700..10_000, "pay refuses"), (9_200..9_400, "search refuses")] {
+        let traces = play(860..1000, |tick| {
+            let (search, pay) = (hop("search", "GET /find", 5), hop("pay", "POST /charges", 5));
+            match tick {
+                ..9_400 => vec![page(search, crash.contains(&tick)), page(pay, false)],
+                _ => {
+                    let moved = page(search.at_address_of("elsewhere"), false);
+                    let pays = if crash.start < 9_400 { 9 } else { 1 };
+                    [vec![moved], vec![page(pay.at_address_of("search"), crash.contains(&tick)); pays]].concat()
+                }
+            }
+        });
+        assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), expected);
+    }
+}

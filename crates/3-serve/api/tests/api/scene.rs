@@ -23,6 +23,8 @@ pub struct Hop {
     /// It begins together with the call before it.
     is_parallel: bool,
     instance: u8,
+    /// The service whose address it has.
+    address: &'static str,
     port: u16,
     exchange: Option<&'static str>,
 }
@@ -40,6 +42,7 @@ pub fn hop(service: &'static str, method: &'static str, own_ms: i64) -> Hop {
         calls: Vec::new(),
         is_parallel: false,
         instance: 0,
+        address: service,
         port: 80,
         exchange: None,
     }
@@ -93,6 +96,10 @@ impl Hop {
         Hop { is_seen: true, ..self.refused().exchange("connect") }
     }
 
+    pub fn at_address_of(self, address: &'static str) -> Self {
+        Hop { address, ..self }
+    }
+
     pub fn on_port(self, port: u16) -> Self {
         Hop { port, ..self }
     }
@@ -122,7 +129,7 @@ impl Hop {
     fn lay_out(&self, caller: Option<(&str, Option<usize>)>, start_ns: i64, spans: &mut Vec<Value>) -> i64 {
         let (first, mut parent) = (spans.len(), caller.and_then(|(_, parent)| parent));
         let mut add = |service: &str, kind: &str, start_ns: i64| {
-            let ends = [address_of(self.service).replace(":80", &format!(":{}", self.port)), "203.0.113.7:5000".into()];
+            let ends = [address_of(self.address).replace(":80", &format!(":{}", self.port)), "203.0.113.7:5000".into()];
             let is_client = kind == "client";
             let host =
                 if is_client || self.instance == 0 { service.into() } else { format!("{service}-{}", self.instance) };

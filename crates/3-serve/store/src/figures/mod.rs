@@ -100,8 +100,8 @@ pub struct Listener {
 pub struct Sheet {
     /// Sorted, with an item for each step.
     pub sites: Vec<(Site, Vec<Figures>)>,
-    /// Each with how often it was in a sample.
-    pub listeners: Vec<(Listener, u64)>,
+    /// Each with how often it was in each step's sample.
+    pub listeners: Vec<(Listener, Vec<f64>)>,
     /// Where connections were refused or their handshakes failed, with the marks in each step. Nothing need listen there.
     pub failed_connections: Vec<(Listener, Vec<f64>)>,
     /// The services that made calls for no request that was seen, each with whether any was HTTP or gRPC.

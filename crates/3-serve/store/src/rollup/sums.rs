@@ -20,7 +20,7 @@ pub(super) struct Sums {
     failures: BTreeMap<(Site, Name), (Tally, Vec<f64>)>,
     sites: FxHashMap<Site, Vec<(Tally, Figures)>>,
     reaches: BTreeMap<Site, u64>,
-    listeners: BTreeMap<Listener, u64>,
+    listeners: BTreeMap<Listener, Vec<f64>>,
     failed_connections: BTreeMap<Listener, Vec<f64>>,
     relays: BTreeMap<Name, bool>,
     gaps: BTreeMap<Reason, u64>,
@@ -82,7 +82,9 @@ impl Sums {
             Fact::Listens(listener) if group.origin == Origin::Loose => {
                 self.failed_connections.entry(listener).or_insert_with(|| vec![0.0; steps])[step] += count;
             }
-            Fact::Listens(listener) => *self.listeners.entry(listener).or_default() += tally.count,
+            Fact::Listens(listener) => {
+                self.listeners.entry(listener).or_insert_with(|| vec![0.0; steps])[step] += count
+            }
             Fact::Member(member) => self.members.push(MemberStep::new(member, step, tally)),
             Fact::Version(service, version) => {
                 self.versions.push(VersionStep { service, version, step, requests: tally.count });
