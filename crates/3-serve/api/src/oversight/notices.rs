@@ -3,13 +3,13 @@
 //! The catalog records a notice once it is accepted. If the leader dies between the two, the next sends it again, with
 //! the same key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use jiff::Timestamp;
-use reqpath_catalog::{Catalog, Command, Incident, OversightCommand, Receiver, Stage, State};
+use reqpath_catalog::{Catalog, Command, Incident, Oversight, OversightCommand, Receiver, Stage, State};
 use reqpath_platform::owned;
 use reqpath_records::MILLISECOND_NS;
 use serde_json::{Value, json};
@@ -29,30 +29,35 @@ const ALERT_LIFE_MS: i64 = 3_600_000;
 /// A receiver that was down for longer is spared what has ended meanwhile.
 const STALE_AFTER_MS: i64 = 24 * 3_600_000;
 
+/// An incident's id and a receiver's number.
+type Route = (i64, u32);
+
+/// Each incident has its own task for each receiver, so that neither a dead receiver nor a refused notice holds up another.
 pub(super) async fn keep_telling(catalog: Catalog, courier: Arc<dyn Courier>) -> Infallible {
     let (mut tasks, mut running) = (JoinSet::new(), BTreeMap::new());
     loop {
-        let receivers = catalog.read(|state| state.oversight.notify.receivers.clone());
-        let removed = running.extract_if(.., |number, _| !receivers.contains_key(number));
-        removed.for_each(|(_, task): (u32, tokio::task::AbortHandle)| task.abort());
+        let routes = catalog.read(|state| {
+            let Oversight { incidents, notify, .. } = &state.oversight;
+            let all = incidents.iter().flat_map(|it| notify.receivers.keys().map(|&number| (it.id, number)));
+            BTreeSet::from_iter(all.filter(|&route| due(state, route, true).is_some()))
+        });
+        let removed = running.extract_if(.., |route, _| !routes.contains(route));
+        removed.for_each(|(_, task): (Route, tokio::task::AbortHandle)| task.abort());
         while tasks.try_join_next().is_some() {}
         running.retain(|_, task| !task.is_finished());
-        for (number, receiver) in receivers {
-            running
-                .entry(number)
-                .or_insert_with(|| tasks.spawn(owned(serve(catalog.clone(), courier.clone(), number, receiver))));
+        for route in routes {
+            running.entry(route).or_insert_with(|| tasks.spawn(owned(serve(catalog.clone(), courier.clone(), route))));
         }
         sleep(LOOK_PAUSE).await;
     }
 }
 
-/// Each receiver has its own, so that a dead one holds up no other.
-async fn serve(catalog: Catalog, courier: Arc<dyn Courier>, number: u32, receiver: Receiver) -> Infallible {
+async fn serve(catalog: Catalog, courier: Arc<dyn Courier>, route: Route) -> Infallible {
     let (mut told_at, mut retry_pause) = (Instant::now(), RETRY_PAUSE_MIN);
     loop {
-        let repeats = matches!(receiver, Receiver::Alertmanager(_)) && told_at.elapsed() > REPEAT_AFTER;
-        if catalog.read(|state| due(state, number, repeats)).is_some() {
-            if let Err(cause) = tell(&catalog, &*courier, number, &receiver, repeats).await {
+        let repeats = told_at.elapsed() > REPEAT_AFTER;
+        if let Some(receiver) = catalog.read(|state| due(state, route, repeats).map(|it| it.1.clone())) {
+            if let Err(cause) = tell(&catalog, &*courier, route, &receiver, repeats).await {
                 tracing::warn!("a notice to {receiver} will be sent again: {cause}");
                 sleep(retry_pause).await;
                 retry_pause = RETRY_PAUSE_MAX.min(2 * retry_pause);
@@ -64,34 +69,32 @@ async fn serve(catalog: Catalog, courier: Arc<dyn Courier>, number: u32, receive
     }
 }
 
-/// The oldest notice that this receiver lacks. An end never comes without its beginning.
-fn due(state: &State, receiver: u32, repeats: bool) -> Option<(Incident, Stage)> {
-    let (oversight, now_ms) = (&state.oversight, state.now().time_ns / MILLISECOND_NS);
-    oversight.notify.receivers.get(&receiver)?;
-    oversight.incidents.iter().find_map(|incident| {
-        let stage = match (incident.told.get(&receiver), incident.end) {
-            (_, Some(end)) if now_ms - end.until_ms > STALE_AFTER_MS => return None,
-            (None, _) => Stage::Begun,
-            (Some(Stage::Begun), None) if repeats => Stage::Begun,
-            (Some(Stage::Begun), Some(_)) => Stage::Ended,
-            (Some(_), _) => return None,
-        };
-        Some((incident.clone(), stage))
-    })
+/// The notice that the receiver lacks. An end never comes without its beginning.
+fn due(state: &State, (id, number): Route, repeats: bool) -> Option<(&Incident, &Receiver, Stage)> {
+    let (Oversight { incidents, notify, .. }, now_ms) = (&state.oversight, state.now().time_ns / MILLISECOND_NS);
+    let incident = &incidents[incidents.binary_search_by_key(&id, |it| it.id).ok()?];
+    let receiver = notify.receivers.get(&number)?;
+    let stage = match (incident.told.get(&number), incident.end) {
+        (_, Some(end)) if now_ms - end.until_ms > STALE_AFTER_MS => return None,
+        (None, _) => Stage::Begun,
+        (Some(Stage::Begun), None) if repeats && matches!(receiver, Receiver::Alertmanager(_)) => Stage::Begun,
+        (Some(Stage::Begun), Some(_)) => Stage::Ended,
+        (Some(_), _) => return None,
+    };
+    Some((incident, receiver, stage))
 }
 
 async fn tell(
     catalog: &Catalog,
     courier: &dyn Courier,
-    number: u32,
+    route: Route,
     receiver: &Receiver,
     repeats: bool,
 ) -> Result<(), String> {
     // A leader that has been replaced does not get past this with what it knew before.
     catalog.barrier().await.map_err(|cause| cause.to_string())?;
-    let Some((incident, stage)) = catalog.read(|state| due(state, number, repeats)).filter(|_| catalog.leads()) else {
-        return Ok(());
-    };
+    let due = catalog.read(|state| due(state, route, repeats).map(|(incident, _, stage)| (incident.clone(), stage)));
+    let Some((incident, stage)) = due.filter(|_| catalog.leads()) else { return Ok(()) };
     let own_url = |state: &State| state.roster.nodes().get(&catalog.id()).map(|node| node.url.clone());
     let link = catalog.read(|state| state.oversight.notify.link.clone().or_else(|| own_url(state)));
     let notice = Notice {
@@ -102,8 +105,8 @@ async fn tell(
         now_ms: catalog.now_ns() / MILLISECOND_NS,
     };
     courier.deliver(notice.letter(receiver)).await?;
-    if incident.told.get(&number) < Some(&stage) {
-        let told = OversightCommand::Told { id: incident.id, receiver: number, stage };
+    if incident.told.get(&route.1) < Some(&stage) {
+        let told = OversightCommand::Told { id: incident.id, receiver: route.1, stage };
         catalog.propose(Command::Oversight(told)).await.map_err(|cause| cause.to_string())?;
     }
     Ok(())

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 /// Long enough for a fault to come between a notice and its answer.
 const ANSWER_TIME: Duration = Duration::from_millis(100);
 
+/// At an address that ends in `/refuses-resolved`, it refuses the notices with that status.
 pub struct Pager {
     pub(super) world: World,
     /// Each with the time of its arrival.
@@ -20,8 +21,10 @@ pub struct Pager {
 #[async_trait]
 impl Courier for Pager {
     async fn deliver(&self, letter: Letter) -> Result<(), String> {
+        let is_refused =
+            letter.url.ends_with(&format!("/refuses-{}", letter.body["status"].as_str().unwrap_or_default()));
         self.letters.lock().push((self.world.now_ns(), letter));
         sleep(ANSWER_TIME).await;
-        Ok(())
+        if is_refused { Err("it answered 400".into()) } else { Ok(()) }
     }
 }

@@ -177,3 +177,43 @@ fn a_closed_slowdown_is_not_told_again_and_hides_no_other_incident() {
     assert_eq!(told.notices[..3], ["firing billing", "resolved billing", "firing index"]);
     assert!(told.times_s[1] < 62.0 && (140.0..155.0).contains(&told.times_s[2]), "{told:?}");
 }
+
+/// The bodies of all letters to one receiver.
+fn sent_to(
+    receiver: Receiver,
+    scenario: &Scenario,
+    script: impl AsyncFnOnce(&Rig) -> Result<()> + Send,
+) -> Vec<String> {
+    let mut pager = None;
+    survive_with(scenario, async |rig| {
+        pager = Some(rig.cluster.pager.clone());
+        order(rig, OversightCommand::Notify { receivers: vec![receiver], link: None }).await?;
+        script(rig).await
+    });
+    pager.unwrap().letters.lock().iter().map(|(_, letter)| letter.body.to_string()).collect()
+}
+
+#[test]
+fn each_of_two_incidents_is_repeated_to_alertmanager() {
+    let effects = format!(r#"{FAILING}, {{ service = "index", after_s = 25, error_chance = 0.5 }}"#);
+    let alerts =
+        sent_to(Receiver::Alertmanager("http://pager".into()), &shop(1, 135, [22, 135], &effects, &[]), async |_| {
+            Ok(())
+        });
+    for service in ["billing", "index"] {
+        let label = format!(r#""service":"{service}""#);
+        assert!(alerts.iter().filter(|it| it.contains(&label)).count() >= 3, "{alerts:?}");
+    }
+}
+
+#[test]
+fn a_refused_notice_holds_up_no_other_incidents() {
+    let effects = format!(r#"{FAILING}, {{ service = "index", after_s = 40, error_chance = 0.5 }}"#);
+    let receiver = Receiver::Webhook("http://pager/refuses-resolved".into());
+    let notices = sent_to(receiver, &shop(1, 100, [22, 100], &effects, &[]), async |rig| {
+        sleep(45 * SECOND).await;
+        let id = rig.cluster.pager.letters.lock()[0].1.body["incident"]["id"].as_i64().unwrap();
+        order(rig, OversightCommand::Close { id, until_ms: rig.world.now_ns() / 1_000_000 }).await
+    });
+    assert!(notices.iter().any(|it| it.contains(r#""service":"index""#)), "{notices:?}");
+}
