@@ -283,6 +283,15 @@ impl Oversight {
         Ok(())
     }
 
+    /// A backup's incidents are its cluster's, which may run on. A restored one lists them up to the backup's time, and tells
+    /// nobody of them.
+    pub(crate) fn disown_incidents(&mut self, backup_ns: i64) {
+        for incident in &mut self.incidents {
+            incident.finish(Ending { until_ms: backup_ns / MILLISECOND_NS, reason: EndReason::NoLongerSeen });
+            incident.told = self.notify.receivers.keys().map(|&number| (number, Stage::Ended)).collect();
+        }
+    }
+
     /// A receiver that stays is told nothing twice, and a new one nothing of the past.
     fn notify_only(&mut self, wanted: Vec<Receiver>, link: Option<String>) {
         let notify = &mut self.notify;
@@ -327,6 +336,18 @@ mod tests {
         let commands =
             [declare(None, 5), declare(None, 6), end(5), end(5), declare(Some(5), 5), count(None, 9), count(None, 7)];
         assert_eq!(commands.map(|it| oversight.apply(it).is_ok()), [true, false, true, false, false, true, false]);
+    }
+
+    #[test]
+    fn a_restored_cluster_has_nothing_to_follow_or_tell_of_its_backups_incidents() {
+        let mut state = crate::State::default();
+        let notify = OversightCommand::Notify { receivers: vec![Receiver::Webhook("a".into())], link: None };
+        for command in [notify, declare(None, 1), end(1), declare(Some(1), 2)] {
+            state.oversight.apply(command).unwrap();
+        }
+        state.begin_restore(7);
+        assert!(state.oversight.incidents.iter().all(|it| it.end.is_some() && it.told.get(&1) == Some(&Stage::Ended)));
+        assert!(state.oversight.apply(declare(Some(2), 3)).is_ok());
     }
 
     #[test]

@@ -23,6 +23,7 @@ impl State {
         self.decide(Decision { unseated: self.roster.seated().map(|(seat, _)| seat).collect(), ..Decision::default() });
         members.iter().for_each(|member| self.forget_node(member.id));
         self.blobs.forget_copies();
+        self.oversight.disown_incidents(self.now.time_ns);
     }
 
     /// How many bytes of the restored traces these members' budget would delete at once.
