@@ -4,16 +4,18 @@
 
 **How it showed.** In `healthy-retries` with probes, beside nine other stacks, `web` "adds 3.5 ms to the average request", of about 25 ms.
 
-**Cause,** by elimination. So little is a finding only as a mild or a tenfold slowdown, and both had a hole.
+**Cause.** A slowdown that goes on counted as if it had lasted throughout. But the newest step may be a second or two long, and one pause then fills it.
+A recording in which `web` was frozen for 0.4 s, cut off 2 s into that step, gave a sure "web adds 3.3 ms to the average request".
 
-- Any one of a party's places could meet the condition for the sum of all. `web` has seven routes, and the ways to its callees.
-- Tenfold went by own time. A service that passes requests on has almost none, so a short wait for a core is ten times that.
+Reading showed two more ways to so small a finding. Any one of a party's places could make the sum of all a mild or a tenfold slowdown.
+And tenfold went by own time, of which a service that passes requests on has almost none.
 
-**Fix.** The places that meet the condition must have half of the party's added time. A tenfold place must also double its spans, as a slow cache does.
+**Fix.** A slowdown that is younger than 10 s is spread over that time. The places that meet a condition must have half of the party's added time.
+A tenfold place must also double its spans, as a slow cache does.
 
-**Tried in vain.** The run itself did not repeat: three live runs were calm, and so were four in which `web` was frozen for 0.25 to 0.4 s. Their
-recordings were calm at five phases of the steps. So a pause alone is not the cause.
+**A wrong guess.** Seven live runs were calm, four with such pauses, and so were their recordings at five phases of the steps. That seemed to rule
+a pause out. But a past period is read in whole steps: the traces must be cut off.
 
-**Test.** `a_few_milliseconds_in_a_service_that_only_passes_requests_on_accuse_nobody` stages both holes.
+**Tests.** `a_hiccup_that_fills_the_newest_sliver_of_a_step_accuses_nobody`, `a_few_milliseconds_in_a_service_that_only_passes_requests_on_accuse_nobody`.
 
 **Left.** A service that starves until requests take half as long again is named, as it should be.

@@ -21,6 +21,8 @@ const SLOW_NS_MIN: f64 = 2.0 * MILLISECOND_NS as f64;
 const MILD_STEPS_MIN: usize = 4;
 /// The requests of the newest seconds have had no time to be slow, or to time out.
 const UNSETTLED_SECONDS: f64 = 5.0;
+/// A slowdown that is younger is spread over this time.
+const LASTING_SECONDS: f64 = 10.0;
 const PARTIES_MAX: usize = 8;
 
 #[derive(Clone, Copy)]
@@ -138,7 +140,10 @@ impl Case<'_> {
     fn added_ns(&self, harm: &Harm) -> f64 {
         let Evidence { timeline, requests, .. } = self.requests;
         let is_over = harm.hot().last().zip(timeline.period.last()).is_some_and(|(last, end)| last + 1 < end);
-        harm.amount * if is_over { 1.0 } else { timeline.period.sum(requests) / harm.hot().sum(requests).max(1.0) }
+        let all = timeline.period.sum(requests);
+        // The newest step may be a sliver that one pause fills.
+        let times = (all / harm.hot().sum(requests).max(1.0)).min(timeline.length(timeline.period) / LASTING_SECONDS);
+        harm.amount * if is_over { 1.0 } else { times.max(1.0) }
     }
 
     /// `None` unless a slowdown is felt: large for the average request, sharp for those that it hits, or mild but lasting. On a busy

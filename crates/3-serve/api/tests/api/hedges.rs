@@ -135,3 +135,12 @@ async fn a_few_milliseconds_in_a_service_that_only_passes_requests_on_accuse_nob
     let cache = |is_slow: bool, _| [web([hop("cache", "GET", if is_slow { 3 } else { 0 }), cart(22)])];
     assert_eq!(verdict(cache).await, "cache slow");
 }
+
+#[tokio::test]
+async fn a_hiccup_that_fills_the_newest_sliver_of_a_step_accuses_nobody() {
+    for (until_s, expected) in [(991, "Calm"), (997, "web slow")] {
+        let page =
+            |tick| vec![hop("web", "GET /", if tick >= 9_900 { 60 } else { 2 }).calling([cart(12), cart(12)]); 6];
+        assert_eq!(outline(&finding_in(&play(950..until_s, page), Cluster::default()).await), expected);
+    }
+}
