@@ -24,7 +24,7 @@ pub struct Args {
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (client, GroupsQuery { service, since, until, .. }) = (args.remote.client()?, args.query.clone());
+    let (client, GroupsQuery { service, label, since, until, .. }) = (args.remote.client()?, args.query.clone());
     let groups = client.labels(&args.query).await?;
     if args.json {
         return print_json(&groups);
@@ -37,7 +37,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     } else {
         table(&mut page, &groups, &args);
     }
-    for release in client.releases(&ReleasesQuery { service, since, until }).await?.releases {
+    for release in client.releases(&ReleasesQuery { service, label, since, until }).await?.releases {
         let (at, service) = (time(release.at_ms), release.service);
         page.line(format!("At {at} {service} {} was released, after {}.", release.version, release.previous));
     }

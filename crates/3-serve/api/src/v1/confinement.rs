@@ -175,7 +175,7 @@ impl Finding {
             RollupQuery { about: About::Members, service: Some(service.to_string()), step_ns, ..whole(period, false) };
         let (rollup, releases) = tokio::try_join!(
             async { Ok(sources.traces.rollup(&query).await?.noting(unread)) },
-            sources.releases(Some(service.as_str()), period, unread)
+            sources.releases(Some(service.as_str()), &[], period, unread)
         )?;
         let step_of = |step: usize| {
             let at_ms = |step: usize| (rollup.from_ns + step as i64 * rollup.step_ns) / MILLISECOND_NS;

@@ -14,6 +14,7 @@ mod out_of_reach;
 mod overview;
 mod queues;
 mod reach;
+mod releases;
 mod scene;
 mod shares;
 mod status;

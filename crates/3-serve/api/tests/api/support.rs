@@ -1,3 +1,4 @@
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -13,6 +14,11 @@ use serde_json::{Value, json};
 /// A multiple of every grain, and the cluster's time 1,000 s later.
 pub const START_NS: i64 = 1_799_150_000 * SECOND_NS;
 pub const NOW_NS: i64 = START_NS + 1_000 * SECOND_NS;
+
+/// A random number that is the same in every run.
+pub fn lot(seed: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(seed)
+}
 
 /// A request to `web`, which calls one other service.
 #[derive(Clone, Copy)]

@@ -160,7 +160,8 @@ pub(super) async fn draw(
             }
             let is_meant =
                 |it: &Release| at_ns.is_none_or(|at_ns| at_ns.abs_diff(it.at_ms * MILLISECOND_NS) <= NEAR_NS);
-            release = sources.releases(query.service.as_deref(), period, unread).await?.into_iter().rfind(is_meant);
+            let releases = sources.releases(query.service.as_deref(), &all.labels, period, unread).await?;
+            release = releases.into_iter().rfind(is_meant);
             match (&release, at_ns) {
                 (Some(release), _) => around(release, all),
                 (None, Some(_)) => [
