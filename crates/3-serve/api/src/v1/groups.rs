@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::Json;
 use axum::extract::State;
 use reqpath_records::{MILLISECOND_NS, Member};
-use reqpath_store::{About, MemberStep, OPERATION_GRAIN_NS, Requests, Rollup, RollupQuery};
+use reqpath_store::{MemberStep, OPERATION_GRAIN_NS, Requests, Rollup, RollupQuery};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -98,24 +98,22 @@ impl Sources {
         let asked = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
         let period = stored.and_then(|stored| stored.overlap(asked)).unwrap_or(asked).widened(OPERATION_GRAIN_NS);
         let (service, labels, unread) = (query.service.clone(), Label::pairs(&query.label), Unread::default());
-        let members = |step_ns| RollupQuery {
-            about: About::Members,
-            service: service.clone(),
-            labels: labels.clone(),
-            step_ns,
-            ..whole(period, false)
+        let members = async |period, step_ns| {
+            let query = RollupQuery { service: service.clone(), step_ns, ..whole(period, false) };
+            let mut rollup = self.members(query, &unread).await?;
+            rollup.members.retain(|it| it.member.has_all(&labels));
+            Ok::<_, Problem>(rollup)
         };
         let steps = if service.is_some() { SERVICE_STEPS } else { FLEET_STEPS };
         let step_ns = (period.length_ms() / steps + 1).saturating_mul(MILLISECOND_NS);
-        let mut rollup =
-            self.traces.rollup(&members(if query.by.is_empty() { 0 } else { step_ns })).await?.noting(&unread);
+        let mut rollup = members(period, if query.by.is_empty() { 0 } else { step_ns }).await?;
         let step_ms = rollup.step_ns / MILLISECOND_NS;
         let chart = Period { until_ms: period.since_ms + step_ms * rollup.steps.len() as i64, ..period };
         // The last step may reach into what came after the period.
         let is_overrun = chart.until_ms > period.until_ms && stored.is_some_and(|it| it.until_ms > period.until_ms);
         if is_overrun {
-            let (step, from_ns) = (rollup.steps.len() - 1, (chart.until_ms - step_ms) * MILLISECOND_NS);
-            let last = self.traces.rollup(&RollupQuery { from_ns, ..members(0) }).await?.noting(&unread);
+            let step = rollup.steps.len() - 1;
+            let last = members(Period { since_ms: chart.until_ms - step_ms, ..period }, 0).await?;
             rollup.members.retain(|it| it.step < step);
             rollup.members.extend(last.members.into_iter().map(|it| MemberStep { step, ..it }));
         }

@@ -16,6 +16,7 @@ mod incidents;
 mod inquest;
 mod labels;
 mod map;
+mod members;
 mod messages;
 mod names;
 mod overview;

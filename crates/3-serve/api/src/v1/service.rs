@@ -156,11 +156,11 @@ pub(super) async fn service(
         RollupQuery { about: About::Members, service: Some(name.clone()), operations: false, ..query.clone() };
     let (rollup, members, releases, statements) = tokio::join!(
         sources.traces.rollup(&query),
-        sources.traces.rollup(&members),
-        sources.releases(Some(&name), period, &unread),
+        sources.members(members, &unread),
+        sources.releases(Some(&name), &[], period, &unread),
         statements(&sources, &name, period, &unread)
     );
-    let (rollup, members, mut directory) = (rollup?.noting(&unread), members?.noting(&unread), Directory::default());
+    let (rollup, members, mut directory) = (rollup?.noting(&unread), members?, Directory::default());
     directory.learn(&rollup);
 
     let at_ns = |step: usize| rollup.from_ns.saturating_add(rollup.step_ns.saturating_mul(step as i64));

@@ -20,3 +20,4 @@ mod shares;
 mod status;
 mod support;
 mod traces;
+mod upgraded;

@@ -36,6 +36,9 @@ pub struct RollupQuery {
     /// Only the members that have all of them, or the traces that pass through such a member. Those are counted anew,
     /// from a sample if they are many, and `partial` then says so.
     pub labels: Vec<(String, String)>,
+    /// Count members anew too. They are then all those of the traces that pass through the labels, of any service.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub from_traces: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -84,7 +84,7 @@ impl Window {
 
     /// Whether it is counted from the traces themselves.
     pub fn is_recounted(&self) -> bool {
-        self.query.about == About::Traces && !self.query.labels.is_empty()
+        self.query.from_traces || self.query.about == About::Traces && !self.query.labels.is_empty()
     }
 
     pub fn needs_entries(&self) -> bool {

@@ -1,0 +1,46 @@
+//! Reads of what earlier releases have recorded and stored.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use reqpath_store::{Backend, Engine, MemoryTraces, Outcome, QueryError, Segment, SegmentTable, Task};
+use serde_json::json;
+
+use crate::support::{Cluster, Request, Server, traffic};
+
+/// Its segments have no roll-ups by instance. Its nodes may not know how to count those anew.
+struct WithoutMembers {
+    all: MemoryTraces,
+    counts_anew: bool,
+}
+
+#[async_trait]
+impl Backend for WithoutMembers {
+    async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError> {
+        self.all.backend().table(read).await
+    }
+
+    async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
+        let query = &json!(task)["Rollup"]["query"];
+        match query["about"] != "Members" || self.counts_anew && query["from_traces"] == true {
+            true => self.all.backend().run(task, segments).await,
+            false => Outcome::default(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn groups_and_instances_count_requests_that_have_no_roll_up_by_instance_or_say_so() {
+    let traces = traffic(900..960, |number, usual| Request { fails: number % 3 == 0, ..usual });
+    for counts_anew in [true, false] {
+        let store = Engine::over(WithoutMembers { all: MemoryTraces::new(&traces), counts_anew });
+        let server = Server::of(reqpath_api::router(Arc::new(store), Arc::new(Cluster::default()))).await;
+        for (route, rows) in [("labels?by=host&label=host=cart-host", "/groups"), ("services/cart", "/instances/rows")]
+        {
+            let answer = server.json(&format!("/api/v1/{route}"), 200).await;
+            let traffic = &answer.pointer(rows).unwrap()[0]["traffic"];
+            assert_eq!([&traffic["calls"], &traffic["failed"]] == [600, 200], counts_anew, "{route}");
+            assert_eq!(answer["coverage"]["partial_because"] == json!([]), counts_anew, "{route}");
+        }
+    }
+}
