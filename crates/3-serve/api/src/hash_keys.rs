@@ -1,5 +1,6 @@
 //! The keys under which an id is looked for. They reach the routes with each request, and no answer holds them.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -8,7 +9,7 @@ use axum::http::request::Parts;
 use axum::{Extension, Router};
 use reqpath_records::{Fingerprint, HashKey};
 
-use crate::Problem;
+use crate::{Problem, pasted};
 
 /// Several, since credentials from before there was a key imply one for each token.
 #[derive(Clone, Default)]
@@ -29,7 +30,9 @@ impl HashKeys {
         } else if self.0.is_empty() {
             return Err(Problem::invalid("this server has no key, so it cannot search by id"));
         }
-        Ok(self.0.iter().map(|key| key.of_id(id.as_bytes())).collect())
+        let spellings = pasted::spellings(id);
+        let hashes = self.0.iter().flat_map(|key| spellings.iter().map(|id| key.of_id(id.as_bytes())));
+        Ok(BTreeSet::from_iter(hashes).into_iter().collect())
     }
 }
 

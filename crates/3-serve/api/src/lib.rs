@@ -10,6 +10,7 @@ mod jaeger;
 mod last_counts;
 mod metrics;
 mod oversight;
+mod pasted;
 mod problem;
 mod reads;
 mod service_metrics;

@@ -10,7 +10,7 @@ use reqpath_records::{Name, SpanId, Trace, TraceId};
 use reqpath_store::figures::{Beyond, Listener, Sheet, Site};
 use reqpath_store::{
     ExportPage, ExportQuery, Filter, KeyQuery, LinkedTraces, Operation, Partial, QueryError, Rollup, RollupQuery,
-    Sample, Search, SearchAnswer, Traces,
+    Sample, Search, SearchAnswer, TraceSummary, Traces,
 };
 use rustc_hash::FxHashSet;
 
@@ -109,8 +109,13 @@ impl Reads {
 
     /// The newest traces that match, as far as they fit in a few megabytes.
     pub async fn sample(&self, filter: Filter, limit: usize, unread: &Unread) -> Read<Vec<Trace>> {
-        let (found, mut spans) = (self.search(&Search { filter, limit, after: None }).await?.noting(unread), 0);
-        let fitting = found.traces.into_iter().take_while(|trace| {
+        self.fitting(&self.search(&Search { filter, limit, after: None }).await?.noting(unread).traces).await
+    }
+
+    /// The first of these, as far as they fit in a few megabytes.
+    pub async fn fitting(&self, found: &[TraceSummary]) -> Read<Vec<Trace>> {
+        let mut spans = 0;
+        let fitting = found.iter().take_while(|trace| {
             spans += trace.spans;
             spans <= SAMPLE_SPANS_MAX
         });

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::text::duration;
+use crate::{Period, pasted};
 
 /// An id that seems older, or from the future, has no time in it. One random id in 4,000 passes.
 const AGE_NS_MAX: i64 = 2 * 365 * 86_400 * SECOND_NS;
@@ -26,6 +27,7 @@ pub enum AbsenceCause {
     NeverSeenOrExpired,
     /// A trace has it, but does not meet the search's other conditions.
     FilteredOut,
+    /// Traces that may have it are missing, or were recorded without ids.
     OutOfReach,
 }
 
@@ -35,17 +37,22 @@ impl Absence {
         Absence { cause: AbsenceCause::FilteredOut, explanation }
     }
 
-    pub(crate) fn out_of_reach() -> Self {
-        let explanation = "This id was not found, but some stored traces could not be read.".into();
+    pub(crate) fn out_of_reach(causes: &[String]) -> Self {
+        let explanation = format!("This id was not found, but {}.", causes.join("; "));
         Absence { cause: AbsenceCause::OutOfReach, explanation }
+    }
+
+    /// The part of a period in which a request can have had this id.
+    pub(crate) fn possible(id: &str, period: Period, now_ns: i64) -> Period {
+        let since_ms = made_ns(id, now_ns).map_or(period.since_ms, |made_ns| (made_ns - SLACK_NS) / MILLISECOND_NS);
+        period.overlap(Period { since_ms, ..period }).unwrap_or(period)
     }
 
     /// For an id that no stored trace has. Retention has removed no trace since `kept_since_ns`.
     pub(crate) fn of(id: &str, asked_from_ns: Option<i64>, kept_since_ns: Option<i64>, now_ns: i64) -> Self {
         let age = |time_ns: i64| duration((now_ns - time_ns).max(0));
-        let made_ns = time_in(id.trim()).filter(|made_ns| (-SLACK_NS..AGE_NS_MAX).contains(&(now_ns - made_ns)));
         let never = |proof: String| (AbsenceCause::NeverSeen, format!("This id was never seen{proof}."));
-        let (cause, explanation) = match (kept_since_ns, made_ns) {
+        let (cause, explanation) = match (kept_since_ns, made_ns(id, now_ns)) {
             (None, _) => never(": no stored trace has it, and none has expired".into()),
             (Some(kept_ns), _) if asked_from_ns >= Some(kept_ns) => {
                 never(" in this period, which is kept whole".into())
@@ -71,6 +78,10 @@ impl Absence {
         };
         Absence { cause, explanation }
     }
+}
+
+fn made_ns(id: &str, now_ns: i64) -> Option<i64> {
+    time_in(pasted::bare(id)).filter(|made_ns| (-SLACK_NS..AGE_NS_MAX).contains(&(now_ns - made_ns)))
 }
 
 /// When it was made, if it is one of our trace ids, a UUID of version 7, a ULID or an id of X-Ray.

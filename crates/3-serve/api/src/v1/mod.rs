@@ -12,6 +12,7 @@ mod export;
 mod finding;
 mod groups;
 mod health;
+mod idless;
 mod incidents;
 mod inquest;
 mod labels;

@@ -11,11 +11,11 @@ use utoipa::ToSchema;
 
 use super::related::Related;
 use super::tally::whole;
-use super::{Absence, Coverage, Order, Place, Selection};
+use super::{Absence, AbsenceCause, Coverage, Order, Place, Selection};
 use crate::problem::{Answer, Problem, Query};
 use crate::reads::Unread;
-use crate::sources::{Shared, Sources};
-use crate::{HashKeys, Length, Period};
+use crate::sources::{Pulse, Shared, Sources};
+use crate::{HashKeys, Length, Period, pasted};
 
 const USUAL_PERIOD: Length = Length(15 * 60 * SECOND_NS);
 const USUAL_LIMIT: usize = 100;
@@ -136,7 +136,7 @@ impl Sources {
         let absence = match &selection.id {
             Some(_) if !answer.traces.is_empty() || selection.after.is_some() => None,
             Some(_) if named.is_some() => Some(Absence::filtered_out()),
-            Some(id) => Some(self.absence(id, selection, &filter, pulse.now_ns, unread).await?),
+            Some(id) => Some(self.absence(id, selection, &filter, period, &pulse, unread).await?),
             None => None,
         };
         // Asking who was silent in the past is worth its cost only for an empty answer, or one with calls that lack a side.
@@ -159,7 +159,7 @@ impl Sources {
 
     /// The trace whose own id is asked for.
     async fn named_trace(&self, selection: &Selection) -> Result<Option<Trace>, Problem> {
-        let Some(id) = selection.id.as_deref().and_then(|id| id.trim().parse().ok()) else { return Ok(None) };
+        let Some(id) = selection.id.as_deref().and_then(|id| pasted::bare(id).parse().ok()) else { return Ok(None) };
         Ok(self.traces.trace(id).await?)
     }
 
@@ -168,7 +168,8 @@ impl Sources {
         id: &str,
         selection: &Selection,
         filter: &Filter,
-        now_ns: i64,
+        period: Period,
+        pulse: &Pulse,
         unread: &Unread,
     ) -> Result<Absence, Problem> {
         let bare = Filter { keys: filter.keys.clone(), ..Filter::default() };
@@ -179,10 +180,19 @@ impl Sources {
                 return Ok(Absence::filtered_out());
             }
         }
-        Ok(match unread.cause() {
-            Some(_) => Absence::out_of_reach(),
-            None => Absence::of(id, from_ns, self.removals(now_ns).all_kept_since_ns(), now_ns),
-        })
+        let absence = Absence::of(id, from_ns, self.removals(pulse.now_ns).all_kept_since_ns(), pulse.now_ns);
+        if absence.cause == AbsenceCause::Expired && unread.cause().is_none() {
+            return Ok(absence);
+        }
+        let period = Absence::possible(id, period, pulse.now_ns);
+        let mut causes = pulse.coverage(period, None, unread).partial_because;
+        if causes.is_empty() && self.health().is_ok() {
+            let host = self.host_without_ids(period).await?;
+            causes.extend(
+                host.map(|host| format!("requests on {host} were recorded without ids, as release 0.1.0 does")),
+            );
+        }
+        Ok(if causes.is_empty() { absence } else { Absence::out_of_reach(&causes) })
     }
 
     /// Each page of the newest raises the duration that older ones must beat, so the pages soon run out.

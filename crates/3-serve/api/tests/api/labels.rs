@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reqpath_api::HashKeys;
-use reqpath_records::{Callee, HashKey, Instance, Labels, MILLISECOND_NS, SECOND_NS, Trace};
+use reqpath_records::{Callee, HashKey, Instance, Labels, MILLISECOND_NS, Protocol, SECOND_NS, Trace};
 use reqpath_store::MemoryTraces;
 use serde_json::{Value, json};
 
@@ -64,10 +64,14 @@ async fn an_id_is_found_with_no_time_and_its_absence_is_explained() {
     let mut traces = fleet(canary, |_, _, usual| usual);
     traces.extend(traffic(0..1, |_, usual| usual));
     traces[4000].spans[1].span.facts.ids.insert(key().of_id(b"4bf92f3577b34da6a3ce929d0e0e4736"));
+    traces.iter_mut().flat_map(|it| &mut it.spans).for_each(|it| it.span.facts.protocol = Some(Protocol::Http1));
+    traces[8].spans[0].span.facts.ids.insert(key().of_id(b"01FWHE4YDGFK1SHH6W1G60EECF"));
     let server = serve(&traces, Cluster::default()).await;
     let search = async |query: &str| server.json(&format!("/api/v1/traces?{query}"), 200).await;
     for (id, trace) in [
         ("order-6007", &traces[7]),
+        ("request_id=order-6007,", &traces[7]),
+        ("01fwhe4ydgfk1shh6w1g60eecf", &traces[8]),
         ("00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01", &traces[4000]),
         (&traces[4001].id.to_string(), &traces[4001]),
     ] {
@@ -80,6 +84,9 @@ async fn an_id_is_found_with_no_time_and_its_absence_is_explained() {
     assert_eq!(server.get("/api/v1/export?id=order-6007").await.text().await.unwrap().lines().count(), 1);
     let by_tags = server.json("/api/traces?tag=id:order-9403&tag=service.version:2", 200).await;
     assert_eq!(by_tags["data"][0]["traceID"], json!(traces[3403].id));
+
+    let late = serve(&traces, Cluster { late_agent: true, ..Cluster::default() }).await;
+    assert_eq!(late.json("/api/v1/traces?id=order-1", 200).await["absence"]["cause"], "out_of_reach");
 
     let server =
         serve(&traces[..4000], Cluster { kept_since_ns: Some(START_NS + 600 * SECOND_NS), ..Cluster::default() }).await;
@@ -225,4 +232,14 @@ async fn a_comparison_finds_the_call_and_the_label_that_differ() {
     let answer = ask(&healthy, "compare?by=release").await;
     assert_eq!((differing(&answer), &answer["headline"]), (json!([]), &json!("No call differs by more than chance")));
     assert_eq!(ask(&healthy, "compare?by=failed").await["headline"], "Nothing to compare");
+}
+
+#[tokio::test]
+async fn no_id_is_denied_while_one_quiet_host_records_none() {
+    let mut traces = fleet(canary, |_, _, usual| usual);
+    let old = &mut traces[1234].spans[2].span;
+    (old.instance, old.facts) = (Instance::named("old-host", "cart", "cart-0"), Default::default());
+    let absence = &ask(&traces, "traces?id=order-1").await["absence"];
+    assert!(absence["cause"] == "out_of_reach" && absence["explanation"].as_str().unwrap().contains("old-host"));
+    assert_eq!(ask(&traces, "traces?id=order-1&since=1m").await["absence"]["cause"], "never_seen");
 }

@@ -1,0 +1,75 @@
+//! Ids as people paste them from a log.
+
+/// How the names of the fields and headers that hold ids end.
+const NAME_ENDINGS: [&str; 7] = ["id", "traceparent", "b3", "ray", "context", "ip", "for"];
+const QUOTES: [char; 4] = ['"', '\'', '`', '\\'];
+const ULID_LENGTH: usize = 26;
+
+/// The text itself, and whatever else a host may have seen of it.
+pub(crate) fn spellings(text: &str) -> Vec<String> {
+    let id = bare(text);
+    let mut spellings = vec![text.to_owned(), id.to_owned()];
+    let is_crockford = |letter: char| letter.is_ascii_alphanumeric() && !"ILOUilou".contains(letter);
+    if id.len() == ULID_LENGTH && id.starts_with('0') && id.chars().all(is_crockford) {
+        spellings.extend([id.to_ascii_uppercase(), id.to_ascii_lowercase()]);
+    }
+    spellings
+}
+
+/// Without its field's name, quotes, brackets and the punctuation after it, or out of the address of a trace.
+pub(crate) fn bare(text: &str) -> &str {
+    let peeled = std::iter::successors(Some(text.trim()), |text| peel(text).map(str::trim).filter(|it| !it.is_empty()));
+    peeled.last().unwrap_or(text)
+}
+
+fn peel(text: &str) -> Option<&str> {
+    let inside = |(open, close): (char, char)| text.strip_prefix(open)?.strip_suffix(close);
+    in_address(text)
+        .or_else(|| text.strip_suffix([',', ';', '.']))
+        .or_else(|| [('[', ']'), ('{', '}'), ('(', ')'), ('<', '>')].into_iter().find_map(inside))
+        .or_else(|| value_of_field(text))
+        .or_else(|| text.strip_prefix(QUOTES))
+        .or_else(|| text.strip_suffix(QUOTES))
+}
+
+fn in_address(text: &str) -> Option<&str> {
+    let (_, rest) = text.split_once("/trace/").or_else(|| text.split_once("/traces/"))?;
+    rest.split(|letter: char| !letter.is_ascii_hexdigit()).next().filter(|id| id.len() == 32)
+}
+
+/// `order:7`, `shard=7` and Base64's padding may be an id's own, so they stay.
+fn value_of_field(text: &str) -> Option<&str> {
+    let (written, value) = text.split_once([':', '='])?;
+    let name = written.trim_end().trim_matches(QUOTES).to_ascii_lowercase();
+    let is_name = name.starts_with(|first: char| first.is_ascii_alphabetic())
+        && name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_. ".contains(letter));
+    let is_set_apart = name.len() < written.len() || value.starts_with(' ') || value.starts_with(QUOTES);
+    let is_assigned = text[written.len()..].starts_with('=')
+        && !value.starts_with('=')
+        && NAME_ENDINGS.iter().any(|ending| name.ends_with(ending));
+    (is_name && (is_set_apart || is_assigned)).then_some(value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_surrounds_an_id_is_taken_off() {
+        for form in [
+            "X-Request-Id: \"@\"",
+            "\"request_id\": \"@\",",
+            "{\"requestId\":\"@\"}",
+            r#"\"request_id\":\"@\""#,
+            "request_id=@",
+            "[trace.id=@]",
+            "@,",
+            "{@}",
+            " '@' ",
+        ] {
+            for id in ["req-7", "order:7", "shard=7", "aGVsbGid==", "fe80::1", "1799150000123:7", "é"] {
+                assert_eq!(bare(&form.replace('@', id)), id, "{form}");
+            }
+        }
+    }
+}
