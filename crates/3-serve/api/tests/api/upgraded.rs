@@ -44,3 +44,13 @@ async fn groups_and_instances_count_requests_that_have_no_roll_up_by_instance_or
         }
     }
 }
+
+#[tokio::test]
+async fn a_consumers_work_that_came_without_facts_is_no_request() {
+    let mut traces = traffic(900..960, |_, usual| usual);
+    for root in traces.iter_mut().step_by(3).map(|trace| &mut trace.spans[0].span) {
+        root.method = "process orders".into();
+    }
+    let totals = &Server::with(&traces, Cluster::default()).await.json("/api/v1/overview", 200).await["totals"];
+    assert_eq!([&totals["requests"]["calls"], &totals["loose_calls"]], [400, 200]);
+}

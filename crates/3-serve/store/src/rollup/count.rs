@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use crate::figures::{Answer, Beyond, Listener, Site, size_class};
-use reqpath_records::{Endpoint, Exchange, Kind, Name, PlacedSpan, Reason, Trace, Trouble};
+use reqpath_records::{Endpoint, Exchange, Kind, Name, PlacedSpan, Reason, Span, Trace, Trouble};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::tally::microseconds;
@@ -41,10 +41,19 @@ impl Origin {
     fn of(trace: &Trace, sites: &[Site]) -> Self {
         match (trace.root().span.kind, trace.caused_by) {
             (Kind::Server, Some(cause)) => Origin::AbandonedBy(cause.instance.service()),
-            (Kind::Server, None) if trace.root().span.facts.exchange == Some(Exchange::Process) => Origin::Loose,
+            (Kind::Server, None) if is_message(&trace.root().span) => Origin::Loose,
             (Kind::Server, None) if !lacks_caller(trace, sites) => Origin::Request,
             _ => Origin::Loose,
         }
+    }
+}
+
+/// Until an upgrade is finished, agents leave out all facts. A consumer's work then has only its name.
+fn is_message(root: &Span) -> bool {
+    let is_named = || root.method.as_str().split(' ').next() == Some(Exchange::Process.word());
+    match root.facts.exchange {
+        Some(exchange) => exchange == Exchange::Process,
+        None => root.facts.is_empty() && is_named(),
     }
 }
 
