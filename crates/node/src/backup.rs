@@ -176,7 +176,7 @@ impl Transfers {
             return Err(conflict("no restore is under way"));
         }
         match blobs.restore(id, data).await {
-            Ok(()) | Err(BlobError::Gone(_)) => Ok(()),
+            Ok(()) => Ok(()),
             Err(cause @ BlobError::Unavailable(_)) => Err(unavailable(cause)),
             Err(cause) => Err(conflict(cause)),
         }

@@ -82,6 +82,8 @@ pub enum Rejection {
     LastNode,
     #[error("every blob has a copy on some member. If that one is gone for good, remove it with --force first")]
     NothingLost,
+    #[error("nothing is given up during a restore. Finish it first with `reqpath cluster restore`")]
+    Restoring,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -55,7 +55,8 @@ impl State {
         self.now.advance_to(at.time_ns);
         self.blobs.advance_to(self.now.uptime_ns);
         let reply = self.execute(at, command);
-        if self.now.uptime_ns >= self.trim_due_ns {
+        // In a restore, a blob that is yet to be copied looks like one that is lost.
+        if self.restoring.is_none() && self.now.uptime_ns >= self.trim_due_ns {
             self.trim_due_ns = self.now.uptime_ns + TRIM_INTERVAL_NS;
             self.trim();
             if self.settings.has_third_level() {
@@ -103,6 +104,7 @@ impl State {
 
     fn execute(&mut self, at: Applied, command: Command) -> Result<Reply, Rejection> {
         match command {
+            Command::WriteOff | Command::Segments(_) if self.restoring.is_some() => return Err(Rejection::Restoring),
             Command::Join(join) => {
                 self.segments.note_restart(at.wall_ns());
                 self.roster.join(join, self.now);

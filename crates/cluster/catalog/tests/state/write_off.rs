@@ -1,6 +1,7 @@
 use reqpath_blobs::{BlobCommand, BlobId};
-use reqpath_catalog::{Command, Intake, Rejection, Reply, Seal, Start};
+use reqpath_catalog::{Command, Intake, LEVEL, Rejection, Reply, Seal, SettingsCommand, Start};
 use reqpath_platform::NodeId;
+use reqpath_records::SECOND_NS;
 use reqpath_segments::SegmentSummary;
 
 use crate::rig::Rig;
@@ -78,4 +79,23 @@ fn lost_traces_stay_counted_though_their_hosts_accounts_are_lost_too() {
         (ledger.captured, ledger.in_traces, ledger.dropped_by_reason),
         (100, 70, [("written_off".into(), 30)].into())
     );
+}
+
+#[test]
+fn a_restore_gives_up_no_blob_however_long_it_takes() {
+    let mut rig = Rig::with_nodes(2);
+    rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
+    rig.run(2000, &[1, 2], |_| {});
+    let pack = rig.pack(Vec::new());
+    rig.apply(pack).unwrap();
+    rig.state.begin_restore(1);
+    let lacking = |rig: &Rig| Vec::from_iter(rig.state.blobs.lost(BlobId::default()));
+    let in_backup = lacking(&rig);
+    for generation in 1..=4 * 3600 {
+        rig.at.time_ns += SECOND_NS / 4;
+        rig.apply(Command::Blobs(BlobCommand::OpenGeneration { writer: NodeId(3), generation })).unwrap();
+    }
+    assert_eq!(lacking(&rig), in_backup);
+    assert_eq!(rig.apply(Command::WriteOff), Err(Rejection::Restoring));
+    assert_eq!(lacking(&rig), in_backup);
 }
