@@ -5,6 +5,7 @@ mod place;
 
 use std::convert::Infallible;
 use std::io::ErrorKind;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
@@ -56,18 +57,25 @@ async fn save(nodes: &Nodes, archive: &Archive, snapshot: Snapshot) -> Result<()
         let is_own = read_snapshot(archive, newest).await?.cluster_id == snapshot.cluster_id;
         ensure!(is_own, "that place holds the backups of another cluster");
     }
-    let (state, saved) = (snapshot.restored()?, in_time(archive.blobs()).await.context("cannot list the backups")?);
+    let state = snapshot.restored()?;
     let (all, traces) = (Vec::from_iter(state.blobs.lost(BlobId::default())), state.segments.totals().traces);
-    let new = Vec::from_iter(all.iter().copied().filter(|blob| !saved.contains(blob)));
-    let copy = async |id| {
+    let copied_bytes = AtomicU64::new(0);
+    let copy = async |id, bytes| {
+        // A file's name and size say nothing of what a disk has done to it, so it is read as a restore would.
+        if in_time(archive.read_blob(id, bytes)).await.is_ok() {
+            return Ok(());
+        }
         let data = nodes.ask(Request::ReadBlob(id)).await?;
-        in_time(archive.write_blob(id, data)).await.context("cannot write the backup")
+        in_time(archive.write_blob(id, data)).await.context("cannot write the backup")?;
+        copied_bytes.fetch_add(bytes, Relaxed);
+        in_time(archive.read_blob(id, bytes)).await.map(drop).context("cannot read the backup back")
     };
-    copy_all(&new, copy).await?;
+    copy_all(&all, copy).await?;
     let taken = UNIX_EPOCH + Duration::from_nanos(snapshot.taken_ns.try_into()?);
     let name = humantime::format_rfc3339_millis(taken).to_string().replace(':', "");
     in_time(archive.write_catalog(&name, tagged::encode(&snapshot).into())).await.context("cannot write the backup")?;
-    let [all, new] = [all, new].map(|blobs| ByteSize(bytes_of(&blobs)));
+    read_snapshot(archive, &name).await?;
+    let [all, new] = [bytes_of(&all), copied_bytes.into_inner()].map(ByteSize);
     print_line(format!("Backup {name} holds {traces} traces in {all}, of which {new} had to be copied."))
 }
 
@@ -83,7 +91,7 @@ pub async fn restore(nodes: &Nodes, archive: &Archive, name: Option<String>, acc
     let snapshot = read_snapshot(archive, &name).await?;
     let traces = snapshot.restored().with_context(|| format!("cannot read backup {name}"))?.segments.totals().traces;
     nodes.ask::<()>(Request::BeginRestore(snapshot)).await?;
-    let copy = async |id| match in_time(archive.read_blob(id)).await {
+    let copy = async |id, bytes| match in_time(archive.read_blob(id, bytes)).await {
         Err(cause) if matches!(cause.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
             let lack = format!("the backup has no sound copy of blob {id}");
             ensure!(accepts_loss, "{lack}. Put one back and run the restore again, or add --accept-data-loss");
@@ -120,13 +128,13 @@ fn bytes_of(blobs: &[(BlobId, u64)]) -> u64 {
     blobs.iter().map(|(_, bytes)| bytes).sum()
 }
 
-async fn copy_all(blobs: &[(BlobId, u64)], copy: impl AsyncFn(BlobId) -> Result<()>) -> Result<()> {
+async fn copy_all(blobs: &[(BlobId, u64)], copy: impl AsyncFn(BlobId, u64) -> Result<()>) -> Result<()> {
     let style = ProgressStyle::with_template("{bytes} of {total_bytes}, {bytes_per_sec}")?;
     let progress = ProgressBar::new(bytes_of(blobs)).with_style(style).with_finish(ProgressFinish::AndClear);
     let room = Semaphore::new(BYTES_AT_ONCE as usize);
     let copy = async |(id, bytes): (BlobId, u64)| {
         let _room = room.acquire_many(bytes.min(BYTES_AT_ONCE.into()) as u32).await?;
-        copy(id).await.inspect(|()| progress.inc(bytes))
+        copy(id, bytes).await.inspect(|()| progress.inc(bytes))
     };
     futures::stream::iter(blobs).map(Ok).try_for_each_concurrent(BLOBS_AT_ONCE, |&blob| copy(blob)).await
 }

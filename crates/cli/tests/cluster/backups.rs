@@ -1,7 +1,7 @@
 //! Backups of a running cluster, and clusters that are founded from them.
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::support::{Cluster, eventually, run, start_node};
 
@@ -41,6 +41,23 @@ fn a_backup_under_load_and_without_a_node_holds_every_final_trace_and_agents_and
     assert_eq!(cluster.export_page(&format!("after={cursor}")).0["reqpath-caught-up"], "true");
 }
 
+/// In the order of their names.
+fn files(place: &str, folder: &str) -> BTreeSet<PathBuf> {
+    std::fs::read_dir(format!("{place}/{folder}")).unwrap().map(|file| file.unwrap().path()).collect()
+}
+
+fn flip_a_bit(file: &Path) {
+    let mut bytes = std::fs::read(file).unwrap();
+    bytes[0] ^= 1;
+    std::fs::write(file, bytes).unwrap();
+}
+
+fn restored_from(arguments: &[&str]) -> Cluster {
+    let mut cluster = Cluster::new(1);
+    cluster.start_with(&[&["--restore"], arguments].concat());
+    cluster
+}
+
 /// A cluster of one, and the folder of its backups.
 fn backed_up() -> (Cluster, String) {
     let mut cluster = Cluster::new(1);
@@ -70,8 +87,7 @@ fn the_newest_backup_goes_to_any_number_of_nodes_and_no_other_cluster_adds_to_it
 #[test]
 fn a_restore_stops_at_a_damaged_file_and_goes_on_after_a_restart() {
     let ((original, place), restored) = (backed_up(), Cluster::new(2));
-    let files = std::fs::read_dir(format!("{place}/blobs")).unwrap().map(|file| file.unwrap().path());
-    let largest: PathBuf = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
+    let largest = files(&place, "blobs").into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
     let sound = std::fs::read(&largest).unwrap();
     std::fs::write(&largest, [&[!sound[0]], &sound[1..]].concat()).unwrap();
     let up = format!("cluster up --nodes 2 --dir . --port {} --restore {place}", restored.port);
@@ -85,4 +101,14 @@ fn a_restore_stops_at_a_damaged_file_and_goes_on_after_a_restart() {
     restored.ask("cluster retention --disk-budget 1GB").unwrap();
     restored.ask(&format!("cluster restore {place}")).unwrap();
     assert_eq!(traces(&restored), traces(&original));
+}
+
+#[test]
+fn a_backup_replaces_the_damaged_files_of_earlier_ones() {
+    let (original, place) = backed_up();
+    for damage in [flip_a_bit, |file: &Path| std::fs::write(file, "").unwrap()] {
+        files(&place, "blobs").iter().for_each(|file| damage(file));
+        original.ask(&format!("cluster backup {place}")).unwrap();
+        assert_eq!(traces(&restored_from(&[&place])), traces(&original));
+    }
 }

@@ -1,7 +1,7 @@
 //! Where backups are kept: a folder, or a prefix in an S3-compatible store.
 //!
 //! A backup is one file in `catalogs/`, written last, and the files in `blobs/` that it lists. Backups in one archive
-//! share their blobs. Every file has a blob's checksums, and none is ever changed or deleted.
+//! share their blobs. Every file has a blob's checksums, and none is ever deleted. A damaged one is replaced.
 
 use std::collections::BTreeSet;
 use std::future::ready;
@@ -43,11 +43,6 @@ impl Archive {
         self.list(&self.catalogs, |name, _| Some(name.to_owned())).await
     }
 
-    /// Each with its size.
-    pub async fn blobs(&self) -> io::Result<BTreeSet<(BlobId, u64)>> {
-        self.list(&self.blobs, |name, size| Some((format::parse_file_name(name)?, format::blob_bytes(size)))).await
-    }
-
     pub async fn write_catalog(&self, name: &str, catalog: Bytes) -> io::Result<()> {
         self.write(self.catalogs.clone().join(name), BlobId::default(), catalog).await
     }
@@ -61,8 +56,11 @@ impl Archive {
     }
 
     /// Fails with `NotFound` or `InvalidData` if the archive has no sound copy.
-    pub async fn read_blob(&self, id: BlobId) -> io::Result<Bytes> {
-        self.read(self.blobs.clone().join(format::file_name(id)), id).await
+    pub async fn read_blob(&self, id: BlobId, bytes: u64) -> io::Result<Bytes> {
+        let data = self.read(self.blobs.clone().join(format::file_name(id)), id).await?;
+        // An emptied file has no checksum to fail.
+        let wrong_size = || io::Error::new(io::ErrorKind::InvalidData, format!("blob {id} has the wrong size"));
+        (data.len() as u64 == bytes).then_some(data).ok_or_else(wrong_size)
     }
 
     async fn list<T: Ord>(&self, folder: &Path, pick: impl Fn(&str, u64) -> Option<T>) -> io::Result<BTreeSet<T>> {
