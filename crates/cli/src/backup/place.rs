@@ -3,7 +3,7 @@
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use reqpath_blobs::{Archive, S3Config};
 
 #[derive(clap::Args)]
@@ -27,6 +27,8 @@ impl StoreArgs {
     /// A new folder is for its owner alone, since it will hold every trace.
     pub fn create(&self, place: &str) -> Result<Archive> {
         if !place.contains("://") {
+            // A node keeps its own copies under the same names, and deletes them.
+            ensure!(!Path::new(place).join("consensus").exists(), "{place} is a node's data folder. Choose another");
             let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(place);
             made.with_context(|| format!("cannot create {place}"))?;
         }

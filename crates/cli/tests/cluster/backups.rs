@@ -112,3 +112,16 @@ fn a_backup_replaces_the_damaged_files_of_earlier_ones() {
         assert_eq!(traces(&restored_from(&[&place])), traces(&original));
     }
 }
+
+#[test]
+fn a_backup_takes_no_file_of_the_nodes_or_of_a_deeper_folder_for_its_own() {
+    let (original, place) = backed_up();
+    assert_refused(original.ask("cluster backup node-1"), "data folder");
+    for folder in ["blobs", "catalogs"] {
+        std::fs::rename(format!("{place}/{folder}"), format!("{place}/deeper")).unwrap();
+        std::fs::create_dir(format!("{place}/{folder}")).unwrap();
+        std::fs::rename(format!("{place}/deeper"), format!("{place}/{folder}/deeper")).unwrap();
+    }
+    original.ask(&format!("cluster backup {place}")).unwrap();
+    assert_eq!(traces(&restored_from(&[&place])), traces(&original));
+}

@@ -4,14 +4,12 @@
 //! share their blobs. Every file has a blob's checksums, and none is ever deleted. A damaged one is replaced.
 
 use std::collections::BTreeSet;
-use std::future::ready;
 use std::io;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::bucket::Bucket;
 use crate::format::{self, BlobFile};
@@ -40,7 +38,8 @@ impl Archive {
 
     /// The names of the finished backups.
     pub async fn catalogs(&self) -> io::Result<BTreeSet<String>> {
-        self.list(&self.catalogs, |name, _| Some(name.to_owned())).await
+        let files = self.store.list_with_delimiter(Some(&self.catalogs)).await?.objects;
+        Ok(files.iter().filter_map(|file| file.location.filename()).map(str::to_owned).collect())
     }
 
     pub async fn write_catalog(&self, name: &str, catalog: Bytes) -> io::Result<()> {
@@ -61,11 +60,6 @@ impl Archive {
         // An emptied file has no checksum to fail.
         let wrong_size = || io::Error::new(io::ErrorKind::InvalidData, format!("blob {id} has the wrong size"));
         (data.len() as u64 == bytes).then_some(data).ok_or_else(wrong_size)
-    }
-
-    async fn list<T: Ord>(&self, folder: &Path, pick: impl Fn(&str, u64) -> Option<T>) -> io::Result<BTreeSet<T>> {
-        let pick = |file: ObjectMeta| ready(Ok(file.location.filename().and_then(|name| pick(name, file.size))));
-        Ok(self.store.list(Some(folder)).try_filter_map(pick).try_collect().await?)
     }
 
     async fn write(&self, path: Path, id: BlobId, data: Bytes) -> io::Result<()> {

@@ -202,8 +202,8 @@ impl Folder<'_> {
         let just_before = self.path.clone().join(&name[..name.len() - 1]);
         let listed = self.store.list_with_offset(Some(&self.path), &just_before);
         let first =
-            listed.try_skip_while(|object| ready(Ok(object.location.filename() < Some(&name)))).try_next().await?;
-        if first.is_none_or(|object| object.location.filename() != Some(&name) || object.size != size) {
+            listed.try_skip_while(|object| ready(Ok(name_in(&self.path, object) < Some(&name)))).try_next().await?;
+        if first.is_none_or(|object| name_in(&self.path, &object) != Some(&name) || object.size != size) {
             return Ok(true);
         }
         let file = self.store.get(&path).await?.bytes().await?;
@@ -216,8 +216,9 @@ impl Folder<'_> {
             Some(id) => self.store.list_with_offset(Some(&self.path), &self.path(id)),
             None => self.store.list(Some(&self.path)),
         };
-        let id_of = |object: ObjectMeta| {
-            ready(Ok(object.location.filename().and_then(format::parse_file_name).map(|id| (id, object.size))))
+        let folder = self.path.clone();
+        let id_of = move |object: ObjectMeta| {
+            ready(Ok(name_in(&folder, &object).and_then(format::parse_file_name).map(|id| (id, object.size))))
         };
         objects.err_into().try_filter_map(id_of)
     }
@@ -233,6 +234,12 @@ impl Folder<'_> {
     fn path(&self, id: BlobId) -> Path {
         self.path.clone().join(format::file_name(id))
     }
+}
+
+/// A listing has all depths, and what lies deeper is another's, such as a backup's.
+fn name_in<'a>(folder: &Path, object: &'a ObjectMeta) -> Option<&'a str> {
+    let is_deeper = object.location.prefix_match(folder).is_some_and(|below| below.count() > 1);
+    object.location.filename().filter(|_| !is_deeper)
 }
 
 #[cfg(test)]
