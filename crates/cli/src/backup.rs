@@ -1,5 +1,6 @@
 //! `reqpath cluster backup` and `restore`. The data passes through this command, between the nodes and an archive.
 
+mod catalogs;
 mod nodes;
 mod place;
 
@@ -35,7 +36,9 @@ pub async fn back_up(nodes: &Nodes, archive: &Archive) -> Result<()> {
         let lease = rand::random();
         (lease, tagged::encode(&Request::BeginBackup { lease }).into())
     };
-    let (lease, snapshot) = nodes.ask_anew(begin).await?;
+    let earlier = catalogs::names(archive).await?;
+    let (lease, mut snapshot): (_, Snapshot) = nodes.ask_anew(begin).await?;
+    snapshot.follows = earlier;
     let saved = tokio::select! {
         saved = save(nodes, archive, snapshot) => saved,
         Err(cause) = keep_renewing(nodes, lease) => Err(cause),
@@ -52,11 +55,8 @@ async fn keep_renewing(nodes: &Nodes, lease: u64) -> Result<Infallible> {
 }
 
 async fn save(nodes: &Nodes, archive: &Archive, snapshot: Snapshot) -> Result<()> {
-    if let Some(newest) = names(archive).await?.last() {
-        // Otherwise an empty cluster's backup could become the one that a restore takes.
-        let is_own = read_snapshot(archive, newest).await?.cluster_id == snapshot.cluster_id;
-        ensure!(is_own, "that place holds the backups of another cluster");
-    }
+    let is_own = catalogs::owner(archive, &snapshot.follows).await.is_none_or(|owner| owner == snapshot.cluster_id);
+    ensure!(is_own, "that place holds the backups of another cluster");
     let state = snapshot.restored()?;
     let (all, traces) = (Vec::from_iter(state.blobs.lost(BlobId::default())), state.segments.totals().traces);
     let copied_bytes = AtomicU64::new(0);
@@ -74,21 +74,14 @@ async fn save(nodes: &Nodes, archive: &Archive, snapshot: Snapshot) -> Result<()
     let taken = UNIX_EPOCH + Duration::from_nanos(snapshot.taken_ns.try_into()?);
     let name = humantime::format_rfc3339_millis(taken).to_string().replace(':', "");
     in_time(archive.write_catalog(&name, tagged::encode(&snapshot).into())).await.context("cannot write the backup")?;
-    read_snapshot(archive, &name).await?;
+    catalogs::read(archive, &name).await?;
     let [all, new] = [bytes_of(&all), copied_bytes.into_inner()].map(ByteSize);
     print_line(format!("Backup {name} holds {traces} traces in {all}, of which {new} had to be copied."))
 }
 
-pub async fn restore(nodes: &Nodes, archive: &Archive, name: Option<String>, accepts_loss: bool) -> Result<()> {
-    let mut names = names(archive).await?;
-    let name = match name {
-        None => names.pop().context("that place holds no finished backup")?,
-        Some(name) => {
-            ensure!(names.contains(&name), "there is no backup {name}. There are: {}", names.join(", "));
-            name
-        }
-    };
-    let snapshot = read_snapshot(archive, &name).await?;
+pub async fn restore(nodes: &Nodes, archive: &Archive, name: Option<&str>, accepts_loss: bool) -> Result<()> {
+    let name = catalogs::choose(archive, name).await?;
+    let snapshot = catalogs::read(archive, &name).await?;
     let traces = snapshot.restored().with_context(|| format!("cannot read backup {name}"))?.segments.totals().traces;
     nodes.ask::<()>(Request::BeginRestore(snapshot)).await?;
     let copy = async |id, bytes| match in_time(archive.read_blob(id, bytes)).await {
@@ -107,17 +100,6 @@ pub async fn restore(nodes: &Nodes, archive: &Archive, name: Option<String>, acc
     }
     nodes.ask::<()>(Request::FinishRestore { accepts_loss }).await?;
     print_line(format!("Restored backup {name}, of {traces} traces."))
-}
-
-/// Oldest first. Files that people or their tools have left there are passed over.
-async fn names(archive: &Archive) -> Result<Vec<String>> {
-    let names = in_time(archive.catalogs()).await.context("cannot list the backups")?.into_iter();
-    Ok(names.filter(|name| name.starts_with(|it: char| it.is_ascii_digit()) && name.ends_with('Z')).collect())
-}
-
-async fn read_snapshot(archive: &Archive, name: &str) -> Result<Snapshot> {
-    let read = async { anyhow::Ok(tagged::decode(&in_time(archive.read_catalog(name)).await?)?) };
-    read.await.with_context(|| format!("cannot read backup {name}"))
 }
 
 async fn in_time<T>(work: impl Future<Output = std::io::Result<T>>) -> std::io::Result<T> {

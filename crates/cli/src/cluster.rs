@@ -40,9 +40,12 @@ enum Action {
         /// The first node's HTTP port; the next 99 ports are used too
         #[arg(long, default_value_t = DEFAULT_PORT)]
         port: u16,
-        /// Begin with the newest backup in this folder or s3://BUCKET/PREFIX, and not empty
+        /// Begin with a backup in this folder or s3://BUCKET/PREFIX, and not empty
         #[arg(long, value_name = "PLACE")]
         restore: Option<String>,
+        /// Which of the backups there [default: the newest]
+        #[arg(long, value_name = "NAME", requires = "restore")]
+        backup: Option<String>,
         #[command(flatten)]
         store: StoreArgs,
     },
@@ -194,15 +197,16 @@ fn parse_budget(text: &str) -> Result<Budget, String> {
 pub async fn run(args: Args) -> Result<()> {
     let mut patience = Duration::ZERO;
     let (remote, order) = match args.action {
-        Action::Up { nodes, dir, port, restore, store } => {
-            return up(nodes, dir, port, restore.map(|place| store.open(&place)).transpose()?).await;
+        Action::Up { nodes, dir, port, restore, backup, store } => {
+            let archive = restore.map(|place| store.open(&place)).transpose()?;
+            return up(nodes, dir, port, archive.map(|archive| (archive, backup))).await;
         }
         Action::Backup { place, remote, store } => {
             return backup::back_up(&Nodes::new(remote.http()?, remote.from), &store.create(&place)?).await;
         }
         Action::Restore { place, backup, accept_data_loss, remote, store } => {
             let nodes = Nodes::new(remote.http()?, remote.from.clone());
-            backup::restore(&nodes, &store.open(&place)?, backup, accept_data_loss).await?;
+            backup::restore(&nodes, &store.open(&place)?, backup.as_deref(), accept_data_loss).await?;
             return await_service(&remote).await;
         }
         Action::Found { wait, remote } => {
@@ -278,7 +282,7 @@ async fn await_service(remote: &Remote) -> Result<()> {
     Ok(())
 }
 
-async fn up(nodes: u16, dir: PathBuf, port: u16, backups: Option<Archive>) -> Result<()> {
+async fn up(nodes: u16, dir: PathBuf, port: u16, backups: Option<(Archive, Option<String>)>) -> Result<()> {
     // Signals are caught only from the first poll, which must come before anyone is told that the cluster is ready.
     let mut interrupted = std::pin::pin!(interrupted());
     let mut cluster = tokio::select! {

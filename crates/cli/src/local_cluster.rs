@@ -43,8 +43,13 @@ impl LocalCluster {
         Self::start_from(None, dir, nodes, port).await
     }
 
-    /// The same, or a cluster that is restored from the newest of these backups.
-    pub async fn start_from(backups: Option<&Archive>, dir: &Path, nodes: u16, port: u16) -> Result<Self> {
+    /// The same, or a cluster that is restored from the named one of these backups, or the newest.
+    pub async fn start_from(
+        backups: Option<&(Archive, Option<String>)>,
+        dir: &Path,
+        nodes: u16,
+        port: u16,
+    ) -> Result<Self> {
         ensure!((1..=NODES_MAX).contains(&nodes), "a local cluster has 1 to {NODES_MAX} nodes");
         ensure!(
             port > 0 && port.checked_add(2 * NODES_MAX).is_some(),
@@ -66,8 +71,8 @@ impl LocalCluster {
         let mut cluster = LocalCluster { urls: urls.parse().map_err(anyhow::Error::msg)?, running };
         let urls = cluster.urls.clone();
         let ready = async {
-            if let Some(backups) = backups {
-                backup::restore(&Nodes::new(http_client()?, urls.clone()), backups, None, false).await?;
+            if let Some((archive, name)) = backups {
+                backup::restore(&Nodes::new(http_client()?, urls.clone()), archive, name.as_deref(), false).await?;
             }
             wait_until_ready(urls).await
         };

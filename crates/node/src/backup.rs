@@ -2,6 +2,7 @@
 //!
 //! A backup is one snapshot of the catalog, and the blobs that it lists. Every request may be made again, of any node.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use reqpath_access::TRANSFER_PATH;
 use reqpath_blobs::{BlobCommand, BlobError, BlobId, Blobs, LeaseStep};
 use reqpath_catalog::{Catalog, Command, State as Cluster};
-use reqpath_consensus::{NotFounded, read_snapshot};
+use reqpath_consensus::{Applied, NotFounded, read_snapshot};
 use reqpath_platform::Class;
 use reqpath_platform::tagged::{self, Unreadable};
 use serde::{Deserialize, Serialize};
@@ -49,12 +50,39 @@ pub struct Snapshot {
     /// By the cluster's clocks.
     pub taken_ns: i64,
     catalog: Bytes,
+    /// The backups that were finished in its place before it began. They are known to be older even once damaged.
+    #[serde(default)]
+    pub follows: BTreeSet<String>,
+}
+
+/// Where in a cluster's history a snapshot was taken.
+#[derive(Clone, Copy)]
+pub struct Position {
+    /// Each founding and each restore draws its own.
+    history: Option<u64>,
+    applied: Applied,
+    pub is_restored: bool,
+}
+
+impl Position {
+    /// Neither the count of commands nor cluster time goes back, whatever clocks do. If only one of them has, the
+    /// history has forked, as when copies of the data folders are put back.
+    pub fn leads_to(self, later: Position) -> bool {
+        self.history == later.history
+            && self.applied.index <= later.applied.index
+            && self.applied.time_ns <= later.applied.time_ns
+    }
 }
 
 impl Snapshot {
+    pub fn open(&self) -> Result<(Position, Cluster), Unreadable> {
+        let (applied, state): (_, Cluster) = read_snapshot(&self.catalog)?;
+        Ok((Position { history: state.blobs.cluster_name(), applied, is_restored: state.is_restored() }, state))
+    }
+
     /// The first state of a cluster that is restored from it.
     pub fn restored(&self) -> Result<Cluster, Unreadable> {
-        let mut state: Cluster = read_snapshot(&self.catalog)?;
+        let (_, mut state) = self.open()?;
         state.begin_restore(self.cluster_id);
         Ok(state)
     }
@@ -98,12 +126,13 @@ impl Transfers {
     }
 
     async fn begin_backup(&self, lease: u64) -> Result<Snapshot, Refusal> {
-        self.catalog.check_restored().map_err(unavailable)?;
+        self.catalog.readiness().and_then(|()| self.catalog.check_restored()).map_err(unavailable)?;
+        self.catalog.read(|state| state.blobs.cluster_name()).ok_or_else(|| unavailable("the cluster is starting"))?;
         self.step(lease, LeaseStep::Begin).await?;
         let taken_ns = self.catalog.applied().borrow().wall_ns();
         let catalog = self.catalog.snapshot().await.map_err(unavailable)?;
         self.renew(lease).await?;
-        Ok(Snapshot { cluster_id: self.catalog.cluster_id(), taken_ns, catalog })
+        Ok(Snapshot { cluster_id: self.catalog.cluster_id(), taken_ns, catalog, follows: BTreeSet::new() })
     }
 
     /// New spans matter more than a backup, which can be taken again.

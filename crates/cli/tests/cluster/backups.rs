@@ -125,3 +125,38 @@ fn a_backup_takes_no_file_of_the_nodes_or_of_a_deeper_folder_for_its_own() {
     original.ask(&format!("cluster backup {place}")).unwrap();
     assert_eq!(traces(&restored_from(&[&place])), traces(&original));
 }
+
+fn back_up(cluster: &Cluster, place: &str) -> String {
+    let answer = cluster.ask(&format!("cluster backup {place}")).unwrap();
+    answer.split_whitespace().skip_while(|&word| word != "Backup").nth(1).unwrap().to_owned()
+}
+
+#[test]
+fn a_restore_asks_which_history_is_meant_and_each_comes_back_whole() {
+    let (original, place) = backed_up();
+    let trial = restored_from(&[&place]);
+    run(original.dir(), &format!("sim tiny --seed 2 --seconds 1 --prompt-agents --to {}", original.urls())).unwrap();
+    original.export(original.until(|status| status.ledger.pending == 0).ledger.in_traces);
+    let backups = [&original, &trial].map(|cluster| (cluster, back_up(cluster, &place)));
+    for (cluster, name) in backups {
+        assert_refused(original.ask(&format!("cluster restore {place}")), &name);
+        assert_eq!(traces(&restored_from(&[&place, "--backup", &name])), traces(cluster));
+    }
+}
+
+#[test]
+fn the_newest_backup_is_not_told_by_its_date() {
+    let (original, place) = backed_up();
+    let first = files(&place, "catalogs").pop_first().unwrap();
+    std::fs::rename(&first, first.with_file_name("2999-01-01T000000.000Z")).unwrap();
+    assert_eq!(traces(&restored_from(&[&place])), traces(&original));
+}
+
+#[test]
+fn a_damaged_catalog_is_passed_over_only_once_a_later_backup_has_followed_it() {
+    let (original, place) = backed_up();
+    flip_a_bit(files(&place, "catalogs").last().unwrap());
+    assert_refused(original.ask(&format!("cluster restore {place}")), "It may be the newest");
+    back_up(&original, &place);
+    assert_eq!(traces(&restored_from(&[&place])), traces(&original));
+}

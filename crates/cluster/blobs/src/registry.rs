@@ -44,6 +44,11 @@ pub trait Registry: Send + Sync + 'static {
         true
     }
 
+    /// Whether the cluster began from a backup, as others may have too.
+    fn is_restored(&self) -> bool {
+        false
+    }
+
     /// Whether the cluster is failing to keep up with its agents, so that repair should give way.
     fn is_behind(&self) -> bool;
 }

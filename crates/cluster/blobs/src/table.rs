@@ -106,6 +106,11 @@ impl BlobTable {
         }
     }
 
+    /// It is drawn anew after a restore.
+    pub fn cluster_name(&self) -> Option<u64> {
+        self.cluster_name
+    }
+
     pub fn has_lease(&self, lease: u64) -> bool {
         self.leases.is_open(lease)
     }

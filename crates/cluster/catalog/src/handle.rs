@@ -124,6 +124,10 @@ impl Registry for Catalog {
         self.read(|state| state.peers(&members))
     }
 
+    fn is_restored(&self) -> bool {
+        self.read(State::is_restored)
+    }
+
     fn is_store_shared(&self) -> bool {
         self.awaited_by_store().is_empty()
     }

@@ -26,6 +26,10 @@ impl State {
         self.oversight.disown_incidents(self.now.time_ns);
     }
 
+    pub fn is_restored(&self) -> bool {
+        self.inherited_id.is_some()
+    }
+
     /// How many bytes of the restored traces these members' budget would delete at once.
     pub fn restored_bytes_over_budget(&self, members: &[Member]) -> u64 {
         self.restoring

@@ -108,8 +108,9 @@ fn decode<S: State>(bytes: &[u8]) -> Result<Image, Unreadable> {
 }
 
 /// The state in what [`Replica::snapshot`](crate::Replica::snapshot) gave.
-pub fn read_snapshot<S: State>(snapshot: &[u8]) -> Result<S, Unreadable> {
-    Ok(*(decode::<S>(snapshot)?.state as Box<dyn Any>).downcast().expect("it was made as an S"))
+pub fn read_snapshot<S: State>(snapshot: &[u8]) -> Result<(Applied, S), Unreadable> {
+    let Image { books, state } = decode::<S>(snapshot)?;
+    Ok((books.applied, *(state as Box<dyn Any>).downcast().expect("it was made as an S")))
 }
 
 /// The constructors of one type of [`State`].

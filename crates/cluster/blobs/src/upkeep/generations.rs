@@ -31,8 +31,11 @@ async fn open_next(node: &Node) -> Option<u64> {
     if node.table(|table| table.cluster_name.is_none()) {
         propose(node, BlobCommand::NameCluster { name: node.platform.machine.random() }).await.then_some(())?;
     }
-    // The clock keeps names apart even when the catalog itself goes back to a backup.
-    let generation = (latest() + 1).max((node.platform.machine.wall_ns() / SECOND_NS).max(0) as u64);
+    // Clusters that began from one backup give their nodes the same ids, and may put their blobs in one archive.
+    let name = node.table(|table| table.cluster_name);
+    let first = if node.registry.is_restored() { name? >> 33 << 32 } else { 0 };
+    // The clock keeps names apart even when the catalog itself goes back to a copy of the disks.
+    let generation = (latest() + 1).max(first + (node.platform.machine.wall_ns() / SECOND_NS).max(0) as u64);
     // Retries repeat the number, or proposals that only seemed to fail could close the generation in use.
     while !(propose(node, BlobCommand::OpenGeneration { writer: node.id, generation }).await && catch_up(node).await) {
         sleep(RETRY).await;

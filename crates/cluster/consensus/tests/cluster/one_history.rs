@@ -64,7 +64,7 @@ fn a_snapshot_founds_a_cluster_in_which_no_old_disk_takes_part() {
     on_cluster(3, async |mut rig| {
         grow(&mut rig, 1).await;
         let snapshot = rig.replicas[&1].snapshot().await.unwrap();
-        let kept = read_snapshot::<List>(&snapshot).unwrap().values;
+        let kept = read_snapshot::<List>(&snapshot).unwrap().1.values;
         sleep(3 * SECOND).await;
         (0..4).for_each(|node| rig.stop(node));
         rig.checker.forget_after(kept.len() as u64);
