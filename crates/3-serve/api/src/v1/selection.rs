@@ -126,6 +126,7 @@ impl Selection {
             complete: self.complete,
             keys: self.id.as_deref().map(|id| keys.of_id(id)).transpose()?.unwrap_or_default(),
             labels: Label::pairs(&self.label),
+            ..Filter::default()
         })
     }
 

@@ -243,3 +243,19 @@ async fn no_id_is_denied_while_one_quiet_host_records_none() {
     assert!(absence["cause"] == "out_of_reach" && absence["explanation"].as_str().unwrap().contains("old-host"));
     assert_eq!(ask(&traces, "traces?id=order-1&since=1m").await["absence"]["cause"], "never_seen");
 }
+
+#[tokio::test]
+async fn a_small_set_is_drawn_whole_though_every_instance_has_the_same_name() {
+    let mut traces = fleet(|instance, second| if instance == 1 && second >= 988 { "2" } else { "1" }, |_, _, it| it);
+    for cart in traces.iter_mut().map(|trace| &mut trace.spans[2].span) {
+        cart.instance = Instance::named(cart.instance.host().as_str(), "cart", "cart-1");
+    }
+    let found = ask(&traces, "traces?label=version=2").await["traces"].as_array().unwrap().len();
+    assert_eq!(found, 20);
+    for (version, small, large) in [(2, "subject", "baseline"), (1, "baseline", "subject")] {
+        let answer = ask(&traces, &format!("compare?by=label&with=version={version}")).await;
+        assert_eq!([&answer[small]["sampled"], &answer[small]["requests"]], [found; 2]);
+        assert_eq!(answer[large]["sampled"], 500);
+        assert!(answer[large]["requests"].as_u64().unwrap().abs_diff(3_980) < 500, "{answer}");
+    }
+}

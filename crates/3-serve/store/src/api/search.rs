@@ -35,6 +35,12 @@ pub struct Filter {
     pub keys: Vec<Fingerprint>,
     /// Some one span has all of these labels, and `service` if that is given.
     pub labels: Vec<(String, String)>,
+    /// No such span has this label too.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub without_label: Option<(String, String)>,
+    /// Whether the trace has a `caused_by`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub caused: Option<bool>,
 }
 
 impl Filter {
@@ -79,7 +85,7 @@ pub struct Search {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Sample {
-    /// In random order. Labels and keys have only narrowed them, so check each trace with [`Filter::holds`].
+    /// In random order.
     pub traces: Vec<TraceSummary>,
     /// How many there were to draw from, which is an estimate if they are many.
     pub of: u64,

@@ -48,18 +48,22 @@ impl Filter {
 
     /// Whether the index only narrows it, so that a trace must also pass [`admits_spans`](Self::admits_spans).
     pub(super) fn needs_spans(&self) -> bool {
-        !self.keys.is_empty() || !self.labels.is_empty()
+        !self.keys.is_empty() || !self.labels.is_empty() || self.without_label.is_some()
     }
 
     pub(super) fn admits_spans(&self, trace: &Trace) -> bool {
-        let members = |placed: &PlacedSpan| {
-            let members = placed.members().take(if self.labels.is_empty() { 1 } else { usize::MAX });
+        let members = |placed: &PlacedSpan, with_callee: bool| {
+            let members = placed.members().take(if with_callee { usize::MAX } else { 1 });
             members.filter(|member| is(&self.service, member.instance.service()))
         };
-        let mut spans = trace.spans.iter();
+        let labelled = || trace.spans.iter().flat_map(|it| members(it, true)).filter(|it| it.has_all(&self.labels));
+        let has_method = |placed: &PlacedSpan| {
+            is(&self.method, placed.span.method) && members(placed, !self.labels.is_empty()).next().is_some()
+        };
         (self.keys.is_empty() || keys_of(trace).any(|key| self.keys.contains(&key)))
-            && spans.clone().flat_map(members).any(|member| member.has_all(&self.labels))
-            && spans.any(|placed| is(&self.method, placed.span.method) && members(placed).next().is_some())
+            && labelled().next().is_some()
+            && (self.without_label.is_none() || !labelled().any(|it| it.has_all(self.without_label.as_slice())))
+            && trace.spans.iter().any(has_method)
     }
 
     /// For a trace that no index has passed.
@@ -81,6 +85,7 @@ impl Filter {
                 .is_none_or(|bounds| trace.duration_ns.is_some_and(|duration_ns| bounds.holds(duration_ns)))
             && self.failed.is_none_or(|failed| failed == failure.is_some())
             && self.complete.is_none_or(|complete| complete == trace.complete)
+            && self.caused.is_none_or(|caused| caused == trace.caused)
             && self.client.is_none_or(|client| Some(client.to_canonical()) == trace.client)
             && is(&self.entry_service, Some(trace.entry.service))
             && is(&self.entry_method, Some(trace.entry.method))

@@ -1,7 +1,8 @@
 //! An even sample of the traces that pass a filter: each is as likely to be drawn as any other.
 //!
 //! Every so many segments are read, and more of them while too few traces pass. Of those that do, the ones whose ids
-//! have the least hashes are kept.
+//! have the least hashes are kept. Where only its spans tell whether a trace passes, one that could not be kept is
+//! never decoded.
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,10 +20,14 @@ fn lot(trace: &TraceSummary) -> u64 {
 }
 
 impl Outcome {
+    pub(super) fn may_draw(&self, trace: &TraceSummary, limit: usize) -> bool {
+        self.summaries.get(limit - 1).is_none_or(|last| lot(trace) <= lot(last))
+    }
+
     pub(super) fn offer_to_sample(&mut self, traces: impl ExactSizeIterator<Item = TraceSummary>, limit: usize) {
         self.passed += traces.len() as u64;
-        let (before, to_beat) = (self.summaries.len(), self.summaries.get(limit - 1).map_or(u64::MAX, lot));
-        self.summaries.extend(traces.filter(|trace| lot(trace) <= to_beat));
+        let before = self.summaries.len();
+        self.summaries.extend(Vec::from_iter(traces.filter(|trace| self.may_draw(trace, limit))));
         // Sorting is put off until it is worth its while. The last of the sorted ones stays the one to beat.
         if before < limit || self.summaries.len() >= 2 * limit {
             self.keep_sample(limit);
@@ -51,6 +56,14 @@ impl<B: Backend> Engine<B> {
             let next = (stride / GROWTH).max(1);
             let is_enough = outcome.summaries.len() >= limit || stride == 1;
             if is_enough || all.len() / next > SEGMENTS_MAX || outcome.unread.len() >= UNREAD_MAX {
+                if stride > 1 && outcome.summaries.is_empty() {
+                    outcome.give_up(vec![all[1]], &[]);
+                }
+                if let Some(last) = outcome.summaries.get(limit - 1).filter(|_| filter.needs_spans()) {
+                    // Lots are spread evenly, so the last that was kept tells how many would have passed.
+                    let estimate = (limit - 1) as f64 * u64::MAX as f64 / lot(last).max(1) as f64;
+                    outcome.passed = outcome.passed.max(estimate as u64);
+                }
                 return Ok((outcome, stride));
             }
             earlier_stride = Some(std::mem::replace(&mut stride, next));

@@ -57,6 +57,8 @@ pub(super) enum Work {
     /// With the table's first run that may still lack its digest.
     Operations(u64),
     Keyed(KeyQuery),
+    /// Nodes of level 3 drew before they checked labels. They refuse this name, so another node takes the task.
+    #[serde(rename = "CheckedSample")]
     Sample {
         filter: Filter,
         limit: usize,
@@ -401,6 +403,10 @@ impl Task {
             let mut rows =
                 self.rows(open, number, Selection { start_ns: Some(filter.start_ns()), ..selection }).await?;
             rows.retain(|row| filter.admits(&row.summary));
+            if filter.needs_spans() {
+                rows.retain(|row| outcome.may_draw(&row.summary, limit));
+                rows = admitted(open, filter, rows).await?;
+            }
             outcome.offer_to_sample(rows.into_iter().map(|row| row.summary), limit);
         }
         Ok(())
@@ -449,14 +455,21 @@ async fn newest_admitted(
     limit: usize,
 ) -> Result<Vec<Row>, ReadError> {
     rows.sort_by_key(|row| row.summary.cursor());
+    let mut found = Vec::new();
+    while !rows.is_empty() && found.len() < limit {
+        let newest = rows.split_off(rows.len().saturating_sub(limit.max(CHECKED_AT_ONCE_MIN)));
+        found.extend(admitted(open, filter, newest).await?);
+    }
+    Ok(found)
+}
+
+/// The rows whose traces pass the check of their spans.
+async fn admitted(open: &OpenSegment<'_>, filter: &Filter, mut rows: Vec<Row>) -> Result<Vec<Row>, ReadError> {
+    rows.sort_by_key(|row| (row.part, row.body.start));
     let mut admitted = Vec::new();
-    while !rows.is_empty() && admitted.len() < limit {
-        let mut newest = rows.split_off(rows.len().saturating_sub(limit.max(CHECKED_AT_ONCE_MIN)));
-        newest.sort_by_key(|row| (row.part, row.body.start));
-        for near in newest.chunk_by(are_near) {
-            let traces = near.iter().zip(open.traces(near).await?);
-            admitted.extend(traces.filter(|(_, trace)| filter.admits_spans(trace)).map(|(row, _)| row.clone()));
-        }
+    for near in rows.chunk_by(are_near) {
+        let traces = near.iter().zip(open.traces(near).await?);
+        admitted.extend(traces.filter(|(_, trace)| filter.admits_spans(trace)).map(|(row, _)| row.clone()));
     }
     Ok(admitted)
 }

@@ -63,6 +63,7 @@ fn some_filter(random: &mut SmallRng) -> Filter {
             .into_iter()
             .filter_map(|number| LABELS.get(number? as usize).map(|&(key, value)| (key.into(), value.into())))
             .collect(),
+        ..Filter::default()
     }
 }
 

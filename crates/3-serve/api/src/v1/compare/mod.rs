@@ -141,7 +141,13 @@ impl Compared {
     fn in_words(&self, by: Contrast) -> (String, String) {
         let Compared { subject, baseline, calls, .. } = self;
         if let Some(empty) = [subject, baseline].into_iter().find(|set| set.sampled == 0) {
-            return ("Nothing to compare".into(), format!("This period has no request of the set \"{}\".", empty.name));
+            let entry = self.entry.as_ref().map_or(String::new(), |it| format!(" to {} {}", it.service, it.method));
+            let lack = format!("no request{entry} of the set \"{}\"", empty.name);
+            let detail = match self.coverage.partial_because.first() {
+                None => format!("This period has {lack}."),
+                Some(cause) => format!("There was {lack} to be found, but {cause}."),
+            };
+            return ("Nothing to compare".into(), detail);
         }
         let most = |difference: Difference, size: fn(&ComparedCall) -> f64| {
             calls.iter().filter(|call| call.differs.contains(&difference)).max_by(|a, b| size(a).total_cmp(&size(b)))

@@ -65,13 +65,11 @@ pub(super) struct Drawn {
 struct Wanted {
     name: String,
     filter: Filter,
-    /// No index knows what a trace lacks.
-    unless: Option<Filter>,
 }
 
 impl Wanted {
     fn new(name: impl ToString, filter: Filter) -> Self {
-        Wanted { name: name.to_string(), filter, unless: None }
+        Wanted { name: name.to_string(), filter }
     }
 
     async fn draw(self, sources: &Sources, unread: &Unread) -> Result<Drawn, Problem> {
@@ -84,14 +82,12 @@ impl Wanted {
         });
         let ids = Vec::from_iter(fitting.map(|trace| trace.id));
         let mut traces = sources.traces.traces(&ids).await?;
-        let is_excluded = |trace: &Trace| self.unless.as_ref().is_some_and(|unless| unless.holds(trace));
-        traces.retain(|trace| trace.caused_by.is_none() && self.filter.holds(trace) && !is_excluded(trace));
         let took_ns = |trace: &Trace| trace.root().last_ns().saturating_sub(trace.root().start_ns);
         traces.sort_by_key(took_ns);
         let (count, median) = (traces.len().max(1) as f64, traces.get(traces.len() / 2));
         let set = ComparedSet {
             name: self.name,
-            requests: of * traces.len() as u64 / ids.len().max(1) as u64,
+            requests: of,
             sampled: traces.len(),
             mean_ns: (traces.iter().map(|trace| took_ns(trace) as f64).sum::<f64>() / count) as i64,
             median_ns: median.map_or(0, took_ns),
@@ -136,7 +132,16 @@ pub(super) async fn draw(
     query.check()?;
     let CompareQuery { entry_service, entry_method, service, .. } = query.clone();
     let (from_ns, until_ns, labels) = (Some(period.since_ns()), Some(period.until_ns()), Label::pairs(&query.label));
-    let all = Filter { from_ns, until_ns, entry_service, entry_method, service, labels, ..Filter::default() };
+    let all = Filter {
+        from_ns,
+        until_ns,
+        entry_service,
+        entry_method,
+        service,
+        labels,
+        caused: Some(false),
+        ..Filter::default()
+    };
     let (mut release, with_duration_ns_min) = (None, query.slower_than.map(|length| length.0));
     let mut wanted = match query.by {
         Contrast::Slow => [
@@ -147,10 +152,10 @@ pub(super) async fn draw(
             .map(|(name, failed)| Wanted::new(name, Filter { failed: Some(failed), ..all.clone() })),
         Contrast::Label => {
             let with = query.with.as_ref().ok_or_else(|| Problem::invalid("give the label to compare by as `with`"))?;
-            let having = labelled(&all, &with.key, &with.value);
+            let without_label = Some((with.key.clone(), with.value.clone()));
             [
-                Wanted::new(format!("with {with}"), having.clone()),
-                Wanted { unless: Some(having), ..Wanted::new(format!("without {with}"), all) },
+                Wanted::new(format!("with {with}"), labelled(&all, &with.key, &with.value)),
+                Wanted::new(format!("without {with}"), Filter { without_label, ..all }),
             ]
         }
         Contrast::Release => {
@@ -225,7 +230,7 @@ fn slow_from_ns(sorted_ns: &[i64]) -> Option<i64> {
 /// Each with its weight and its sorted durations. Requests come before background work.
 fn rank_entries(traces: &[TraceSummary], by_slowness: bool) -> Vec<(Operation, i64, Vec<i64>)> {
     let mut entries = BTreeMap::<_, Vec<_>>::new();
-    for trace in traces.iter().filter(|trace| !trace.caused) {
+    for trace in traces {
         entries.entry(trace.entry).or_default().push(trace.duration_ns.unwrap_or(0));
     }
     let weighed = |(entry, mut durations_ns): (Operation, Vec<i64>)| {
