@@ -1,5 +1,6 @@
 //! `reqpath export`: final traces from a cluster to a file or to an OTLP collector.
 
+mod beginning;
 mod file;
 mod otlp;
 
@@ -10,10 +11,11 @@ use anyhow::bail;
 use reqpath_api::v1::Selection;
 use reqpath_api::{Export, Moment, text};
 use reqpath_records::{MILLISECOND_NS, Trace};
-use reqpath_store::{ExportPage, TraceSummary, outlasts};
+use reqpath_store::ExportPage;
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::beginning::Beginning;
 use crate::local_cluster::interrupted;
 use crate::remote::Remote;
 use crate::terminal::{harmless, partial_notice};
@@ -53,7 +55,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.remote.client()?;
     let client = if args.follow { client.awaiting_start() } else { client };
     let selection = client.with_fixed_times(args.selection).await?;
-    let source = Source { client, selection, follow: args.follow, sample: args.sample, is_among_old: true };
+    let source = Source { client, selection, follow: args.follow, sample: args.sample, beginning: Beginning::START };
     match args.out {
         Some(path) => file::export(source, path, args.parquet).await,
         None => otlp::export(source, args.otlp).await,
@@ -65,13 +67,7 @@ struct Source {
     selection: Selection,
     follow: bool,
     sample: f64,
-    /// An export begins among old failed traces, and the time from which all are kept moves on while it reads them.
-    /// That only shortens it, and leaves no gap in it.
-    is_among_old: bool,
-}
-
-fn may_be_all_old(page: &ExportPage) -> bool {
-    !page.caught_up && page.traces.iter().all(|trace| outlasts(&TraceSummary::of(trace)))
+    beginning: Beginning,
 }
 
 impl Source {
@@ -86,10 +82,10 @@ impl Source {
 
     async fn fetch_pages(&self, mut export: Export, pages: &mpsc::Sender<ExportPage>) -> anyhow::Result<()> {
         self.tell_of_gaps().await;
-        let mut is_among_old = self.is_among_old;
+        let mut beginning = self.beginning;
         loop {
             let mut page = export.next_page().await?;
-            if let Some(before_ns) = page.removed_before_ns.filter(|_| is_among_old) {
+            if let Some(before_ns) = page.removed_before_ns.filter(|_| beginning.is_among_old) {
                 page.overtaken = false;
                 let time = text::time(before_ns / MILLISECOND_NS);
                 eprintln!("This is partial: a write-off or retention has removed traces from before {time}.");
@@ -101,7 +97,7 @@ impl Source {
                 );
             }
             page.traces.retain(|trace| self.keeps(trace));
-            is_among_old &= may_be_all_old(&page);
+            beginning.follow(&page);
             let caught_up = page.caught_up;
             if pages.send(page).await.is_err() || (caught_up && !self.follow) {
                 return Ok(());

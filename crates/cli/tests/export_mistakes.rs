@@ -231,6 +231,16 @@ async fn abandoned_callees_are_among_the_old_traces_too() {
 }
 
 #[tokio::test]
+async fn so_is_whatever_else_retention_has_spared_such_as_an_incidents_slow_traces() {
+    let from = altered_viewer(|number, mut page| {
+        page.traces.iter_mut().for_each(|trace| trace.sealed_ns = Some(5));
+        ExportPage { overtaken: number == 1, removed_before_ns: Some(6), caught_up: number == 1, ..page }
+    });
+    let output = run(Path::new("."), format!("export --from {} --out -", from.await)).await;
+    assert!(said(&output).contains("This is partial") && output.status.success(), "{}", said(&output));
+}
+
+#[tokio::test]
 async fn nor_in_one_that_resumes_among_the_old_traces() {
     let from = altered_viewer(|number, page| {
         let (overtaken, caught_up) = (number == 1, number == 1);

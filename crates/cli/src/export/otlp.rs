@@ -15,7 +15,7 @@ use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use super::{Source, may_be_all_old};
+use super::{Beginning, Source};
 use crate::local_cluster::interrupted;
 
 /// How long a run that does not follow waits for its collector.
@@ -64,8 +64,8 @@ struct Progress {
     filters: Option<Selection>,
     sample: Option<f64>,
     after: Option<String>,
-    #[serde(default)]
-    is_among_old: bool,
+    #[serde(flatten)]
+    beginning: Beginning,
     accepted_spans: u64,
     rejected_spans: u64,
     /// How often retention removed traces before they were sent.
@@ -83,7 +83,7 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
     let state = options.state.and_then(target_of_links);
     let state = state.as_deref();
     let _lock = state.map(lock).transpose()?;
-    let afresh = Progress { since: source.selection.since, is_among_old: true, ..Progress::default() };
+    let afresh = Progress { since: source.selection.since, beginning: Beginning::START, ..Progress::default() };
     let mut began = state.map(load).transpose()?.flatten().unwrap_or(afresh);
     let (filters, sample) = (Some(Selection { since: None, ..source.selection.clone() }), Some(source.sample));
     ensure!(
@@ -94,7 +94,7 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
     (began.filters, began.sample) = (filters, sample);
     save(state, &began)?;
     (source.selection.since, source.selection.after) = (began.since, began.after.clone());
-    source.is_among_old = began.is_among_old;
+    source.beginning = began.beginning;
 
     let mut progress = began.clone();
     let (pages, arriving) = mpsc::channel(1);
@@ -128,7 +128,7 @@ async fn deliver(
         let before = progress.clone();
         let delivery = collector.deliver(&page.traces).await?;
         progress.after = Some(page.next.to_string());
-        progress.is_among_old &= may_be_all_old(&page);
+        progress.beginning.follow(&page);
         progress.accepted_spans += delivery.accepted_spans;
         progress.rejected_spans += delivery.rejected_spans;
         progress.times_overtaken += u64::from(page.overtaken);
