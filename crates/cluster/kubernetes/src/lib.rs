@@ -11,6 +11,6 @@ mod secrets;
 mod services;
 
 pub use api::Api;
-pub use own_node::OwnNode;
+pub use own_node::{OwnNode, Placement};
 pub use secrets::Files;
 pub use services::Service;

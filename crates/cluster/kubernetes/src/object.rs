@@ -45,6 +45,7 @@ pub(crate) struct Status {
 pub(crate) struct Container {
     pub name: String,
     pub image: String,
+    pub started: Option<bool>,
     /// `RUNTIME://ID`, in a status.
     #[serde(rename = "containerID")]
     pub id: String,

@@ -9,13 +9,15 @@ use tokio::sync::watch::Sender;
 use crate::Api;
 use crate::api::accepted;
 use crate::mirror::{Collection, Mirror};
-use crate::object::Object;
+use crate::object::{self, Object};
 
 const ZONE: &str = "topology.kubernetes.io/zone";
 const VERSIONS: [&str; 2] = ["app.kubernetes.io/version", "version"];
 const TEAMS: [&str; 2] = ["team", "app.kubernetes.io/team"];
 /// These tell one rollout from the next where an image's tag does not.
 const REVISIONS: [&str; 2] = ["pod-template-hash", "controller-revision-hash"];
+/// A pod's app comes first by custom, but a mesh may put its proxy before that.
+const MESH_PROXIES: [&str; 2] = ["istio-proxy", "linkerd-proxy"];
 
 /// Clones share what is known.
 #[derive(Clone, Debug, Default)]
@@ -31,8 +33,51 @@ struct Pod {
     team: Option<String>,
     version: Option<String>,
     revision: Option<String>,
-    /// Each container's id, once it runs, and its image's tag.
-    tags: Vec<(Option<String>, Option<String>)>,
+    containers: Vec<Container>,
+}
+
+#[derive(Debug)]
+struct Container {
+    name: String,
+    /// Once it has run.
+    id: Option<String>,
+    tag: Option<String>,
+    is_down: bool,
+}
+
+/// Which of its pod's containers an instance is.
+#[derive(Clone, Debug, Default)]
+pub struct Placement {
+    /// How the id begins of the container that its process is in.
+    pub id: String,
+    /// That process is a well-known sidecar, and stands for the whole pod only for want of another.
+    pub is_stand_in: bool,
+    /// The container that it was first found to be. Another process that stands for the pod later does not change it.
+    pub name: Option<String>,
+}
+
+impl Pod {
+    /// Until that is known, any answer would soon change, and look like a release.
+    fn container(&self, placement: &mut Placement) -> Option<&Container> {
+        let is_own = |it: &&Container| {
+            !placement.id.is_empty() && it.id.as_ref().is_some_and(|id| id.starts_with(&placement.id))
+        };
+        if let Some(name) = &placement.name {
+            return self.containers.iter().find(|it| it.name == *name);
+        }
+        if placement.is_stand_in {
+            let first = self
+                .containers
+                .iter()
+                .find(|it| !MESH_PROXIES.contains(&it.name.as_str()))
+                .or(self.containers.first())?;
+            let awaits_another = self.containers.iter().any(|it| it.is_down && it.name != first.name);
+            return Some(first).filter(|first| !(is_own(first) && awaits_another));
+        }
+        let own = self.containers.iter().find(|it| self.containers.len() == 1 || is_own(it))?;
+        placement.name = Some(own.name.clone());
+        Some(own)
+    }
 }
 
 impl Api {
@@ -47,15 +92,17 @@ fn zone(node: Object) -> Option<String> {
 }
 
 fn pod(Object { metadata, spec, status, .. }: Object) -> Pod {
-    let id = |name: &str| {
-        let running = status.container_statuses.iter().find(|running| running.name == name)?;
-        Some(running.id.split_once("://")?.1.to_owned())
+    let container = |it: object::Container| {
+        let state = status.container_statuses.iter().find(|state| state.name == it.name);
+        let id = state.and_then(|state| Some(state.id.split_once("://")?.1.to_owned()));
+        let is_down = id.is_none() || state.is_some_and(|state| state.started == Some(false));
+        Container { tag: tag(&it.image), name: it.name, id, is_down }
     };
     Pod {
         team: metadata.label(&TEAMS),
         version: metadata.label(&VERSIONS),
         revision: metadata.label(&REVISIONS),
-        tags: spec.containers.iter().map(|container| (id(&container.name), tag(&container.image))).collect(),
+        containers: spec.containers.into_iter().map(container).collect(),
         namespace: metadata.namespace,
         name: metadata.name,
     }
@@ -80,22 +127,19 @@ impl OwnNode {
         self.zone.borrow().as_ref()?.values().next()?.clone()
     }
 
-    /// For a process in the container whose id begins so. Its pod is known by its UID without dashes, or else by name.
+    /// An instance's pod is known by its UID without dashes, or else by name.
     pub fn labels(
         &self,
         uid: &str,
         (namespace, name): (&str, &str),
-        container: &str,
+        placement: &mut Placement,
     ) -> Option<Vec<(&'static str, String)>> {
         let pods = self.pods.borrow();
         let pod = match uid {
             "" => pods.as_ref()?.values().find(|pod| pod.namespace == namespace && pod.name == name)?,
             _ => pods.as_ref()?.get(uid)?,
         };
-        let is_own = |id: &String| !container.is_empty() && id.starts_with(container);
-        let own = pod.tags.iter().find(|(id, _)| pod.tags.len() == 1 || id.as_ref().is_some_and(is_own));
-        // Until its container is known, any other answer would soon change, and look like a release.
-        let of_image = own.and_then(|(_, tag)| tag.as_ref().or(pod.revision.as_ref()));
+        let of_image = pod.container(placement).and_then(|own| own.tag.as_ref().or(pod.revision.as_ref()));
         let labels = [
             ("namespace", Some(&pod.namespace)),
             ("pod", Some(&pod.name)),
@@ -108,6 +152,41 @@ impl OwnNode {
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    /// Each container's id and tag are its name.
+    fn pod_of(names: [&str; 2], down: &str) -> Pod {
+        let containers = names.map(|name| {
+            json!({"name": name, "image": format!("shop:{name}"), "containerID": format!("cri://{name}"), "started": name != down})
+        });
+        let object =
+            json!({"metadata": {}, "spec": {"containers": containers}, "status": {"containerStatuses": containers}});
+        pod(serde_json::from_value(object).unwrap())
+    }
+
+    #[test]
+    fn a_sidecar_that_stands_for_its_pod_does_not_give_it_a_version() {
+        let version = |names, down, own: &str| {
+            let placement = &mut Placement { id: own.into(), is_stand_in: true, name: None };
+            pod_of(names, down).container(placement).and_then(|it| it.tag.clone()).unwrap_or_default()
+        };
+        assert_eq!(version(["cart", "nginx"], "cart", "nginx"), "cart");
+        assert_eq!(version(["istio-proxy", "cart"], "cart", "istio-proxy"), "cart");
+        assert_eq!(version(["nginx", "cart"], "cart", "nginx"), "");
+        assert_eq!(version(["nginx", "exporter"], "", "nginx"), "nginx");
+    }
+
+    #[test]
+    fn an_instance_stays_the_container_that_it_first_was() {
+        let (pod, mut placement) =
+            (pod_of(["logs", "cart"], ""), Placement { id: "cart".into(), ..Placement::default() });
+        pod.container(&mut placement);
+        placement.id = "logs".into();
+        assert_eq!(pod.container(&mut placement).unwrap().name, "cart");
+    }
+
     #[test]
     fn a_tag_is_told_from_a_port_and_a_digest() {
         let tags = ["cart:1.4", "hub:5000/shop/cart:v2@sha256:ab", "hub:5000/cart", "cart@sha256:ab", "cart:latest"];

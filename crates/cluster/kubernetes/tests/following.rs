@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::extract::{Path, Query};
-use reqpath_kubernetes::{Api, OwnNode};
+use reqpath_kubernetes::{Api, OwnNode, Placement};
 use serde_json::{Value, json};
 
 fn pod(uid: &str, version: &str, labels: Value) -> Value {
@@ -55,7 +55,8 @@ async fn an_agent_follows_only_its_own_pods_and_lists_them_again_when_its_place_
     ["ca.crt", "token"].iter().for_each(|file| std::fs::write(account.path().join(file), "").unwrap());
     let node = OwnNode::default();
     tokio::spawn(node.clone().follow(Api::new(url, account.path()).unwrap(), "app-2".into()));
-    let labels = |uid, container| {
+    let labels = |uid, container: &str| {
+        let container = &mut Placement { id: container.into(), ..Placement::default() };
         Some(Vec::from_iter(node.labels(uid, ("prod", "cart-1"), container)?.into_iter().map(|it| it.1)).join(" "))
     };
     let until_known = async |uid| {

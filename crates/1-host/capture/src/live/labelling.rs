@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use percent_encoding::percent_decode_str;
-use reqpath_kubernetes::OwnNode;
+use reqpath_kubernetes::{OwnNode, Placement};
 use reqpath_records::{Instance, Name};
 
 use super::names::Names;
@@ -34,8 +34,8 @@ pub(super) struct Labelling {
 #[derive(Default)]
 struct Origin {
     declared: Set,
-    /// With the container's id.
-    pod: Option<(Pod, String)>,
+    pod: Option<Pod>,
+    placement: Placement,
     /// As last heard, since the pod may be deleted before its last spans are cut.
     of_pod: Set,
 }
@@ -63,8 +63,18 @@ impl Labelling {
         let place = facts.pod.iter().flat_map(|pod| [("pod", Some(&pod.name)), ("namespace", pod.namespace.as_ref())]);
         let mut declared = named(names, found.chain(place.filter_map(|(key, value)| Some((key, value?.clone())))));
         declared.extend(of_rule.into_iter().flat_map(|labels| &labels.0));
-        let pod = facts.pod.clone().map(|pod| (pod, facts.container_id().unwrap_or_default()));
-        self.instances.insert(instance, Origin { declared, pod, of_pod: Set::new() });
+        let is_same_pod = |origin: &Origin| origin.pod.is_some() && origin.pod == facts.pod;
+        let before = self.instances.remove(&instance).filter(is_same_pod);
+        let (id, is_stand_in) = (facts.container_id().unwrap_or_default(), facts.is_stand_in());
+        let origin = match before {
+            // The pod's app is down, and the pod is still that app.
+            Some(before) if is_stand_in && !before.placement.is_stand_in => before,
+            _ => {
+                let placement = Placement { id, is_stand_in, name: before.and_then(|before| before.placement.name) };
+                Origin { declared, pod: facts.pod.clone(), placement, of_pod: Set::new() }
+            }
+        };
+        self.instances.insert(instance, origin);
     }
 
     pub fn forget_all_but(&mut self, living: impl Iterator<Item = Instance>) {
@@ -76,9 +86,9 @@ impl Labelling {
     pub fn of(&mut self, instance: Instance, names: &mut Names) -> Vec<(Name, Name)> {
         let mut labels = named(names, self.node.as_ref().and_then(OwnNode::zone).map(|zone| ("zone", zone)));
         labels.extend(&self.of_host);
-        if let Some(Origin { declared, pod, of_pod }) = self.instances.get_mut(&instance) {
-            let heard = self.node.as_ref().zip(pod.as_ref()).and_then(|(node, (pod, id))| {
-                node.labels(&pod.uid, (pod.namespace.as_deref().unwrap_or_default(), &pod.name), id)
+        if let Some(Origin { declared, pod, placement, of_pod }) = self.instances.get_mut(&instance) {
+            let heard = self.node.as_ref().zip(pod.as_ref()).and_then(|(node, pod)| {
+                node.labels(&pod.uid, (pod.namespace.as_deref().unwrap_or_default(), &pod.name), placement)
             });
             heard.into_iter().for_each(|heard| *of_pod = named(names, heard));
             labels.extend(of_pod.iter().chain(&*declared));

@@ -60,6 +60,11 @@ impl Facts {
         words.rfind(|word| word.len() == 64).map(|id| id[..12].to_owned())
     }
 
+    /// It stands for its container, but perhaps only while the app is down.
+    pub fn is_stand_in(&self) -> bool {
+        self.stands_for_container && is_sidecar(self.program())
+    }
+
     /// What an interpreter or an application server runs.
     pub fn script(&self) -> Option<String> {
         runtimes::name(self.program(), &self.words(), self)
