@@ -1,7 +1,9 @@
 //! Has the probes read the TLS of each process that is seen to use it. Reading a program and removing a uprobe are
 //! slow, so they have a thread.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
@@ -10,6 +12,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::Mutex;
+use procfs::process::Process;
 use reqpath_probe::{Error, Probes, TlsPlan};
 use reqpath_records::{Instance, Name};
 
@@ -92,17 +95,16 @@ impl Drop for TlsReading {
     }
 }
 
-fn remove(uprobes: impl Send + 'static) -> io::Result<JoinHandle<()>> {
-    std::thread::Builder::new().name("uprobes".into()).spawn(|| drop(uprobes))
-}
-
 /// A process that uses TLS.
 struct User {
     actor: Actor,
     image: Option<Image>,
     /// `None` for one that belongs to no service.
     state: Option<State>,
-    uprobes: Option<Box<dyn Send>>,
+    /// Each with its uprobes. A library that is loaded later gets a plan of its own.
+    plans: Vec<(TlsPlan, Box<dyn Send>)>,
+    /// The size of all its libraries' code, which is cheap to ask for, and those of them that may have TLS.
+    libraries: (Option<u64>, BTreeSet<PathBuf>),
 }
 
 struct Reader {
@@ -128,7 +130,7 @@ impl Reader {
                 reviewed = Instant::now();
             }
         }
-        let removals = Vec::from_iter(self.users.into_values().filter_map(|user| remove(user.uprobes?).ok()));
+        let removals = Vec::from_iter(self.users.into_values().filter_map(User::release));
         removals.into_iter().for_each(|removal| drop(removal.join()));
     }
 
@@ -137,11 +139,23 @@ impl Reader {
     }
 
     fn admit(&mut self, actor: Actor) {
-        let mut user = User { actor, image: processes::image(actor.pid as i32), state: None, uprobes: None };
+        let mut user = User {
+            actor,
+            image: processes::image(actor.pid as i32),
+            state: None,
+            plans: Vec::new(),
+            libraries: Default::default(),
+        };
+        user.has_new_libraries();
+        self.examine(user);
+    }
+
+    fn examine(&mut self, mut user: User) {
+        let actor = user.actor;
         if let Some(instance) = (self.namer)(actor) {
             let outcome = if self.may_read(instance) { self.read(&mut user) } else { Err("is turned off".into()) };
             let text = outcome.map_or_else(|why| format!("not read, as that {why}"), |it| format!("read, in {it}"));
-            user.state = Some(State { instance, is_read: user.uprobes.is_some(), text: evidence::state(&text) });
+            user.state = Some(State { instance, is_read: !user.plans.is_empty(), text: evidence::state(&text) });
             _ = self.news.send((actor.pid, user.state));
         }
         self.users.insert(actor.pid, user);
@@ -153,10 +167,12 @@ impl Reader {
         let attach = |plan: TlsPlan| {
             // The rules were asked about the program that it ran before.
             (!user.has_gone()).then_some(()).ok_or(Error::Lacks("a process that lasts"))?;
-            user.uprobes = Some(Box::new(self.probes.lock().read_tls(&plan)?));
-            Ok(plan.libraries)
+            let plan = user.plans.iter().fold(plan, |plan, (earlier, _)| plan.beyond(earlier));
+            let (libraries, uprobes) = (plan.libraries.clone(), self.probes.lock().read_tls(&plan)?);
+            user.plans.push((plan, Box::new(uprobes)));
+            Ok(libraries)
         };
-        let outcome = match self.users.values().filter(|user| user.uprobes.is_some()).count() {
+        let outcome = match self.users.values().filter(|user| !user.plans.is_empty()).count() {
             PROCESSES_MAX.. => Err(format!("is limited to {PROCESSES_MAX} processes")),
             _ => TlsPlan::of(pid).and_then(attach).map_err(|cause| cause.to_string()),
         };
@@ -174,18 +190,34 @@ impl Reader {
                 if std::mem::replace(&mut state.instance, instance) != instance {
                     _ = self.news.send((pid, user.state));
                 }
+                if user.has_new_libraries() {
+                    return self.examine(user);
+                }
                 self.users.insert(pid, user);
             }
             _ => {
                 self.probes.lock().forget_tls(pid);
                 _ = self.news.send((pid, None));
-                drop(user.uprobes.map(remove));
+                user.release();
             }
         }
     }
 }
 
 impl User {
+    /// Since the last time.
+    fn has_new_libraries(&mut self) -> bool {
+        let size = Process::new(self.actor.pid as i32).and_then(|it| it.status()).ok().and_then(|status| status.vmlib);
+        std::mem::replace(&mut self.libraries.0, size) != size
+            && std::mem::replace(&mut self.libraries.1, TlsPlan::files_of(self.actor.pid)) != self.libraries.1
+    }
+
+    /// Removes its uprobes, beside those of others.
+    fn release(self) -> Option<JoinHandle<()>> {
+        (!self.plans.is_empty())
+            .then(|| std::thread::Builder::new().name("uprobes".into()).spawn(|| drop(self)).ok())?
+    }
+
     fn has_gone(&self) -> bool {
         !processes::runs(self.actor.pid as i32, self.image)
     }

@@ -2,6 +2,7 @@
 
 import json
 import random
+import shutil
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -23,6 +24,19 @@ while not os.path.exists("listen"):
     urllib.request.urlopen("https://127.0.0.1:8443/", context=ssl._create_unverified_context()).read()
     time.sleep(0.05)
 h.HTTPServer(("127.0.0.1", 8445), h.SimpleHTTPRequestHandler).serve_forever()
+"""
+# It asks with Python's own library until it is told to load a copy, as a driver that brings one would.
+LATE_LOADER = """
+import ctypes as c, os, socket, ssl, time, urllib.request
+while not os.path.exists("libssl-copy.so"):
+    urllib.request.urlopen("https://127.0.0.1:8443/", context=ssl._create_unverified_context()).read()
+    time.sleep(0.05)
+copy = c.CDLL("./libssl-copy.so", os.RTLD_DEEPBIND)
+copy.TLS_client_method.restype = copy.SSL_CTX_new.restype = copy.SSL_new.restype = c.POINTER(c.c_char)
+tls, line = copy.SSL_new(copy.SSL_CTX_new(copy.TLS_client_method())), socket.create_connection(("127.0.0.1", 8443))
+copy.SSL_set_fd(tls, line.fileno()), copy.SSL_connect(tls)
+while request := b"GET /orders HTTP/1.1\\r\\nHost: a\\r\\n\\r\\n":
+    copy.SSL_write(tls, request, len(request)), copy.SSL_read(tls, c.create_string_buffer(999), 999), time.sleep(0.05)
 """
 
 
@@ -81,6 +95,15 @@ def a_rule_on_a_port_removes_earlier_uprobes(host: Host) -> None:
     wait_for("the uprobes to go", lambda: not has_uprobes(service), 30)
 
 
+def a_library_that_is_loaded_late_is_read(host: Host) -> None:
+    service = host.start("loader", *named("loader", sys.executable, "-c", LATE_LOADER), cwd=host.folder)
+    wait_for("its first calls", lambda: read_calls(host, "loader"))
+    copy = shutil.copy(next(Path("/usr/lib").glob("*/libssl.so.3")), host.folder / "copy")
+    Path(copy).rename(host.folder / "libssl-copy.so")
+    wait_for("the copy's calls", lambda: read_calls(host, "loader")[-1]["method"] == "GET /orders", 30)
+    service.stop()
+
+
 def main() -> None:
     sandbox.enter()
     folder = sandbox.make_folder()
@@ -93,6 +116,7 @@ def main() -> None:
         "greenlets": lambda: greenlets_yield_inside_handshakes(host, keys),
         "fibers and exceptions": lambda: fibers_yield_and_throw_inside_reads(host),
         "launchers": lambda: launchers_exec_or_exit_while_they_are_probed(host),
+        "a late library": lambda: a_library_that_is_loaded_late_is_read(host),
         "a rule on a port": lambda: a_rule_on_a_port_removes_earlier_uprobes(host),
     })  # fmt: skip
 

@@ -10,9 +10,9 @@ mod openssl;
 mod rustls;
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use procfs::process::Process;
+use procfs::process::{MMapPath, Process};
 
 use self::code::{Needs, cheap_place};
 use self::functions::returns;
@@ -64,12 +64,23 @@ impl TlsPlan {
         go::inspect(&process).unwrap_or_else(|| TlsPlan::of_libraries(&process))
     }
 
+    /// Those that a plan would be made from. This is quick.
+    pub fn files_of(pid: u32) -> BTreeSet<PathBuf> {
+        let maps = Process::new(pid as i32).and_then(|process| process.maps()).into_iter().flatten();
+        let paths = maps.filter_map(|map| if let MMapPath::Path(path) = map.pathname { Some(path) } else { None });
+        paths.filter(|path| is_library(path)).collect()
+    }
+
+    /// Without the uprobes that an earlier plan has placed.
+    pub fn beyond(mut self, earlier: &TlsPlan) -> TlsPlan {
+        self.uprobes.retain(|uprobe| !earlier.uprobes.contains(uprobe));
+        self
+    }
+
     /// A process may have several, as Python has with a driver that brings its own.
     fn of_libraries(process: &Process) -> Result<TlsPlan, Error> {
         let program = process.exe().unwrap_or_default();
-        let is_library = |name: &str| FILE_NAMES.iter().any(|start| name.starts_with(start));
-        let is_wanted =
-            |path: &Path| path == program || path.file_name().and_then(|it| it.to_str()).is_some_and(is_library);
+        let is_wanted = |path: &Path| path == program || is_library(path);
         let (mut uprobes, mut libraries, mut hindrance) = (Vec::new(), BTreeSet::new(), None);
         for image in Image::all(process, is_wanted) {
             let Some(elf) = image.elf() else { continue };
@@ -92,4 +103,8 @@ impl TlsPlan {
         let libraries = Vec::from_iter(libraries).join(" and ") + &rest;
         Ok(TlsPlan { libraries, pid: process.pid as u32, layout: TlsLayout::default(), uprobes })
     }
+}
+
+fn is_library(path: &Path) -> bool {
+    path.file_name().and_then(|it| it.to_str()).is_some_and(|name| FILE_NAMES.iter().any(|it| name.starts_with(it)))
 }
