@@ -47,7 +47,9 @@ pub fn check_trace(trace: &AnswerTrace, key: &Key, is_share: bool, check: &mut i
         let record = key.span(span.id);
         check("span that is not in the input", record.is_none() && !is_share);
         check("duration altered", record.is_some_and(|record| has_altered_duration(span, record)));
-        check("span altered", record.is_some_and(|record| !repeats(span, record)));
+        let unread = record.filter(|record| record.opaque);
+        let read_end = unread.and_then(|record| other_ends(span, record, &spans, key).find(|other| !other.opaque));
+        check("span altered", record.is_some_and(|record| !repeats(span, record, read_end)));
         if let Some(parent) = span.parent.and_then(|id| spans.get(&id)) {
             check_link(span, record, parent, key, check);
         }
@@ -57,13 +59,33 @@ pub fn check_trace(trace: &AnswerTrace, key: &Key, is_share: bool, check: &mut i
     }
 }
 
-fn repeats(span: &AnswerSpan, record: &Span) -> bool {
-    let names = [record.instance.host(), record.instance.service(), record.instance.name(), record.method];
-    let given = [span.host, span.service, span.instance, span.method];
-    given.into_iter().zip(names).all(|(given, name)| given.is_none_or(|given| given == name))
+/// The records of the spans that the trace gives as the other side of this one's call.
+fn other_ends<'a>(
+    span: &'a AnswerSpan,
+    record: &'a Span,
+    spans: &'a Spans,
+    key: &'a Key,
+) -> impl Iterator<Item = &'a Span> {
+    let is_joined = |other: &&&AnswerSpan| match record.kind {
+        Kind::Client => other.parent == Some(span.id),
+        Kind::Server => span.parent == Some(other.id),
+    };
+    spans.values().filter(is_joined).filter_map(|other| key.span(other.id))
+}
+
+/// An end that was not read may take the name of one that was, and its outcome if it has none.
+fn repeats(span: &AnswerSpan, record: &Span, read_end: Option<&Span>) -> bool {
+    let names = [record.instance.host(), record.instance.service(), record.instance.name()];
+    let has_name = |of: &Span| span.method.is_none_or(|method| method == of.method);
+    let has_outcome =
+        |of: &Span| span.status.is_none_or(|it| it == of.status) && span.error.is_none_or(|it| it == of.error);
+    [span.host, span.service, span.instance]
+        .into_iter()
+        .zip(names)
+        .all(|(given, name)| given.is_none_or(|it| it == name))
         && span.kind.is_none_or(|kind| kind == record.kind)
-        && span.status.is_none_or(|status| status == record.status)
-        && span.error.is_none_or(|error| error == record.error)
+        && (has_name(record) || read_end.is_some_and(has_name))
+        && (has_outcome(record) || (record.error.is_none() && read_end.is_some_and(has_outcome)))
 }
 
 fn has_altered_duration(span: &AnswerSpan, record: &Span) -> bool {

@@ -167,3 +167,22 @@ fn the_worst_window_is_the_least_right_of_those_with_enough_sure_links() {
     tally.sure_links.extend(windows.map(|(name, hits, of)| (name.into(), Share { hits, of })));
     assert_eq!(tally.report().sure_links_worst_window, Some((50.0, "bad".into())));
 }
+
+#[test]
+fn only_an_unread_end_may_take_a_name_and_only_that_of_its_other_end() {
+    let is_altered = |opaque: bool, method: &str| {
+        let mut traces = right_answer();
+        traces[0]["spans"][2]["method"] = method.into();
+        let dir = files(&SPANS, &traces);
+        let path = dir.path().join("spans.jsonl");
+        let mut records =
+            Vec::from_iter(std::fs::read_to_string(&path).unwrap().lines().map(|it| it.parse::<Value>().unwrap()));
+        (records[2]["method"], records[2]["opaque"]) = ("TLS".into(), opaque.into());
+        std::fs::write(path, String::from_iter(records.iter().map(|record| format!("{record}\n")))).unwrap();
+        score_files(dir.path(), &dir.path().join("traces.jsonl"), 0.0).unwrap().faults.contains_key("span altered")
+    };
+    assert_eq!(
+        [is_altered(true, "GET /"), is_altered(true, "GET /other"), is_altered(false, "GET /")],
+        [false, true, true]
+    );
+}
