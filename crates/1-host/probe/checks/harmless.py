@@ -5,14 +5,14 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from statistics import median
 
 from common import REQPATH, expect, read_spans, run_all
 from harness import sandbox
 from harness.sandbox import Process, wait_for
 from relays import Lab, served
 
-# The later ones wait for uprobes, which a busy machine may place in none of the first.
-KILLS, LATER_KILLS, AT_ONCE = 100, 28, 4
+KILLS, AWAITED_KILLS, AT_ONCE = 100, 28, 4
 
 
 def has_uprobes(relay: Process) -> bool:
@@ -50,22 +50,30 @@ def a_rule_turns_probes_off(lab: Lab, relay: Process) -> None:
 
 
 def agents_come_and_go(lab: Lab, relay: Process) -> str:
-    def live_and_die(number: int) -> bool:
+    def live_and_die(number: int, life_s: float | None) -> tuple[bool, float]:
+        """Whether it had uprobes, and how long it lived. With no time given, it lives until it has them."""
         agent = lab.relay.start_agent(REQPATH, "--out", lab.folder / f"{number}.jsonl", log=f"agent-{number}")
-        time.sleep(random.Random(number).uniform(0, 1))
-        if number >= KILLS:
+        began = time.monotonic()
+        if life_s is None:
             wait_for(f"uprobes in {sys.argv[1]}", lambda: has_uprobes(relay))
-        had_uprobes = number >= KILLS or has_uprobes(relay)
+        time.sleep(life_s or 0)
+        outcome = life_s is None or has_uprobes(relay), time.monotonic() - began
         agent.child.kill()
         agent.child.wait()
-        return had_uprobes
+        return outcome
 
-    # In waves, so that the uprobes come and go too.
-    with ThreadPoolExecutor(AT_ONCE) as pool:
-        waves = [range(first, first + AT_ONCE) for first in range(0, KILLS + LATER_KILLS, AT_ONCE)]
-        probed = sum(sum(pool.map(live_and_die, wave)) for wave in waves)
+    def in_waves(first: int, lives_s: list[float | None]) -> list[tuple[bool, float]]:
+        """So that the uprobes come and go too."""
+        with ThreadPoolExecutor(AT_ONCE) as pool:
+            waves = (range(start, start + AT_ONCE) for start in range(0, len(lives_s), AT_ONCE))
+            return [it for wave in waves for it in pool.map(lambda at: live_and_die(first + at, lives_s[at]), wave)]
+
+    # A busy machine needs longer to place them, so the drawn times stretch with it.
+    longest_s = max(1, 3 * median(lived_s for _, lived_s in in_waves(KILLS, [None] * AWAITED_KILLS)))
+    probed = sum(had for had, _ in in_waves(0, [random.Random(it).uniform(0, longest_s) for it in range(KILLS)]))
+    expect(probed >= KILLS / 4, True, f"{probed} agents died at drawn times with uprobes in place")
     wait_for("the uprobes to go", lambda: not has_uprobes(relay), 10)
-    return f"{probed} of {KILLS + LATER_KILLS} died with uprobes in place"
+    return f"{probed} of {KILLS} died with uprobes in place, within {longest_s:.1f} s"
 
 
 def no_request_has_failed(users: Process) -> str:

@@ -103,7 +103,7 @@ def main() -> None:
     parser.add_argument("runtime", choices=COMMANDS)
     parser.add_argument("load", choices=["paced", "saturated"], help="a slow callee, or a fast one and one core")
     parser.add_argument("shapes", type=lambda text: text.split(","), help="of which each request draws one")
-    parser.add_argument("--seconds", type=float, default=4)
+    parser.add_argument("--seconds", type=float, default=8)
     parser.add_argument("--warm-up", type=float, default=2, help="seconds with a few users, which are not scored")
     parser.add_argument("--right", type=float, default=0, help="the percentage of links that must be right")
     parser.add_argument("--cluster", action="store_true", help="link in a live cluster")
@@ -125,7 +125,7 @@ def main() -> None:
     if options.against_packets:
         rival = lab.relay.start_agent(REQPATH, "--out", folder / "packets.jsonl", "--no-probes", log="rival")
     # A busy machine can take seconds to place the uprobes.
-    for _ in range(WARM_UPS_MAX if options.right else 1):
+    for _ in range(WARM_UPS_MAX if options.right and not options.against_packets else 1):
         served(lab.start_users(50, options.warm_up, options.shapes))
         if RULE.search(run(REQPATH, "status")) if options.cluster else '"observed"' in records.read_text():
             break
