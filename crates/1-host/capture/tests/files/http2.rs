@@ -329,3 +329,14 @@ fn a_channel_joined_amid_its_data_is_read_from_its_next_call() {
     recording.ask(Encoder::default().call(3, "/a.B/Get")).answer(Encoder::default().reply(3, "0"));
     assert_eq!(recording.read().calls(), ["/a.B/Get 0 ok"]);
 }
+
+#[test]
+#[should_panic(expected = "it has no outcome")]
+fn known_issue_a_good_call_on_a_channel_that_is_older_than_the_capture_has_no_outcome() {
+    let (mut client, mut server, mut recording) = (Encoder::default(), Encoder::default(), Recording::midway());
+    for (stream, path) in [(1, "/shop.Cart/Get"), (3, "/shop.Cart/Add")] {
+        recording.packets.clear();
+        recording.ask(client.call(stream, path)).answer(server.reply(stream, "0"));
+    }
+    assert_eq!(recording.read().spans(Kind::Client)[0].error, Some(false), "it has no outcome");
+}

@@ -687,3 +687,18 @@ fn known_issue_calls_that_overlap_from_the_first_bytes_seen_of_an_old_tls_connec
     recording.ask(data(90)).wait_ms(19).ask(data(400)).wait_ms(19).answer(data(300)).wait_ms(19).answer(data(200));
     assert!(recording.read().durations_ms(Kind::Client).iter().all(|ms| *ms == 40), "a span is no call's");
 }
+
+/// Its packets are those of a pool's spare connection.
+#[test]
+#[should_panic(expected = "the wait has no span")]
+fn known_issue_a_mysql_on_another_port_that_froze_before_the_capture_gives_no_span() {
+    let found = Recording::connected().wait_ms(2000).send(CLIENT, Flag::Fin, b"").read();
+    assert_eq!(found.calls(), ["connect 0 failed"], "the wait has no span");
+}
+
+#[test]
+#[should_panic(expected = "the call has no span")]
+fn known_issue_an_unread_end_of_http2_has_only_marks() {
+    let found = tls13(&["h2"]).ask(data(90)).answer(data(60)).ask(data(26)).ask(data(120)).answer(data(300)).read();
+    assert_eq!(found.calls().len(), 1, "the call has no span");
+}

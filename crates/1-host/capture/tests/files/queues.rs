@@ -316,3 +316,14 @@ fn a_kafka_follower_is_known_by_its_tagged_id() {
         assert_eq!(keys(&played(&[(CLIENT, &ask), (SERVER, &answer)]), Exchange::Process).len(), processed);
     }
 }
+
+#[test]
+#[should_panic(expected = "it is not followed")]
+fn known_issue_a_dead_letter_is_not_joined_to_its_send() {
+    let is_joined = |route| {
+        let found = played(&[(CLIENT, &publish(route, "a job")), (SERVER, &deliver(1, "a job"))]);
+        keys(&found, Exchange::Send)[0] == keys(&found, Exchange::Process)[0]
+    };
+    assert!(is_joined("jobs"));
+    assert!(is_joined("first-try"), "it is not followed");
+}
