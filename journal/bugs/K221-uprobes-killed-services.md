@@ -24,6 +24,9 @@ jump is not probed. The file that was read stays open, and the kernel is given i
 A connection is tied to its socket by the `BIO_write` that follows its thread's last entry. After a switch of fibers that
 is another connection's, so the `SSL` must now hold that `BIO`. With this the handshake needs no probe at its end.
 
+At first a file with no table for unwinding was refused. A trial of nine builds of OpenSSL and BoringSSL found one such,
+in psycopg's wheel. There a symbol's size gives the extent.
+
 **The audit.**
 
 | Probe | Before | Now |

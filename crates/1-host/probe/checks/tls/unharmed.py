@@ -2,7 +2,6 @@
 
 import json
 import random
-import shutil
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -98,8 +97,10 @@ def a_rule_on_a_port_removes_earlier_uprobes(host: Host) -> None:
 def a_library_that_is_loaded_late_is_read(host: Host) -> None:
     service = host.start("loader", *named("loader", sys.executable, "-c", LATE_LOADER), cwd=host.folder)
     wait_for("its first calls", lambda: read_calls(host, "loader"))
-    copy = shutil.copy(next(Path("/usr/lib").glob("*/libssl.so.3")), host.folder / "copy")
-    Path(copy).rename(host.folder / "libssl-copy.so")
+    # Like some drivers' own, it has no table for unwinding.
+    library, copy = next(Path("/usr/lib").glob("*/libssl.so.3")), host.folder / "copy"
+    sandbox.run("objcopy", "--remove-section=.eh_frame*", library, copy)
+    copy.rename(host.folder / "libssl-copy.so")
     wait_for("the copy's calls", lambda: read_calls(host, "loader")[-1]["method"] == "GET /orders", 30)
     service.stop()
 

@@ -43,7 +43,7 @@ pub(super) fn uprobes(process: &Process, interpreter: &Image) -> Option<Vec<Upro
         function_around(&elf, function).filter(|code| code.start == function)?;
         let places = match program {
             "python_put" if word(entry + 16)? as u32 != TAKES_ARRAY => return None,
-            "python_put" => [cheap_place(&elf, function, Needs::Arguments)?].into(),
+            "python_put" => [cheap_place(&elf, function, Needs::Arguments).unwrap_or(function)].into(),
             _ => returns(&elf, function)?,
         };
         places.into_iter().map(|place| Some((program, file_offset(&elf, place)?))).collect::<Option<Vec<_>>>()

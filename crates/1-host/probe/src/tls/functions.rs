@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use gimli::{AArch64, BaseAddresses, CfaRule, EhFrame, EhFrameHdr, LittleEndian, UnwindContext, UnwindSection, X86_64};
-use object::{Object, ObjectSection};
+use object::{Object, ObjectSection, ObjectSymbol, SymbolKind};
 
 use super::code::{Departure, departures};
 use crate::runtimes::image::Elf;
@@ -17,8 +17,18 @@ const BARE: CfaRule<usize> = match cfg!(target_arch = "x86_64") {
     false => CfaRule::RegisterAndOffset { register: AArch64::SP, offset: 0 },
 };
 
-/// The stretch of code around an address, and whether the stack is bare at that address.
+/// The stretch of code around an address, and whether the stack may be bare at that address.
 fn part_around(elf: &Elf, address: u64) -> Option<(Range<u64>, bool)> {
+    unwound_part(elf, address).or_else(|| {
+        // Some builds have no table, such as the OpenSSL in psycopg's wheel.
+        let functions =
+            elf.dynamic_symbols().chain(elf.symbols()).filter(|it| it.kind() == SymbolKind::Text && it.is_definition());
+        let mut extents = functions.map(|it| it.address()..it.address().saturating_add(it.size()));
+        extents.find(|code| code.contains(&address)).map(|code| (code, true))
+    })
+}
+
+fn unwound_part(elf: &Elf, address: u64) -> Option<(Range<u64>, bool)> {
     let section = elf.section_by_name(".eh_frame")?;
     let frames = EhFrame::new(section.data().ok()?, LittleEndian);
     let bases = BaseAddresses::default().set_eh_frame(section.address());
