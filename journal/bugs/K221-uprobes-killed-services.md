@@ -44,5 +44,8 @@ yield and throw inside `SSL_read`, and 1,000 launchers that exec or exit.
 
 **Cost.** The kernel steps through a `ret`, which costs more than its return probe did. The manual's tables of cost were not measured again.
 
+**A surprise.** The greenlets died under the mended agent once, while the old agent ran in other namespaces of the same machine.
+The kernel seems to arm every return probe of a place for any process that hits a breakpoint there, whatever process it was attached to.
+
 **Left.** Arm64's decoding is untested. Two greenlets that are suspended inside one read with all preserved registers
 equal cannot be told apart.

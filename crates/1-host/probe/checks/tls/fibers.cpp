@@ -1,4 +1,4 @@
-// `fibers ask PORT`: fibers that switch, and throw, inside OpenSSL's reads. Each asks for its own path.
+// `fibers ask PORT`: fibers that switch, and throw, inside OpenSSL's reads. Each asks its own address for its own path.
 // `fibers check`: fails if its own code is changed as it starts.
 #include <arpa/inet.h>
 #include <openssl/ssl.h>
@@ -26,7 +26,7 @@ long before_read(BIO*, int operation, const char*, size_t, int, long, int result
 
 void ask() {
   for (SSL_CTX* context = SSL_CTX_new(TLS_client_method());;) {
-    sockaddr_in server{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+    sockaddr_in server{AF_INET, htons(port), {htonl(INADDR_LOOPBACK + running)}};
     int line = socket(AF_INET, SOCK_STREAM, 0);
     SSL* tls = SSL_new(context);
     SSL_set_fd(tls, line);

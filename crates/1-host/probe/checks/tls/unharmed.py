@@ -15,7 +15,9 @@ from harness.servers import make_certificate
 from stack import HERE, PEERS
 
 STARTS = 1000
-RULES = "[[service]]\nname = 'billing'\nport = 8445\nprobes = false\n"
+FIBERS_PATHS = ["orders", "users", "stock", "prices"]
+# A server that was read would name its clients' calls too.
+RULES = "service = [{ name = 'billing', port = 8445, probes = false }, { name = 'nginx-host', probes = false }]"
 # It listens only once it is told to.
 LATE_LISTENER = """
 import http.server as h, os, ssl, time, urllib.request
@@ -66,10 +68,10 @@ def fibers_yield_and_throw_inside_reads(host: Host) -> None:
     wait_for("the fibers' calls", lambda: client.child.poll() is not None or len(read_calls(host, "fibers")) >= 400)
     expect(client.child.poll(), None, "the client's end")
     client.stop()
-    served = {(span["peer"], span["seq"]): span["method"] for span in read_calls(host, "nginx-host")}
-    names = [(it["method"], served.get((it["local"], it["seq"]))) for it in read_calls(host, "fibers")]
-    expect([pair for pair in names if pair[1] not in (pair[0], None)], [], "calls that their server read otherwise")
-    expect(sum(own == other for own, other in names) >= 200, True, "whether both ends were read")
+    calls = read_calls(host, "fibers")
+    wanted = {(f"127.0.0.{number}:8443", f"GET /{path}") for number, path in enumerate(FIBERS_PATHS, start=1)}
+    expect({(call["peer"], call["method"]) for call in calls}, wanted, "each fiber's address and path")
+    expect(len({call["resp_bytes"] - len(call["method"]) for call in calls}), 1, "sizes of answers, less their paths")
 
 
 def launchers_exec_or_exit_while_they_are_probed(host: Host) -> str:
