@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use reqpath_api::text::{counted, duration, percent, time};
+use reqpath_api::text::{chance, counted, duration, time};
 use reqpath_api::v1::{Link, QueueView, SpanView, TraceView};
 use reqpath_records::{Breakdown, Kind, TraceId};
 
@@ -39,12 +39,12 @@ fn page(trace: &TraceView) -> Page {
         counted(trace.spans.len() as u64, "span")
     ));
     if let Some(confidence) = trace.confidence {
-        page.line(format!("It is {} sure to have exactly the right calls.", percent(confidence.into())));
+        page.line(format!("It is {} sure to have exactly the right calls.", chance(confidence)));
     }
     if let Some(first) = &trace.first_failure {
         let callee = first.callee.as_ref().map_or(String::new(), |callee| format!("{callee} at "));
         let to = first.address.as_ref().map_or(String::new(), |address| format!(" to {callee}{address}"));
-        let sure = percent(first.confidence.into());
+        let sure = chance(first.confidence);
         let lead_in = if first.shared_call.is_some() { "Failed with others" } else { "First failure" };
         page.line(format!("{lead_in}: {}{to}, {sure} sure. {}", first.place, first.explanation));
         if let Some((holder, place)) = first.shared_call.as_ref().and_then(|it| Some((it.trace?, &it.place))) {
@@ -115,8 +115,8 @@ fn status(status: u16) -> String {
 
 fn queueing(queue: &QueueView) -> String {
     let again = if queue.redelivered { "delivered again, " } else { "" };
-    let like = (queue.confidence < UNSURE_BELOW)
-        .then(|| format!(", {} sure among like messages", percent(queue.confidence.into())));
+    let like =
+        (queue.confidence < UNSURE_BELOW).then(|| format!(", {} sure among like messages", chance(queue.confidence)));
     format!("{again}{} in the queue{}", duration(queue.waited_ns), like.unwrap_or_default())
 }
 
@@ -129,7 +129,7 @@ fn notes(span: &SpanView, is_first_failure: bool, is_delivered: bool) -> String 
     let notes = [
         is_first_failure.then(|| "FIRST FAILURE".into()),
         (span.error == Some(true) && !is_first_failure).then(|| "failed".into()),
-        unsure.map(|confidence| format!("link {} sure", percent(confidence.into()))),
+        unsure.map(|confidence| format!("link {} sure", chance(confidence))),
         (span.link == Link::Caused).then(|| "detached".into()),
         span.queue.as_ref().map(queueing),
         (is_process && span.queue.is_none()).then(|| "its send was not found".into()),

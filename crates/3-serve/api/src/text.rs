@@ -46,6 +46,11 @@ pub fn percent(share: f64) -> String {
     }
 }
 
+/// A confidence. Those are stored to a thousandth, so none is known to be whole.
+pub fn chance(confidence: f32) -> String {
+    percent(f64::from(confidence).min(0.9995))
+}
+
 pub fn count(value: u64) -> String {
     match value {
         0..1000 => value.to_string(),

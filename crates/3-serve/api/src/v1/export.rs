@@ -39,8 +39,8 @@ pub(super) async fn export(
     if selection.order.is_some() {
         return Err(Problem::invalid("an export takes no `order`: it follows the order in which traces became final"));
     }
-    if selection.related.is_some() {
-        return Err(Problem::invalid("an export takes no `related`"));
+    if selection.related.is_some() || selection.is_of_spans() {
+        return Err(Problem::invalid("an export takes no `related`, `side` or `through`"));
     }
     // An export asks often, and with fixed times it need not wait for the cluster's status.
     let now_ns = if selection.is_relative() { sources.pulse().await?.now_ns } else { 0 };

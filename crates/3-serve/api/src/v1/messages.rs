@@ -25,7 +25,7 @@ pub(super) struct Delivery {
     pub send: SpanId,
     /// One over the number of like messages that it could be.
     pub confidence: f32,
-    /// The same service was given it before.
+    /// The same instance was given it before, or another of its service that then failed or never finished.
     pub is_repeat: bool,
 }
 
@@ -127,6 +127,7 @@ fn pair(mut spans: Vec<&PlacedSpan>, may_lack_sends: bool) -> Vec<(SpanId, Deliv
         sends.drain(..processed_before);
         let sent_by = |time_ns: i64| sends.partition_point(|send| send.start_ns <= time_ns);
         let (mut waiting, mut last) = (VecDeque::from(sends.clone()), None);
+        let mut given = FxHashMap::<SpanId, Vec<&PlacedSpan>>::default();
         for process in processes {
             let latest_ns = process.start_ns.saturating_add(CLOCK_ERROR_NS);
             let taken = sends.len() - waiting.len();
@@ -135,14 +136,25 @@ fn pair(mut spans: Vec<&PlacedSpan>, may_lack_sends: bool) -> Vec<(SpanId, Deliv
             let fresh = waiting.pop_front_if(|send| send.start_ns <= process.start_ns + lag_ns || is_alone);
             let Some(send) = fresh.or(last) else { continue };
             let rivals = sent_by(latest_ns) - taken.min(sent_by(send.start_ns.saturating_sub(CLOCK_ERROR_NS) - 1));
-            let delivery =
-                Delivery { send: send.span.id, confidence: 1.0 / rivals.max(1) as f32, is_repeat: fresh.is_none() };
+            let earlier = given.entry(send.span.id).or_default();
+            let is_repeat = earlier.iter().any(|earlier| repeats(process, earlier));
+            earlier.push(process);
+            let delivery = Delivery { send: send.span.id, confidence: 1.0 / rivals.max(1) as f32, is_repeat };
             deliveries.push((process.span.id, delivery));
             // Among like messages, one with no send in view is more likely another than a repeat.
             last = Some(send).filter(|_| !may_lack_sends || sends.len() == 1);
         }
     }
     deliveries
+}
+
+/// Each subscriber gets a copy, so another instance's is a repeat only after one that came to nothing.
+fn repeats(process: &PlacedSpan, earlier: &PlacedSpan) -> bool {
+    let began_apart = process.start_ns.saturating_sub(earlier.start_ns) > CLOCK_ERROR_NS;
+    process.span.instance == earlier.span.instance
+        || earlier
+            .end_ns
+            .map_or(began_apart, |end_ns| earlier.span.failed() && (began_apart || end_ns <= process.start_ns))
 }
 
 /// If like messages keep one rhythm at both ends: how many sends come before the first one's own, and how far the

@@ -45,6 +45,9 @@ pub struct TraceSummary {
     pub start_ms: i64,
     /// Null if the root's end was never seen.
     pub duration_ns: Option<i64>,
+    /// In a search with `side`: that of its slowest such span.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub span_duration_ns: Option<i64>,
     pub status: u16,
     #[schema(value_type = Option<String>)]
     pub client: Option<IpAddr>,
@@ -71,6 +74,7 @@ impl From<reqpath_store::TraceSummary> for TraceSummary {
             entry: trace.entry.into(),
             start_ms: trace.start_ns.div_euclid(MILLISECOND_NS),
             duration_ns: trace.duration_ns,
+            span_duration_ns: None,
             status: trace.status,
             client: trace.client,
             spans: trace.spans,
@@ -120,15 +124,25 @@ impl Sources {
             after: selection.cursor()?,
         };
         let related = match selection.related {
-            Some(true) => Related::of(self, &filter, period, &pulse, unread).await?,
+            Some(true) if !selection.is_of_spans() => Related::of(self, &filter, period, &pulse, unread).await?,
             _ => Related::default(),
         };
         let named = self.named_trace(selection).await?;
+        let mut spans_ns = Vec::new();
         let answer = match selection.order {
             _ if let Some(trace) = &named => {
                 let is_wanted = Filter { keys: Vec::new(), ..filter.clone() }.holds(trace) && search.after.is_none();
                 let traces = Vec::from_iter(is_wanted.then(|| reqpath_store::TraceSummary::of(trace)));
                 SearchAnswer { traces, ..SearchAnswer::default() }
+            }
+            Some(Order::Slowest) if search.after.is_some() || !(1..=SEARCH_LIMIT_MAX).contains(&search.limit) => {
+                let why = format!("the slowest come in one page of 1 to {SEARCH_LIMIT_MAX}, with no `after`");
+                return Err(Problem::invalid(why));
+            }
+            _ if selection.is_of_spans() => {
+                let (answer, durations_ns) = self.search_spans(selection, search, period, &pulse, unread).await?;
+                spans_ns = selection.side.map_or(Vec::new(), |_| durations_ns);
+                answer
             }
             Some(Order::Slowest) => self.slowest(search, &related, unread).await?,
             Some(Order::Newest) | None => related.search(self, &search, unread).await?,
@@ -148,9 +162,13 @@ impl Sources {
         let mut coverage = pulse.coverage(period, rollup.as_ref(), unread);
         let oldest_ns = answer.next.and(answer.traces.last()).map_or(period.since_ns(), |oldest| oldest.start_ns);
         coverage.partial_because.extend(self.removals(pulse.now_ns).of_search(oldest_ns, &filter));
+        let summary = |(place, trace): (usize, reqpath_store::TraceSummary)| TraceSummary {
+            span_duration_ns: spans_ns.get(place).copied().flatten(),
+            ..trace.into()
+        };
         Ok(Found {
             period,
-            traces: answer.traces.into_iter().map(Into::into).collect(),
+            traces: answer.traces.into_iter().enumerate().map(summary).collect(),
             next: answer.next.map(String::from),
             coverage,
             absence,
@@ -202,11 +220,6 @@ impl Sources {
         related: &Related,
         unread: &Unread,
     ) -> Result<SearchAnswer, Problem> {
-        if after.is_some() || !(1..=SEARCH_LIMIT_MAX).contains(&limit) {
-            return Err(Problem::invalid(format!(
-                "the slowest come in one page of 1 to {SEARCH_LIMIT_MAX}, with no `after`"
-            )));
-        }
         let (mut search, mut slowest) = (Search { filter, limit: SEARCH_LIMIT_MAX, after }, SearchAnswer::default());
         for _ in 0..SLOWEST_PAGES_MAX {
             let page = related.search(self, &search, unread).await?;

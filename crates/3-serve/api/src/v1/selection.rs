@@ -72,6 +72,21 @@ pub struct Selection {
     /// other side, and the failures that the overview puts there. Either may then be an address
     #[arg(skip)]
     pub related: Option<bool>,
+    /// For a search: `method`, `instance`, `label`, `failed` and the slowest are about one span, as on a service's
+    /// page. That is a request that `service` has `served`, or one in which it was `called`
+    #[arg(skip)]
+    #[param(inline)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub side: Option<Side>,
+    /// With the side `called`: the service that made the call
+    #[arg(skip)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub caller: Option<String>,
+    /// For a search: passes through an instance of any service with this label, as in the overview. Repeat it for more
+    #[arg(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[param(value_type = Option<Vec<String>>)]
+    pub through: Vec<Label>,
     /// The size of a page: traces for a search (100, at most 2,000), spans for an export (50,000, at most 200,000)
     #[arg(skip)]
     pub limit: Option<usize>,
@@ -91,7 +106,19 @@ pub enum Order {
     Slowest,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Side {
+    Served,
+    Called,
+}
+
 impl Selection {
+    /// Whether it has conditions that the store does not know.
+    pub(crate) fn is_of_spans(&self) -> bool {
+        self.side.is_some() || !self.through.is_empty()
+    }
+
     pub(crate) fn is_relative(&self) -> bool {
         [self.since, self.until].iter().any(|time| matches!(time, Some(Moment::Ago(_))))
     }
@@ -108,6 +135,9 @@ impl Selection {
         }
         if duration_ns_min.zip(duration_ns_max).is_some_and(|(min, max)| min > max) {
             return Err(Problem::invalid("`min_duration` must not exceed `max_duration`"));
+        }
+        if self.caller.is_some() && self.side != Some(Side::Called) {
+            return Err(Problem::invalid("`caller` is for the side `called`"));
         }
         Ok(Filter {
             from_ns,

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use axum::Json;
 use axum::extract::State;
 use reqpath_blame::{Directory, Party};
-use reqpath_records::{Kind, MILLISECOND_NS, Member, Name, TraceId};
+use reqpath_records::{Kind, MILLISECOND_NS, Member, Name};
 use reqpath_store::figures::Site;
 use reqpath_store::{
     About, Filter, Load, OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX, Requests, Rollup, RollupQuery, Spread,
@@ -14,15 +14,15 @@ use reqpath_store::{
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::statements::Statement;
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
-use super::{Coverage, Release};
+use super::{Coverage, Label, Release};
 use crate::problem::{Answer, Path, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
 use crate::{Moment, Period};
 
 const ROWS_MAX: usize = 100;
-const SAMPLED_TRACES: usize = 200;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams, clap::Args)]
 #[serde(deny_unknown_fields)]
@@ -36,6 +36,11 @@ pub struct ServiceQuery {
     #[arg(long, value_name = "TIME")]
     #[param(value_type = Option<String>)]
     pub until: Option<Moment>,
+    /// Only in requests that pass through an instance with this label, such as `namespace=prod`. Repeat it for more
+    #[arg(long, value_name = "KEY=VALUE")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[param(value_type = Option<Vec<String>>)]
+    pub label: Vec<Label>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -58,7 +63,7 @@ pub struct ServicePage {
     pub callees: ServiceRows,
     /// By callee and method, such as `SELECT orders`.
     pub calls: ServiceRows,
-    /// The queries that it sent or served in up to 200 of its newest traces, those that took most time first.
+    /// The queries that it sent or served, those that took most time first.
     pub statements: Vec<Statement>,
     pub coverage: Coverage,
 }
@@ -78,18 +83,6 @@ pub struct ServiceRow {
     pub detail: Option<String>,
     pub traffic: Traffic,
     pub steps: Vec<Traffic>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Statement {
-    /// Without its literals.
-    pub text: String,
-    pub sampled: u64,
-    pub mean_ns: i64,
-    pub slowest_ns: i64,
-    /// The trace in which it was slowest.
-    #[schema(value_type = String)]
-    pub example: TraceId,
 }
 
 /// A row's name and detail.
@@ -150,17 +143,24 @@ pub(super) async fn service(
         true => period.in_steps(steps - 1),
         false => (period, ((period.length_ms() - 1) / steps + 1) * MILLISECOND_NS),
     };
-    let query = RollupQuery { step_ns, ..whole(period, true) };
-    let unread = Unread::default();
-    let members =
-        RollupQuery { about: About::Members, service: Some(name.clone()), operations: false, ..query.clone() };
-    let (rollup, members, releases, statements) = tokio::join!(
-        sources.traces.rollup(&query),
-        sources.members(members, &unread),
-        sources.releases(Some(&name), &[], period, &unread),
-        statements(&sources, &name, period, &unread)
-    );
-    let (rollup, members, mut directory) = (rollup?.noting(&unread), members?, Directory::default());
+    let (labels, unread) = (Label::pairs(&query.label), Unread::default());
+    let query = RollupQuery { step_ns, labels: labels.clone(), ..whole(period, true) };
+    let of_instances = async {
+        let members = members(&sources, &name, query.clone(), &unread).await?;
+        // A filter seeks its labels in its service, so it has only one of the two if they are another service's.
+        let is_own = members.members.iter().all(|it| it.member.has_all(&labels));
+        let (from_ns, until_ns) = (Some(period.since_ns()), Some(period.until_ns()));
+        let (service, labels) = (is_own.then(|| name.clone()), labels.clone());
+        let filter = Filter { from_ns, until_ns, service, labels, ..Filter::default() };
+        // The page is worth showing without them.
+        Ok::<_, Problem>((members, sources.statements(&name, filter, &unread).await.unwrap_or_default()))
+    };
+    let (rollup, (members, statements), releases) = tokio::try_join!(
+        async { Ok(sources.traces.rollup(&query).await?.noting(&unread)) },
+        of_instances,
+        sources.releases(Some(&name), &labels, period, &unread),
+    )?;
+    let mut directory = Directory::default();
     directory.learn(&rollup);
 
     let at_ns = |step: usize| rollup.from_ns.saturating_add(rollup.step_ns.saturating_mul(step as i64));
@@ -191,7 +191,7 @@ pub(super) async fn service(
         instances: lengths.rows(by_member(&members, |Member { instance, .. }| {
             Some((instance.name().to_string(), Some(instance.host().to_string())))
         })),
-        releases: releases?,
+        releases,
         callers: lengths.rows(by(&|site| is_inbound(site).then(|| (site.service.to_string(), None)))),
         callees: lengths.rows(by(&|site| Some((callee(site)?, None)))),
         calls: lengths.rows(by(&|site| Some((callee(site)?, Some(site.method.to_string()))))),
@@ -200,26 +200,13 @@ pub(super) async fn service(
     }))
 }
 
-/// Roll-ups know a query by its verb and table, so its text is taken from traces. The page is worth showing without.
-async fn statements(sources: &Sources, service: &str, period: Period, unread: &Unread) -> Vec<Statement> {
-    let (from_ns, until_ns) = (Some(period.since_ns()), Some(period.until_ns()));
-    let filter = Filter { from_ns, until_ns, service: Some(service.into()), ..Filter::default() };
-    let traces = sources.traces.sample(filter, SAMPLED_TRACES, unread).await.unwrap_or_default();
-    let mut found = BTreeMap::<Name, Vec<(i64, TraceId)>>::new();
-    for trace in &traces {
-        for placed in trace.spans.iter().filter(|placed| placed.span.instance.service().as_str() == service) {
-            if let Some((text, end_ns)) = placed.span.facts.statement.zip(placed.end_ns) {
-                found.entry(text).or_default().push((end_ns.saturating_sub(placed.start_ns), trace.id));
-            }
-        }
+/// With labels, the service's instances in the traces that pass through those.
+async fn members(sources: &Sources, service: &str, query: RollupQuery, unread: &Unread) -> Result<Rollup, Problem> {
+    let query = RollupQuery { about: About::Members, service: Some(service.into()), operations: false, ..query };
+    if query.labels.is_empty() {
+        return sources.members(query, unread).await;
     }
-    let statement = |(text, runs): (Name, Vec<(i64, TraceId)>)| {
-        let (&(slowest_ns, example), sampled) = (runs.iter().max()?, runs.len() as u64);
-        let mean_ns = runs.iter().map(|run| run.0 / sampled as i64).sum();
-        Some(Statement { text: text.to_string(), sampled, mean_ns, slowest_ns, example })
-    };
-    let mut statements = Vec::from_iter(found.into_iter().filter_map(statement));
-    statements.sort_by_key(|it| Reverse(it.mean_ns.saturating_mul(it.sampled as i64)));
-    statements.truncate(ROWS_MAX);
-    statements
+    let mut rollup = sources.traces.rollup(&RollupQuery { from_traces: true, ..query }).await?.noting(unread);
+    rollup.members.retain(|it| it.member.instance.service().as_str() == service);
+    Ok(rollup)
 }

@@ -105,7 +105,7 @@ pub struct QueueView {
     pub waited_ns: i64,
     /// The probability that it is its parent's message, and not one with a like body.
     pub confidence: f32,
-    /// The same service was given it before.
+    /// The same instance was given it before, or another of its service that then failed or never finished.
     pub redelivered: bool,
 }
 

@@ -103,3 +103,13 @@ async fn like_messages_are_paired_by_their_rhythm_though_the_consumers_clock_is_
     let tree = &trees(&traces, [40]).await[0];
     assert!(tree.spans.iter().any(|span| span.id == traces[41].root().span.id));
 }
+
+#[tokio::test]
+async fn a_second_subscriber_has_no_repeat_unless_the_first_failed() {
+    for (fails, second) in [(false, "mailer 50"), (true, "mailer 50 again")] {
+        let mut traces = [producer(1, 0, 7), consumer(2, 6, 7, "mailer"), consumer(3, 51, 7, "mailer")];
+        traces[1].spans[0].span.error = Some(fails);
+        traces[2].spans[0].span.instance = Instance::named("other-host", "mailer", "mailer");
+        assert_eq!(deliveries(&trees(&traces, [0]).await[0]), ["mailer 5", second]);
+    }
+}

@@ -17,16 +17,18 @@ export function queryString(parameters) {
   return given.length ? `?${new URLSearchParams(given.map((pair) => pair.map(String)))}` : "";
 }
 
-/** The address of another view, over the same period. @param {string} path @param {Parameters} parameters */
+/** The address of another view, over the same period and labels. @param {string} path @param {Parameters} parameters */
 export function linkTo(path, parameters = {}) {
-  const { since, until } = currentAddress().query;
-  return `#/${path}${queryString({ since, until, ...parameters })}`;
+  const { since, until, label, through } = currentAddress().query;
+  // A search seeks `label` in its service, where the other views take any instance of a request.
+  const narrowing = path === "search" && parameters.service ? "through" : "label";
+  return `#/${path}${queryString({ since, until, [narrowing]: through ?? label, ...parameters })}`;
 }
 
 /** The address of this view with some parameters changed. A page's cursor does not outlive its question. @param {Parameters} changes */
 export function linkWith(changes) {
   const { section, item, query } = currentAddress();
-  return linkTo(item ? `${section}/${item}` : section, { ...query, after: null, ...changes });
+  return `#/${item ? `${section}/${item}` : section}${queryString({ ...query, after: null, ...changes })}`;
 }
 
 /** Going to the present address loads it again. @param {string} link */

@@ -61,6 +61,9 @@ export function percent(share) {
   return `${Number((share * 100).toFixed(share < 0.01 ? 2 : 1))}%`;
 }
 
+/** A confidence. Those are stored to a thousandth, so none is known to be whole. @param {number | null | undefined} share */
+export const chance = (share) => percent(share && Math.min(share, 0.9995));
+
 /** @param {number} ms */
 export const clock = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 

@@ -16,6 +16,7 @@ import { serviceView } from "./service/view.js";
 import { main, reasonToPause, show, showAgain, showInPlace } from "./stage.js";
 import { runnerUpView, traceView } from "./trace/view.js";
 import { card, empty } from "./widgets/blocks.js";
+import { filterForm, labelField } from "./widgets/fields.js";
 import { inWholeSteps, isOver, periodPicker } from "./widgets/period.js";
 
 /** @typedef {(address: import("./address.js").Address) => Promise<HTMLElement>} View */
@@ -135,7 +136,10 @@ async function notFound() {
 function failure(error) {
   const title = (error instanceof ApiError && FAILURE_TITLES.get(error.status)) || "This view could not be loaded";
   const retry = h("button", { onclick: navigate }, "Try again");
-  return h("div", { id: "failure", role: "alert" }, card(null, null, empty(title, error.message, retry)));
+  const { query } = currentAddress();
+  const isMistyped = error instanceof ApiError && error.status === 400 && query.label;
+  const action = isMistyped ? filterForm("Try again", labelField("Labels", query)) : retry;
+  return h("div", { id: "failure", role: "alert" }, card(null, null, empty(title, error.message, action)));
 }
 
 function switchTheme() {

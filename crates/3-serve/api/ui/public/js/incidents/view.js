@@ -4,17 +4,19 @@ import { fixedPeriod, linkTo } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
 import { dateTime, duration } from "../format.js";
-import { card, chip, empty, line, stack, toned } from "../widgets/blocks.js";
+import { card, chip, empty, line, notice, stack, toned } from "../widgets/blocks.js";
 import { figure, table } from "../widgets/table.js";
 
 /** @typedef {import("schema").Incident} Incident */
 
-export async function incidentsView() {
+/** @param {import("../address.js").Address} address */
+export async function incidentsView({ query }) {
+  const scope = query.label && notice("muted", "The whole fleet:", `incidents are not narrowed to ${query.label}.`);
   const { incidents, receivers } = await get("incidents");
   const told = receivers.length
     ? `Notices go to ${receivers.join(", ")}.`
     : ["No notices are sent. To be told, see ", h("code", {}, "reqpath cluster notify --help")];
-  if (incidents.length === 0) return stack(card(null, null, empty("No incidents so far", told)));
+  if (incidents.length === 0) return stack(scope, card(null, null, empty("No incidents so far", told)));
   const rows = table(
     "Incidents",
     incidents,
@@ -40,13 +42,13 @@ export async function incidentsView() {
     ],
     25,
   );
-  return stack(card("Incidents", told, rows));
+  return stack(scope, card("Incidents", told, rows));
 }
 
 /** @param {Incident} incident */
 function during({ since_ms, until_ms }) {
   const { since, until } = fixedPeriod(since_ms, until_ms ?? since_ms);
-  return { since, until: until_ms == null ? null : until };
+  return { since, until: until_ms == null ? null : until, label: null };
 }
 
 /** @param {Incident} incident */
@@ -63,7 +65,7 @@ function traces(incident) {
   const search = (/** @type {string} */ text, /** @type {import("../address.js").Parameters} */ more) =>
     h("a", { href: linkTo("search", { ...during(incident), ...more }) }, text);
   return line(
-    incident.example && h("a", { href: linkTo(`trace/${incident.example}`) }, "example"),
+    incident.example && h("a", { href: linkTo(`trace/${incident.example}`, { label: null }) }, "example"),
     search("failed", { failed: true }),
     search("slowest", { order: "slowest" }),
   );

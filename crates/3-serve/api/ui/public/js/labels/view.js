@@ -6,7 +6,7 @@ import { h } from "../dom.js";
 import { clock, count, counted, dateTime, percent, period, quantile, rate } from "../format.js";
 import { card, coverageNotice, empty, line, stack, swatch, toned } from "../widgets/blocks.js";
 import { filterForm, labelField, listOf, serviceField } from "../widgets/fields.js";
-import { releasesIn } from "../widgets/releases.js";
+import { aroundRelease, releasesIn } from "../widgets/releases.js";
 import { seriesChart } from "../widgets/series.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
@@ -26,7 +26,7 @@ export async function labelsView({ query }) {
   const by = !service && OF_ONE_SERVICE.includes(key) ? ["service", key] : [key];
   const [groups, releases] = await Promise.all([
     get("labels", { since, until, service, by, label: listOf(query.label) }),
-    releasesIn({ since, until, service }),
+    releasesIn({ since, until, service, label: listOf(query.label) }),
   ]);
   const filter = filterForm("Filter", serviceField("Service", "service", query), labelField("With labels", query));
   if (groups.groups.length === 0) {
@@ -56,7 +56,8 @@ export async function labelsView({ query }) {
       [`as the instances served them; ${period(groups.period)}`, left],
       groupsTable(groups, by, query),
     ),
-    releases.length > 0 && card("Releases", "when a service began to run another version", releasesTable(releases)),
+    releases.length > 0 &&
+      card("Releases", "when a service began to run another version", releasesTable(releases, groups.period)),
   );
 }
 
@@ -124,8 +125,8 @@ function groupsTable({ groups }, by, query) {
   return table(`By ${by.join(" and ")}`, groups, columns, 20);
 }
 
-/** @param {import("schema").Release[]} releases */
-function releasesTable(releases) {
+/** @param {import("schema").Release[]} releases @param {import("schema").Period} covered */
+function releasesTable(releases, covered) {
   return table("Releases", releases.toReversed(), [
     { title: "At", cell: ({ at_ms }) => h("span", { title: dateTime(at_ms) }, clock(at_ms)) },
     { title: "Service", cell: ({ service }) => h("a", { href: linkWith({ service, by: "version" }) }, service) },
@@ -133,12 +134,7 @@ function releasesTable(releases) {
     { title: "After", cell: ({ previous }) => previous },
     {
       title: "Requests",
-      cell: ({ service, at_ms }) =>
-        h(
-          "a",
-          { href: linkTo("compare", { by: "release", service, at: new Date(at_ms).toISOString() }) },
-          "Compare with before",
-        ),
+      cell: (release) => h("a", { href: linkTo("compare", aroundRelease(release, covered)) }, "Compare with before"),
     },
   ]);
 }

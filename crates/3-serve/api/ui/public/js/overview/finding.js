@@ -3,9 +3,10 @@
 import { linkTo } from "../address.js";
 import { h } from "../dom.js";
 import { verdict } from "../widgets/blocks.js";
+import { aroundRelease } from "../widgets/releases.js";
 
 /** @param {import("schema").Overview} overview */
-export function findingBanner({ finding, coverage }) {
+export function findingBanner({ finding, coverage, period }) {
   const { mood, place, headline, detail, sure, rivals, example, confined_to, release } = finding;
   if (mood === "unknown") return verdict({ tone: "warn", label: "No all-clear", isSure: false }, headline, detail);
   if (!place) {
@@ -18,7 +19,7 @@ export function findingBanner({ finding, coverage }) {
   const others = rivals.length > 0 && ` It may also be ${[...new Set(rivals)].join(" or ")}.`;
   const trouble = mood === "slow" ? "Slow" : "Failing";
   const open = `Open a ${mood === "slow" ? "slow" : "failed"} request`;
-  const contrast = release ? { by: "release", service: release.service } : { by: mood === "slow" ? "slow" : "failed" };
+  const contrast = release ? aroundRelease(release, period) : { by: mood === "slow" ? "slow" : "failed" };
   const places = Object.entries(confined_to ?? {}).map(([key, value]) => [
     " ",
     h("a", { class: "chip", href: linkTo("labels", { service: place.service, by: key }) }, `only ${key} ${value}`),

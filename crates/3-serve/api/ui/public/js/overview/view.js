@@ -20,8 +20,9 @@ const QUIET_MS_MIN = 15_000;
 /** @param {import("../address.js").Address} address */
 export async function overviewView({ query }) {
   const { since, until, entry_service, entry_method } = query;
-  const overview = await get("overview", { since, until, entry_service, entry_method, label: listOf(query.label) });
-  const releases = await releasesIn(fixedPeriod(overview.chart.since_ms, overview.chart.until_ms));
+  const label = listOf(query.label);
+  const overview = await get("overview", { since, until, entry_service, entry_method, label });
+  const releases = await releasesIn({ ...fixedPeriod(overview.chart.since_ms, overview.chart.until_ms), label });
   const entry = operationFields(["Requests entering at", "with endpoint"], "entry_", query);
   const filter = filterForm("Filter", entry, labelField("through", query));
   const all = linkWith({ entry_service: null, entry_method: null, label: null });

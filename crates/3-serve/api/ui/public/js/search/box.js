@@ -3,15 +3,16 @@
 import { go, linkTo } from "../address.js";
 import { get } from "../api.js";
 
-/** Opens the trace if only one has the id, and otherwise the search, which lists them or says why none has. @param {string} typed */
+const PARTS_MAX = 20;
+
+/** Opens the request if only one has the id, and otherwise the search, which lists them or says why none has. @param {string} typed */
 export async function findById(typed) {
-  // It may come with quotes, as a header's whole line, or in the address of a trace.
-  const bare = typed
-    .trim()
-    .replace(/^["'`]|["'`],?$/g, "")
-    .replace(/^[a-z][\w-]*:\s+/i, "");
-  const id = bare.match(/\/traces?\/([0-9a-f]{32})\b/i)?.[1] ?? bare;
-  const found = await get("traces", { id, limit: 2 }).catch(() => undefined);
-  const only = found?.traces.length === 1 && found.traces[0];
-  go(only ? linkTo(`trace/${only.id}`) : linkTo("search", { id, since: null, until: null }));
+  const id = typed.trim();
+  const { traces, next } = await get("traces", { id, limit: PARTS_MAX }).catch(() => ({ traces: [], next: null }));
+  // A request's detached parts are shown in its tree.
+  const requests = traces.length > 1 ? traces.filter(({ detached }) => !detached) : traces;
+  go(requests.length === 1 && !next ? linkTo(`trace/${requests[0].id}`) : linkToId(id));
 }
+
+/** Among all that is stored. @param {string | undefined} id */
+export const linkToId = (id) => linkTo("search", { id, since: null, until: null, label: null });

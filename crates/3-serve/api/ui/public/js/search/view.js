@@ -1,4 +1,4 @@
-import { linkTo, linkWith } from "../address.js";
+import { fixedPeriod, linkTo, linkWith } from "../address.js";
 import { ApiError, get } from "../api.js";
 import { h, percentOf } from "../dom.js";
 import { clock, count, counted, dateTime, duration, percent, period, words } from "../format.js";
@@ -12,11 +12,13 @@ import {
   labelField,
   listOf,
   operationFields,
+  serviceField,
   textField,
 } from "../widgets/fields.js";
 import { logScale, plot, shareOfPeriod } from "../widgets/plot.js";
 import { didYouMean, operationOffers } from "../widgets/suggestions.js";
 import { table } from "../widgets/table.js";
+import { linkToId } from "./box.js";
 
 /** @typedef {import("schema").TraceSummary} Summary */
 /** @typedef {import("../address.js").Address["query"]} Query */
@@ -33,7 +35,8 @@ const IP_ADDRESS = /^(\d+\.){3}\d+$|^[\da-f]*:[\da-f]*:[\da-f:]+$/i;
 
 /** @param {import("../address.js").Address} address */
 export async function searchView({ query }) {
-  const results = await get("traces", { related: true, ...query, label: listOf(query.label) }).then(
+  const labels = { label: listOf(query.label), through: listOf(query.through) };
+  const results = await get("traces", { related: true, ...query, ...labels }).then(
     (found) => resultCards(found, query),
     (error) => {
       // A mistyped filter is shown beside the form, where it can be put right.
@@ -67,6 +70,18 @@ function searchForm(query) {
       ["true", "complete"],
       ["false", "incomplete"],
     ]),
+    query.through && labelField("and, in any service, labels", query, "through"),
+    query.caller && serviceField("Called by", "caller", query),
+    query.side
+      ? choiceField("Outcome and order are of", "side", query, [
+          ["", "the whole request"],
+          ["served", "the service's own side"],
+          ["called", "the call to the service"],
+        ])
+      : choiceField("Related requests", "related", query, [
+          ["", "included"],
+          ["false", "left out, as in an export"],
+        ]),
     choiceField("Show", "limit", query, [
       ["", "100 traces"],
       ["2000", "2,000 traces"],
@@ -81,11 +96,7 @@ function searchForm(query) {
 /** @param {import("schema").Found} found @param {Query} query */
 async function resultCards({ traces, next, period: searched, coverage, absence }, query) {
   if (absence) {
-    const anyTime = h(
-      "a",
-      { class: "button", href: linkTo("search", { id: query.id, since: null, until: null }) },
-      "Search by the id alone",
-    );
+    const anyTime = h("a", { class: "button", href: linkToId(query.id) }, "Search by the id alone");
     const direct = h(
       "a",
       { class: "button", href: linkTo("search", { client: query.id }) },
@@ -104,21 +115,37 @@ async function resultCards({ traces, next, period: searched, coverage, absence }
     const advice = isPartial
       ? `Traces from ${period(searched)} may be missing, since ${coverage.partial_because.join("; ")}.`
       : `Nothing from ${period(searched)} passes all the filters. Names must match exactly. Try a longer period.`;
-    const clear = h("a", { class: "button", href: linkTo("search") }, "Clear the filters");
-    const offers = didYouMean(await operationOffers(["", "entry_", "failure_"], query));
+    const clear = h("a", { class: "button", href: linkTo("search", { label: null }) }, "Clear the filters");
+    const near = await operationOffers(["", "entry_", "failure_"], query);
+    if (query.client && !query.id) near.push([`forwarded for ${query.client}`, { id: query.client, client: null }]);
+    const offers = didYouMean(near);
     return [
       coverageNotice(coverage),
       card(null, null, empty(isPartial ? "No traces found so far" : "No traces found", advice, offers, clear)),
     ];
   }
   const title = counted(traces.length, "trace");
-  const older = next && ["; more may match. ", h("a", { href: linkWith({ after: next }) }, "Show older ones")];
+  // A relative period would move on under the cursor.
+  const nextPage = linkWith({ ...fixedPeriod(searched.since_ms, searched.until_ms), after: next });
+  const older = next && ["; more may match. ", h("a", { href: nextPage }, "Show older ones")];
   const newest = query.after && [". ", h("a", { href: linkWith({}) }, "Back to the newest")];
   const bySlowness = query.order === "slowest";
   const hint = h("span", {}, `from ${period(searched)}, ${bySlowness ? "slowest" : "newest"} first`, older, newest);
-  const onward =
-    next && h("p", { class: "more" }, h("a", { class: "button", href: linkWith({ after: next }) }, "Next page"));
-  return [coverageNotice(coverage), card(title, hint, latencyPlot(traces), resultTable(traces, bySlowness), onward)];
+  const onward = next && h("p", { class: "more" }, h("a", { class: "button", href: nextPage }, "Next page"));
+  const list = card(title, hint, latencyPlot(traces), resultTable(traces, bySlowness, query), onward);
+  return [coverageNotice(coverage), relatedNotice(query), list];
+}
+
+/** @param {Query} query */
+function relatedNotice({ service, failure_service, side, related }) {
+  const exact = h("a", { href: linkWith({ related: false }) }, "Leave them out");
+  const which = "those that timed out on the service, or whose failure the overview puts there. An export has none. ";
+  return (
+    Boolean(service || failure_service) &&
+    !side &&
+    related !== "false" &&
+    notice("muted", "With related requests:", which, exact)
+  );
 }
 
 /** @param {Summary[]} traces */
@@ -143,8 +170,9 @@ function latencyPlot(traces) {
 }
 
 /** @param {Summary} trace */
-function outcome({ first_failure: first, complete, detached }) {
+function outcome({ first_failure: first, complete, detached, status }) {
   return [
+    !first && status >= 400 && status < 500 && [chip("warn", `status ${status}`), " "],
     !complete && [chip("warn", "incomplete"), " "],
     detached && [chip("muted", "detached"), " "],
     first && [chip("bad", words(first.reason)), " ", placeName(first.place)],
@@ -152,8 +180,11 @@ function outcome({ first_failure: first, complete, detached }) {
   ];
 }
 
-/** Its headings order the whole period, of which it may hold only a page. @param {Summary[]} traces @param {boolean} bySlowness */
-function resultTable(traces, bySlowness) {
+/** Its headings order the whole period, of which it may hold only a page. @param {Summary[]} traces @param {boolean} bySlowness @param {Query} query */
+function resultTable(traces, bySlowness, { side }) {
+  const order = { isChosen: bySlowness, choose: () => applyFilters({ order: "slowest" }) };
+  /** @type {import("../widgets/table.js").Column<Summary>} */
+  const there = { title: "In the service", numeric: true, order, cell: (trace) => duration(trace.span_duration_ns) };
   return table(
     "Traces",
     traces,
@@ -167,13 +198,14 @@ function resultTable(traces, bySlowness) {
       {
         title: "Duration",
         numeric: true,
-        order: { isChosen: bySlowness, choose: () => applyFilters({ order: "slowest" }) },
+        order: side ? undefined : order,
         cell: ({ duration_ns }) => duration(duration_ns),
       },
+      ...(side ? [there] : []),
       { title: "Spans", numeric: true, cell: ({ spans }) => count(spans) },
       { title: "Client", cell: ({ client }) => toned("muted", client) },
       { title: "Outcome and first failure", cell: outcome },
     ],
-    100,
+    traces.length,
   );
 }

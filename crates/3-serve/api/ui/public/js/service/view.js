@@ -5,7 +5,7 @@ import { get } from "../api.js";
 import { h } from "../dom.js";
 import { count, counted, duration, percent, period, quantile, rate } from "../format.js";
 import { card, coverageNotice, empty, line, notice, stack, tiles, toned } from "../widgets/blocks.js";
-import { filterForm, serviceField } from "../widgets/fields.js";
+import { filterForm, labelField, listOf, serviceField } from "../widgets/fields.js";
 import { seriesChart, sparkline } from "../widgets/series.js";
 import { didYouMean, nearNames } from "../widgets/suggestions.js";
 import { figure, table } from "../widgets/table.js";
@@ -42,16 +42,22 @@ const SECTIONS = [
     key: "calls",
     title: "Calls that it makes",
     hint: "by callee and method",
-    traces: ({ detail }, service) => ({ service, method: detail }),
+    traces: ({ name, detail }, caller) => ({ service: name, method: detail, side: "called", caller }),
   },
   {
     key: "callers",
     title: "Callers",
     hint: "as they saw it",
-    traces: ({ name }) => ({ service: name }),
+    traces: ({ name }, service) => ({ service, side: "called", caller: name }),
     isOfServices: true,
   },
-  { key: "callees", title: "Callees", hint: null, traces: ({ name }) => ({ service: name }), isOfServices: true },
+  {
+    key: "callees",
+    title: "Callees",
+    hint: null,
+    traces: ({ name }, caller) => ({ service: name, side: "called", caller }),
+    isOfServices: true,
+  },
 ];
 
 /** @param {Row} row */
@@ -59,10 +65,14 @@ const titleOf = ({ name, detail }) => (detail ? `${name} ${detail}` : name);
 
 /** @param {import("../address.js").Address} address */
 export async function serviceView({ query }) {
-  const { service, since, until } = query;
-  const finder = filterForm("Show", serviceField("Service", "service", query));
-  if (!service) return stack(line(finder), await allServices(since, until));
-  const page = await get("services/{service}", { service, since, until });
+  const [service, scope] = [query.service, { since: query.since, until: query.until, label: listOf(query.label) }];
+  const finder = filterForm(
+    "Show",
+    serviceField("Service", "service", query),
+    labelField("in requests through", query),
+  );
+  if (!service) return stack(line(finder), await allServices(scope));
+  const page = await get("services/{service}", { service, ...scope });
   const around = h("a", { class: "button", href: linkTo("map", { service }) }, "On the map");
   if (!page.requests && page.calls.rows.length === 0) {
     const near = nearNames(service, await get("services")).filter((name) => name !== service);
@@ -74,7 +84,7 @@ export async function serviceView({ query }) {
   const chosen = section && page[section.key].rows.find((row) => titleOf(row) === query.row);
   const [shown, traces] = chosen ? [chosen, section.traces(chosen, service)] : [page.requests, { service }];
   const search = (/** @type {string} */ text, /** @type {Parameters} */ more) =>
-    h("a", { class: "button", href: linkTo("search", { ...traces, ...more }) }, text);
+    h("a", { class: "button", href: linkToTraces(page, { ...traces, ...more }) }, text);
   const whole = chosen && h("a", { class: "button", href: linkWith({ chart: null, row: null }) }, "Whole service");
   const title = h("h1", {}, service, chosen && toned("muted", ` · ${titleOf(chosen)}`));
   const cards = SECTIONS.filter(({ key }) => page[key].rows.length > 0).map((it) => rowsCard(it, page, service));
@@ -95,9 +105,12 @@ export async function serviceView({ query }) {
   );
 }
 
-/** @param {string | undefined} since @param {string | undefined} until */
-async function allServices(since, until) {
-  const map = await get("map", { since, until });
+/** The figures are of single spans, and so is the search. @param {ServicePage} page @param {Parameters} spans */
+const linkToTraces = (page, spans) => linkTo("search", { side: page.by_callers ? "called" : "served", ...spans });
+
+/** @param {Parameters} scope */
+async function allServices(scope) {
+  const map = await get("map", scope);
   const rows = map.services.map((it) => (it.traffic.calls > 0 ? it : { ...it, traffic: it.called }));
   if (rows.length === 0) return card(null, null, empty("No calls were seen in this period", "Try a longer period."));
   const name = {
@@ -159,7 +172,7 @@ function rowsCard({ key, title, hint, traces, isOfServices }, page, service) {
   const { rows, left_out } = page[key];
   /** @param {Row} row */
   function name(row) {
-    const href = isOfServices ? linkTo("service", { service: row.name }) : linkTo("search", traces(row, service));
+    const href = isOfServices ? linkTo("service", { service: row.name }) : linkToTraces(page, traces(row, service));
     return h("a", { href, title: titleOf(row) }, row.name, row.detail && toned("muted", ` ${row.detail}`));
   }
   /** @param {Row} row */
@@ -187,8 +200,9 @@ function statementsCard({ statements }) {
     figure(
       "Slowest",
       ({ slowest_ns }) => slowest_ns,
-      (ns, { example }) => h("a", { href: linkTo(`trace/${example}`) }, duration(ns)),
+      (ns, { example, may_be_slower }) =>
+        h("a", { href: linkTo(`trace/${example}`) }, may_be_slower && "≥", duration(ns)),
     ),
   ]);
-  return card("Statements", "from up to 200 of its newest traces, most time first", rows);
+  return card("Statements", "from its slowest traces and an even sample of the rest, most time first", rows);
 }

@@ -2,7 +2,7 @@
 
 import { linkTo } from "../address.js";
 import { h } from "../dom.js";
-import { bytes, count, duration, percent, signedDuration } from "../format.js";
+import { bytes, chance, count, duration, signedDuration } from "../format.js";
 import { facts, meter, placeName, stack, toned } from "../widgets/blocks.js";
 import { calleeOf, failureOf, isUnsure, statusOf } from "./calls.js";
 
@@ -43,7 +43,7 @@ function message({ first: { queue, part }, parent }, trace) {
     h("a", { href: linkTo(`trace/${trace.parts[index].id}`) }, text);
   const pairs = facts([
     ["In the queue", `${duration(queue.waited_ns)}${queue.redelivered ? ", and delivered before" : ""}`],
-    ["Like messages", queue.confidence < 1 && `${percent(queue.confidence)} sure that it is this one`],
+    ["Like messages", queue.confidence < 1 && `${chance(queue.confidence)} sure that it is this one`],
     ["Sent in", linkToPart(parent.first.part, `a trace of ${parent.first.service}`)],
     ["Processed in", linkToPart(part, "a trace of its own")],
   ]);
@@ -62,7 +62,7 @@ function parentage(call, trace) {
   const { id, confidence, runners_up = [], part } = call.first;
   /** @param {number} share @param {import("../dom.js").Child} name @param {import("../widgets/blocks.js").Tone} tone */
   const candidate = (share, name, tone) =>
-    h("div", { class: "line spread" }, name, h("span", {}, percent(share), meter(tone, share)));
+    h("div", { class: "line spread" }, name, h("span", {}, chance(share), meter(tone, share)));
   const others = runners_up.map(({ parent, confidence }) =>
     candidate(
       confidence,

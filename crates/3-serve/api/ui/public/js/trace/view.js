@@ -1,7 +1,7 @@
 import { linkTo, remember } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
-import { count, counted, dateTime, duration, percent } from "../format.js";
+import { chance, count, counted, dateTime, duration } from "../format.js";
 import { card, chip, line, notice, placeName, stack, toned } from "../widgets/blocks.js";
 import { calleeOf, callsOf, hasFailed, isUnsure, SURE_FROM } from "./calls.js";
 import { callDetails } from "./details.js";
@@ -83,6 +83,8 @@ function heading(trace, calls, waterfall) {
   const root = trace.spans[trace.root];
   const services = new Set(trace.spans.map(({ service }) => service)).size;
   const sizes = `${counted(calls.length, "call")} · ${counted(trace.spans.length, "span")} · ${counted(services, "service")}`;
+  const ownSpans = trace.spans.filter(({ part }) => part === 0).length;
+  const own = ownSpans < trace.spans.length ? `${counted(ownSpans, "span")} of its own, shown among ` : "";
   /** @param {string} noun @param {(call: Call) => boolean} matches */
   function stepper(noun, matches) {
     const found = calls.filter(matches).length;
@@ -99,12 +101,12 @@ function heading(trace, calls, waterfall) {
     line(
       h("h1", {}, placeName({ ...root, outgoing: root.kind === "client" })),
       trace.parts[0].reasons.length === 0 ? chip("muted", "complete") : chip("warn", "incomplete"),
-      exactness(trace),
+      exactness(trace, calls),
     ),
     h(
       "p",
       { class: "muted" },
-      `${dateTime(Number((BigInt(trace.start_ns) + BigInt(root.offset_ns)) / 1_000_000n))} · ${duration(root.duration_ns)} · ${sizes} · `,
+      `${dateTime(Number((BigInt(trace.start_ns) + BigInt(root.offset_ns)) / 1_000_000n))} · ${duration(root.duration_ns)} · ${own}${sizes} · `,
       h("code", {}, trace.id),
     ),
   );
@@ -136,10 +138,15 @@ function finder(calls, waterfall) {
   return [found, input];
 }
 
-/** @param {Trace} trace */
-function exactness({ confidence }) {
+/** @param {Trace} trace @param {Call[]} calls */
+function exactness({ confidence }, calls) {
   if (confidence == null) return chip("muted", "exactness not rated");
-  const drawn = chip(confidence >= SURE_FROM ? "good" : "warn", `${percent(confidence)} likely exact`);
+  // The rating covers neither the linked traces nor the links to them.
+  const hasDoubtAround = calls.some(
+    (call) => isUnsure(call) && (call.first.part > 0 || call.first.link !== "inferred"),
+  );
+  const text = `${chance(confidence)} likely exact${hasDoubtAround ? ", but links around it are unsure" : ""}`;
+  const drawn = chip(confidence >= SURE_FROM && !hasDoubtAround ? "good" : "warn", text);
   return Object.assign(drawn, {
     title: "The probability that this trace has all its own calls, and none of another request's",
   });
@@ -148,7 +155,7 @@ function exactness({ confidence }) {
 /** @param {Call} call */
 function disputeNotice({ first, dispute }) {
   const home = h("a", { href: linkTo(`trace/${dispute?.home.id}`, { span: first.id }) }, "the likelier request");
-  const chances = `. It is ${percent(dispute?.chance)} likely to belong here, and ${percent(first.confidence)} there.`;
+  const chances = `. It is ${chance(dispute?.chance)} likely to belong here, and ${chance(first.confidence)} there.`;
   return notice("warn", "Disputed:", `the marked call, ${first.method}, is linked to `, home, chances);
 }
 
@@ -174,7 +181,7 @@ function failureNotice({ first_failure: first }, show) {
     ],
     toned(
       isSure ? "muted" : "warn",
-      `It is ${percent(confidence)} sure that the links down to it are right and no failed call is missing.`,
+      `It is ${chance(confidence)} sure that the links down to it are right and no failed call is missing.`,
     ),
   );
 }

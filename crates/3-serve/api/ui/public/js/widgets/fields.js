@@ -1,6 +1,7 @@
 import { go, linkWith } from "../address.js";
 import { get } from "../api.js";
 import { h } from "../dom.js";
+import { dateTime } from "../format.js";
 
 /** @typedef {import("../address.js").Address["query"]} Query */
 
@@ -64,8 +65,12 @@ export function keyField(label, query) {
   return suggesting(textField(label, "by", query, "such as team"), keys);
 }
 
-/** `version=2, zone=a` as the API takes it. @param {string | undefined} labels */
-export const listOf = (labels = "") => labels.split(/,\s*(?=[^,=]+=)/).filter(Boolean);
+/** `version=2, zone="a"` as the API takes it. @param {string | undefined} labels */
+export const listOf = (labels = "") =>
+  labels
+    .split(/,\s*(?=[^,=]+=)/)
+    .filter(Boolean)
+    .map((label) => label.replace(/^([^="]*=)?"(.+)"$/, "$1$2"));
 
 /**
  * A service and one of its methods, as the parameters `${prefix}service` and `${prefix}method`.
@@ -86,12 +91,25 @@ function withoutPort(text) {
   return v6 ?? v4 ?? text;
 }
 
+/** The pages print times in the browser's zone, and today's without their day. @param {string} text */
+function withZone(text) {
+  const [, day = dateTime(Date.now()).slice(0, 10), time] =
+    text.match(/^(?:([\d-]{10})[ T])?(\d\d:\d\d(?::\d\d)?)$/) ?? [];
+  const ms = Date.parse(`${day}T${time}`);
+  return Number.isNaN(ms) ? text : new Date(ms).toISOString();
+}
+
+const AS_THE_API_TAKES = new Map([
+  ["client", withoutPort],
+  ["at", withZone],
+]);
+
 /** Goes to this view with the filters as they are typed, and these changes. @param {import("../address.js").Parameters} changes */
 export function applyFilters(changes = {}) {
   const form = /** @type {HTMLFormElement | null} */ (document.querySelector("main form"));
   const typed = [...new FormData(form ?? undefined)].map(([name, value]) => {
     const text = String(value).trim();
-    return [name, name === "client" ? withoutPort(text) : text];
+    return [name, AS_THE_API_TAKES.get(name)?.(text) ?? text];
   });
   go(linkWith({ ...Object.fromEntries(typed), ...changes }));
 }

@@ -10,6 +10,15 @@ import { shareOfPeriod } from "./plot.js";
 /** A name takes about this share of a chart, and marks that are closer share one. */
 const NAME_SHARE = 0.2;
 
+/** A comparison has at least this long before its release. */
+const BEFORE_MS_MIN = 300_000;
+
+/** What compares the release with the time before. @param {Release} release @param {import("schema").Period} period */
+export function aroundRelease({ service, at_ms }, period) {
+  const [at, since] = [at_ms, Math.min(period.since_ms, at_ms - BEFORE_MS_MIN)].map((ms) => new Date(ms).toISOString());
+  return { by: "release", service, at, since };
+}
+
 /** A view works without them, and its own request reports an outage. @param {import("../address.js").Parameters} question */
 export function releasesIn(question) {
   return get("releases", question).then(

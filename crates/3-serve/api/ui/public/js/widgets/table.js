@@ -41,6 +41,7 @@ export function figure(title, value, show, help) {
  */
 export function table(name, rows, columns, firstRows = 10) {
   const arrangement = arrangements.get(name) ?? { column: -1, descending: false, shown: firstRows };
+  arrangement.shown = Math.max(arrangement.shown, firstRows);
   arrangements.set(name, arrangement);
   const frame = h("div", { class: "scroll" });
 
