@@ -1,5 +1,6 @@
 //! The routes, over real sockets and a store in memory.
 
+mod agreement;
 mod all_clear;
 mod blame;
 mod client;
