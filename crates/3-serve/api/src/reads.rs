@@ -63,13 +63,18 @@ impl Reads {
         Reads(traces, catalog)
     }
 
-    /// The Kubernetes Service that has this virtual address.
-    pub fn name_of(&self, address: IpAddr) -> Option<String> {
-        self.1.as_ref()?.read(|state| state.oversight.address_names.get(&address).cloned())
+    /// The Kubernetes Service that had this virtual address at the time.
+    pub fn name_of(&self, address: IpAddr, at_ns: i64) -> Option<String> {
+        self.1.as_ref()?.read(|state| state.oversight.name_at(address, at_ns).map(String::from))
     }
 
     /// A Service stands in as the listener at its address, where no agent has shown a better one.
-    fn with_services(&self, mut rollup: Rollup) -> Rollup {
+    fn with_services(&self, mut rollup: Rollup, times_ns: [i64; 2]) -> Rollup {
+        // One that two Services had in turn is left as an address.
+        let sole_name = |address| match times_ns.map(|at_ns| self.name_of(address, at_ns)) {
+            [first, last] if last.is_none() || last == first => first,
+            _ => None,
+        };
         let Sheet { sites, listeners, .. } = &mut rollup.sheet;
         let joined = sites.iter().filter(|(site, _)| matches!(site.beyond, Beyond::Service(_)));
         let joined = FxHashSet::from_iter(joined.map(|(site, _)| (site.service, site.method)));
@@ -79,10 +84,7 @@ impl Reads {
         let addresses =
             BTreeSet::from_iter(sites.iter().filter(|it| is_unknown(&it.0)).filter_map(|it| it.0.address()));
         listeners.extend(addresses.into_iter().filter_map(|address| {
-            Some((
-                Listener { address, service: Name::new(&self.name_of(address.ip())?), seen_by: "".into() },
-                Vec::new(),
-            ))
+            Some((Listener { address, service: Name::new(&sole_name(address.ip())?), seen_by: "".into() }, Vec::new()))
         }));
         rollup
     }
@@ -103,7 +105,7 @@ impl Reads {
         self.0
             .rollup(query)
             .await
-            .map(|found| self.with_services(found))
+            .map(|found| self.with_services(found, [query.from_ns, query.until_ns]))
             .map(|mut found| Part { partial: found.partial.take(), found })
     }
 
@@ -145,7 +147,7 @@ impl Reads {
     }
 
     pub async fn committed_since(&self, sequence: Option<u64>) -> Read<(Rollup, u64)> {
-        self.0.committed_since(sequence).await.map(|(rollup, next)| (self.with_services(rollup), next))
+        self.0.committed_since(sequence).await.map(|(rollup, next)| (self.with_services(rollup, [i64::MAX; 2]), next))
     }
 
     pub async fn export(&self, query: &ExportQuery) -> Read<ExportPage> {

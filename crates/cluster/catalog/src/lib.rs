@@ -3,6 +3,7 @@
 //! Bulk data is in immutable blobs. A stage writes its blobs first and then commits one [`Command`] that names them,
 //! so no result is visible before its commit, and work that was not committed can always be redone.
 
+mod address_names;
 mod command;
 mod controller;
 mod cost;

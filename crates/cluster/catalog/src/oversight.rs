@@ -25,6 +25,9 @@ pub struct Oversight {
     pub notify: Notify,
     /// The Kubernetes Service at each virtual address.
     pub address_names: BTreeMap<IpAddr, String>,
+    /// Those that an address had until a time, in Unix nanoseconds.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) former_names: BTreeMap<(IpAddr, i64), String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

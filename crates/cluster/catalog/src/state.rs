@@ -143,7 +143,10 @@ impl State {
             }
             Command::RetireHost(_) => return Err(Rejection::UnknownHost),
             Command::WriteOff => return self.write_off().map(Reply::WrittenOff),
-            Command::Oversight(command) => self.oversight.apply(command)?,
+            Command::Oversight(command) => {
+                self.oversight.keep_names(&command, at.wall_ns());
+                self.oversight.apply(command)?;
+            }
             Command::Released(_) => {}
         }
         Ok(Reply::Done)

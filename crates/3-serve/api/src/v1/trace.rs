@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use axum::Json;
 use axum::extract::State;
 use reqpath_blame::{Culprit, Doubt, Party};
-use reqpath_records::{Inference, Kind, SpanId, Trace, TraceId, TraceLine};
+use reqpath_records::{Inference, Kind, MILLISECOND_NS, SpanId, Trace, TraceId, TraceLine};
 use reqpath_store::Operation;
 use reqpath_store::figures::Site;
 use rustc_hash::FxHashSet;
@@ -62,7 +62,9 @@ impl Sources {
             });
         }
         for span in &mut view.spans {
-            span.peer_service = span.peer.parse().ok().and_then(|peer: SocketAddr| self.traces.name_of(peer.ip()));
+            let at_ns = view.start_ms.saturating_mul(MILLISECOND_NS).saturating_add(span.offset_ns);
+            span.peer_service =
+                span.peer.parse().ok().and_then(|peer: SocketAddr| self.traces.name_of(peer.ip(), at_ns));
         }
         view
     }

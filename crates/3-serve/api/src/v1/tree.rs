@@ -149,7 +149,7 @@ pub struct SpanView {
     pub clock_offset_ns: i64,
     pub local: String,
     pub peer: String,
-    /// The Kubernetes Service that has a call's `peer` address now.
+    /// The Kubernetes Service that had a call's `peer` address at the time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peer_service: Option<String>,
     pub status: u16,
