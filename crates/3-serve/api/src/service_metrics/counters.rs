@@ -101,6 +101,29 @@ fn add_all(all: &mut BTreeMap<Key, Series>, mut more: Vec<(Key, Spread)>, room: 
 mod tests {
     use super::*;
 
+    /// No roll-up has a callee's own time by its caller.
+    #[tokio::test]
+    #[should_panic(expected = "the network's time is in it")]
+    async fn known_issue_an_edges_server_seconds_are_the_servers() {
+        use reqpath_records::{Instance, MILLISECOND_NS, PlacedSpan, Span, SpanId, Trace, TraceId};
+        use reqpath_store::{MemoryTraces, RollupQuery, Traces};
+        let placed = |(index, (service, kind, ms)): (u32, (&str, Kind, i64))| {
+            let span =
+                Span::new(SpanId(index.into()), Instance::named("host", service, service), kind, "GET /".into(), 0);
+            let (parent, end_ns) = (index.checked_sub(1), Some(ms * MILLISECOND_NS));
+            let (start_ns, inference, unobserved_beyond, callee) = Default::default();
+            PlacedSpan { span: Span { end_ns, ..span }, parent, start_ns, end_ns, inference, unobserved_beyond, callee }
+        };
+        let spans = [("web", Kind::Server, 90), ("web", Kind::Client, 80), ("cart", Kind::Server, 5)];
+        let (id, spans) = (TraceId(1), (0..).zip(spans).map(placed).collect());
+        let (sealed_ns, confidence, reasons, caused_by, first_failure) = Default::default();
+        let stored = MemoryTraces::new([Trace { id, sealed_ns, confidence, reasons, caused_by, first_failure, spans }]);
+        let rollup = stored.rollup(&RollupQuery { until_ns: 1, operations: true, ..RollupQuery::default() }).await;
+        let mut counters = Counters::default();
+        counters.add(&rollup.unwrap().spreads, &Directory::default(), 0);
+        assert_eq!(counters.edges[&("web".into(), "cart".into(), false)].sum_us, 5_000, "the network's time is in it");
+    }
+
     #[test]
     fn series_are_bounded_and_idle_ones_make_room() {
         let keys =

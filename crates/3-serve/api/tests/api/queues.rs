@@ -113,3 +113,18 @@ async fn a_second_subscriber_has_no_repeat_unless_the_first_failed() {
         assert_eq!(deliveries(&trees(&traces, [0]).await[0]), ["mailer 5", second]);
     }
 }
+
+/// It confirms nothing, so on a connection that is older than its agent it has no span. Its other port shows the agent.
+#[tokio::test]
+#[should_panic(expected = "is said to have no agent")]
+async fn known_issue_the_map_knows_the_agent_of_a_broker_that_has_no_span() {
+    use crate::scene::{hop, play};
+    let send = hop("broker", "send jobs", 0).on_port(4222).exchange("send").without_callee();
+    let mut traces =
+        play(900..960, |_| [hop("web", "GET /", 2).calling([send.clone()]), hop("broker", "GET /varz", 1)]);
+    traces.iter_mut().flat_map(|trace| &mut trace.spans[1..]).for_each(|send| send.unobserved_beyond = true);
+    let map = Server::with(&traces, Cluster::default()).await.json("/api/v1/map", 200).await;
+    for service in map["services"].as_array().unwrap() {
+        assert!(service["seen"] != "no_agent", "{} is said to have no agent", service["name"]);
+    }
+}
