@@ -15,3 +15,6 @@ whose Kafka messages are followed today. So 16 of its bits tell the key, and und
 **Tests.** `a_send_that_its_broker_refused_has_no_consumer` and `topics_of_one_name_are_told_apart_under_one_key`.
 
 **Cost.** 8 bytes for each span in memory, and up to 6 for each of Kafka's on disk. Older readers skip the fact.
+
+**The fix's own bug.** A later tester (a model) fanned an AMQP exchange out to a full queue and a healthy one. The broker nacks, the second queue delivers, and 10 of 10 sends had lost their consumer.
+A nack now only puts a send in doubt: it is left out if the other sends suffice for a consumer's work. The test is `a_nacked_send_has_a_consumer_only_if_no_other_send_explains_that`.

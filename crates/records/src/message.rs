@@ -12,6 +12,8 @@ pub struct MessageEnd {
     destination: Option<Fingerprint>,
     status: u16,
     is_refused: bool,
+    /// An AMQP broker nacks a send that any one of its queues refused, so the others may have it.
+    pub is_in_doubt: bool,
     /// A send's answer may be its consumer's, and not the broker's.
     is_relayed: bool,
 }
@@ -25,11 +27,14 @@ impl HashKey {
 
 impl MessageEnd {
     pub fn of(span: &Span) -> Self {
+        let is_turned_down = span.failed() && span.resp_bytes > 0;
+        let is_nack = span.facts.protocol == Some(Protocol::Amqp) && span.status == 0;
         MessageEnd {
             method: span.method,
             destination: span.facts.destination,
             status: span.status,
-            is_refused: span.failed() && span.resp_bytes > 0,
+            is_refused: is_turned_down && !is_nack,
+            is_in_doubt: is_turned_down && is_nack,
             is_relayed: span.facts.protocol == Some(Protocol::Nats),
         }
     }

@@ -123,6 +123,10 @@ fn pair(mut spans: Vec<&PlacedSpan>, may_lack_sends: bool) -> Vec<(SpanId, Deliv
             processes.iter().any(|process| MessageEnd::of(&send.span).may_reach(&MessageEnd::of(&process.span)))
         };
         let mut sends = Vec::from_iter(sends.iter().copied().filter(fits));
+        let is_sure = |send: &&PlacedSpan| !MessageEnd::of(&send.span).is_in_doubt;
+        if sends.iter().copied().filter(is_sure).count() >= processes.len() {
+            sends.retain(is_sure);
+        }
         let (processed_before, lag_ns) = by_rhythm(&sends, &processes).unwrap_or_default();
         sends.drain(..processed_before);
         let sent_by = |time_ns: i64| sends.partition_point(|send| send.start_ns <= time_ns);
@@ -207,6 +211,18 @@ mod tests {
         }
         let by_consumer = refuse(Protocol::Nats);
         assert_eq!(sends_of(&[end(1, Exchange::Send, by_consumer), end(3, Exchange::Process, by_consumer)]), [1]);
+    }
+
+    #[test]
+    fn a_nacked_send_has_a_consumer_only_if_no_other_send_explains_that() {
+        let nacked = end(1, Exchange::Send, |it| {
+            (it.error, it.resp_bytes, it.facts.protocol) = (Some(true), 9, Some(Protocol::Amqp))
+        });
+        let [retry, first, second] =
+            [(2, Exchange::Send), (3, Exchange::Process), (4, Exchange::Process)].map(|(id, it)| end(id, it, |_| ()));
+        assert_eq!(sends_of(&[nacked.clone(), first.clone()]), [1]);
+        assert_eq!(sends_of(&[nacked.clone(), retry.clone(), first.clone()]), [2]);
+        assert_eq!(sends_of(&[nacked, retry, first, second]), [1, 2]);
     }
 
     #[test]
