@@ -43,11 +43,11 @@ fn value_of_field(text: &str) -> Option<&str> {
     let name = written.trim_end().trim_matches(QUOTES).to_ascii_lowercase();
     let is_name = name.starts_with(|first: char| first.is_ascii_alphabetic())
         && name.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_. ".contains(letter));
-    let is_set_apart = name.len() < written.len() || value.starts_with(' ') || value.starts_with(QUOTES);
-    let is_assigned = text[written.len()..].starts_with('=')
-        && !value.starts_with('=')
-        && NAME_ENDINGS.iter().any(|ending| name.ends_with(ending));
-    (is_name && (is_set_apart || is_assigned)).then_some(value)
+    let is_set_apart = written.trim_end().ends_with(QUOTES) || value.starts_with(' ') || value.starts_with(QUOTES);
+    let is_assigned =
+        text[written.len()..].starts_with('=') && NAME_ENDINGS.iter().any(|ending| name.ends_with(ending));
+    let is_padding = value.trim_matches(QUOTES).trim_matches('=').is_empty();
+    (is_name && !is_padding && (is_set_apart || is_assigned)).then_some(value)
 }
 
 #[cfg(test)]
@@ -67,7 +67,7 @@ mod tests {
             "{@}",
             " '@' ",
         ] {
-            for id in ["req-7", "order:7", "shard=7", "aGVsbGid==", "fe80::1", "1799150000123:7", "é"] {
+            for id in ["req-7", "order:7", "shard=7", "aGVsbGid==", "aGVsbid=", "fe80::1", "1799150000123:7", "é"] {
                 assert_eq!(bare(&form.replace('@', id)), id, "{form}");
             }
         }
