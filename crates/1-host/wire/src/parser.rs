@@ -119,6 +119,11 @@ pub(crate) trait Parser: Send {
         true
     }
 
+    /// Whether the newest request has more units to come.
+    fn is_request_unfinished(&self) -> bool {
+        false
+    }
+
     /// Whether its server speaks first.
     fn greets(&self) -> bool {
         false

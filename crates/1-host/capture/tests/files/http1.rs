@@ -54,6 +54,26 @@ fn a_caller_that_gives_up_ends_only_its_own_span() {
 }
 
 #[test]
+fn a_caller_that_closes_within_its_request_has_given_up() {
+    for body in ["Content-Length: 900\r\n\r\npart", "Transfer-Encoding: chunked\r\n\r\n4\r\npart\r\n"] {
+        for (flag, wait_ms) in [(Flag::Fin, 0), (Flag::Reset, 0), (Flag::Fin, 2000)] {
+            let mut recording = Recording::connected();
+            recording.ask(format!("PUT /a HTTP/1.1\r\n{body}")).send(CLIENT, Flag::Fin, b"");
+            assert_eq!(outcomes(recording.wait_ms(wait_ms).send(SERVER, flag, b"")), [(0, Some(true)); 2]);
+        }
+    }
+}
+
+#[test]
+fn a_server_that_only_follows_its_callers_close_has_not_dropped_the_call() {
+    for (wait_ms, status) in [(0, 0), (2000, 65004)] {
+        let mut recording = Recording::connected();
+        recording.ask(get("/a")).send(CLIENT, Flag::Fin, b"").wait_ms(wait_ms).send(SERVER, Flag::Fin, b"");
+        assert_eq!(outcomes(&recording), [(status, Some(true)); 2]);
+    }
+}
+
+#[test]
 fn a_server_that_dies_fails_the_call_with_a_status_of_no_protocol() {
     for (flag, call) in [(Flag::Fin, "GET /a 65004 failed"), (Flag::Reset, "GET /a 65003 failed")] {
         assert_eq!(Recording::connected().ask(get("/a")).send(SERVER, flag, b"").read().calls(), [call]);

@@ -4,11 +4,12 @@ use reqpath_records::{Breakdown, Exchange, MILLISECOND_NS, Outcome};
 
 use super::{Conversation, State, calls_at};
 use crate::call::{Lapse, Stage};
+use crate::calls::QUIET_NS;
 use crate::framer::Framer;
 use crate::opening::{Opening, SLOW_CONNECT_NS};
 use crate::{Call, Findings, Role, Side, WATERMARK_LAG_NS};
 
-/// A client that closes this soon after asking has only shut its sending half, and still reads the answer.
+/// A client that closes this soon after asking may have shut only its sending half, and still read the answer.
 const HALF_CLOSE_NS: i64 = 5 * MILLISECOND_NS;
 
 /// A small opaque message just before a close is a goodbye, such as PostgreSQL's, or Java's two padded TLS alerts.
@@ -92,7 +93,13 @@ impl Conversation {
         };
     }
 
+    fn is_request_unfinished(&self) -> bool {
+        let State::Reading { parser, framers: [client, _], .. } = &self.state else { return false };
+        client.is_in_step() && (!client.is_between_units() || parser.is_request_unfinished())
+    }
+
     fn end_calls(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        let is_request_unfinished = self.is_request_unfinished();
         let mut calls = calls_at(&mut self.open, &mut self.probation, findings, now_ns);
         calls.end_probation();
         calls.finish_settling();
@@ -112,12 +119,16 @@ impl Conversation {
         if ending == Ending::Closed(self.client) {
             let is_polling = calls.open.front().is_some_and(|call| call.exchange == Exchange::Wait);
             let has_waited = now_ns - self.last_request_ns > HALF_CLOSE_NS || self.opening.is_some() || is_polling;
-            self.client_left = has_waited || calls.answering().is_some();
-            if has_waited {
+            let has_given_up = has_waited || is_request_unfinished;
+            (self.client_closed, self.client_left) = (true, has_given_up || calls.answering().is_some());
+            if has_given_up {
                 self.give_up(now_ns, findings);
             }
             return;
         }
+        // Most servers take any close for a departure, and follow it at once with no answer.
+        self.client_left |=
+            self.client_closed && now_ns - self.last_request_ns < QUIET_NS && calls.answering().is_none();
         if ending == Ending::Reset(self.client) || (self.client_left && ending != Ending::Unwatched) {
             (0..calls.open.len()).for_each(|_| calls.leave(0));
         } else if ending != Ending::Unwatched {

@@ -69,6 +69,8 @@ pub struct Conversation {
     /// Its parser took the other end for the client.
     was_turned: bool,
     may_be_shifted: bool,
+    /// The client will send no more. Unless it has left too, it may still read.
+    client_closed: bool,
     client_left: bool,
     /// The server will send no more, so no call can be answered.
     server_left: bool,
@@ -103,6 +105,7 @@ impl Conversation {
             reversed: false,
             was_turned: false,
             may_be_shifted: false,
+            client_closed: false,
             client_left: false,
             server_left: false,
             was_forgotten: false,

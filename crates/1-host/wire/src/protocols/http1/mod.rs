@@ -274,6 +274,10 @@ impl Parser for Http1 {
         }
     }
 
+    fn is_request_unfinished(&self) -> bool {
+        matches!(self.expect[Role::Client as usize], Expect::OfferedBody(_) | Expect::ChunkSize | Expect::Trailer)
+    }
+
     fn heap_bytes(&self) -> usize {
         self.bodies.heap_bytes()
     }
