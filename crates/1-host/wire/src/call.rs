@@ -134,6 +134,13 @@ impl Call {
         self.error.get_or_insert(false);
     }
 
+    /// For a response whose rest cannot be read, unless nothing there could tell of a failure.
+    pub(crate) fn doubt_success(&mut self) {
+        if matches!(self.stage, Stage::Answering | Stage::Streaming) {
+            self.error.take_if(|failed| !*failed);
+        }
+    }
+
     pub fn fail(&mut self, status: u16, outcome: Outcome) {
         (self.status, self.error, self.outcome) = (status, Some(true), Some(outcome));
     }

@@ -242,11 +242,12 @@ impl Calls<'_> {
     }
 
     /// Responses that come in order lost their framing. The passing one is taken to last until the server pauses,
-    /// and later ones can no longer be told apart.
+    /// and later ones can no longer be told apart. Its unread parts may report a failure, or lack their end.
     pub fn lose_answers(&mut self, packet_seen: bool) {
         let now_ns = self.now_ns;
         match self.open.front_mut() {
             Some(call) if packet_seen || call.stage != Stage::Asked => {
+                call.doubt_success();
                 call.settle(now_ns, QUIET_NS);
                 self.abandon_from(1);
             }

@@ -79,7 +79,7 @@ fn a_snap_length_costs_no_call_and_no_time() {
             redis(&["MGET", &"k".repeat(99), "j"]).into(),
             redis(&[&"v".repeat(99), "w"])[..117].into(),
             b"\n".into(),
-            "MGET 0 ok",
+            "MGET 0 ended",
         ),
         (
             postgres(b'Q', format!("SELECT {}", "1".repeat(99)).as_bytes()),

@@ -46,6 +46,22 @@ fn packets_seen_twice_count_once() {
 }
 
 #[test]
+fn a_response_whose_rest_was_not_read_is_no_success_unless_its_length_covers_that() {
+    let (data, get) = ("x".repeat(256), get("/a"));
+    let chunk = format!("100\r\n{data}\r\n");
+    for (request, response, call) in [
+        (&*get, format!("HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n{chunk}{chunk}"), "GET /a 200 ended"),
+        (&get, format!("HTTP/1.1 500 No\r\nTransfer-Encoding: chunked\r\n\r\n{chunk}{chunk}"), "GET /a 500 failed"),
+        (&get, format!("HTTP/1.1 200 OK\r\nContent-Length: 256\r\n\r\n{data}"), "GET /a 200 ok"),
+        (&get, format!("HTTP/1.0 200 OK\r\n\r\n{data}"), "GET /a 200 ok"),
+        ("get a b\r\n", format!("VALUE a 0 256\r\n{data}\r\nSERVER_ERROR no\r\n"), "get 0 ended"),
+    ] {
+        let mut recording = Recording { snap_length: 200, ..Recording::connected() };
+        assert_eq!(recording.ask(request).answer(response).send(SERVER, Flag::Fin, b"").read().calls(), [call]);
+    }
+}
+
+#[test]
 fn a_lost_response_costs_one_outcome_and_shifts_nothing() {
     let failure = "HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n";
     let found = Recording::connected().ask(get("/a")).answer(OK).lose_last().ask(get("/b")).answer(failure).read();

@@ -258,7 +258,9 @@ impl Parser for Http1 {
             calls.passing(role).into_iter().for_each(|index| self.bodies.conclude(index, calls));
             calls.finish_answer();
             calls.handover = self.then.take();
-        } else if self.expect[role as usize] == Expect::Unknown && calls.answering().is_some() {
+        } else if let (Expect::Unknown, Some(call)) = (self.expect[role as usize], calls.answering()) {
+            // With a snap length, the status is all that is ever known.
+            call.stage = Stage::AnsweringUntilClose;
             calls.lose_answers(true);
         }
     }

@@ -294,6 +294,7 @@ impl Parser for Http2 {
         direction.decoder.forget();
         (direction.block, direction.ending) = (None, None);
         if role == Role::Server {
+            calls.open.iter_mut().for_each(Call::doubt_success);
             // Any stream may have ended in the lost bytes. If there is only one, it is taken to have.
             if packet_seen && calls.open.len() == 1 {
                 calls.finish(0);
