@@ -119,6 +119,16 @@ pub fn memcached(magic: u8, opcode: u8, status: u8, key: &str) -> Vec<u8> {
 }
 
 #[test]
+fn memcached_is_known_by_any_command_on_a_key_that_no_other_protocol_has() {
+    let is_memcached = |request: &str| {
+        let found = Recording::connected().ask(format!("{request}\r\n")).answer("NOT_FOUND\r\n").read();
+        found.spans(Kind::Client).iter().any(|span| span.facts.protocol == Some(Protocol::Memcached))
+    };
+    assert_eq!(["incr k 1", "decr k 1", "touch k 60", "delete k", "ma k", "md k"].map(is_memcached), [true; 6]);
+    assert_eq!(["incr k", "touch 17", "delete 17"].map(is_memcached), [false; 3]);
+}
+
+#[test]
 fn memcacheds_quiet_gets_are_one_call() {
     let asked =
         [(0x0d, "a"), (0x0d, "b"), (0x0a, ""), (0, "c"), (4, "d")].map(|(opcode, key)| memcached(0x80, opcode, 0, key));

@@ -10,8 +10,7 @@ use crate::{Role, decimal, listed};
 
 const COMMANDS: &str = "get gets gat gats set add replace append prepend cas delete incr decr touch mg ms md ma mn me \
     stats version flush_all verbosity config quit";
-/// Other protocols have the rest too.
-const TELLING_COMMANDS: &str = "get gets gat gats set add replace append prepend cas mg ms";
+const TELLING_COMMANDS: &str = "get gets gat gats set add replace append prepend cas mg ms md ma flush_all";
 const LAST_LINES: &str =
     "END STORED NOT_STORED EXISTS NOT_FOUND DELETED TOUCHED OK RESET VERSION VA HD EN NS EX NF MN ME";
 
@@ -26,6 +25,17 @@ struct Command<'a> {
     arguments: Vec<&'a [u8]>,
     /// With its data.
     length: u64,
+}
+
+impl Command<'_> {
+    /// Whether no other protocol has it. Redis's `incr` has no amount, and beanstalkd's `delete` and `touch` only a number.
+    fn is_telling(&self) -> bool {
+        match (self.name, &self.arguments[..]) {
+            ("incr" | "decr" | "touch", [_, number, ..]) => decimal(number).is_some(),
+            ("delete", [key, ..]) => decimal(key).is_none(),
+            (name, _) => listed(name.as_bytes(), TELLING_COMMANDS).is_some(),
+        }
+    }
 }
 
 fn data_bytes(size: Option<&&[u8]>) -> Result<u64, Step> {
@@ -65,7 +75,7 @@ impl Recognise for Text {
 
     fn recognise(sample: &Sample) -> Match {
         match command(sample.bytes) {
-            Ok(command) => Match::of(listed(command.name.as_bytes(), TELLING_COMMANDS).map(|_| Role::Client)),
+            Ok(command) => Match::of(command.is_telling().then_some(Role::Client)),
             Err(step) => step.into(),
         }
     }
