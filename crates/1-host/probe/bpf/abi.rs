@@ -10,6 +10,7 @@ pub enum Action {
     /// `seq` is the SYN's number.
     Connect,
     /// The process has closed the socket, and `seq` is its FIN's number. `len` bytes were not yet acknowledged.
+    /// Of a TCP socket that `is_hidden`, it may have shut only the sending half.
     Close,
     /// The process has left an attempt to connect that never succeeded.
     Abandon,
@@ -238,6 +239,7 @@ fields! {
     InodeNumber = inode.i_ino,
     Family = sock_common.skc_family,
     State = sock_common.skc_state,
+    Flags = sock_common.skc_flags,
     PeerPort = sock_common.skc_dport,
     PeerV4 = sock_common.skc_daddr,
     LocalV4 = sock_common.skc_rcv_saddr,
@@ -251,6 +253,7 @@ fields! {
     Repeats = inet_connection_sock.icsk_retransmits,
     WriteSeq = tcp_sock.write_seq,
     ReadSeq = tcp_sock.copied_seq,
+    ReceivedSeq = tcp_sock.rcv_nxt,
     Unacknowledged = tcp_sock.snd_una,
     AcknowledgedBytes = tcp_sock.bytes_acked,
     ReceivedBytes = tcp_sock.bytes_received,

@@ -11,6 +11,7 @@ use crate::{dns, node, outbox, payload, program, tcp, tls, unix};
 const BESIDE_STREAM: u64 = 0x2003;
 /// Of an `eventfd`.
 const COUNTER_BYTES: u64 = 8;
+const ECONNRESET: i32 = 104;
 
 #[inline(always)]
 pub unsafe fn inode(sock: u64) -> Option<u32> {
@@ -96,6 +97,8 @@ program! {
 program! {
     "tp_btf/sock_recv_length" fn sock_recv_length(task, context) {
         let (sock, len) = (context.argument(0), context.argument(1) as i32);
+        // A peer that ends with bytes unread resets its connection.
+        let len = if len == -ECONNRESET { 0 } else { len };
         (len >= 0 && context.argument(2) & BESIDE_STREAM == 0).then_some(())?;
         let (task, event) = (task.with_thread()?, &mut Event::default());
         describe::<TYPED>(task, sock, Action::Read, len as u32, event)?;

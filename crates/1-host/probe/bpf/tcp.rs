@@ -12,8 +12,11 @@ pub const SOCK_STREAM: u16 = 1;
 const IPPROTO_TCP: u16 = 6;
 const ESTABLISHED: u32 = 1;
 const SYN_SENT: u32 = 2;
+const FIN_WAIT: u32 = 4;
 const CLOSED: u8 = 7;
 const CLOSE_WAIT: u32 = 8;
+/// A FIN has come.
+const SOCK_DONE: u64 = 1 << 1;
 /// `close` shuts both directions before it changes the state. Whatever else ends a connection does so afterwards.
 const SHUT_BOTH: u8 = 3;
 
@@ -42,6 +45,9 @@ pub unsafe fn describe<const T: bool>(task: Task, sock: u64, event: &mut Event) 
     }
     event.is_hidden = task.network.hides_loopback && is_on_loopback(event);
     let (written, taken) = (get::<T, u32>(tcp, WriteSeq), get::<T, u32>(tcp, ReadSeq));
+    // The FIN has a number too, and a read takes it with the last bytes or after them.
+    let has_taken_fin = get::<T, u64>(sock, Flags) & SOCK_DONE != 0 && taken == get::<T, u32>(tcp, ReceivedSeq);
+    let taken = taken.wrapping_sub(has_taken_fin.into());
     (event.seq, event.ack) = if event.action == Action::Read { (taken, written) } else { (written, taken) };
     event.seq = event.seq.wrapping_sub(event.len);
     Some(())
@@ -100,10 +106,14 @@ program! {
             report_connect(task);
             thread.dialling = 0;
         }
-        (matches!(from, ESTABLISHED | SYN_SENT | CLOSE_WAIT) && read::<u8>(sock, Shutdown) == SHUT_BOTH).then_some(())?;
+        matches!(from, ESTABLISHED | SYN_SENT | CLOSE_WAIT).then_some(())?;
+        let is_closed = read::<u8>(sock, Shutdown) == SHUT_BOTH;
+        (is_closed || to == FIN_WAIT).then_some(())?;
         let event = &mut Event::default();
         task.begin(event, if from == SYN_SENT { Action::Abandon } else { Action::Close })?;
         describe::<UNTYPED>(task, sock, event)?;
+        // After a `shutdown`, the close changes no state.
+        (is_closed || event.is_hidden).then_some(())?;
         event.len = event.seq.wrapping_sub(read(sock, Unacknowledged));
         emit(event)
     }

@@ -134,6 +134,34 @@ fn actions(events: &mut Events) -> Vec<Action> {
 }
 
 #[test]
+fn a_shutdown_on_a_containers_loopback_is_seen_at_both_ends_with_its_fins_number() {
+    watching(CONTAINER, |_, events| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut server = listener.accept().unwrap().0;
+        server.write_all(b"pong").unwrap();
+        client.read_exact(&mut [0; 4]).unwrap();
+        let fin = drain(events).last().unwrap().0.seq.wrapping_add(4);
+        server.shutdown(std::net::Shutdown::Write).unwrap();
+        assert_eq!(client.read(&mut [0]).unwrap(), 0);
+        let found = Vec::from_iter(drain(events).iter().map(|(event, _)| (event.action, event.seq)));
+        assert_eq!(found, [(Action::Close, fin), (Action::End, fin)]);
+    });
+}
+
+#[test]
+fn a_read_that_finds_its_connection_reset_is_an_end() {
+    watching(HOST, |_, events| {
+        let (mut client, server) = unix_connection();
+        client.write_all(b"ping").unwrap();
+        drop(server);
+        drain(events);
+        assert_eq!(client.read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+        assert_eq!(actions(events), [Action::End]);
+    });
+}
+
+#[test]
 fn a_unix_socket_is_closed_only_with_its_last_descriptor() {
     watching(HOST, |_, events| {
         let (_client, server) = unix_connection();
