@@ -7,8 +7,9 @@ use crate::map;
 use crate::watch::{Task, admits_body, admits_head, emit_with};
 
 const PART_BYTES_MAX: u64 = 4095;
-/// Of one write. The rest is reported by its length alone, as with a snap length. So is all of a `sendfile`.
-const PARTS_MAX: u32 = 256;
+/// Of one write: as many buffers as it can have, or about the 4 MiB that a socket holds. The rest is reported by its
+/// length alone, as with a snap length. So is all of a `sendfile`.
+const PARTS_MAX: u32 = 1024;
 /// Of `msg_iov` in `struct msghdr`.
 pub const MESSAGE_VECTOR: u64 = 16;
 

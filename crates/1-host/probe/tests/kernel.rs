@@ -223,6 +223,8 @@ fn a_long_write_of_many_buffers_gives_all_of_its_bytes() {
         let (mut client, _server) = unix_connection();
         assert_eq!(client.write_vectored(&[IoSlice::new(&[7; 1000]); 100]).unwrap(), 100_000);
         assert_eq!(payload(&drain(events)).len(), 100_000);
+        assert_eq!(client.write_vectored(&[IoSlice::new(&[7; 10]); 1024]).unwrap(), 10_240);
+        assert_eq!(payload(&drain(events)).len(), 10_240);
     });
 }
 
