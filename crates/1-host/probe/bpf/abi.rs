@@ -110,7 +110,7 @@ pub enum Lost {
 }
 
 /// A Unix socket is given addresses as if it were TCP on loopback. The server's is this one, with a port made from its
-/// path. The client's follows from its inode.
+/// path and its client's container. The client's follows from its inode.
 pub const UNIX_SERVER: [u8; 4] = [127, 255, 0, 1];
 
 /// What a process has been seen to have. Python gets only the uprobes that these call for.

@@ -51,7 +51,7 @@ unsafe fn describe<const T: bool>(task: Task, sock: u64, action: Action, len: u3
     }
     task.begin(event, action)?;
     event.len = len;
-    if is_tcp { tcp::describe::<T>(task, sock, event) } else { unix::describe(sock, event) }
+    if is_tcp { tcp::describe::<T>(task, sock, event) } else { unix::describe(task, sock, event) }
 }
 
 #[inline(always)]

@@ -87,7 +87,7 @@ fn address_of(client: u32) -> [u8; 16] {
 }
 
 #[inline(always)]
-pub unsafe fn describe(sock: u64, event: &mut Event) -> Option<()> {
+pub unsafe fn describe(task: Task, sock: u64, event: &mut Event) -> Option<()> {
     let peer: u64 = read(sock, UnixPeer);
     let is_server = is_server(sock, peer);
     // A client that can hear no answer, as when a service's output goes to the journal.
@@ -101,7 +101,7 @@ pub unsafe fn describe(sock: u64, event: &mut Event) -> Option<()> {
         None => {
             let first = (event.time_ns as u64 ^ u64::from(client)).wrapping_mul(SCATTER);
             let (requests, responses) = ([(first >> 32) as u32; 2], [(first >> 8) as u32; 2]);
-            let port = port_of(of_server);
+            let port = port_of(task, of_server);
             STREAMS.get_or_insert(client, Stream { requests, responses, port })?
         }
     };
@@ -159,23 +159,24 @@ unsafe fn dialled_port(task: Task) -> Option<u16> {
             && start[1] == u64::from_le_bytes([0, 0, g, h, i, j, k, l])
     };
     // The C library tries these for its look-ups, and expects them to be absent: nscd's, systemd's and SSSD's.
-    (!is_at(b"/var/run/nsc") && !is_at(b"/run/systemd") && !is_at(b"/var/lib/sss")).then(|| port_for(&name))
+    (!is_at(b"/var/run/nsc") && !is_at(b"/run/systemd") && !is_at(b"/var/lib/sss")).then(|| port_for(task, &name))
 }
 
 #[inline(always)]
-unsafe fn port_of(server: u64) -> u16 {
+unsafe fn port_of(task: Task, server: u64) -> u16 {
     let (address, mut name): (u64, _) = (read(server, UnixAddress), Name::default());
     let bytes = masked(read::<u32>(address, UnixNameBytes).into(), 127);
     probe_read_kernel(name.as_mut_ptr() as u64, bytes, address + offset(UnixName));
-    port_for(&name)
+    port_for(task, &name)
 }
 
-/// Above those that mean a protocol.
+/// Above those that mean a protocol. Containers have paths of their own, and their namespaces have consecutive inodes.
 #[inline(always)]
-fn port_for(name: &Name) -> u16 {
+fn port_for(task: Task, name: &Name) -> u16 {
     let mut hash = 0_u64;
     for word in name {
         hash = (hash.rotate_left(29) ^ word).wrapping_mul(SCATTER);
     }
-    (hash >> 48) as u16 | 0x8000
+    let container = if task.network.hides_loopback { task.network_inode as u16 } else { 0 };
+    ((hash >> 48) as u16).wrapping_add(container) | 0x8000
 }

@@ -74,7 +74,7 @@ pub struct Thread {
 #[derive(Clone, Copy)]
 pub struct Task {
     address: u64,
-    network_inode: u32,
+    pub network_inode: u32,
     pub network: Network,
     /// Null until it has been looked up.
     thread: *mut Thread,

@@ -200,6 +200,19 @@ fn a_unix_client_with_a_name_of_its_own_is_seen_as_any_other() {
 }
 
 #[test]
+fn containers_with_one_socket_name_have_different_ports() {
+    watching(CONTAINER, |probes, events| {
+        unix_connection();
+        let port = drain(events)[0].0.ports[1];
+        in_new_network(|inode| {
+            probes.watch(&BTreeMap::from([(inode, CONTAINER)])).unwrap();
+            unix_connection();
+            assert_ne!(drain(events)[0].0.ports[1], port);
+        });
+    });
+}
+
+#[test]
 fn a_refused_unix_connection_is_an_attempt_on_its_servers_port() {
     watching(HOST, |_, events| {
         let folder = tempfile::tempdir().unwrap();
