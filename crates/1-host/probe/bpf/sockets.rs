@@ -144,7 +144,7 @@ program! {
             thread.wakeups = thread.wakeups.wrapping_add(1);
             node::report_turn(task);
         } else if call == CONNECT {
-            tcp::report_connect(task);
+            tcp::report_connect(task, None);
             task.thread()?.is_held_up = false;
             let sock = subject(task)?;
             (!tcp::is_tcp::<UNTYPED>(sock)).then_some(())?;

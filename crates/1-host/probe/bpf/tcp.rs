@@ -2,14 +2,16 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event};
-use crate::kernel::{TYPED, UNTYPED, get, ktime_get_boot_ns, load, read, skc_to_tcp_sock};
-use crate::program;
+use crate::kernel::{TYPED, UNTYPED, get, ktime_get_boot_ns, load, read, read_at, skc_to_tcp_sock};
 use crate::sockets::{inode, mapped, typed_inode};
 use crate::watch::{Task, emit};
+use crate::{map, program};
 
 const AF_INET: u16 = 2;
 pub const SOCK_STREAM: u16 = 1;
 const IPPROTO_TCP: u16 = 6;
+/// Its index in every network namespace.
+const LOOPBACK: u32 = 1;
 const ESTABLISHED: u32 = 1;
 const SYN_SENT: u32 = 2;
 const FIN_WAIT: u32 = 4;
@@ -19,6 +21,11 @@ const CLOSE_WAIT: u32 = 8;
 const SOCK_DONE: u64 = 1 << 1;
 /// `close` shuts both directions before it changes the state. Whatever else ends a connection does so afterwards.
 const SHUT_BOTH: u8 = 3;
+
+map!(
+    /// By inode, those whose SYN took a container's loopback. The kernel notes the interface only at a later packet.
+    LOCAL_CLIENTS: LRU_HASH<u32, bool>, 8192
+);
 
 #[inline(always)]
 pub unsafe fn is_tcp<const T: bool>(sock: u64) -> bool {
@@ -43,7 +50,7 @@ pub unsafe fn describe<const T: bool>(task: Task, sock: u64, event: &mut Event) 
         ];
         (&raw mut event.addresses).cast::<[u64; 4]>().write(words);
     }
-    event.is_hidden = task.network.hides_loopback && is_on_loopback(event);
+    event.is_hidden = task.network.hides_loopback && (has_local_peer(event) || is_routed_locally::<T>(sock, event));
     let (written, taken) = (get::<T, u32>(tcp, WriteSeq), get::<T, u32>(tcp, ReadSeq));
     // The FIN has a number too, and a read takes it with the last bytes or after them.
     let has_taken_fin = get::<T, u64>(sock, Flags) & SOCK_DONE != 0 && taken == get::<T, u32>(tcp, ReceivedSeq);
@@ -53,9 +60,18 @@ pub unsafe fn describe<const T: bool>(task: Task, sock: u64, event: &mut Event) 
     Some(())
 }
 
+/// Addresses do not show a redirection within a container, as a mesh's sidecar has.
+#[inline(always)]
+unsafe fn is_routed_locally<const T: bool>(sock: u64, event: &Event) -> bool {
+    match get::<T, u32>(sock, IncomingInterface) {
+        0 => LOCAL_CLIENTS.get(event.socket).is_some(),
+        interface => interface == LOOPBACK,
+    }
+}
+
 /// A connection from outside that is redirected to 127.0.0.1 is not, so only the peer counts.
 #[inline(always)]
-unsafe fn is_on_loopback(event: &Event) -> bool {
+unsafe fn has_local_peer(event: &Event) -> bool {
     let [local_high, local_low, high, low] = (&raw const event.addresses).cast::<[u64; 4]>().read();
     let is_loopback = high == 0 && (u64::from_be(low) == 1 || u64::from_be(low) >> 24 == 0xff_ff7f);
     is_loopback || (high == local_high && low == local_low)
@@ -79,7 +95,7 @@ pub unsafe fn has_failed_to_connect(sock: u64) -> bool {
 /// An attempt has its port and its number only after it has changed its state. It is reported as its SYN reaches a
 /// device or begins to wait for a neighbour, or else as `connect` returns.
 #[inline(always)]
-pub unsafe fn report_connect(task: Task) -> Option<()> {
+pub unsafe fn report_connect(task: Task, packet: Option<u64>) -> Option<()> {
     let thread = task.known_thread()?;
     let sock = thread.dialling;
     // An interrupt may send a packet before the SYN is made.
@@ -89,6 +105,17 @@ pub unsafe fn report_connect(task: Task) -> Option<()> {
     task.begin(event, Action::Connect)?;
     describe::<UNTYPED>(task, sock, event)?;
     (event.seq, event.time_ns) = (read(sock, Unacknowledged), thread.dialled_ns);
+    // Nothing has come in yet. The SYN shows its path, and the ports that the server's socket will have.
+    if let Some(syn) = packet
+        && task.network.hides_loopback
+        && read::<u64>(syn, PacketSock) == sock
+        && read::<u32>(read(syn, PacketDevice), Interface) == LOOPBACK
+    {
+        let [own, peer]: [u16; 2] =
+            read_at(read::<u64>(syn, PacketStart) + u64::from(read::<u16>(syn, TransportHeader)));
+        (event.is_hidden, event.ports) = (true, [u16::from_be(own), u16::from_be(peer)]);
+        LOCAL_CLIENTS.insert(event.socket, true);
+    }
     emit(event)
 }
 
@@ -103,7 +130,7 @@ program! {
             return Some(());
         }
         if from == SYN_SENT && let Some(thread) = task.known_thread() && thread.dialling == sock {
-            report_connect(task);
+            report_connect(task, None);
             thread.dialling = 0;
         }
         matches!(from, ESTABLISHED | SYN_SENT | CLOSE_WAIT).then_some(())?;
@@ -120,15 +147,15 @@ program! {
 }
 
 program! {
-    "tp_btf/net_dev_queue" fn net_dev_queue(task, _) {
-        report_connect(task)
+    "tp_btf/net_dev_queue" fn net_dev_queue(task, context) {
+        report_connect(task, Some(context.argument(0)))
     }
 }
 
 program! {
     "tp_btf/neigh_event_send_done" fn neigh_event_send_done(task, context) {
         (context.argument(1) as u32 != 0).then_some(())?;
-        if report_connect(task).is_none() {
+        if report_connect(task, None).is_none() {
             task.thread()?.is_held_up = true;
         }
         Some(())

@@ -161,6 +161,23 @@ fn a_read_that_finds_its_connection_reset_is_an_end() {
     });
 }
 
+/// As a mesh's sidecar calls its app.
+#[test]
+fn a_call_from_loopback_to_a_containers_own_address_gives_its_bytes() {
+    watching(CONTAINER, |_, events| {
+        assert!(Command::new("ip").args(["address", "add", "198.18.0.1/32", "dev", "lo"]).status().unwrap().success());
+        let listener = TcpListener::bind("198.18.0.1:0").unwrap();
+        let client = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        client.bind(&std::net::SocketAddr::from(([127, 0, 0, 6], 0)).into()).unwrap();
+        client.connect(&listener.local_addr().unwrap().into()).unwrap();
+        exchange(client, listener.accept().unwrap().0);
+        let events = drain(events);
+        assert_one_exchange(&events);
+        assert_eq!(events.iter().find(|(event, _)| !event.is_hidden), None);
+        assert_eq!(payload(&events), b"pingpong!");
+    });
+}
+
 #[test]
 fn a_unix_socket_is_closed_only_with_its_last_descriptor() {
     watching(HOST, |_, events| {

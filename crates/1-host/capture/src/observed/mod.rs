@@ -63,6 +63,7 @@ impl Observer {
                 | Action::Rouse
                 | Action::Roused
         ) {
+            let event = &Event { ports: self.sockets.agreed_ports(event).unwrap_or(event.ports), ..*event };
             self.sockets.handle(event);
             self.signals.handle(event, payload, &self.sockets);
         }

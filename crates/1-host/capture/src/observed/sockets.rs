@@ -64,6 +64,18 @@ pub(crate) struct Sockets {
 }
 
 impl Sockets {
+    /// The two ends of a connection that is redirected within a container have different ports. Both get those of the
+    /// first event, which is the SYN's unless the connection is older than the agent.
+    pub(super) fn agreed_ports(&self, event: &Event) -> Option<[u16; 2]> {
+        (event.is_hidden && !event.is_unix).then_some(())?;
+        if let Some(socket) = self.get(event.socket) {
+            return socket.is_hidden.then(|| socket.ends.map(|end| end.port));
+        }
+        let &(writer, ack) = self.by_start.get((Action::Write as u8, event.seq))?;
+        let [own, peer] = self.get(writer).filter(|writer| writer.is_hidden)?.ends;
+        (event.action == Action::Read && ack == event.ack).then_some([peer.port, own.port])
+    }
+
     pub(super) fn handle(&mut self, event: &Event) {
         let is_last = matches!(event.action, Action::Close | Action::Abandon);
         if is_last && self.all.get(event.socket).is_none() {
@@ -160,5 +172,20 @@ impl Sockets {
                 self.by_ends.remove(socket.ends);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_ends_of_an_old_redirected_connection_agree_on_its_ports() {
+        let mut sockets = Sockets::default();
+        let write = Event { socket: 1, ports: [40_000, 80], seq: 7, ack: 90, is_hidden: true, ..Event::default() };
+        sockets.handle(&write);
+        let read = Event { action: Action::Read, socket: 2, ports: [15_001, 40_000], ..write };
+        assert_eq!(sockets.agreed_ports(&read), Some([80, 40_000]));
+        assert_eq!(sockets.agreed_ports(&Event { ack: 91, ..read }), None);
     }
 }
