@@ -452,6 +452,11 @@ impl Collector<'_> {
             connection.see_message(&call);
             for span in spans_of(&call, connection, owners, self.first_id) {
                 events::place(&call, &span, connection, self.observer);
+                if let Some(&since_ns) = self.observer.as_ref().and_then(|it| it.watched_since_ns.get(span.local.ip()))
+                    && span.start_ns < since_ns
+                {
+                    self.doubts.add([span.instance], span.start_ns, since_ns);
+                }
                 if call.stands_for_more {
                     let made_ns = span.start_ns + 1000 * i64::from(span.facts.made_lag_us.unwrap_or(0));
                     self.doubts.add([span.instance], made_ns, span.last_ns() + 1);

@@ -268,7 +268,7 @@ impl Capture {
                     if self.tracker.identity.see_interface(&packet)
                         && let Sockets::Probed(probing) = &mut self.sockets
                     {
-                        probing.watch(&self.tracker.identity);
+                        probing.watch(&mut self.tracker, self.clock);
                     }
                     self.tracker.handle(&Packet { time_ns, ..packet });
                 }
@@ -309,7 +309,7 @@ impl Capture {
         let mut parents = Default::default();
         match &mut self.sockets {
             Sockets::Probed(probing) => {
-                probing.watch(&self.tracker.identity);
+                probing.watch(&mut self.tracker, self.clock);
                 parents = probing.follow_relays(&self.tracker, &self.evidence.rules);
                 self.evidence.tls = probing.tls.states();
             }

@@ -123,6 +123,11 @@ impl HostOwners {
         containers.filter(|_| processes::sees_namespaces()).chain([(self.network, None)]).collect()
     }
 
+    pub fn addresses_in(&self, network: u32) -> Vec<IpAddr> {
+        let containers = &self.state.lock().census.containers;
+        containers.iter().filter(|(_, it)| it.network as u32 == network).map(|(address, _)| *address).collect()
+    }
+
     /// The addresses that this agent speaks for.
     pub fn addresses(&self) -> Vec<IpAddr> {
         let census = &mut self.state.lock().census;

@@ -39,14 +39,24 @@ impl Probing {
         let with_loopback = scope.interfaces.is_empty() || scope.interfaces.iter().any(|name| name == "lo");
         let mut probing =
             Probing { probes, runtimes, tls, events, with_loopback, networks: Networks::new(), counted_ns: None };
-        probing.watch(owners);
+        probing.list_networks(owners);
         Ok(probing)
     }
 
-    /// Watches just the namespaces that the agent speaks for.
-    pub fn watch(&mut self, owners: &HostOwners) {
-        if std::mem::replace(&mut self.networks, owners.networks()) == self.networks {
-            return;
+    /// Follows the containers that have come and gone. A new one may have served requests already.
+    pub fn watch(&mut self, tracker: &mut Tracker<HostOwners>, clock: SteadyClock) {
+        for network in self.list_networks(&tracker.identity) {
+            for address in tracker.identity.addresses_in(network) {
+                tracker.observer.get_or_insert_default().watched_since_ns.insert(address, clock.now_ns());
+            }
+        }
+    }
+
+    /// Watches just the namespaces that the agent speaks for, and gives the new ones.
+    fn list_networks(&mut self, owners: &HostOwners) -> Vec<u32> {
+        let earlier = std::mem::replace(&mut self.networks, owners.networks());
+        if earlier == self.networks {
+            return Vec::new();
         }
         let network = |is_container| Network {
             hides_loopback: is_container && self.with_loopback,
@@ -56,6 +66,7 @@ impl Probing {
         if let Err(cause) = self.probes.lock().watch(&BTreeMap::from_iter(watched)) {
             tracing::warn!("some containers are known from packets alone, as probing them {cause}");
         }
+        self.networks.keys().copied().filter(|inode| !earlier.contains_key(inode)).collect()
     }
 
     /// Has each relay's runtime followed, and says what its instance's parents rest on.

@@ -15,6 +15,7 @@ mod signals;
 mod sockets;
 
 use std::collections::VecDeque;
+use std::net::IpAddr;
 
 use reqpath_probe::{Action, Event, Traits};
 use reqpath_records::{Instance, Rule, Span};
@@ -27,9 +28,11 @@ pub(crate) use self::signals::Signal;
 use self::signals::Signals;
 use self::sockets::Sockets;
 pub(crate) use self::sockets::{SocketId, Sought};
+use crate::recent::Recent;
 
 /// About 14 MiB. A batch is cut early once this many wait.
 const WAITING_EVENTS_MAX: usize = 120_000;
+const CONTAINERS_KEPT: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Observer {
@@ -43,6 +46,8 @@ pub(crate) struct Observer {
     parents: Parents,
     /// Some events before this time were lost.
     pub lost_until_ns: i64,
+    /// By address, of the containers that are newer than the agent. Earlier calls within them gave no events.
+    pub watched_since_ns: Recent<IpAddr, i64, CONTAINERS_KEPT>,
 }
 
 impl Observer {

@@ -119,6 +119,22 @@ fn an_attempt_that_shows_on_the_wire_and_in_its_socket_has_one_span() {
 }
 
 #[test]
+fn a_span_from_before_its_container_was_watched_may_lack_calls() {
+    let losses = |watched_ns| {
+        let options = Options::new("host".into());
+        let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+        let ends: [Endpoint; 2] = ["10.0.0.1:40000", "10.0.0.9:80"].map(|end| end.parse().unwrap());
+        tracker.observer.get_or_insert_default().watched_since_ns.insert(ends[0].ip(), watched_ns);
+        let payload = b"GET / HTTP/1.1\r\n\r\n";
+        tracker.handle_segment(&Segment { payload, ack: Some(1), ..Segment::of_socket(ends, 1, 2 * SECOND_NS) });
+        let losses = tracker.finish(4 * SECOND_NS).batch.coverage.unwrap().losses;
+        Vec::from_iter(losses.iter().map(|loss| (loss.from_ns, loss.until_ns)))
+    };
+    assert_eq!(losses(3 * SECOND_NS), [(2 * SECOND_NS, 3 * SECOND_NS)]);
+    assert_eq!(losses(SECOND_NS), []);
+}
+
+#[test]
 fn so_has_one_behind_its_hosts_source_nat() {
     assert_eq!(spans_of_attempt([10, 0, 0, 2]), 1);
 }
