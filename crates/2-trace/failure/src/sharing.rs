@@ -60,6 +60,7 @@ impl Awaited {
 struct FailedCall {
     id: SpanId,
     method: Name,
+    seq: u32,
     start_ns: i64,
     end_ns: i64,
 }
@@ -91,7 +92,13 @@ impl Sharing {
             let oldest_ns = failed_calls[0].last_ns().saturating_sub(REMEMBERED_NS);
             let forgotten = calls.drain(..calls.partition_point(|call| call.end_ns < oldest_ns)).len();
             self.call_count = self.call_count + 1 - forgotten;
-            let call = FailedCall { id: span.id, method: span.method, start_ns: span.start_ns, end_ns: span.last_ns() };
+            let call = FailedCall {
+                id: span.id,
+                method: span.method,
+                seq: span.seq,
+                start_ns: span.start_ns,
+                end_ns: span.last_ns(),
+            };
             calls.insert(calls.partition_point(|known| known.end_ns <= call.end_ns), call);
         }
     }
@@ -124,7 +131,11 @@ impl Sharing {
         let ended_by = |time_ns: i64| calls.partition_point(|call| call.end_ns <= time_ns);
         let recent = &calls[ended_by(end_ns.saturating_sub(LAG_NS_MAX))..ended_by(end_ns)];
         let was_awaited = |call: &&FailedCall| {
-            call.start_ns >= request.start_ns && own_calls.iter().all(|own| own.span.method != call.method)
+            // A process that calls itself has both sides of the request.
+            let is_the_request = (call.method, call.seq) == (request.method, request.seq);
+            !is_the_request
+                && call.start_ns >= request.start_ns
+                && own_calls.iter().all(|own| own.span.method != call.method)
         };
         let per_second = ended_by(end_ns) - ended_by(end_ns.saturating_sub(SECOND_NS));
         let chance = |call: &FailedCall| per_second as f32 * (end_ns - call.end_ns) as f32 / SECOND_NS as f32;
@@ -135,5 +146,30 @@ impl Sharing {
         *balance = (*balance + if is_telling { 1.0 } else { -MISS }).clamp(BALANCE_MIN, BALANCE_MAX);
         let (call, chance) = found.filter(|&(_, chance)| *balance >= PROVEN_FROM && chance <= PLAUSIBLE_CHANCE_MAX)?;
         Some(Awaited::Shared { call, confidence: 1.0 - chance })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::Kind;
+
+    use super::*;
+
+    #[test]
+    fn a_request_does_not_share_the_call_that_it_is() {
+        let (instance, method) = (Instance::named("host", "shop", "shop-1"), Name::from("GET /api/prices"));
+        let shared = |seq_offset: u32| {
+            let mut sharing = Sharing::default();
+            let is_shared = |&seq: &u32| {
+                let (id, start_ns) = (SpanId(seq.into()), i64::from(seq) * SECOND_NS);
+                let end_ns = start_ns + 8 * MILLISECOND_NS;
+                let call = FailedCall { id, method, seq: seq + seq_offset, start_ns, end_ns };
+                sharing.calls.entry(instance).or_default().push(call);
+                let request = Span::new(SpanId(100), instance, Kind::Server, method, start_ns);
+                sharing.weigh(&Span { seq, end_ns: Some(end_ns), ..request }, &[]).is_some()
+            };
+            (1..20).filter(is_shared).count()
+        };
+        assert_eq!([0, 1].map(shared), [0, 16]);
     }
 }
