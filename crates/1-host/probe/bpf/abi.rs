@@ -18,6 +18,10 @@ pub enum Action {
     End,
     /// A part of a write that no captured packet may show. Up to `len` bytes follow the event.
     Payload,
+    /// In place of that, for bytes that were never in their writer's memory. Only for `is_hidden` sockets.
+    Splice,
+    /// A part of a read that may hold such bytes. Up to `len` follow the event.
+    Received,
     /// `task` has given the socket's next message to another task to write, or that of the stream `seq`.
     HandOver,
     /// A datagram to the port of DNS.

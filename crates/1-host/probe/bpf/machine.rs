@@ -18,10 +18,14 @@ mod of_target {
     pub const READ: u32 = 0;
     pub const WRITE: u32 = 1;
     pub const CLOSE: u32 = 3;
+    pub const READV: u32 = 19;
     pub const WRITEV: u32 = 20;
     pub const CONNECT: u32 = 42;
     pub const SENDTO: u32 = 44;
+    pub const RECVFROM: u32 = 45;
     pub const SENDMSG: u32 = 46;
+    pub const RECVMSG: u32 = 47;
+    pub const SPLICE: u32 = 275;
     pub const EPOLL_WAIT: u32 = 232;
     pub const EPOLL_PWAIT: u32 = 281;
 }
@@ -40,10 +44,14 @@ mod of_target {
     pub const READ: u32 = 63;
     pub const WRITE: u32 = 64;
     pub const CLOSE: u32 = 57;
+    pub const READV: u32 = 65;
     pub const WRITEV: u32 = 66;
+    pub const SPLICE: u32 = 76;
     pub const CONNECT: u32 = 203;
     pub const SENDTO: u32 = 206;
+    pub const RECVFROM: u32 = 207;
     pub const SENDMSG: u32 = 211;
+    pub const RECVMSG: u32 = 212;
     pub const EPOLL_WAIT: u32 = EPOLL_PWAIT;
     pub const EPOLL_PWAIT: u32 = 22;
 }

@@ -1,10 +1,10 @@
-//! Copies what a system call has just written, for bytes that no captured packet may show.
+//! Copies what a system call has just written or read, for bytes that no captured packet may show.
 
 use crate::abi::{Action, Event};
 use crate::kernel::{masked, probe_read_user, read_user};
-use crate::machine::{CALL_ARGUMENTS, SENDMSG, SENDTO, WRITE, WRITEV};
+use crate::machine::*;
 use crate::map;
-use crate::watch::{Task, admits_body, admits_head, emit_with};
+use crate::watch::{Task, admits_body, admits_head, emit, emit_with};
 
 const PART_BYTES_MAX: u64 = 4095;
 /// Of one write: as many buffers as it can have, or about the 4 MiB that a socket holds. The rest is reported by its
@@ -26,17 +26,47 @@ struct Part {
 
 map!(PARTS: PER_CPU_ARRAY<u32, Part>, 1);
 
+map!(
+    /// The directions that have had a `splice`, by the ports of the writer and the reader. Another connection with
+    /// those ports is only copied twice.
+    SPLICED: LRU_HASH<[u16; 2], bool>, 8192
+);
+
+/// For a `splice` that is about to begin, since its bytes may be read before it returns.
 #[inline(always)]
-pub unsafe fn emit_written(task: Task, write: &Event) -> Option<()> {
+pub unsafe fn expect_splice(write: &Event) {
+    if write.is_hidden {
+        SPLICED.get_or_insert(write.ports, true);
+    }
+}
+
+#[inline(always)]
+pub unsafe fn emit_written(task: Task, write: &mut Event) -> Option<()> {
+    if write.is_hidden && task.system_call() == SPLICE {
+        write.action = Action::Splice;
+        return emit(write);
+    }
+    emit_parts(task, write, Action::Payload)
+}
+
+#[inline(always)]
+pub unsafe fn emit_read(task: Task, read: &Event) -> Option<()> {
+    read.is_hidden.then_some(())?;
+    SPLICED.get([read.ports[1], read.ports[0]])?;
+    emit_parts(task, read, Action::Received)
+}
+
+#[inline(always)]
+unsafe fn emit_parts(task: Task, whole: &Event, action: Action) -> Option<()> {
     let part = PARTS.get(0)?;
-    part.event = *write;
-    (part.event.action, part.left) = (Action::Payload, write.len.into());
+    part.event = *whole;
+    (part.event.action, part.left) = (action, whole.len.into());
     let source = task.registers().register(CALL_ARGUMENTS[1]);
     (part.buffer, part.vector) = match task.system_call() {
         _ if !admits_head() => return emit_with(&part.event, 0),
-        WRITE | SENDTO => ([source, part.left], 0),
-        WRITEV => ([0; 2], source),
-        SENDMSG => ([0; 2], read_user(source + MESSAGE_VECTOR)),
+        WRITE | SENDTO | READ | RECVFROM => ([source, part.left], 0),
+        WRITEV | READV => ([0; 2], source),
+        SENDMSG | RECVMSG => ([0; 2], read_user(source + MESSAGE_VECTOR)),
         _ => return emit_with(&part.event, 0),
     };
     for _ in 0..PARTS_MAX {

@@ -108,7 +108,9 @@ program! {
             let buffer = task.registers().register(CALL_ARGUMENTS[1]);
             task.known_thread()?.last_read = Read { sock, buffer, len: event.len, socket: event.socket };
         }
-        emit(event)
+        emit(event);
+        (len > 0).then_some(())?;
+        payload::emit_read(task, event)
     }
 }
 
@@ -116,6 +118,11 @@ program! {
     "tp_btf/sys_enter" fn sys_enter(task, context) {
         if is_write(context.argument(1) as u32) || context.argument(1) as u32 == CONNECT {
             task.thread()?.entered_ns = ktime_get_boot_ns() as i64;
+        }
+        if context.argument(1) as u32 == SPLICE {
+            let (target, event) = (task.registers().register::<u64>(CALL_ARGUMENTS[2]), &mut Event::default());
+            describe::<UNTYPED>(task, task.socket(target as u32)?, Action::Write, 0, event)?;
+            payload::expect_splice(event);
         }
         (context.argument(1) as u32 == CLOSE).then_some(())?;
         let sock = subject(task)?;

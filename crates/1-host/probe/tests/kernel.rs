@@ -179,6 +179,23 @@ fn a_call_from_loopback_to_a_containers_own_address_gives_its_bytes() {
 }
 
 #[test]
+fn spliced_bytes_are_copied_as_they_are_read() {
+    const PROXY: &str = "import os, socket
+listener = socket.create_server(('127.0.0.1', 0))
+client, (out, into) = socket.create_connection(listener.getsockname()), os.pipe()
+os.write(into, b'ping')
+os.splice(out, client.fileno(), 4)
+client.close()
+listener.accept()[0].recv(9)";
+    watching(CONTAINER, |_, events| {
+        assert!(Command::new("python3").args(["-c", PROXY]).status().unwrap().success());
+        let events = drain(events);
+        let place = |action| events.iter().find(|(it, _)| it.action == action).map(|(it, _)| (it.seq, it.len));
+        assert_eq!((place(Action::Received), payload(&events)), (place(Action::Splice), b"ping".to_vec()));
+    });
+}
+
+#[test]
 fn a_unix_socket_is_closed_only_with_its_last_descriptor() {
     watching(HOST, |_, events| {
         let (_client, server) = unix_connection();

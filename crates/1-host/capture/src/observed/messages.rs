@@ -54,7 +54,7 @@ pub(crate) struct Messages {
     latest: Option<Message>,
 }
 
-fn is_before(seq: u32, other: u32) -> bool {
+pub(super) fn is_before(seq: u32, other: u32) -> bool {
     (seq.wrapping_sub(other) as i32) < 0
 }
 

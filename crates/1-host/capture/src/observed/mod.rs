@@ -72,7 +72,7 @@ impl Observer {
             self.sockets.handle(event);
             self.signals.handle(event, payload, &self.sockets);
         }
-        if !matches!(event.action, Action::Payload | Action::End) {
+        if !matches!(event.action, Action::Payload | Action::Splice | Action::Received | Action::End) {
             self.events.push_back(*event);
         }
     }

@@ -9,7 +9,8 @@ use reqpath_probe::{Action, Event};
 use reqpath_records::{Endpoint, MILLISECOND_NS};
 use reqpath_wire::Side;
 
-use super::sockets::{Socket, Sockets};
+use super::messages::is_before;
+use super::sockets::{Socket, SocketId, Sockets};
 use crate::connection::{Ends, WAITED_NS_MIN};
 use crate::packet::Segment;
 
@@ -49,25 +50,59 @@ impl Signals {
 
     pub fn handle(&mut self, event: &Event, payload: &[u8], sockets: &Sockets) {
         let Some(socket) = sockets.get(event.socket) else { return };
+        let peer = socket.is_hidden.then(|| sockets.peer_of(socket)).flatten();
+        let peers_socket = peer.and_then(|peer| sockets.get(peer));
+        if matches!(event.action, Action::Payload | Action::End | Action::Close)
+            && peers_socket.is_some_and(|peer| peer.has_spliced)
+        {
+            // It has read these in a way that gave no copy.
+            let taken = if event.action == Action::End { event.seq } else { event.ack };
+            self.hasten(|it| Some(it.socket) == peer && it.action == Action::Splice && is_covered(it, taken));
+        }
+        let is_own_splice = |it: &Event| it.socket == event.socket && it.action == Action::Splice;
         match event.action {
+            Action::Splice if peers_socket.and_then(|it| it.received_seq).is_some_and(|end| is_covered(event, end)) => {
+                return;
+            }
+            // Its reader may yet show its bytes.
+            Action::Splice => return self.patient.push_back(*event),
+            Action::Close if socket.has_spliced && self.patient.iter().any(is_own_splice) => {
+                return self.patient.push_back(*event);
+            }
+            Action::Received => return peer.into_iter().for_each(|writer| self.fill_splices(writer, event, payload)),
             Action::Connect if !socket.is_hidden => return self.patient.push_back(*event),
-            Action::Read if socket.is_hidden && sockets.peer_of(socket).is_none() => {
+            Action::Read if socket.is_hidden && peer.is_none() => {
                 return self.patient.push_back(*event);
             }
             Action::Read | Action::Write if !socket.has_attempt => return,
             Action::Connect => return,
             // Its reads come first.
-            Action::End | Action::Close if socket.is_hidden && sockets.peer_of(socket).is_none() => {
+            Action::End | Action::Close if socket.is_hidden && peer.is_none() => {
                 return self.patient.push_back(*event);
             }
-            Action::Payload if socket.is_hidden && socket.read_ns.is_some() && sockets.peer_of(socket).is_none() => {
-                let reads = Vec::from_iter(self.patient.iter().copied().filter(|read| read.socket == event.socket));
-                self.patient.retain(|read| read.socket != event.socket);
-                reads.iter().for_each(|read| self.insert(read, &[]));
+            Action::Payload if socket.is_hidden && socket.read_ns.is_some() && peer.is_none() => {
+                self.hasten(|read| read.socket == event.socket);
             }
             _ => {}
         }
         self.insert(event, payload);
+    }
+
+    fn hasten(&mut self, is_due: impl Fn(&Event) -> bool) {
+        let due = Vec::from_iter(self.patient.iter().copied().filter(&is_due));
+        self.patient.retain(|event| !is_due(event));
+        due.iter().for_each(|event| self.insert(event, &[]));
+    }
+
+    /// Takes what was read for its writer's payload, of the time at which it was spliced.
+    fn fill_splices(&mut self, writer: SocketId, read: &Event, payload: &[u8]) {
+        let is_splice = |it: &Event| it.socket == writer && it.action == Action::Splice;
+        let time_ns = self.patient.iter().find(|it| is_splice(it)).unwrap_or(read).time_ns.min(read.time_ns);
+        self.patient.retain(|it| !(is_splice(it) && is_covered(it, read.seq.wrapping_add(read.len))));
+        let mut written = Event { action: Action::Payload, socket: writer, time_ns, ..*read };
+        written.addresses.reverse();
+        written.ports.reverse();
+        self.insert(&written, payload);
     }
 
     /// A write is reported as it returns, and by then another core may have read it and answered.
@@ -142,7 +177,7 @@ impl Signals {
         let [from_it, from_peer] =
             [ends, [ends[1], ends[0]]].map(|ends| Segment::of_socket(ends, event.seq, event.time_ns));
         match event.action {
-            Action::Payload => {
+            Action::Payload | Action::Splice => {
                 // The server's first number shows only now, so the handshake has waited for the first bytes.
                 let sides =
                     [(Some(event.socket), from_it, from_peer, event.ack), (peer, from_peer, from_it, event.seq)];
@@ -174,6 +209,10 @@ impl Signals {
     }
 }
 
+fn is_covered(write: &Event, end: u32) -> bool {
+    !is_before(end, write.seq.wrapping_add(write.len))
+}
+
 fn is_unseen_attempt(socket: &Socket) -> bool {
     socket.dialling.is_some() && socket.place.is_none() && socket.wrote_ns.or(socket.read_ns).is_none()
 }
@@ -182,4 +221,46 @@ fn is_unseen_attempt(socket: &Socket) -> bool {
 fn data(ends: [Endpoint; 2], event: &Event, payload: &[u8]) -> Segment<'static> {
     let missing = event.len.saturating_sub(payload.len() as u32);
     Segment { ack: Some(event.ack), missing, ..Segment::of_socket(ends, event.seq, event.time_ns) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::observed::Observer;
+
+    /// The time in milliseconds, the bytes and the missing bytes of all that is sent for a splice at 1 ms.
+    fn spliced(read_ms: i64) -> Vec<(i64, Vec<u8>, u32)> {
+        let write = Event { socket: 1, ports: [40_000, 80], seq: 7, len: 4, is_hidden: true, ..Event::default() };
+        let read = Event { action: Action::Received, socket: 2, ports: [80, 40_000], ..write };
+        let (mut observer, mut sent) = (Observer::default(), Vec::new());
+        observer.handle(&write, &[]);
+        for now_ms in 0..100 {
+            let time_ns = now_ms * MILLISECOND_NS;
+            if now_ms == read_ms {
+                observer.handle(&Event { time_ns, ..read }, b"ping");
+            }
+            if now_ms == 1 {
+                observer.handle(&Event { action: Action::Splice, time_ns, ..write }, &[]);
+            }
+            while let Some(Signal::Sent { segment, payload, .. }) = observer.next_signal(time_ns) {
+                assert_eq!((segment.source.port, segment.seq), (40_000, 7));
+                sent.push((segment.time_ns / MILLISECOND_NS, payload.into(), segment.missing));
+            }
+        }
+        sent
+    }
+
+    #[test]
+    fn a_splice_gets_the_bytes_that_its_reader_shows_or_else_only_their_length() {
+        for read_ms in [1, 20] {
+            assert_eq!(spliced(read_ms), [(1, b"ping".to_vec(), 0)]);
+        }
+        assert_eq!(spliced(i64::MAX), [(1, Vec::new(), 4)]);
+    }
+
+    #[test]
+    #[should_panic(expected = "its bytes came too late")]
+    fn known_issue_a_splice_that_is_read_late_has_no_bytes() {
+        assert_eq!(spliced(80)[0].1, b"ping", "its bytes came too late");
+    }
 }

@@ -31,6 +31,9 @@ pub(super) struct Socket {
     pub has_attempt: bool,
     pub wrote_ns: Option<i64>,
     pub read_ns: Option<i64>,
+    pub has_spliced: bool,
+    /// The end of the bytes that were last copied as it read them.
+    pub received_seq: Option<u32>,
     actor: Actor,
     /// The first byte that it was seen to have yet to write.
     first_seq: u32,
@@ -92,6 +95,8 @@ impl Sockets {
                 has_attempt: false,
                 wrote_ns: None,
                 read_ns: None,
+                has_spliced: false,
+                received_seq: None,
                 actor: Actor::of(event),
                 first_seq: if matches!(event.action, Action::Read | Action::End) { event.ack } else { event.seq },
                 first_start: None,
@@ -103,6 +108,8 @@ impl Sockets {
             Action::Connect => (socket.dialling, socket.place) = (Some((event.seq, event.time_ns)), None),
             Action::Write => socket.wrote_ns = Some(event.time_ns),
             Action::Read => socket.read_ns = Some(event.time_ns),
+            Action::Splice => return socket.has_spliced = true,
+            Action::Received => return socket.received_seq = Some(event.seq.wrapping_add(event.len)),
             _ => return,
         }
         if socket.place.is_none() {
