@@ -14,3 +14,6 @@ server's close gave no event, and the connection stayed for three hours.
 **Cost.** One more look-up in a map for each event of a Unix socket.
 
 **Left.** A connection whose two processes both end with no `close` and no last read still stays.
+
+**A fault of the first fix.** A peer with no inode passed for one that had gone, but it has none before it is accepted either. So 61 of 110 timeouts at a frozen server were stored as
+its closes. The kernel's own flag tells now: `a_server_that_has_not_accepted_a_unix_connection_has_not_closed_it`.

@@ -13,6 +13,8 @@ use crate::watch::{Task, emit};
 
 const AF_UNIX: u16 = 1;
 const SHUT_RECEIVING: u8 = 1;
+/// It has been closed. The lack of an inode does not tell, as it has none before it is accepted.
+const SOCK_DEAD: u64 = 1;
 const ENOENT: i64 = 2;
 /// The listener's queue is full.
 const EAGAIN: i64 = 11;
@@ -60,7 +62,7 @@ pub unsafe fn is_pair(sock: u64) -> bool {
 
 #[inline(always)]
 pub unsafe fn has_lost_peer(sock: u64) -> bool {
-    inode(read(sock, UnixPeer)).is_none()
+    read::<u64>(read(sock, UnixPeer), Flags) & SOCK_DEAD != 0
 }
 
 /// A client may have a name too, but a server's end shares its name with the listener. Once that has gone, only the

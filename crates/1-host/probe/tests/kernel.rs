@@ -207,6 +207,16 @@ fn a_unix_socket_is_closed_only_with_its_last_descriptor() {
 }
 
 #[test]
+fn a_server_that_has_not_accepted_a_unix_connection_has_not_closed_it() {
+    watching(HOST, |_, events| {
+        let address = SocketAddr::from_abstract_name("app").unwrap();
+        let _listener = UnixListener::bind_addr(&address).unwrap();
+        UnixStream::connect_addr(&address).unwrap().shutdown(std::net::Shutdown::Both).unwrap();
+        assert_eq!(actions(events), [Action::Connect, Action::Close]);
+    });
+}
+
+#[test]
 fn a_server_is_seen_to_read_and_close_after_its_unix_client_has_left() {
     watching(HOST, |_, events| {
         let (mut client, mut server) = unix_connection();
