@@ -55,6 +55,8 @@ pub struct Call {
     /// A stream has delivered data, or a login has been accepted. Both give their status only at the end, so this is
     /// their one sign of health.
     pub(crate) has_streamed: bool,
+    /// Its response is known to be gRPC's own, which must end in trailers.
+    pub(crate) awaits_trailers: bool,
     /// From then on its client leaves because its time is up. `None` if that could not be read.
     pub(crate) deadline_ns: Option<i64>,
     /// While it is open whether a request is gRPC, as its content type says, the name that it does not bear now.

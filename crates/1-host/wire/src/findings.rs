@@ -151,6 +151,7 @@ impl Findings {
             other_method: None,
             lapse: None,
             is_challenged: false,
+            awaits_trailers: false,
             is_no_last_word: false,
             before_goodbye: None,
             is_behind_shifted: false,

@@ -60,6 +60,17 @@ impl Encoder {
 }
 
 #[test]
+fn a_grpc_response_that_ends_with_no_trailers_has_failed() {
+    let head = Encoder::default().headers(1, 0, &[(":status", "200"), ("content-type", "application/grpc")]);
+    let mut recording = Recording::connected();
+    recording.ask([PREFACE, &Encoder::default().call(1, "/shop.Cart/Get")].concat());
+    assert_eq!(
+        recording.answer(head).answer(frame(0, END_STREAM, 1, &[0; 5])).read().calls(),
+        ["/shop.Cart/Get 13 failed"]
+    );
+}
+
+#[test]
 fn eight_streams_in_one_write_are_answered_in_reverse() {
     let (mut client, mut server) = (Encoder::default(), Encoder::default());
     let statuses = ["200", "201", "202", "404", "500", "503", "200", "429"];

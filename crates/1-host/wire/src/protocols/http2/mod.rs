@@ -185,6 +185,7 @@ impl Http2 {
         if let Some(status @ 200..) = fields.status.filter(|_| fields.is_grpc.is_some() || !fields.partial) {
             grpc::judge_claim(call, status, fields.framing, fields.grpc_status, Protocol::Http2);
         }
+        call.awaits_trailers |= grpc::is_rpc(call) && fields.framing == Some(Framing::Grpc);
         let may_be_rpc = grpc::is_rpc(call) || call.method.as_str() == UNKNOWN;
         let code = fields.grpc_status.or(fields.nameless_code.filter(|_| is_last && may_be_rpc));
         match (code, fields.status) {
@@ -262,6 +263,9 @@ impl Parser for Http2 {
                 (DATA | HEADERS, Role::Server) => {
                     call.heard_ns = calls.now_ns;
                     call.has_streamed |= frame.kind == DATA;
+                    if frame.kind == DATA && frame.has(END_STREAM) && call.awaits_trailers && call.error.is_none() {
+                        grpc::set_code(call, grpc::INTERNAL);
+                    }
                 }
                 _ => {}
             }
