@@ -13,5 +13,6 @@ in order, and in HTTP/2. Probes also copy more parts now (K229, K406), so both c
 
 **Cost.** With a snap length, a response of several parts that is cut has no outcome.
 
-**Left.** An HTTP/1 response whose head is cut keeps the outcome of its status, or a file with a short snap length would have no success at all.
+**Left.** An HTTP/1 response whose head is cut keeps the outcome of its status, or a file with a short snap length would have no success at all
+(`known_issue_a_response_whose_head_is_cut_has_the_outcome_of_its_status`).
 So does one that ends with its connection. A call that has lost its framing still ends at its server's next pause.
