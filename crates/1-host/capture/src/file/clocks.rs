@@ -1,7 +1,7 @@
 //! Takes a clock's steps back out of a file's times.
 //!
 //! Time also falls back where `mergecap -a` has joined two recordings, with no other sign. So a fall is a step only if a
-//! connection moves on across it, in a time that the file has had already.
+//! connection's next bytes after it are dated before its last ones.
 
 use std::collections::BTreeSet;
 use std::hash::BuildHasher;
@@ -38,8 +38,8 @@ impl Stretch {
 #[derive(Default)]
 pub(super) struct StepSearch {
     stretches: HashMap<Source, Stretch>,
-    /// By a connection's hash, the number of the packet that last moved it, and the sum of its ends' sequence numbers.
-    connections: HashMap<u64, (u64, u32)>,
+    /// By a connection's hash, the number and time of the packet that last moved it, and its sequence numbers' sum.
+    connections: HashMap<u64, (u64, i64, u32)>,
     /// The number of the first packet after each.
     pub steps: BTreeSet<u64>,
 }
@@ -55,14 +55,14 @@ impl StepSearch {
         let bytes = segment.wire_bytes() + u32::from(segment.syn || segment.fin);
         let position = segment.seq.wrapping_add(bytes).wrapping_add(ack);
         let connection = hash(segment.source).wrapping_add(hash(segment.destination));
-        let (number, earlier) = self.connections.entry(connection).or_insert((packet.number, position));
-        let advance = position.wrapping_sub(std::mem::replace(earlier, position));
-        if advance != 0
-            && std::mem::replace(number, packet.number) < stretch.first_packet
-            && packet.time_ns < stretch.fell_from_ns - CLOCK_STEP_NS
-            && advance <= bytes
-            && !segment.syn
-        {
+        let moved = (packet.number, packet.time_ns, position);
+        let last = self.connections.entry(connection).or_insert(moved);
+        if last.2 == position {
+            return;
+        }
+        let (number, time_ns, earlier) = std::mem::replace(last, moved);
+        let goes_on = position.wrapping_sub(earlier) <= bytes && !segment.syn;
+        if goes_on && number < stretch.first_packet && packet.time_ns < time_ns {
             self.steps.insert(stretch.first_packet);
         }
     }

@@ -107,3 +107,12 @@ fn a_pcap_file_that_is_damaged_before_its_end_is_refused() {
         assert!(error.to_string().contains("the file is damaged there"), "{error}");
     }
 }
+
+#[test]
+fn a_connection_that_rests_through_a_misplaced_file_shows_no_step() {
+    let mut later = calls_from(40_001);
+    later.iter_mut().for_each(|packet| packet.time_ns += 60_000 * MILLISECOND_NS);
+    let earlier = calls_from(40_000);
+    let packets = [&earlier[..300], &later, &earlier[300..]].concat();
+    assert_read_as_if_sorted(&pcap(&packets), packets);
+}
