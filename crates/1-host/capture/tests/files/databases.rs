@@ -312,7 +312,11 @@ fn other_protocols_of_text_are_not_taken_for_redis_wherever_they_are_joined() {
                 let is_read = matches!(span.facts.protocol, Some(Protocol::Memcached | Protocol::Nats));
                 let names: &[_] = if is_read { &["cas", "get", "send a"] } else { &["TCP"] };
                 assert!(names.contains(&span.method.as_str()), "{turns:?} from {first}");
-                assert_eq!(span.error, (is_read && !span.is_one_sided()).then_some(false), "{turns:?} from {first}");
+                assert_eq!(
+                    span.error,
+                    ["cas", "get"].contains(&span.method.as_str()).then_some(false),
+                    "{turns:?} from {first}"
+                );
                 assert_eq!(span.local.port == 8080, span.kind == reqpath_records::Kind::Server);
             }
         }

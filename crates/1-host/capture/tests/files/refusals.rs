@@ -63,3 +63,10 @@ fn a_jetstream_consumers_first_messages_await_its_word_and_a_watchers_do_not() {
     ]);
     assert_eq!(found.calls(), ["JetStream 0 ok", "process jobs 0 failed", "process news 0 ended"]);
 }
+
+#[test]
+fn a_subject_that_shares_an_id_with_an_inbox_is_no_reply() {
+    let job = "jobs.Xk3fA9bQ0zLm2Rt7UvWy1c";
+    let sent = format!("PUB jobs {job}.done 0\r\n\r\nPUB {job}.status 0\r\n\r\n");
+    assert_eq!(played(&[(CLIENT, sent.as_bytes())]).calls(), ["send jobs 0 endless", "send jobs.{id}.status 0 ended"]);
+}

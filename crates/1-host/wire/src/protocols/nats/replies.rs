@@ -13,15 +13,16 @@ const KNOWN_MAX: usize = 4096;
 #[derive(Default)]
 pub(super) struct Replies {
     /// Hashes of the inboxes with a prefix of their own that requests have named, and of the consumers that acknowledge.
-    known: FxHashSet<u64>,
+    /// The newer generation is first.
+    known: [FxHashSet<u64>; 2],
 }
 
 fn tokens(subject: &[u8]) -> impl Iterator<Item = &[u8]> {
     subject.split(|byte| *byte == b'.')
 }
 
-fn nuid(subject: &[u8]) -> Option<&[u8]> {
-    tokens(subject).find(|token| token.len() == NUID_BYTES && token.iter().all(u8::is_ascii_alphanumeric))
+fn has_nuid(subject: &[u8]) -> bool {
+    tokens(subject).any(|token| token.len() == NUID_BYTES && token.iter().all(u8::is_ascii_alphanumeric))
 }
 
 /// In an acknowledgement's subject. Its longer form begins with a domain and an account.
@@ -35,7 +36,7 @@ impl Replies {
         if reply_to.starts_with(ACKNOWLEDGEMENT) {
             return self.knows(consumer(reply_to));
         }
-        reply_to.starts_with(INBOX) || nuid(reply_to).inspect(|nuid| self.learn(nuid)).is_some()
+        reply_to.starts_with(INBOX) || has_nuid(reply_to).then(|| self.learn(reply_to)).is_some()
     }
 
     /// Says whether a message is a reply.
@@ -44,7 +45,7 @@ impl Replies {
             consumer(subject).into_iter().for_each(|name| self.learn(name));
             return true;
         }
-        let is_reply = subject.starts_with(INBOX) || self.knows(nuid(subject));
+        let is_reply = subject.starts_with(INBOX) || self.knows(Some(subject));
         // A client makes its consumer, or asks about it, before the first delivery.
         if is_reply && find(payload, br#""ack_policy":"explicit""#).is_some() {
             let name = find(payload, br#""name":""#).and_then(|at| payload[at..].split(|byte| *byte == b'"').nth(3));
@@ -54,17 +55,17 @@ impl Replies {
     }
 
     fn knows(&self, name: Option<&[u8]>) -> bool {
-        name.is_some_and(|name| self.known.contains(&xxh3_64(name)))
+        name.map(xxh3_64).is_some_and(|hash| self.known.iter().any(|generation| generation.contains(&hash)))
     }
 
     fn learn(&mut self, name: &[u8]) {
-        if self.known.len() >= KNOWN_MAX {
-            self.known.clear();
+        if self.known[0].len() >= KNOWN_MAX {
+            self.known[1] = std::mem::take(&mut self.known[0]);
         }
-        self.known.insert(xxh3_64(name));
+        self.known[0].insert(xxh3_64(name));
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.known.capacity() * size_of::<u64>()
+        self.known.iter().map(|generation| generation.capacity() * size_of::<u64>()).sum()
     }
 }
