@@ -17,10 +17,15 @@ A return failed the oldest send of the same name, wrongly in 20 of 20. A Kafka f
 - A JetStream consumer's policy is read from the API's reply, for each consumer. Before, one acknowledgement made a watcher on the same connection await some too.
 - The replica's id is read from its tagged field.
 
+**Tried.** Taking every subject with an inbox's token for a reply. A second tester (a model) used one id in several subjects, and 50 of 60 messages vanished. Only the very subject counts now.
+
 **Not taken.** Awaiting a reply to every reply subject: one that another client reads would leave its send open for 30 s. Keeping an unconfirmed AMQP send open for a return would give it a length that it does not have.
 
 **Tests.** `refusals.rs` and `a_kafka_follower_is_known_by_its_tagged_id`. Earlier tests and `backends.py` expected `ok` of sends that await nothing; they now expect no outcome.
 
-**Cost.** Redis's own agent has a span for each element. A node of `1cf00ac1` knows a one-sided send by its success, so nodes are upgraded before agents.
+**Cost.** Redis's own agent has a span for each element.
+
+**A fault of this fix.** A node of `1cf00ac1` knows a one-sided send by its success. The first plan was to upgrade nodes before agents, but the manual allows any order, and a second tester (a model) got 200 of 200 traces incomplete.
+So an agent ships the old form until the cluster has finished its upgrade: `the_previous_release_gets_an_unconfirmed_send_in_the_form_that_it_knows`. Batches that are cut before a run's first answer have the new one.
 
 **Left.** An unconfirmed publish that is returned shows no failure. Nor do confirmed ones beyond 2,048 that are open.
