@@ -15,7 +15,7 @@ set along with the title, passed for the program's name. And `--` was skipped, t
 | The short name | It is that of the file that runs or that `exec` was given (`AT_EXECFN`), or is on a fixed list |
 | The arguments | They are as many as the count on the first stack says |
 | A word of a title | It stands in Gunicorn's or nginx's own form, or is a leading path of a script that exists |
-| An operand with no script's ending | The grammar takes it for the script, and the disk does not deny that it is a file |
+| An operand with no slash and no script's ending | The grammar takes it for the script, and the disk does not deny that it is a file |
 
 Options after one of Flask's commands are no longer read either.
 
@@ -24,5 +24,9 @@ Options after one of Flask's commands are no longer read either.
 **Tests.** `no_title_of_up_to_four_words_gives_its_secret_away`, `a_running_process_that_makes_a_title_of_its_arguments_is_not_named_for_them`,
 `an_operand_that_is_no_file_is_no_script`.
 
-**Cost.** A Node or Perl service that was known by its own title is now known by its folder. So is one that is started
-by a relative path with no ending, and then leaves its folder.
+**Too strict at first.** A second tester (a model) found three `bin/NAME` daemons merged as `python3.11`, and three Node services
+whose titles were their scripts' names merged under their folder's. So an operand with a slash is not looked up, and a
+title's first word is kept if a script of that name lies in the folder.
+
+**Cost.** A Node or Perl service whose title is no script's name is now known by its folder. So is one that is started
+by a bare word with no ending, and then leaves its folder.

@@ -46,7 +46,7 @@ impl Facts {
         let name = declared.map(str::to_owned).or_else(|| self.workload()).or(self.unit().map(str::to_owned));
         let name = name.or_else(|| self.script()).or_else(|| proxies::name(self.program(), &self.words()));
         let hides_script = self.title().is_some() && runtimes::is_known(self.program());
-        let name = name.or_else(|| hides_script.then(|| self.folder_name())?);
+        let name = name.or_else(|| hides_script.then(|| self.namesake_script().or_else(|| self.folder_name()))?);
         self.qualify(name.as_deref().unwrap_or(self.program()))
     }
 

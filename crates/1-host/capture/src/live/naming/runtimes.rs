@@ -148,8 +148,9 @@ pub(super) fn name(program: &str, arguments: &[&str], facts: &Facts) -> Option<S
         return facts.folder_name();
     }
     // A grammar can be wrong, as for another program of the same name. Node adds a missing ending itself.
+    // A path is taken on trust, since its process may have left the folder that it starts from.
     let is_absent = ["", ".js"].iter().all(|ending| facts.has_file(&format!("{target}{ending}")) == Some(false));
-    if option.is_empty() && program != "java" && !is_script(target) && is_absent {
+    if option.is_empty() && program != "java" && !is_script(target) && !target.contains('/') && is_absent {
         return facts.folder_name();
     }
     let file = Path::new(target).file_stem().and_then(|stem| stem.to_str());

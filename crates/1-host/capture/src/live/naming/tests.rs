@@ -284,6 +284,7 @@ fn a_title_gives_a_script_that_exists_or_a_known_servers_app() {
     let root = folder_with(&[("srv/cart/mailer.php", ""), ("srv/search/bin/www", "")]);
     for (executable, title, name) in [
         ("php", "mailer.php -p Canary", "mailer"),
+        ("php", "mailer: Canary", "mailer"),
         ("node", "node /srv/search/bin/www", "search"),
         ("node", "PM2 v5.3.0: God Daemon (/root/.pm2)", "PM2"),
         ("ruby", "importer -p Canary", "cart"),
@@ -300,4 +301,5 @@ fn an_operand_that_is_no_file_is_no_script() {
     let root = folder_with(&[("srv/cart/ledger.js", "")]);
     let name = |line| Facts { root: root.path().into(), ..command(line) }.service();
     assert_eq!(["node ledger", "node Canary", "perl -i.sum -e Canary"].map(name), ["ledger", "cart", "cart"]);
+    assert_eq!(name("python3 bin/invoicer"), "invoicer", "it may have left its first folder");
 }

@@ -2,11 +2,13 @@
 //! title counts only if it is on a fixed list, stands where a known server puts a name, or is a script on the disk.
 
 use super::options::is_among;
-use super::paths::is_script;
+use super::paths::{is_plain, is_script, is_vague};
 use super::{Facts, app_servers, proxies, runtimes};
 
 /// Beside the servers and proxies that are listed elsewhere, these begin their titles with their names.
 const TITLED: &str = "PM2 php-fpm postgres redis-server redis-sentinel valkey-server";
+const SCRIPT_FOLDERS: &str = ". src dist bin";
+const SCRIPT_ENDINGS: &str = "js mjs cjs py rb php pl";
 
 /// `started_as` is the file that `exec` was given, and `executable` the one that runs. Either may be unreadable.
 pub(in crate::live) fn program(
@@ -57,6 +59,19 @@ impl Facts {
             (_, [script, ..]) if self.has_script(script) => vec![script],
             _ => Vec::new(),
         }
+    }
+
+    /// A title's first word, if the process's folder has a script of that name.
+    pub(super) fn namesake_script(&self) -> Option<String> {
+        let word = self
+            .title()?
+            .split([':', ' '])
+            .next()
+            .filter(|word| is_plain(word) && !is_vague(word) && !word.contains('/'))?;
+        let places = SCRIPT_FOLDERS
+            .split(' ')
+            .flat_map(|folder| SCRIPT_ENDINGS.split(' ').map(move |ending| format!("{folder}/{word}.{ending}")));
+        places.chain([format!("bin/{word}")]).any(|path| self.has_file(&path) == Some(true)).then(|| word.to_owned())
     }
 
     fn has_script(&self, word: &str) -> bool {
