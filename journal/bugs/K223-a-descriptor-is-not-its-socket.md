@@ -11,6 +11,9 @@ moment both go unreported, and so does a process that just ends. So an end is al
 
 **Not taken.** Looking whether the socket is dead once `close` returns: it may have been freed by then.
 
+**A fault of the first fix.** A thread that waits in `read` is a user of the file too. When a watchdog shut such a socket down and closed it, only
+the reader's end showed, and passed for the callee's close. `shutdown` is now reported (`a_unix_client_that_shuts_its_socket_down_has_ended_it_first`).
+
 **Test.** `a_unix_socket_is_closed_only_with_its_last_descriptor`.
 
 **Left.** The count's older form, before Linux 6.13, is handled but was not run.

@@ -12,6 +12,10 @@
 **A choice.** glibc tries nscd's socket in every process, and mostly finds none. Failing only paths that had been seen
 to work would hide a server that died before the agent began. So the folders of nscd, systemd and SSSD are left out by name.
 
+**A fault of the first fix.** Each `EAGAIN` was a refusal, but gevent waits for room by trying again. A second tester (a model) got
+242,364 failed spans from 200 good calls. Now only a socket that is closed unconnected fails, once, at its last try
+(`a_full_queue_refuses_only_a_client_that_gives_up_and_only_once`).
+
 **Tests.** `writes_that_lose_their_bytes_to_a_nearly_full_ring_are_counted`, `a_refused_unix_connection_is_an_attempt_on_its_servers_port`,
 `a_unix_client_with_a_name_of_its_own_is_seen_as_any_other`, `a_long_write_of_many_buffers_gives_all_of_its_bytes`,
 `a_cut_write_is_a_loss_unless_a_known_body_covers_the_cut`.

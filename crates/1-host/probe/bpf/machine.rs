@@ -28,6 +28,7 @@ mod of_target {
     pub const SPLICE: u32 = 275;
     pub const EPOLL_WAIT: u32 = 232;
     pub const EPOLL_PWAIT: u32 = 281;
+    pub const SHUTDOWN: u32 = 48;
 }
 
 #[cfg(for_aarch64)]
@@ -54,4 +55,5 @@ mod of_target {
     pub const RECVMSG: u32 = 212;
     pub const EPOLL_WAIT: u32 = EPOLL_PWAIT;
     pub const EPOLL_PWAIT: u32 = 22;
+    pub const SHUTDOWN: u32 = 210;
 }

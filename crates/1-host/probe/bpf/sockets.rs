@@ -7,6 +7,7 @@ use crate::machine::*;
 use crate::watch::{Read, Task, emit};
 use crate::{dns, node, outbox, payload, program, tcp, tls, unix};
 
+const SHUT_RD: u32 = 0;
 /// `MSG_OOB`, `MSG_PEEK` and `MSG_ERRQUEUE` take nothing from the stream.
 const BESIDE_STREAM: u64 = 0x2003;
 /// Of an `eventfd`.
@@ -116,6 +117,12 @@ program! {
 
 program! {
     "tp_btf/sys_enter" fn sys_enter(task, context) {
+        if context.argument(1) as u32 == SHUTDOWN {
+            // Reported first, or the end that its own reader now finds would pass for the peer's.
+            let (sock, how) = (subject(task)?, task.registers().register::<u32>(CALL_ARGUMENTS[1]));
+            (how != SHUT_RD && !tcp::is_tcp::<UNTYPED>(sock)).then_some(())?;
+            return report(task, sock, Action::Close);
+        }
         if is_write(context.argument(1) as u32) || context.argument(1) as u32 == CONNECT {
             task.thread()?.entered_ns = ktime_get_boot_ns() as i64;
         }
@@ -131,6 +138,7 @@ program! {
             return report(task, sock, tcp::has_failed_to_connect(sock).then_some(Action::Abandon)?);
         }
         has_one_descriptor(sock).then_some(())?;
+        unix::end_waiting(task, sock);
         // Its peer may have gone with no `close`, as when a process ends.
         if unix::has_lost_peer(sock) {
             report(task, sock, Action::End);
@@ -157,7 +165,7 @@ program! {
             (!tcp::is_tcp::<UNTYPED>(sock)).then_some(())?;
             match context.argument(1) as i64 {
                 0 => report(task, sock, Action::Connect),
-                result => unix::report_refusal(task, sock, result.wrapping_neg()),
+                result => unix::see_failure(task, sock, result.wrapping_neg()),
             };
         }
         Some(())

@@ -3,7 +3,8 @@
 use crate::abi::Field::*;
 use crate::abi::{Action, Event, UNIX_SERVER};
 use crate::kernel::{
-    SCATTER, masked, offset, probe_read_kernel, probe_read_user, probe_read_user_str, read, read_user,
+    SCATTER, ktime_get_boot_ns, masked, offset, probe_read_kernel, probe_read_user, probe_read_user_str, read,
+    read_user,
 };
 use crate::machine::CALL_ARGUMENTS;
 use crate::map;
@@ -123,19 +124,50 @@ pub unsafe fn describe(task: Task, sock: u64, event: &mut Event) -> Option<()> {
     Some(())
 }
 
-/// For a `connect` that has failed. Its socket may try again, so the attempt gets an id of its own.
+/// A `connect` that has failed.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Attempt {
+    since_ns: i64,
+    failed_ns: i64,
+    port: u64,
+}
+
+map!(
+    /// By the socket's inode, its last attempt that found the queue full. Trying again is how a client waits for room.
+    WAITING: LRU_HASH<u32, Attempt>, 16_384
+);
+
 #[inline(always)]
-pub unsafe fn report_refusal(task: Task, sock: u64, error: i64) -> Option<()> {
+pub unsafe fn see_failure(task: Task, sock: u64, error: i64) -> Option<()> {
     (matches!(error, ENOENT | EAGAIN | EACCES | ECONNREFUSED) && is_stream(task, sock)).then_some(())?;
-    let (port, event) = (dialled_port(task)?, &mut Event::default());
+    let failed_ns = ktime_get_boot_ns() as i64;
+    let since_ns = Some(task.known_thread()?.entered_ns).filter(|time_ns| *time_ns != 0).unwrap_or(failed_ns);
+    let attempt = Attempt { since_ns, failed_ns, port: dialled_port(task)?.into() };
+    if error == EAGAIN { Some(WAITING.insert(inode(sock)?, attempt)) } else { report_refusal(task, sock, attempt) }
+}
+
+/// For a socket that is being closed. One that has waited in vain was refused.
+#[inline(always)]
+pub unsafe fn end_waiting(task: Task, sock: u64) -> Option<()> {
+    let inode = inode(sock)?;
+    let attempt = *WAITING.get(inode)?;
+    WAITING.remove(inode);
+    (read::<u64>(sock, UnixPeer) == 0).then_some(())?;
+    report_refusal(task, sock, attempt)
+}
+
+/// Its socket may try again, so the attempt gets an id of its own.
+#[inline(always)]
+unsafe fn report_refusal(task: Task, sock: u64, attempt: Attempt) -> Option<()> {
+    let (event, scattered) = (&mut Event::default(), (attempt.failed_ns as u64 ^ sock).wrapping_mul(SCATTER));
     task.begin(event, Action::Connect)?;
-    let (failed_ns, scattered) = (event.time_ns, (event.time_ns as u64 ^ sock).wrapping_mul(SCATTER));
     (event.socket, event.seq) = ((scattered >> 32) as u32, (scattered >> 8) as u32);
-    (event.addresses, event.ports) = ([address_of(event.socket), mapped(UNIX_SERVER)], [event.socket as u16, port]);
-    (event.is_hidden, event.is_unix) = (true, true);
-    event.time_ns = Some(task.known_thread()?.entered_ns).filter(|time_ns| *time_ns != 0).unwrap_or(failed_ns);
+    event.addresses = [address_of(event.socket), mapped(UNIX_SERVER)];
+    event.ports = [event.socket as u16, attempt.port as u16];
+    (event.is_hidden, event.is_unix, event.time_ns) = (true, true, attempt.since_ns);
     emit(event);
-    (event.action, event.time_ns) = (Action::Abandon, failed_ns);
+    (event.action, event.time_ns) = (Action::Abandon, attempt.failed_ns);
     emit(event)
 }
 

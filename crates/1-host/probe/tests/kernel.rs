@@ -212,7 +212,7 @@ fn a_server_that_has_not_accepted_a_unix_connection_has_not_closed_it() {
         let address = SocketAddr::from_abstract_name("app").unwrap();
         let _listener = UnixListener::bind_addr(&address).unwrap();
         UnixStream::connect_addr(&address).unwrap().shutdown(std::net::Shutdown::Both).unwrap();
-        assert_eq!(actions(events), [Action::Connect, Action::Close]);
+        assert_eq!(actions(events), [Action::Connect, Action::Close, Action::Close]);
     });
 }
 
@@ -253,6 +253,33 @@ fn containers_with_one_socket_name_have_different_ports() {
             unix_connection();
             assert_ne!(drain(events)[0].0.ports[1], port);
         });
+    });
+}
+
+#[test]
+fn a_full_queue_refuses_only_a_client_that_gives_up_and_only_once() {
+    watching(HOST, |_, events| {
+        let [listener, first, patient, hasty] =
+            [(); 4].map(|()| Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None).unwrap());
+        let address = SockAddr::unix("\0app").unwrap();
+        listener.bind(&address).and_then(|()| listener.listen(0)).and_then(|()| first.connect(&address)).unwrap();
+        drain(events);
+        [&patient, &hasty].repeat(3).into_iter().for_each(|client| _ = client.connect(&address).unwrap_err());
+        drop(hasty);
+        assert_eq!(actions(events), [Action::Connect, Action::Abandon]);
+        let _accepted = listener.accept().unwrap();
+        { patient }.connect(&address).unwrap();
+        assert!(!actions(events).contains(&Action::Abandon));
+    });
+}
+
+#[test]
+fn a_unix_client_that_shuts_its_socket_down_has_ended_it_first() {
+    watching(HOST, |_, events| {
+        let (mut client, _server) = unix_connection();
+        client.shutdown(std::net::Shutdown::Both).unwrap();
+        assert_eq!(client.read(&mut [0]).unwrap(), 0);
+        assert_eq!(actions(events), [Action::Connect, Action::Close, Action::End]);
     });
 }
 
