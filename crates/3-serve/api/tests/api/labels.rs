@@ -129,6 +129,7 @@ async fn a_request_that_timed_out_is_found_by_the_labels_of_its_callee() {
     let get = async |route: &str| server.json(&format!("/api/v1/{route}"), 200).await;
     for (query, count) in [
         ("label=version=2", 98),
+        ("instance=cart-1", 98),
         ("label=host=h0&label=pod=cart-1&service=cart&method=GET%20/a", 98),
         ("label=version=2&service=cart&method=GET%20/", 0),
         ("label=version=2&service=web", 0),

@@ -206,3 +206,35 @@ test("subscribers have a delivery each, and a heading claims no more than is kno
   await page.locator(".chip.warn", { hasText: "99.9% likely exact, but links around it are unsure" }).waitFor();
   await see(page, "It is >99.9% sure");
 });
+
+test("an instance has the requests that timed out on it", async (t) => {
+  const [root, call, { host, service, instance }] = recording.record({
+    service: "web",
+    method: "GET /",
+    calls: [{ service: "ledger", method: "GET /" }],
+  });
+  const own = await served([asTrace([root, { ...call, status: 0, error: true, callee: { host, service, instance } }])]);
+  await see(await open(t, `${own}/#/search?instance=ledger-1`), "1 trace");
+});
+
+test("a comparison has an entry point with both sets, and no earlier try of a release as its past", async (t) => {
+  /** Version 2 is tried from 20 s and from 60 s. It fails, and is retried on version 1. @param {number} number */
+  function request(number) {
+    const isTried = Math.floor(number / 200) % 2 === 1;
+    const method = number % 4 === 0 ? "GET /rare" : "GET /usual";
+    const team = number % 8 === 0 ? "other" : "search";
+    const calls = (isTried ? [500, 200] : [200]).map((status) => ({ service: "orders", method: "GET /", status }));
+    const spans = recording
+      .record({ service: "web", method, status: isTried ? 500 : 200, calls })
+      .map((span, index) => {
+        const labels = span.service === "orders" ? { team, version: span.error ? "2" : "1" } : undefined;
+        return placed(span, number * 100 + index, 20 - 2 * index, { labels });
+      });
+    return asTrace(spans, isTried ? blaming(spans[2]) : {});
+  }
+  const own = await served(Array.from({ length: 800 }, (_, number) => request(number)));
+  const page = await open(t, `${own}/#/compare?by=release`);
+  assert.match(await rows(page, "Sets").filter({ hasText: "before it" }).innerText(), /\s0%/);
+  await page.goto(`${own}/#/compare?by=label&with=team=search`);
+  await see(page, "with team=search, against without team=search");
+});

@@ -19,7 +19,7 @@ pub struct Filter {
     /// The root has this service and this method.
     pub entry_service: Option<String>,
     pub entry_method: Option<String>,
-    /// Some span ran in the instance of this name.
+    /// Some span ran in the instance of this name, or names it as its callee.
     pub instance: Option<String>,
     /// Bounds on the root's duration, both included. A root with no end meets neither.
     pub duration_ns_min: Option<i64>,
@@ -35,7 +35,7 @@ pub struct Filter {
     pub keys: Vec<Fingerprint>,
     /// Some one span has all of these labels, and `service` if that is given.
     pub labels: Vec<(String, String)>,
-    /// No such span has this label too.
+    /// No such span has this label too, or in place of the one with its key.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub without_label: Option<(String, String)>,
     /// Whether the trace has a `caused_by`.

@@ -2,6 +2,7 @@
 
 use reqpath_records::{Name, PlacedSpan, Trace};
 
+use crate::format::draft::sorted;
 use crate::format::index::{Field, Term, Terms, hash_text};
 use crate::format::keys::keys_of;
 use crate::{Bounds, Filter, TraceSummary};
@@ -36,14 +37,15 @@ impl Filter {
             named(Field::FailureService, &self.failure_service),
             flag(Field::Failed, self.failed),
             flag(Field::Complete, self.complete.filter(|&complete| complete || !hides_lateness)),
-            named(Field::Instance, &self.instance),
             named(Field::EntryMethod, &self.entry_method),
             operation,
             self.duration_ns().map(|bounds| Term::duration(bounds.min)..=Term::duration(bounds.max)),
             named(Field::EntryService, &self.entry_service),
         ];
         let client = self.client.map(|client| vec![Term::client(client).alone(), Term::unknown_client().alone()]);
-        client.into_iter().chain(conditions.into_iter().flatten().map(|terms| vec![terms])).collect()
+        let instance =
+            self.instance.as_deref().map(|name| sorted(Term::through(name)).into_iter().map(Term::alone).collect());
+        client.into_iter().chain(instance).chain(conditions.into_iter().flatten().map(|terms| vec![terms])).collect()
     }
 
     /// Whether the index only narrows it, so that a trace must also pass [`admits_spans`](Self::admits_spans).
@@ -56,13 +58,17 @@ impl Filter {
             let members = placed.members().take(if with_callee { usize::MAX } else { 1 });
             members.filter(|member| is(&self.service, member.instance.service()))
         };
-        let labelled = || trace.spans.iter().flat_map(|it| members(it, true)).filter(|it| it.has_all(&self.labels));
+        let passed = || trace.spans.iter().flat_map(|it| members(it, true));
+        let meets = |unwanted: &(String, String)| {
+            let labels = self.labels.iter().filter(|(key, _)| *key != unwanted.0).chain([unwanted]);
+            passed().any(|member| labels.clone().all(|(key, value)| member.label(key) == Some(value)))
+        };
         let has_method = |placed: &PlacedSpan| {
             is(&self.method, placed.span.method) && members(placed, !self.labels.is_empty()).next().is_some()
         };
         (self.keys.is_empty() || keys_of(trace).any(|key| self.keys.contains(&key)))
-            && labelled().next().is_some()
-            && (self.without_label.is_none() || !labelled().any(|it| it.has_all(self.without_label.as_slice())))
+            && passed().any(|member| member.has_all(&self.labels))
+            && !self.without_label.as_ref().is_some_and(meets)
             && trace.spans.iter().any(has_method)
     }
 
@@ -70,7 +76,7 @@ impl Filter {
     pub fn holds(&self, trace: &Trace) -> bool {
         self.admits(&TraceSummary::of(trace))
             && self.admits_spans(trace)
-            && trace.spans.iter().any(|placed| is(&self.instance, placed.span.instance.name()))
+            && trace.spans.iter().flat_map(PlacedSpan::members).any(|member| is(&self.instance, member.instance.name()))
     }
 
     /// Checks all but what only spans can tell.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use reqpath_records::{Kind, Labels, MILLISECOND_NS, Trace, TraceId};
-use reqpath_store::{Filter, Operation, Sample, TraceSummary};
+use reqpath_store::{Filter, Operation, Sample, Search, TraceSummary};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -106,7 +106,9 @@ fn labelled(filter: &Filter, key: &str, value: &str) -> Filter {
 fn around(Release { service, version, previous, at_ms }: &Release, all: Filter) -> [Wanted; 2] {
     let (all, at_ns) = (Filter { service: Some(service.clone()), ..all }, Some(at_ms * MILLISECOND_NS));
     let after = Filter { from_ns: at_ns, ..labelled(&all, Labels::VERSION, version) };
-    let before = Filter { until_ns: at_ns, ..labelled(&all, Labels::VERSION, previous) };
+    // In an earlier try of the same release, a request may have failed there and been retried on the old one.
+    let without_label = Some((Labels::VERSION.into(), version.clone()));
+    let before = Filter { until_ns: at_ns, without_label, ..labelled(&all, Labels::VERSION, previous) };
     [Wanted::new(format!("{service} {version}"), after), Wanted::new(format!("{service} {previous} before it"), before)]
 }
 
@@ -184,7 +186,12 @@ pub(super) async fn draw(
     };
     let seeks_bound = query.by == Contrast::Slow && query.slower_than.is_none();
     let survey = sources.traces.draw(&wanted[0].filter, SURVEYED).await?.noting(unread);
-    let ranked = rank_entries(&survey.traces, seeks_bound);
+    let mut ranked = rank_entries(&survey.traces, seeks_bound);
+    if query.by != Contrast::Slow && ranked.len() > 1 {
+        let comparable =
+            first_comparable(sources, ranked.iter().map(|it| it.0).collect(), &wanted[1].filter, unread).await?;
+        ranked[..=comparable].rotate_right(1);
+    }
     if let Some((entry, _, durations_ns)) = ranked.first() {
         for Wanted { filter, .. } in &mut wanted {
             (filter.entry_service, filter.entry_method) =
@@ -220,6 +227,23 @@ pub(super) async fn draw(
         release,
         drawn: tokio::try_join!(subject, baseline)?.into(),
     })
+}
+
+/// The place of the first entry that has requests in the other set too, or else of the first.
+async fn first_comparable(
+    sources: &Sources,
+    entries: Vec<Operation>,
+    other: &Filter,
+    unread: &Unread,
+) -> Result<usize, Problem> {
+    for (place, entry) in entries.into_iter().take(ENTRIES_MAX).enumerate() {
+        let [entry_service, entry_method] = [entry.service, entry.method].map(|name| Some(name.to_string()));
+        let search = Search { filter: Filter { entry_service, entry_method, ..other.clone() }, limit: 1, after: None };
+        if !sources.traces.search(&search).await?.noting(unread).traces.is_empty() {
+            return Ok(place);
+        }
+    }
+    Ok(0)
 }
 
 fn slow_from_ns(sorted_ns: &[i64]) -> Option<i64> {
