@@ -12,7 +12,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::{self, StatusCode};
 use axum::middleware::map_response;
 use axum::response::Response;
-use reqpath_records::{Cause, SpanId, TraceLine};
+use reqpath_records::{Cause, SpanId, Trace, TraceId, TraceLine};
 use reqpath_store::{ExportPage, MemoryTraces};
 use serde_json::Value;
 use tokio::net::TcpListener;
@@ -36,13 +36,16 @@ async fn serve(routes: Router) -> String {
 
 /// Has one trace of one span, from long ago.
 fn viewer() -> Router {
+    reqpath_api::router_without_cluster(Arc::new(MemoryTraces::new([lone_trace()])))
+}
+
+fn lone_trace() -> Trace {
     let line = r#"{"trace_id":"00000000000000000000000000000001","state":"complete","first_failure":null,
         "spans":[{"id":"0000000000000001","parent":null,"host":"h","service":"s","instance":"i","kind":"server",
         "method":"GET /\u009b2J\u202e","start_ns":1500000000000000000,"end_ns":1500000000000000001,
         "raw_start_ns":1500000000000000000,"raw_end_ns":1500000000000000001,"local":"10.0.0.1:80",
         "peer":"10.0.0.2:9","seq":1,"status":200,"error":false}]}"#;
-    let trace = serde_json::from_str::<TraceLine>(line).unwrap().try_into().unwrap();
-    reqpath_api::router_without_cluster(Arc::new(MemoryTraces::new([trace])))
+    serde_json::from_str::<TraceLine>(line).unwrap().try_into().unwrap()
 }
 
 /// Gives this answer to the first request, and accepts all others.
@@ -315,4 +318,30 @@ async fn text_from_a_name_or_a_collector_never_steers_the_terminal() {
         let text = said(&output) + str::from_utf8(&output.stdout).unwrap();
         assert!(text.contains("2J") && !text.contains(['\x1b', '\u{9b}', '\u{202e}']), "{text:?}");
     }
+}
+
+#[tokio::test]
+async fn a_run_that_is_stopped_within_a_page_sends_nothing_twice() {
+    const TRACES: usize = 600;
+    let traces = Vec::from_iter((1..=TRACES).map(|id| Trace { id: TraceId(id as u128), ..lone_trace() }));
+    let from = serve(reqpath_api::router_without_cluster(Arc::new(MemoryTraces::new(&traces)))).await;
+    let (folder, received) = (tempfile::tempdir().unwrap(), tokio::sync::watch::Sender::new(0));
+    let arguments = async |pause_ms| {
+        let received = received.clone();
+        let to = serve(Router::new().fallback(async move |_: Bytes| {
+            received.send_modify(|spans| *spans += 1);
+            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+            ([(CONTENT_TYPE, PROTOBUF)], "")
+        }));
+        format!("export --from {from} --state state.json --batch-spans 1 --otlp {}", to.await)
+    };
+    let mut first = tokio::process::Command::new(env!("CARGO_BIN_EXE_reqpath"));
+    first.args(arguments(100).await.split(' ')).current_dir(&folder).env("NO_PROXY", "*").kill_on_drop(true);
+    let mut first = first.spawn().unwrap();
+    received.subscribe().wait_for(|&spans| spans > 8).await.unwrap();
+    nix::sys::signal::kill(nix::unistd::Pid::from_raw(first.id().unwrap() as i32), nix::sys::signal::SIGTERM).unwrap();
+    assert!(!first.wait().await.unwrap().success());
+    assert!(run(folder.path(), arguments(0).await).await.status.success());
+    let state: Value = serde_json::from_slice(&std::fs::read(folder.path().join("state.json")).unwrap()).unwrap();
+    assert_eq!((*received.borrow(), &state["accepted_spans"], &state["sent"]), (TRACES, &TRACES.into(), &Value::Null));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use backon::{BackoffBuilder, ExponentialBuilder};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use opentelemetry_proto::tonic::collector::trace::v1::{ExportTraceServiceRequest, ExportTraceServiceResponse};
 use reqpath_records::Trace;
 use reqwest::Url;
@@ -53,6 +53,8 @@ pub struct Delivery {
     pub accepted_spans: u64,
     /// Refused for good, and so lost to the collector.
     pub rejected_spans: u64,
+    /// So many of the first traces have been answered in full. The counts are theirs.
+    pub traces: usize,
 }
 
 enum Transport {
@@ -87,14 +89,36 @@ impl Collector {
         })
     }
 
-    /// After an error, some of the spans may have arrived.
-    pub async fn deliver(&mut self, traces: &[Trace]) -> Result<Delivery, CollectorError> {
+    /// Once told to stop, it sends only the rest of the trace that it is in. `done` is kept up to date, so it holds
+    /// after an error too, and if the future is dropped. A few batches beyond it may then have arrived.
+    pub async fn deliver(
+        &mut self,
+        traces: &[Trace],
+        must_stop: impl Fn() -> bool,
+        done: &mut Delivery,
+    ) -> Result<(), CollectorError> {
         self.links = self.messages.link(traces);
         let spans: Vec<_> = spans_of(traces).collect();
-        let batches = stream::iter(spans.chunks(self.batch_spans)).map(|batch| self.deliver_batch(batch));
-        let add = async |sum: u64, rejected_spans: u64| Ok(sum + rejected_spans);
-        let rejected_spans = batches.buffer_unordered(BATCHES_AT_ONCE).try_fold(0, add).await?;
-        Ok(Delivery { accepted_spans: spans.len() as u64 - rejected_spans, rejected_spans })
+        let mut unsent = &spans[..];
+        let batches = std::iter::from_fn(|| {
+            let stops = must_stop();
+            let batch = unsent.iter().take(self.batch_spans).take_while(|&&(_, index)| !stops || index > 0);
+            unsent.split_off(..batch.count()).filter(|batch| !batch.is_empty())
+        });
+        let answers =
+            stream::iter(batches).map(|batch| self.deliver_batch(batch).map_ok(|rejected| (batch.len(), rejected)));
+        let (mut answers, mut unsettled_spans, mut spans_done) = (answers.buffered(BATCHES_AT_ONCE), 0, 0_u64);
+        while let Some((answered_spans, rejected_spans)) = answers.try_next().await? {
+            unsettled_spans += answered_spans;
+            while let Some(trace) = traces.get(done.traces).filter(|trace| trace.spans.len() <= unsettled_spans) {
+                unsettled_spans -= trace.spans.len();
+                spans_done += trace.spans.len() as u64;
+                done.traces += 1;
+            }
+            done.rejected_spans += rejected_spans;
+            done.accepted_spans = spans_done.saturating_sub(done.rejected_spans);
+        }
+        Ok(())
     }
 
     /// How many spans were rejected.

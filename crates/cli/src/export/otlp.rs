@@ -1,3 +1,5 @@
+use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -8,7 +10,8 @@ use percent_encoding::percent_decode_str;
 use reqpath_api::Moment;
 use reqpath_api::text::counted;
 use reqpath_api::v1::Selection;
-use reqpath_otlp::{Collector, Protocol, Settings};
+use reqpath_otlp::{Collector, Delivery, Protocol, Settings};
+use reqpath_records::TraceId;
 use reqpath_store::ExportPage;
 use reqwest::Url;
 use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
@@ -20,7 +23,7 @@ use crate::local_cluster::interrupted;
 
 /// How long a run that does not follow waits for its collector.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// How long an interrupted run goes on with what it has fetched, so that the next one need not repeat a part of it.
+/// How long an interrupted run waits for answers. With no state to resume from, it also sends what it has fetched.
 const GRACE: Duration = Duration::from_secs(5);
 /// As in Linux, which ends a loop of links there.
 const LINKS_MAX: usize = 40;
@@ -64,6 +67,9 @@ struct Progress {
     filters: Option<Selection>,
     sample: Option<f64>,
     after: Option<String>,
+    /// The traces beyond `after` that a run had sent when it stopped within a page.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    sent: BTreeSet<TraceId>,
     #[serde(flatten)]
     beginning: Beginning,
     accepted_spans: u64,
@@ -98,12 +104,7 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
 
     let mut progress = began.clone();
     let (pages, arriving) = mpsc::channel(1);
-    let delivering = async {
-        tokio::select! {
-            delivered = deliver(&mut collector, arriving, &mut progress, state, source.follow) => delivered,
-            _ = async { (interrupted().await, tokio::time::sleep(GRACE).await) } => Err(anyhow!("interrupted")),
-        }
-    };
+    let delivering = deliver(&mut collector, arriving, &mut progress, state, source.follow);
     let (fetched, delivered) = tokio::join!(source.fetch(pages), delivering);
     let accepted = counted(progress.accepted_spans - began.accepted_spans, "span");
     delivered.and(fetched).with_context(|| format!("the export stopped after {accepted}"))?;
@@ -124,23 +125,48 @@ async fn deliver(
     state: Option<&Path>,
     follow: bool,
 ) -> anyhow::Result<()> {
-    while let Some(page) = pages.recv().await {
-        let before = progress.clone();
-        let delivery = collector.deliver(&page.traces).await?;
-        progress.after = Some(page.next.to_string());
-        progress.beginning.follow(&page);
-        progress.accepted_spans += delivery.accepted_spans;
-        progress.rejected_spans += delivery.rejected_spans;
-        progress.times_overtaken += u64::from(page.overtaken);
+    let must_stop = Cell::new(false);
+    let mut given_up = std::pin::pin!(async {
+        _ = interrupted().await;
+        must_stop.set(state.is_some());
+        tokio::time::sleep(GRACE).await;
+        anyhow!("interrupted")
+    });
+    loop {
+        let page = tokio::select! {
+            page = pages.recv() => page,
+            error = &mut given_up => return Err(error),
+        };
+        let Some(mut page) = page else { return Ok(()) };
+        let (before, mut beginning, mut done) = (progress.clone(), progress.beginning, Delivery::default());
+        beginning.follow(&page);
+        let mut still_ahead = progress.sent.clone();
+        page.traces.retain(|trace| !still_ahead.remove(&trace.id));
+        let delivered = tokio::select! {
+            biased;
+            error = &mut given_up => Err(error),
+            delivered = collector.deliver(&page.traces, || must_stop.get(), &mut done) => delivered.map_err(Into::into),
+        };
+        progress.accepted_spans += done.accepted_spans;
+        progress.rejected_spans += done.rejected_spans;
+        let is_whole = done.traces == page.traces.len();
+        if is_whole {
+            (progress.after, progress.beginning) = (Some(page.next.to_string()), beginning);
+            progress.sent = if page.caught_up { BTreeSet::new() } else { still_ahead };
+            progress.times_overtaken += u64::from(page.overtaken);
+        } else {
+            progress.sent.extend(page.traces[..done.traces].iter().map(|trace| trace.id));
+        }
         if *progress != before {
             save(state, progress)?;
         }
         // A follower has no end at which it could tell of the gap. Its next run begins beyond it.
-        if page.overtaken && follow {
-            break;
+        if delivered.is_err() || !is_whole || page.overtaken && follow {
+            delivered?;
+            ensure!(follow, "interrupted");
+            return Ok(());
         }
     }
-    Ok(())
 }
 
 /// Values are secrets, so no message quotes them.
