@@ -5,12 +5,12 @@ mod file;
 mod otlp;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use reqpath_api::v1::Selection;
 use reqpath_api::{Export, Moment, text};
-use reqpath_records::{MILLISECOND_NS, Trace};
+use reqpath_records::{MILLISECOND_NS, SECOND_NS, Trace};
 use reqpath_store::ExportPage;
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::xxh3_64;
@@ -22,6 +22,9 @@ use crate::terminal::{harmless, partial_notice};
 
 const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
 const COVERAGE_WAIT: Duration = Duration::from_secs(5);
+const COVERAGE_PAUSE: Duration = Duration::from_secs(5);
+/// A run may have ended before it heard of a gap that lay this long before its last trace.
+const GAPS_RETOLD_NS: i64 = 15 * SECOND_NS;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -81,9 +84,13 @@ impl Source {
     }
 
     async fn fetch_pages(&self, mut export: Export, pages: &mpsc::Sender<ExportPage>) -> anyhow::Result<()> {
-        self.tell_of_gaps().await;
+        let resumed_ns = self.beginning.reached_ns.map_or(0, |reached_ns| reached_ns - GAPS_RETOLD_NS);
+        let (mut told_until_ns, mut told) = (self.tell_of_gaps(resumed_ns).await, Instant::now());
         let mut beginning = self.beginning;
         loop {
+            if told.elapsed() >= COVERAGE_PAUSE {
+                (told_until_ns, told) = (self.tell_of_gaps(told_until_ns).await, Instant::now());
+            }
             let mut page = export.next_page().await?;
             if let Some(before_ns) = page.removed_before_ns.filter(|_| beginning.is_among_old) {
                 page.overtaken = false;
@@ -108,14 +115,16 @@ impl Source {
         }
     }
 
-    /// What an agent missed is in no trace, so only a search's coverage shows it. A run that resumes has been told.
-    async fn tell_of_gaps(&self) {
-        let Selection { since, until, after: None, .. } = self.selection else { return };
-        let period =
-            Selection { since: since.or(Some(Moment::UnixNs(0))), until, limit: Some(1), ..Selection::default() };
-        if let Ok(Ok(found)) = tokio::time::timeout(COVERAGE_WAIT, self.client.search(&period)).await {
-            partial_notice(&found.coverage).into_iter().for_each(|notice| eprintln!("{}", harmless(&notice)));
-        }
+    /// What an agent missed is in no trace, so only a search's coverage shows it. Returns up to when it has told.
+    async fn tell_of_gaps(&self, told_until_ns: i64) -> i64 {
+        let Selection { since, until, .. } = self.selection;
+        let since = Some(Moment::UnixNs(since.map_or(0, |fixed| fixed.unix_ns(0)).max(told_until_ns)));
+        let period = Selection { since, until, limit: Some(1), ..Selection::default() };
+        let Ok(Ok(found)) = tokio::time::timeout(COVERAGE_WAIT, self.client.search(&period)).await else {
+            return told_until_ns;
+        };
+        partial_notice(&found.coverage).into_iter().for_each(|notice| eprintln!("{}", harmless(&notice)));
+        found.period.until_ms * MILLISECOND_NS
     }
 
     fn keeps(&self, trace: &Trace) -> bool {

@@ -345,3 +345,17 @@ async fn a_run_that_is_stopped_within_a_page_sends_nothing_twice() {
     let state: Value = serde_json::from_slice(&std::fs::read(folder.path().join("state.json")).unwrap()).unwrap();
     assert_eq!((*received.borrow(), &state["accepted_spans"], &state["sent"]), (TRACES, &TRACES.into(), &Value::Null));
 }
+
+#[tokio::test]
+async fn a_run_that_resumes_is_told_of_gaps_too() {
+    let found = serde_json::json!({
+        "period": { "since_ms": 0, "until_ms": 1 }, "traces": [], "coverage": { "partial_because": ["a gap"] }
+    });
+    let search = axum::routing::get(async move || axum::Json(found));
+    let from = serve(Router::new().route("/api/v1/traces", search).fallback_service(viewer())).await;
+    let (folder, to) = (tempfile::tempdir().unwrap(), http_collector(200, PROTOBUF, "").await);
+    for accepted in ["1 span", "0 spans"] {
+        let said = said(&run(folder.path(), format!("export --from {from} --otlp {to} --state state.json")).await);
+        assert!(said.contains("may be partial: a gap") && said.contains(accepted), "{said}");
+    }
+}
