@@ -3,6 +3,7 @@
 mod beginning;
 mod file;
 mod otlp;
+mod recall;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

@@ -172,8 +172,12 @@ async fn overtaking_viewer() -> String {
     altered_viewer(|number, page| ExportPage { overtaken: number == 1, ..page }).await
 }
 
-/// It refuses to give more than ten pages.
 async fn altered_viewer(alter: fn(usize, ExportPage) -> ExportPage) -> String {
+    altered(viewer(), alter).await
+}
+
+/// It refuses to give more than ten pages.
+async fn altered(routes: Router, alter: fn(usize, ExportPage) -> ExportPage) -> String {
     let pages = Arc::new(AtomicUsize::new(0));
     let overtake = move |response: Response| {
         let pages = pages.clone();
@@ -190,7 +194,7 @@ async fn altered_viewer(alter: fn(usize, ExportPage) -> ExportPage) -> String {
             Response::from_parts(head, Body::from(postcard::to_stdvec(&page).unwrap()))
         }
     };
-    serve(viewer().layer(map_response(overtake))).await
+    serve(routes.layer(map_response(overtake))).await
 }
 
 #[tokio::test]
@@ -357,5 +361,39 @@ async fn a_run_that_resumes_is_told_of_gaps_too() {
     for accepted in ["1 span", "0 spans"] {
         let said = said(&run(folder.path(), format!("export --from {from} --otlp {to} --state state.json")).await);
         assert!(said.contains("may be partial: a gap") && said.contains(accepted), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn a_message_whose_ends_go_out_in_two_runs_keeps_its_link() {
+    use reqpath_records::{Exchange, Fingerprint};
+    let send = TraceId(u128::from_be_bytes(*b"the send's trace"));
+    let ends = [(send, Exchange::Send), (TraceId(send.0 + 1), Exchange::Process)].map(|(id, exchange)| {
+        let mut trace = Trace { id, ..lone_trace() };
+        let facts = &mut trace.spans[0].span.facts;
+        (facts.exchange, facts.message_key) = (Some(exchange), Some(Fingerprint::of(7)));
+        trace
+    });
+    // Each page has one trace, and is the last so far.
+    let shorten = async |mut request: axum::extract::Request| {
+        if request.uri().path().ends_with("export") {
+            let query = request.uri().query().unwrap_or("");
+            *request.uri_mut() = format!("/api/v1/export?limit=1&{query}").parse().unwrap();
+        }
+        request
+    };
+    let routes = reqpath_api::router_without_cluster(Arc::new(MemoryTraces::new(ends)));
+    let routes = routes.layer(axum::middleware::map_request(shorten));
+    let from = altered(routes, |_, page| ExportPage { caught_up: true, ..page }).await;
+    let (folder, (bodies, mut received)) = (tempfile::tempdir().unwrap(), tokio::sync::mpsc::unbounded_channel());
+    let to = serve(Router::new().fallback(async move |body: Bytes| {
+        bodies.send(body).unwrap();
+        ([(CONTENT_TYPE, PROTOBUF)], "")
+    }))
+    .await;
+    for _run in 0..2 {
+        let output = run(folder.path(), format!("export --from {from} --otlp {to} --state state.json")).await;
+        assert!(said(&output).contains("accepted 1 span"), "{}", said(&output));
+        assert!(received.recv().await.unwrap().windows(16).any(|bytes| bytes == send.0.to_be_bytes()));
     }
 }

@@ -89,6 +89,11 @@ impl Collector {
         })
     }
 
+    /// For traces that an earlier run has sent, so that later ones link to their messages.
+    pub fn recall(&mut self, traces: &[Trace]) {
+        self.messages.link(traces);
+    }
+
     /// Once told to stop, it sends only the rest of the trace that it is in. `done` is kept up to date, so it holds
     /// after an error too, and if the future is dropped. A few batches beyond it may then have arrived.
     pub async fn deliver(

@@ -18,6 +18,7 @@ use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
+use super::recall::Recall;
 use super::{Beginning, Source};
 use crate::local_cluster::interrupted;
 
@@ -70,6 +71,8 @@ struct Progress {
     /// The traces beyond `after` that a run had sent when it stopped within a page.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     sent: BTreeSet<TraceId>,
+    #[serde(default)]
+    recall: Recall,
     #[serde(flatten)]
     beginning: Beginning,
     accepted_spans: u64,
@@ -101,6 +104,7 @@ pub(super) async fn export(mut source: Source, options: Options) -> anyhow::Resu
     save(state, &began)?;
     (source.selection.since, source.selection.after) = (began.since, began.after.clone());
     source.beginning = began.beginning;
+    began.recall.remind(&mut collector, &source).await?;
 
     let mut progress = began.clone();
     let (pages, arriving) = mpsc::channel(1);
@@ -141,7 +145,9 @@ async fn deliver(
         let (before, mut beginning, mut done) = (progress.clone(), progress.beginning, Delivery::default());
         beginning.follow(&page);
         let mut still_ahead = progress.sent.clone();
-        page.traces.retain(|trace| !still_ahead.remove(&trace.id));
+        let mut recall = progress.recall.clone();
+        recall.follow(&progress.after, &page.traces);
+        collector.recall(&Vec::from_iter(page.traces.extract_if(.., |trace| still_ahead.remove(&trace.id))));
         let delivered = tokio::select! {
             biased;
             error = &mut given_up => Err(error),
@@ -151,7 +157,7 @@ async fn deliver(
         progress.rejected_spans += done.rejected_spans;
         let is_whole = done.traces == page.traces.len();
         if is_whole {
-            (progress.after, progress.beginning) = (Some(page.next.to_string()), beginning);
+            (progress.after, progress.beginning, progress.recall) = (Some(page.next.to_string()), beginning, recall);
             progress.sent = if page.caught_up { BTreeSet::new() } else { still_ahead };
             progress.times_overtaken += u64::from(page.overtaken);
         } else {
