@@ -19,10 +19,12 @@
 | A consumer's heading had the whole tree's size, and was green beside an unsure send | It did not tell the two apart | It gives both sizes, and names the doubt |
 | 0.9995 was "100% sure" | Confidences are stored to a thousandth | None is shown as over ">99.9%" |
 
-A mistyped label keeps a field in which to mend it, a release's time may be typed as it is printed, a 4xx has its status in the list, and a phone keeps the menu and the marks.
+A mistyped label keeps a field in which to mend it, a release's time may be typed as it is printed, a 4xx has its status in the list, a send with no consumer says so, and a phone keeps the menu and the marks.
+
+**Tried in vain.** Excluding the new version with the comparison's existing condition, which looked only at instances of the old one. The browser's test still showed 33% failed.
 
 **Tests.** `ui/tests/truthful.test.js`, in Chromium. The first row has a test of the API, since a trace file has no agents.
 
 **Cost.** A service's page searches for its slowest traces. A search with `side` reads up to a million spans, and says if that was too few. A phone has no bars in a trace.
 
-**What is left.** A send that nobody consumed has no mark. A search's first page keeps a relative period in its address. Releases' names can overprint on a phone.
+**What is left.** A search's first page keeps a relative period in its address. Releases' names can overprint on a phone.

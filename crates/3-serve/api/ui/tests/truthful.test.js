@@ -205,6 +205,10 @@ test("subscribers have a delivery each, and a heading claims no more than is kno
   assert.equal(await page.getByText("redelivered").count(), 0);
   await page.locator(".chip.warn", { hasText: "99.9% likely exact, but links around it are unsure" }).waitFor();
   await see(page, "It is >99.9% sure");
+  assert.equal(await page.getByText("no consumer found").count(), 0);
+  const alone = asTrace([placed(root, 0, 3), sent]);
+  await page.goto(`${await served([alone])}/#/trace/${alone.trace_id}`);
+  await see(page, "no consumer found");
 });
 
 test("an instance has the requests that timed out on it", async (t) => {

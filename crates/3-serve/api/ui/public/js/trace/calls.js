@@ -11,6 +11,7 @@
  * @property {number} depth
  * @property {number} descendants
  * @property {boolean} folded
+ * @property {boolean} [isConsumed] If it is a send whose message was processed.
  * @property {{ home: import("schema").TraceView, chance: number }} [dispute] If it is shown under a runner-up parent.
  */
 
@@ -28,6 +29,7 @@ export function callsOf(spans) {
       callOfSpan.push(Object.assign(parent, { server: span, last: span }));
       continue;
     }
+    if (parent && span.queue) parent.isConsumed = true;
     const [client, server] = span.kind === "client" ? [span, undefined] : [undefined, span];
     const depth = parent ? parent.depth + 1 : 0;
     const call = { client, server, first: span, last: span, parent, depth, descendants: 0, folded: false };

@@ -49,6 +49,7 @@ function marks(call, isFirstFailure) {
     !dispute && isUnsure(call) && chip("warn", `${percent(first.confidence ?? first.queue?.confidence)} sure`),
     first.queue && chip("muted", `queued ${duration(first.queue.waited_ns)}`),
     first.queue?.redelivered && chip("warn", "redelivered"),
+    call.client?.exchange === "send" && !call.isConsumed && !dispute && chip("muted", "no consumer found"),
     isDetached(call) && chip("muted", "detached"),
     call.folded && chip("muted", `+${count(call.descendants)}`),
   ];
