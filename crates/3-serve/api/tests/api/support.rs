@@ -175,8 +175,15 @@ impl Server {
     }
 }
 
+/// With no time limit, since the servers share its thread and may keep that busy.
 fn http() -> reqwest::Client {
-    reqpath_agent::http_client().unwrap()
+    reqpath_access::install_crypto();
+    reqwest::Client::builder()
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
+        .tls_certs_only([])
+        .build()
+        .unwrap()
 }
 
 pub fn client(urls: &[&str]) -> Client {
