@@ -23,7 +23,7 @@ A mistyped label keeps a field in which to mend it, a release's time may be type
 
 **Tried in vain.** Excluding the new version with the comparison's existing condition, which looked only at instances of the old one. The browser's test still showed 33% failed.
 
-**Tests.** `ui/tests/truthful.test.js`, in Chromium. The first row has a test of the API, since a trace file has no agents.
+**Tests.** `truthful.test.js` and `silence.test.js` in `ui/tests`, in Chromium.
 
 **Cost.** A service's page searches for its slowest traces. A search with `side` reads up to a million spans, and says if that was too few. A phone has no bars in a trace.
 
