@@ -138,6 +138,9 @@ pub struct AgentStatus {
     /// The times within which spans were dropped or refused, or that lie between two starts of the agent.
     #[serde(default)]
     pub losses: Vec<CaptureGap>,
+    /// The times in which a request was open for over a second: the latest, and those that a loss has cut off.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub long_requests: Vec<CaptureGap>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -176,8 +179,20 @@ mod tests {
     #[test]
     fn only_a_late_agent_explains_a_backlog() {
         let beside = |state| {
-            let (host, (retired, node, heard_ns, ledger, gaps, losses)) = ("h".into(), Default::default());
-            let agent = AgentStatus { host, state, retired, node, heard_ns, lag_ms: 145_000, ledger, gaps, losses };
+            let (host, (retired, node, heard_ns, ledger, gaps, losses, long_requests)) =
+                ("h".into(), Default::default());
+            let agent = AgentStatus {
+                host,
+                state,
+                retired,
+                node,
+                heard_ns,
+                lag_ms: 145_000,
+                ledger,
+                gaps,
+                losses,
+                long_requests,
+            };
             Status { agents: vec![agent], lag_ms: 9000, backlog_ms: 150_000, ..Status::default() }.unexplained_lag_ms()
         };
         assert_eq!([AgentState::Late, AgentState::Stopped, AgentState::Silent].map(beside), [9000, 150_000, 150_000]);

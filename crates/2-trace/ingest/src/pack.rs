@@ -1,12 +1,14 @@
 //! Turns a group of shipments into one blob: their batches, and then a head that lists them.
 
 use std::net::IpAddr;
+use std::num::NonZeroU16;
 use std::ops::Range;
 
 use bytes::Bytes;
 use reqpath_catalog::{Arrival, Backlog, BatchArrival, Fingerprints, HostNews, State, Taken};
 use reqpath_records::{
-    Batch, EncodedBatch, MILLISECOND_NS, Name, SECOND_NS, Seat, ServedByService, Shipment, Span, StreamId,
+    Batch, EncodedBatch, MILLISECOND_NS, Name, REQUEST_NS_MAX, SECOND_NS, Seat, ServedByService, Shipment, Span,
+    StreamId,
 };
 
 /// The agents' credit: batches cut more than this after their owner's horizon stay in their spools. That bounds the feed,
@@ -177,8 +179,13 @@ fn arrival(
             served.count(span);
             began_ns = began_ns.min(span.start_ns);
         };
+        let mut opened_ns = i64::MAX;
+        let see_open = |span: &Span| opened_ns = opened_ns.min(span.start_ns);
         // Only a batch with no spans can be a greeting, which is never pushed back.
-        let read = (is_due || batch.spans == 0).then(|| examine(batch, shipment.host, see));
+        let read = (is_due || batch.spans == 0).then(|| examine(batch, shipment.host, see, see_open));
+        let watermark_ns = read.iter().flatten().next().map_or(i64::MIN, |read| read.watermark_ns);
+        let open_for_s =
+            NonZeroU16::new((watermark_ns.saturating_sub(opened_ns).clamp(0, REQUEST_NS_MAX) / SECOND_NS) as u16);
         let anchor = read.iter().flatten().find_map(|read| read.anchor);
         let taken = match read {
             Some(Ok(read)) if read.is_greeting() || is_due => {
@@ -197,7 +204,17 @@ fn arrival(
             _ => break,
         };
         let &EncodedBatch { number, spans, cut_ns, cut_offset_ns, .. } = batch;
-        batches.push(BatchArrival { number, spans, cut_ns, cut_offset_ns, taken, served, began_ns, anchor });
+        batches.push(BatchArrival {
+            number,
+            spans,
+            cut_ns,
+            cut_offset_ns,
+            taken,
+            served,
+            began_ns,
+            anchor,
+            open_for_s,
+        });
     }
     let (taken, left) = shipment.batches.split_at(batches.len());
     let last_before_more = taken.last().filter(|_| *sent_spans < shipment.report.in_flight);
@@ -212,8 +229,13 @@ fn arrival(
 }
 
 /// A batch is read in full before it is taken, so that no later stage meets one that it cannot read.
-fn examine(encoded: &EncodedBatch, host: Name, see: impl FnMut(&Span)) -> Result<Batch, &'static str> {
-    let (batch, spans) = Batch::check_each(&encoded.body, see).map_err(|cause| cause.reason())?;
+fn examine(
+    encoded: &EncodedBatch,
+    host: Name,
+    see: impl FnMut(&Span),
+    see_open: impl FnMut(&Span),
+) -> Result<Batch, &'static str> {
+    let (batch, spans) = Batch::check_each(&encoded.body, see, see_open).map_err(|cause| cause.reason())?;
     if batch.host != host {
         return Err("wrong_host");
     }

@@ -47,7 +47,8 @@ impl Accounts {
             retired: book.account.retired,
             ledger: book.ledger(),
             gaps: book.account.gaps(),
-            losses: book.losses.periods(),
+            losses: book.loss_periods(),
+            long_requests: book.long_requests.0.clone(),
         });
         let pending: u64 = books.hosts.values().map(|book| book.pending()).sum();
         // Books that lack receipts take sealed spans for pending.

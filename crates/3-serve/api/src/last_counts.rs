@@ -63,6 +63,7 @@ mod tests {
             ledger,
             gaps: Vec::new(),
             losses: Vec::new(),
+            long_requests: Vec::new(),
         }
     }
 

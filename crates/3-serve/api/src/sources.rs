@@ -1,6 +1,7 @@
 //! What the routes read from, and how far its answers can be trusted just now.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +38,8 @@ const BLIND_LAG_MS: u64 = 15_000;
 const BLIND_GAP_MS: i64 = 2_000;
 /// A host whose agent has been gone for this long is taken to be retired. The traces of its callers tell if it is not.
 const RETIRED_AFTER_MS: i64 = 10 * 60_000;
+/// The status tells only of requests that were open for longer than this, and rounds their ages down to it.
+const BRIEF_REQUEST_MS: i64 = 1_000;
 /// Nearly all requests end within this time.
 const CUT_OFF_WITHIN_MS: i64 = 60_000;
 
@@ -130,8 +133,10 @@ pub(crate) struct Pulse {
     pub now_ns: i64,
     /// There are agents, and all are stopped or silent.
     pub has_only_absent_agents: bool,
-    late_by_ms: Vec<u64>,
-    silent_for_ms: Vec<u64>,
+    late_by_ms: Vec<(Name, u64)>,
+    silent_for_ms: Vec<(Name, u64)>,
+    /// When each host had requests open for long.
+    long_requests: Arc<BTreeMap<Name, Vec<CaptureGap>>>,
     /// When a host's agent captured nothing, and when one was stopped or silent and not yet taken to be retired.
     gaps: Arc<[(Name, Period)]>,
     absences: Arc<[(Name, AgentState, Period)]>,
@@ -186,7 +191,7 @@ impl Pulse {
 
     fn of(status: &Status) -> Self {
         let lags_ms =
-            |state| status.agents.iter().filter(|agent| agent.state == state).map(|agent| agent.lag_ms).collect();
+            |state| status.agents.iter().filter(|agent| agent.state == state).map(|it| (it.host, it.lag_ms)).collect();
         let periods = |of: fn(&AgentStatus) -> &[CaptureGap]| {
             let gaps = status.agents.iter().flat_map(|agent| of(agent).iter().map(|gap| (agent.host, gap)));
             gaps.map(|(host, gap)| (host, Period::around(gap.from_ns, gap.until_ns))).collect()
@@ -204,6 +209,7 @@ impl Pulse {
             restarted: status.agents.iter().filter(is_restarted).map(|agent| agent.host).collect(),
             gaps: periods(|agent| &agent.gaps),
             losses: periods(|agent| &agent.losses),
+            long_requests: Arc::new(status.agents.iter().map(|it| (it.host, it.long_requests.clone())).collect()),
             absences: absences.collect(),
             has_only_absent_agents,
             now_ns: status.now_ns,
@@ -241,6 +247,32 @@ impl Pulse {
         counts.into_values().max().unwrap_or(0)
     }
 
+    /// Whether a gap in what a host has reported, or any host, can have taken requests from the period. A request is
+    /// dated by its start, so the gap reaches back to the oldest that was open as it began.
+    fn touches(&self, host: Option<Name>, gap: Period, period: Period) -> bool {
+        let hosts = host.map_or((Unbounded, Unbounded), |host| (Included(host), Included(host)));
+        let long =
+            self.long_requests.range(hosts).flat_map(|it| it.1).map(|it| Period::around(it.from_ns, it.until_ns));
+        let open = long.filter(|open| open.until_ms + BRIEF_REQUEST_MS >= gap.since_ms);
+        let since_ms = open.map(|open| open.since_ms).fold(gap.since_ms, i64::min) - BRIEF_REQUEST_MS;
+        Period { since_ms, ..gap }.overlap(period).is_some()
+    }
+
+    /// The same for the gap that a lag leaves.
+    fn lag_touches(&self, host: Option<Name>, lag_ms: u64, period: Period) -> bool {
+        self.touches(
+            host,
+            Period { since_ms: self.now_ns / MILLISECOND_NS - lag_ms as i64, until_ms: i64::MAX },
+            period,
+        )
+    }
+
+    /// Names a host that lost spans after the period, while requests of the period were open.
+    fn cut_off(&self, period: Period) -> Option<String> {
+        let (host, _) = self.losses.iter().find(|&&(host, gap)| self.touches(Some(host), gap, period))?;
+        Some(format!("requests of {host} that were still open after this period may have been lost"))
+    }
+
     /// The hosts of which more of the period than this is missing, though their agents are not silent.
     fn uncaptured(&self, period: Period, tolerated_ms: i64) -> Option<String> {
         let stops = self.absences.iter().filter(|(_, state, _)| *state == AgentState::Stopped);
@@ -255,15 +287,16 @@ impl Pulse {
 
     /// What is missing from the period, if that is enough to hide an incident.
     pub fn blind_spot(&self, period: Period) -> Option<String> {
-        let hides =
-            |lag_ms: u64| lag_ms > BLIND_LAG_MS && self.now_ns / MILLISECOND_NS - (lag_ms as i64) < period.until_ms;
-        let is_silent = |&(_, state, gap): &(Name, AgentState, Period)| {
-            state == AgentState::Silent && gap.length_ms() > BLIND_LAG_MS as i64 && gap.overlap(period).is_some()
+        let hides = |host, lag_ms| lag_ms > BLIND_LAG_MS && self.lag_touches(host, lag_ms, period);
+        let is_silent = |&(host, state, gap): &(Name, AgentState, Period)| {
+            state == AgentState::Silent
+                && gap.length_ms() > BLIND_LAG_MS as i64
+                && self.touches(Some(host), gap, period)
         };
         let why = match () {
             () if self.unknown => "the cluster's status is out of reach".into(),
-            () if hides(self.lag_ms) => format!("linking is {} s behind", self.lag_ms / 1000),
-            () if self.late_by_ms.iter().copied().any(hides) => "an agent is late".into(),
+            () if hides(None, self.lag_ms) => format!("linking is {} s behind", self.lag_ms / 1000),
+            () if self.late_by_ms.iter().any(|&(host, lag_ms)| hides(Some(host), lag_ms)) => "an agent is late".into(),
             () if self.absences.iter().any(is_silent) => "an agent was silent".into(),
             () => return self.uncaptured(period, BLIND_GAP_MS.min(period.length_ms() / 2)),
         };
@@ -272,23 +305,23 @@ impl Pulse {
 
     /// The period's roll-up tells of agents that have since come back.
     pub fn coverage(&self, period: Period, rollup: Option<&Rollup>, unread: &Unread) -> Coverage {
-        // A request that began in the period may still have been running a little after it.
-        let age_ms = (self.now_ns - FINAL_WITHIN_NS) / MILLISECOND_NS - period.until_ms;
-        let reaches_period = |lag_ms: u64| lag_ms as i64 > age_ms;
-        let agents = |lags_ms: &[u64], state: &str| {
-            let lags_ms = lags_ms.iter().filter(|&&lag_ms| reaches_period(lag_ms));
+        // What had ended just before a lag began may not be final yet either.
+        let unsettled_ms = (FINAL_WITHIN_NS / MILLISECOND_NS) as u64;
+        let reaches_period = |host, lag_ms: u64| self.lag_touches(host, lag_ms + unsettled_ms, period);
+        let agents = |lags_ms: &[(Name, u64)], state: &str| {
+            let lags_ms = lags_ms.iter().filter(|&&(host, lag_ms)| reaches_period(Some(host), lag_ms)).map(|it| it.1);
             let worst_s = lags_ms.clone().max()?.div_ceil(1000);
             Some(match lags_ms.count() {
                 1 => format!("1 agent is {state} {worst_s} s"),
                 many => format!("{many} agents are {state} up to {worst_s} s"),
             })
         };
-        let is_behind = self.lag_ms > USUAL_LAG_MS && reaches_period(self.lag_ms);
+        let is_behind = self.lag_ms > USUAL_LAG_MS && reaches_period(None, self.lag_ms);
         let causes = [
             agents(&self.late_by_ms, "late by"),
             agents(&self.silent_for_ms, "silent for"),
             rollup.and_then(silences),
-            self.uncaptured(period, 0),
+            self.uncaptured(period, 0).or_else(|| self.cut_off(period)),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
             self.unknown.then(|| "the cluster's status is out of reach".to_owned()),
             unread.cause().map(|cause| format!("some stored traces are out of reach ({cause})")),

@@ -286,6 +286,10 @@ impl Account {
         self.retired = true;
     }
 
+    pub fn has_retired_backlog(&self) -> bool {
+        self.retired && self.streams.iter().any(|stream| stream.in_flight() > 0)
+    }
+
     /// Records a stream's report, unless a newer one overtook it.
     pub(crate) fn note_report(&mut self, id: StreamId, report: StreamReport, now_ns: i64) -> &mut Stream {
         self.retired = false;

@@ -1,5 +1,6 @@
 //! The head of a pack: what each shipment in it said, and where its batches lie. Only their hosts' owners read it.
 
+use std::num::NonZeroU16;
 use std::ops::Range;
 
 use reqpath_platform::tagged::{self, Unreadable};
@@ -51,6 +52,9 @@ pub struct BatchArrival {
     /// `None` in the positional form.
     #[serde(default)]
     pub anchor: Option<ClockAnchor>,
+    /// The age of the oldest span that was still open at its watermark, rounded down.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub open_for_s: Option<NonZeroU16>,
 }
 
 impl BatchArrival {
@@ -64,6 +68,7 @@ impl BatchArrival {
             served: ServedByService::default(),
             began_ns: 0,
             anchor: None,
+            open_for_s: None,
         }
     }
 

@@ -32,6 +32,8 @@ pub struct HostAccount {
     pub ledger: Ledger,
     pub gaps: Vec<CaptureGap>,
     pub losses: Vec<CaptureGap>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub long_requests: Vec<CaptureGap>,
 }
 
 /// All hosts' accounts, as of the draft's position in the feed or later.
@@ -107,8 +109,18 @@ impl DraftStatus {
     }
 
     fn agent_status(&self, account: HostAccount) -> AgentStatus {
-        let HostAccount { host, heard_ns, watermark_ns, present_ns, is_closed, retired, mut ledger, gaps, mut losses } =
-            account;
+        let HostAccount {
+            host,
+            heard_ns,
+            watermark_ns,
+            present_ns,
+            is_closed,
+            retired,
+            mut ledger,
+            gaps,
+            mut losses,
+            mut long_requests,
+        } = account;
         let state = if is_closed {
             AgentState::Stopped
         } else if self.time_ns - heard_ns > SILENT_AFTER_NS {
@@ -124,10 +136,21 @@ impl DraftStatus {
         (ledger.in_traces, ledger.pending) = (sealed - ledger.expired, ledger.stored - sealed);
         let (node, ahead_ns) = (self.owners[Group::of(host).index()], self.time_ns - self.status.now_ns);
         let (heard_ns, lag_ms) = (heard_ns - ahead_ns, age_ms(self.time_ns, watermark_ns));
-        for CaptureGap { from_ns, until_ns } in &mut losses {
+        for CaptureGap { from_ns, until_ns } in losses.iter_mut().chain(&mut long_requests) {
             (*from_ns, *until_ns) = (from_ns.saturating_sub(ahead_ns), until_ns.saturating_sub(ahead_ns));
         }
-        AgentStatus { host, state, retired, node: node.map(|node| node.0), heard_ns, lag_ms, ledger, gaps, losses }
+        AgentStatus {
+            host,
+            state,
+            retired,
+            node: node.map(|node| node.0),
+            heard_ns,
+            lag_ms,
+            ledger,
+            gaps,
+            losses,
+            long_requests,
+        }
     }
 }
 

@@ -84,7 +84,8 @@ impl Batch {
     /// Leaves as much of an encoded batch as a cluster can take that does not read sections.
     pub fn take_sections(body: &mut Bytes) -> Bytes {
         let mut input = Reader(body);
-        let mut rows = || Self::decode_rows(&mut input, Allowance::Unlimited, |_| Allowance::Unlimited, 0, |_| ());
+        let mut rows =
+            || Self::decode_rows(&mut input, Allowance::Unlimited, |_| Allowance::Unlimited, 0, |_| (), |_| ());
         if !Self::has_sections(body) || rows().is_err() {
             return Bytes::new();
         }
@@ -108,22 +109,26 @@ impl Batch {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Batch, DecodeError> {
-        Ok(Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans, usize::MAX, |_| ())?.0)
+        Ok(Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans, usize::MAX, |_| (), |_| ())?.0)
     }
 
     /// Fails as [`decode`](Self::decode) does, but keeps only the first of `spans` and of `open`. Also counts `spans`.
     pub fn check(bytes: &[u8]) -> Result<(Batch, usize), DecodeError> {
-        Self::check_each(bytes, |_| ())
+        Self::check_each(bytes, |_| (), |_| ())
     }
 
     /// The same, and shows each of `spans`, without its facts.
-    pub fn check_each(bytes: &[u8], see: impl FnMut(&Span)) -> Result<(Batch, usize), DecodeError> {
-        Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans, 1, see)
+    pub fn check_each(
+        bytes: &[u8],
+        see: impl FnMut(&Span),
+        see_open: impl FnMut(&Span),
+    ) -> Result<(Batch, usize), DecodeError> {
+        Self::decode_within(bytes, Allowance::NewHost, Allowance::Spans, 1, see, see_open)
     }
 
     /// For a batch that some node has accepted, which must not be refused because this one holds more names.
     pub fn decode_stored(bytes: &[u8]) -> Result<Batch, DecodeError> {
-        Ok(Self::decode_within(bytes, Allowance::Unlimited, |_| Allowance::Unlimited, usize::MAX, |_| ())?.0)
+        Ok(Self::decode_within(bytes, Allowance::Unlimited, |_| Allowance::Unlimited, usize::MAX, |_| (), |_| ())?.0)
     }
 
     fn decode_within(
@@ -132,10 +137,11 @@ impl Batch {
         of_host: fn(Name) -> Allowance,
         kept_max: usize,
         see: impl FnMut(&Span),
+        see_open: impl FnMut(&Span),
     ) -> Result<(Batch, usize), DecodeError> {
         check_limit(bytes.len() as u64, BATCH_BYTES_MAX, "bytes in a batch")?;
         let mut input = Reader(bytes);
-        let (mut batch, rows) = Self::decode_rows(&mut input, for_host, of_host, kept_max, see)?;
+        let (mut batch, rows) = Self::decode_rows(&mut input, for_host, of_host, kept_max, see, see_open)?;
         if Self::has_sections(bytes) {
             let allowance = of_host(batch.host);
             sections::read(&mut batch, rows, allowance, &mut input)?;
@@ -151,6 +157,7 @@ impl Batch {
         of_host: fn(Name) -> Allowance,
         kept_max: usize,
         see: impl FnMut(&Span),
+        see_open: impl FnMut(&Span),
     ) -> Result<(Batch, [usize; 2]), DecodeError> {
         input.version(input.0.first().map_or(VERSION, |&found| found.clamp(VERSION, VERSION_WITH_SECTIONS)))?;
         let host = for_host.name(input.text()?)?;
@@ -167,7 +174,7 @@ impl Batch {
         let (shapes, peers) = Default::default();
         let mut decoder = RowDecoder { id_bytes, id_high, previous_start_ns: watermark_ns, names, shapes, peers };
         let (spans, count) = decoder.rows(input, kept_max, see)?;
-        let (open, open_count) = decoder.rows(input, kept_max, |_| ())?;
+        let (open, open_count) = decoder.rows(input, kept_max, see_open)?;
         let batch = Batch { spans, open, addresses, anchor, lossy, last, ..Batch::empty(host, watermark_ns) };
         Ok((batch, [count, open_count]))
     }

@@ -12,14 +12,17 @@ use reqpath_blobs::BlobId;
 use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS, Moment, Taken};
 use reqpath_link::Robbed;
 use reqpath_records::status::Ledger;
-use reqpath_records::{BATCH_SPANS_MAX, BatchId, SECOND_NS, Seat, ServedByService, Span, StreamId};
+use reqpath_records::{
+    BATCH_SPANS_MAX, BatchId, CaptureGap, REQUEST_NS_MAX, SECOND_NS, Seat, ServedByService, Span, StreamId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::ahead::{Ahead, Origin};
 use super::copies::Copies;
 use super::doubt::Doubt;
-use super::former_clocks::FormerClocks;
+use super::former_clocks::{BATCH_GAP_NS_MAX, FormerClocks};
 use super::given_up::GivenUp;
+use super::long_requests::LongRequests;
 use super::losses::Losses;
 use super::saved::{in_runs, packed};
 use super::suspects::Suspects;
@@ -76,6 +79,7 @@ pub(crate) struct Book {
     pub former_clocks: FormerClocks,
     pub robbed: Robbed,
     pub losses: Losses,
+    pub long_requests: LongRequests,
     /// The latest [parting](BatchArrival::is_parting), and its stream as its agent calls it.
     pub(super) parting: Option<(StreamId, BatchId)>,
     pub(super) copies: Copies,
@@ -269,6 +273,9 @@ impl Book {
             true => self.withhold(&batch.served),
             false => self.served.add(&batch.served),
         }
+        if let Some(age_s) = batch.open_for_s {
+            self.note_open(i64::from(age_s.get()) * SECOND_NS, stored.reach_ns());
+        }
         let (queue, reached_ns) = match self.ahead.as_mut().filter(|_| arrival.overtaken().is_some()) {
             Some(ahead) => (&mut ahead.batches, &mut ahead.watermark_ns),
             None => (&mut self.unlinked, &mut self.watermark_ns),
@@ -279,6 +286,20 @@ impl Book {
             true => queue.push_back(stored),
             false => self.give_up(stored),
         }
+    }
+
+    fn note_open(&mut self, age_ns: i64, at_ns: i64) {
+        if self.long_requests.note(at_ns.saturating_sub(age_ns), at_ns) {
+            let sealed_until_ns = self.batches().map(Stored::reach_ns).fold(self.watermark_ns, i64::min);
+            self.long_requests.forget_before(sealed_until_ns, &self.losses.periods());
+        }
+    }
+
+    /// The times within which it lost spans. A retired host's backlog counts only until that is heard again.
+    pub fn loss_periods(&self) -> Vec<CaptureGap> {
+        let backlog =
+            CaptureGap { from_ns: self.watermark_ns.min(self.heard.time_ns - 1), until_ns: self.heard.time_ns };
+        self.losses.periods().into_iter().chain(self.account.has_retired_backlog().then_some(backlog)).collect()
     }
 
     /// To be called before the arrival is heard. It speaks of one stream, and a restarted agent may have more in others.
@@ -334,12 +355,27 @@ impl Book {
 
     /// Counts those of these spans as lost that are neither sealed nor in a lender's hands.
     pub fn write_off(&mut self, ordinals: impl IntoIterator<Item = u64>) {
+        let mut noted = 0..0;
         for ordinal in ordinals {
             if !self.sealed.contains(ordinal) && !self.is_lent(ordinal) {
                 self.sealed.insert(ordinal);
                 self.account.write_off(1);
+                if !noted.contains(&ordinal) {
+                    noted = self.note_loss(ordinal);
+                }
             }
         }
+    }
+
+    /// Notes the period of a lost span, and returns the ordinals that have the same.
+    fn note_loss(&mut self, ordinal: u64) -> Range<u64> {
+        let (from_ns, until_ns, ordinals) = match self.batches().find(|batch| batch.ordinals.contains(&ordinal)) {
+            Some(batch) => (batch.reach_ns() - BATCH_GAP_NS_MAX, batch.cut_ns, batch.ordinals.clone()),
+            // Only the spans of long requests outlive their batches.
+            None => (self.heard.time_ns - REQUEST_NS_MAX, self.heard.time_ns, ordinal..ordinal + 1),
+        };
+        self.losses.note(from_ns, until_ns);
+        ordinals
     }
 
     /// Batches that came by `sent_ns`, and of which this book knows nothing, were sealed between these times. Its own have

@@ -152,7 +152,7 @@ impl Losses {
         self.reached.map(|(stream, _)| stream)
     }
 
-    fn note(&mut self, mut from_ns: i64, mut until_ns: i64) {
+    pub(super) fn note(&mut self, mut from_ns: i64, mut until_ns: i64) {
         if from_ns >= until_ns {
             return;
         }

@@ -11,6 +11,7 @@ mod doubt;
 mod former_clocks;
 mod given_up;
 mod load;
+mod long_requests;
 mod losses;
 mod read;
 mod recount;

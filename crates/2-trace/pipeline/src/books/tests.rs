@@ -1,4 +1,5 @@
 mod overtaking;
+mod periods;
 mod snapshots;
 
 use std::ops::Range;

@@ -678,6 +678,30 @@ async fn time_that_was_not_seen_gets_no_all_clear() {
 }
 
 #[tokio::test]
+async fn a_gap_reaches_back_to_the_oldest_request_that_was_open_and_no_further() {
+    fn open_for_a_minute(status: &mut Status) -> &mut Status {
+        let [from_ns, until_ns] = [90, 30].map(|ago_s| NOW_NS - ago_s * SECOND_NS);
+        status.agents[0].long_requests.push(CaptureGap { from_ns, until_ns });
+        status
+    }
+    let traces = Arc::new(MemoryTraces::new(incident(|_, _| [home()])));
+    for (health, is_blind) in [
+        (Amended(|it| absent(open_for_a_minute(it), AgentState::Silent, 30)), true),
+        (Amended(|it| absent(open_for_a_minute(it), AgentState::Late, 30)), true),
+        (Amended(|it| open_for_a_minute(it).lag_ms = 30_000), true),
+        (Amended(|it| open_for_a_minute(it).agents[0].losses = flickers(30..31)), false),
+    ] {
+        let server = Server::of(reqpath_api::router(traces.clone(), Arc::new(health))).await;
+        for (period, is_touched) in [("since=85s&until=70s", true), ("since=110s&until=95s", false)] {
+            let found = server.json(&format!("/api/v1/traces?{period}"), 200).await;
+            assert_eq!(found["coverage"]["partial_because"][0].is_string(), is_touched, "{period}");
+            let mood = &server.json(&format!("/api/v1/overview?{period}"), 200).await["finding"]["mood"];
+            assert!(!(is_touched && is_blind && mood == "calm"), "{period}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_pause_between_two_runs_is_a_sure_loss_only_if_the_ledger_counts_one() {
     let traces = incident(|_, _| [home()]);
     let paused = Amended(|it| it.agents[0].losses = flickers(60..100));

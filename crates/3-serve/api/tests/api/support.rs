@@ -86,6 +86,7 @@ impl Health for Cluster {
             ledger: Default::default(),
             gaps: vec![],
             losses: vec![],
+            long_requests: vec![],
         };
         let mut status = Status { now_ns: NOW_NS, agents: vec![agent], ..Status::default() };
         status.unaccounted_hosts = self.unaccounted_hosts.clone();

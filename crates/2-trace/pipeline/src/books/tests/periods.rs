@@ -1,0 +1,74 @@
+//! The periods of losses, and of the requests that they may have cut off.
+
+use std::num::NonZeroU16;
+
+use reqpath_records::CaptureGap;
+
+use super::*;
+
+/// Batch 0 is cut at 900 s, and one more each second.
+fn dated(number: u64) -> Arrival {
+    let (mut shipped, watermark_ns) = (arrival("h", 1, number..number + 1), (900 + number as i64) * SECOND_NS);
+    shipped.batches[0] = BatchArrival::new(number, 10, watermark_ns, Taken::Stored { bytes: 0..1, watermark_ns });
+    shipped
+}
+
+fn seconds(periods: &[CaptureGap]) -> Vec<[i64; 2]> {
+    periods.iter().map(|it| [it.from_ns / SECOND_NS, it.until_ns / SECOND_NS]).collect()
+}
+
+#[test]
+fn spans_that_are_written_off_leave_their_period() {
+    let mut books = Books::of_all();
+    (0..9).for_each(|number| books.ship(dated(number)));
+    books.seal("h", 0..40);
+    books.book("h").write_off(20..60);
+    assert_eq!(seconds(&books.through_checkpoint().book("h").loss_periods()), [[903, 905]]);
+}
+
+#[test]
+fn a_retired_hosts_backlog_is_a_loss_until_the_host_is_heard_again() {
+    let (mut books, mut first) = (Books::of_all(), dated(0));
+    (first.report.captured, first.report.in_flight) = (20, 20);
+    books.ship(first);
+    books.enter(FeedItem::Retired("h".into()), at(20.0), None);
+    assert_eq!(seconds(&books.book("h").loss_periods()), [[900, 1000]]);
+    books.ship(dated(1));
+    books.enter(FeedItem::Retired("h".into()), at(40.0), None);
+    assert!(books.book("h").loss_periods().is_empty());
+}
+
+#[test]
+fn a_long_request_is_remembered_until_it_is_sealed_or_for_as_long_as_the_loss_that_cut_it_off() {
+    let mut books = Books::of_all();
+    for number in (0..3).chain(4..90) {
+        let mut shipped = dated(number);
+        shipped.batches[0].open_for_s = NonZeroU16::new(20);
+        books.ship(shipped);
+        books.book("h").unlinked.clear();
+    }
+    let kept = seconds(&books.through_checkpoint_as(true).book("h").long_requests.0);
+    assert_eq!((kept[0][0], kept[kept.len() - 1][1]), (880, 989));
+    assert!(kept.iter().all(|&[_, until_s]| !(935..965).contains(&until_s)), "{kept:?}");
+}
+
+/// As after a restore from a backup that is older than the host.
+#[test]
+#[should_panic(expected = "the loss has no period")]
+fn known_issue_spans_that_are_missing_before_a_hosts_first_known_batch_have_no_period() {
+    let mut books = Books::of_all();
+    books.ship(dated(5));
+    assert_eq!(books.ledger("h").dropped, 50);
+    assert!(!books.book("h").loss_periods().is_empty(), "the loss has no period");
+}
+
+#[test]
+#[should_panic(expected = "sealed spans count as dropped")]
+fn known_issue_a_lost_checkpoint_counts_a_hosts_sealed_spans_as_dropped() {
+    let mut books = Books::of_all();
+    books.ship(dated(0));
+    books.seal("h", 0..10);
+    *books.book("h") = Book::after_loss(reqpath_catalog::Account::default().after_loss(), 1 << 40);
+    books.ship(dated(1));
+    assert_eq!(books.ledger("h").dropped, 0, "sealed spans count as dropped");
+}
