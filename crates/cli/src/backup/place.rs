@@ -29,8 +29,10 @@ impl StoreArgs {
         if !place.contains("://") {
             // A node keeps its own copies under the same names, and deletes them.
             ensure!(!Path::new(place).join("consensus").exists(), "{place} is a node's data folder. Choose another");
-            let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(place);
-            made.with_context(|| format!("cannot create {place}"))?;
+            for folder in Archive::FOLDERS.map(|name| Path::new(place).join(name)) {
+                let made = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(folder);
+                made.with_context(|| format!("cannot create {place}"))?;
+            }
         }
         self.open(place)
     }

@@ -1,6 +1,7 @@
 //! Backups of a running cluster, and clusters that are founded from them.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::support::{Cluster, eventually, run, start_node};
@@ -159,4 +160,14 @@ fn a_damaged_catalog_is_passed_over_only_once_a_later_backup_has_followed_it() {
     assert_refused(original.ask(&format!("cluster restore {place}")), "It may be the newest");
     back_up(&original, &place);
     assert_eq!(traces(&restored_from(&[&place])), traces(&original));
+}
+
+#[test]
+fn a_backup_into_a_folder_that_exists_is_for_its_owner_alone() {
+    let mut cluster = Cluster::new(1);
+    cluster.start();
+    let place = cluster.dir().join("mounted").to_str().unwrap().to_owned();
+    std::fs::create_dir(&place).unwrap();
+    back_up(&cluster, &place);
+    assert_eq!(Vec::from_iter(files(&place, ".").iter().map(|it| it.metadata().unwrap().mode() & 0o77)), [0, 0]);
 }

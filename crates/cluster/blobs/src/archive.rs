@@ -22,6 +22,8 @@ pub struct Archive {
 }
 
 impl Archive {
+    pub const FOLDERS: [&str; 2] = ["blobs", "catalogs"];
+
     /// The folder must exist.
     pub fn in_folder(folder: &std::path::Path) -> io::Result<Self> {
         Ok(Self::new(LocalFileSystem::new_with_prefix(folder.canonicalize()?)?.with_fsync(true), Path::default()))
@@ -33,7 +35,8 @@ impl Archive {
     }
 
     fn new(store: impl ObjectStore, root: Path) -> Self {
-        Archive { store: Box::new(store), blobs: root.clone().join("blobs"), catalogs: root.join("catalogs") }
+        let [blobs, catalogs] = Self::FOLDERS.map(|name| root.clone().join(name));
+        Archive { store: Box::new(store), blobs, catalogs }
     }
 
     /// The names of the finished backups.
