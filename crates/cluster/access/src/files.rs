@@ -1,7 +1,9 @@
 //! Credentials files. Each is TOML, and only its owner can read it.
 
 use std::collections::BTreeMap;
+use std::fs::Permissions;
 use std::io::Write;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -104,9 +106,33 @@ pub(crate) fn save(path: &Path, contents: &impl Serialize) -> Result<()> {
     let write = || -> Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(path.parent().context("it is not a file")?)?;
         write!(file, "version = {VERSION}\n{}", toml::to_string(contents)?)?;
+        // Its node may run as another user than this command.
+        if let Ok(old) = path.metadata() {
+            fchown(&file, Some(old.uid()), Some(old.gid()))?;
+            file.as_file().set_permissions(Permissions::from_mode(old.mode() & 0o770))?;
+        }
         file.as_file().sync_all()?;
         file.persist(path)?;
         Ok(())
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replaced_file_keeps_its_owner_and_its_groups_rights() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("node.credentials");
+        let rights = || path.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+        save(&path, &toml::Table::new()).unwrap();
+        std::fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+        // Only root can give a file away.
+        let _ = std::os::unix::fs::chown(&path, Some(1), Some(1));
+        let before = rights();
+        save(&path, &toml::Table::new()).unwrap();
+        assert_eq!(rights(), before);
+    }
 }
