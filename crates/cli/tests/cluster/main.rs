@@ -5,6 +5,7 @@ mod losses;
 mod mistakes;
 mod old_data;
 mod retention;
+mod second_tries;
 mod secrets;
 mod secured;
 mod support;

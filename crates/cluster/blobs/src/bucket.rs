@@ -62,6 +62,14 @@ impl S3Config {
         format!("{}/{}", self.bucket, self.prefix.trim_matches('/'))
     }
 
+    /// Fails unless the store has this bucket, and lets these keys list it.
+    pub async fn check_exists(&self) -> Result<(), String> {
+        let Ok(bucket) = Bucket::open(self) else { return Ok(()) };
+        let listed = tokio::time::timeout(LISTING_LIMIT, bucket.folder(0).list(None).try_any(|_| ready(true))).await;
+        let explain = |cause| format!("this node's [blobs.s3] names {}, which cannot be listed: {cause}", self.place());
+        listed.unwrap_or_else(|late| Err(late.into())).map(drop).map_err(explain)
+    }
+
     /// Fails if the table lists blobs in a store, and this one has none of them.
     pub async fn check_holds_blobs(&self, registry: &dyn Registry) -> Result<(), String> {
         let mut name = None;

@@ -116,6 +116,10 @@ impl Catalog {
         // Every file may have the same mistake. This comes first, so that the profile keeps the place that was used.
         if let Some(s3) = s3.filter(|_| looks) {
             self.wait_until_sound(|| s3.check_holds_blobs(self)).await;
+            // A running cluster is given a store one node at a time, so no others can outvote the first.
+            if self.read(|state| state.has_known(id)) {
+                self.wait_until_sound(|| s3.check_exists()).await;
+            }
         }
         // Of two nodes that start at once, one at least must see the other's profile.
         let introduction = Command::Settings(SettingsCommand::Introduce(id, profile.clone()));

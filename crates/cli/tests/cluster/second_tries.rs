@@ -1,0 +1,66 @@
+//! The documented steps after a mistake, or after the cluster has changed.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
+use crate::support::{Cluster, eventually, run, start_node};
+
+#[test]
+fn a_working_node_is_not_let_in_with_a_bucket_that_does_not_exist() {
+    let store = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = store.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for mut socket in store.incoming().flatten() {
+            BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
+            let _ = socket.write_all(b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+        }
+    });
+    let mut cluster = Cluster::new(1);
+    cluster.start();
+    cluster.stop();
+    let s3 = format!("endpoint = 'http://{address}'\nbucket = 'typo'\naccess_key_id = 'a'\nsecret_access_key = 's'");
+    let config = format!("{}\n[blobs.s3]\n{s3}\n", cluster.text("node-1.toml"));
+    std::fs::write(cluster.dir().join("node-1.toml"), config).unwrap();
+    let _node = start_node(cluster.dir(), 1);
+    eventually(|| match cluster.ask("status") {
+        Err(why) if why.contains("typo/, which cannot be listed") => Ok(()),
+        other => Err(format!("{other:?}")),
+    });
+}
+
+#[test]
+#[should_panic(expected = "waits to hear from")]
+fn known_issue_a_restore_waits_for_a_founder_that_was_removed() {
+    let mut cluster = Cluster::new(3);
+    cluster.start();
+    let url = format!(":{}", cluster.port + 2);
+    let nodes = cluster.until(|status| status.nodes.iter().filter(|node| node.voter).count() == 3).nodes;
+    cluster.kill_node(3);
+    let id = nodes.iter().find(|node| node.url.ends_with(&url)).unwrap().id;
+    cluster.ask(&format!("cluster remove {id}")).unwrap();
+    cluster.ask("cluster backup backups").unwrap();
+    cluster.stop();
+    std::fs::remove_dir_all(cluster.dir().join("node-1")).unwrap();
+    let _node = start_node(cluster.dir(), 1);
+    cluster.ask("cluster restore backups").unwrap();
+}
+
+/// The first node's file, after `init` was run as the chart does for each of these lists of hosts.
+fn first_file(tries: &[&str]) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    tries.iter().for_each(|hosts| drop(run(folder.path(), &format!("init {hosts} --dir files")).unwrap()));
+    std::fs::read_to_string(folder.path().join("files/node-1.toml")).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "it waits for a founder that never ran")]
+fn known_issue_a_second_installation_with_fewer_nodes_keeps_the_firsts_founders() {
+    let file = first_file(&["a.invalid,b.invalid,c.invalid", "a.invalid"]);
+    assert!(!file.contains("b.invalid"), "it waits for a founder that never ran");
+}
+
+#[test]
+#[should_panic(expected = "it listens only on IPv4")]
+fn known_issue_a_node_with_a_name_is_out_of_reach_over_ipv6() {
+    assert!(!first_file(&["a.invalid"]).contains("0.0.0.0"), "it listens only on IPv4");
+}
