@@ -1,7 +1,7 @@
 //! When a host lost spans. Agents' counts have no times, so these come from what each arrival changes.
 
-use reqpath_catalog::{Account, Arrival, BatchArrival, Taken};
-use reqpath_records::{CaptureGap, Overtaken, SECOND_NS, StreamId};
+use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS, Taken};
+use reqpath_records::{CaptureGap, Lapse, Overtaken, SECOND_NS, StreamId, Uncovered};
 use serde::{Deserialize, Serialize};
 
 use super::ahead::Origin;
@@ -42,6 +42,8 @@ pub(crate) struct Losses {
     /// When it ended, if spans of it are no longer waited for. They count as a loss for as long as they have not come.
     missed_until_ns: Option<i64>,
     left: Vec<Left>,
+    /// How far the first batch after the latest missing ones reached.
+    hole_until_ns: Option<i64>,
 }
 
 impl Losses {
@@ -50,6 +52,16 @@ impl Losses {
         all.give_up_aside();
         all.give_up_left(|_| true);
         all.periods
+    }
+
+    /// Batches that declare no coverage show missing ones only as a pause, in which a request loses no call.
+    pub fn name_holes(&self, uncovered: &mut [Uncovered]) {
+        for period in uncovered.iter_mut().filter(|it| !it.is_declared && it.lapse == Lapse::Paused) {
+            let until_ns = period.until_ns.saturating_sub(period.anchor.map_or(0, |anchor| anchor.offset_ns));
+            if self.hole_until_ns.is_some_and(|hole_ns| hole_ns.abs_diff(until_ns) <= CLOCK_SLACK_NS as u64) {
+                period.lapse = Lapse::Missing;
+            }
+        }
     }
 
     /// To be called before the account hears the arrival.
@@ -87,6 +99,7 @@ impl Losses {
             running.for_each(|it| it.followed_ns = until_ns);
         }
         if has_hole || is_refused {
+            self.hole_until_ns = Some(until_ns);
             self.note(own_ns.unwrap_or(reached_ns), until_ns);
         }
     }

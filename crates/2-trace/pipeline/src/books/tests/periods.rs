@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU16;
 
-use reqpath_records::CaptureGap;
+use reqpath_records::{CaptureGap, Lapse};
 
 use super::*;
 
@@ -50,6 +50,18 @@ fn a_long_request_is_remembered_until_it_is_sealed_or_for_as_long_as_the_loss_th
     let kept = seconds(&books.through_checkpoint_as(true).book("h").long_requests.0);
     assert_eq!((kept[0][0], kept[kept.len() - 1][1]), (880, 989));
     assert!(kept.iter().all(|&[_, until_s]| !(935..965).contains(&until_s)), "{kept:?}");
+}
+
+#[test]
+fn missing_batches_are_a_hole_and_no_pause_even_if_their_agent_declares_no_coverage() {
+    for (next_number, lapse) in [(1, Lapse::Paused), (9, Lapse::Missing)] {
+        let (mut books, mut later) = (Books::of_all(), dated(next_number));
+        later.batches[0] = BatchArrival { number: next_number, ..dated(9).batches.remove(0) };
+        [dated(0), later].into_iter().for_each(|shipped| books.ship(shipped));
+        let batches = [900, 909].map(|seconds| Batch::empty("host".into(), seconds * SECOND_NS));
+        let linked = link(books.book("h"), &batches, |_| Default::default());
+        assert_eq!(Vec::from_iter(linked.progress.uncovered.iter().map(|it| it.lapse)), [lapse]);
+    }
 }
 
 /// As after a restore from a backup that is older than the host.
