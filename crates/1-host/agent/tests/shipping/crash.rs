@@ -9,6 +9,7 @@ use reqpath_platform::simulation::run;
 use reqpath_records::CaptureGap;
 use tempfile::TempDir;
 
+use crate::cluster::Ingest;
 use crate::rig::{ROOMY, Rig, batch, wait_ms};
 
 async fn boot(rig: &Rig, folder: &TempDir) -> (Arc<Shipper>, Arc<Tally>) {
@@ -366,4 +367,22 @@ fn a_kill_while_the_present_goes_ahead_of_a_backlog_loses_and_doubles_nothing() 
         });
     }
     assert!(overtakings > 20);
+}
+
+#[test]
+#[should_panic(expected = "spans are in no count")]
+fn known_issue_a_restored_cluster_is_not_told_of_a_stream_that_ended_after_its_backup() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        let shipper = rig.boot(ROOMY).await;
+        shipper.ship(batch(0..100)).await;
+        rig.finish(&shipper).await;
+        rig.lose_power();
+        let shipper = rig.boot(ROOMY).await;
+        wait_ms(2000).await;
+        *rig.ingest() = Ingest::default();
+        shipper.ship(batch(100..200)).await;
+        rig.finish(&shipper).await;
+        assert_eq!(rig.ingest().ledger().captured, 200, "spans are in no count");
+    });
 }
