@@ -1,6 +1,6 @@
 # A sure request lacks a call that was still held
 
-**Open.** A complete trace, rated 0.994, lacks a stored call. It was seen once, among 127,134 traces.
+**Mended** as [A37](A37-caps-under-the-judge.md). A complete trace, rated 0.994, lacks a stored call. It was seen once, among 127,134 traces.
 
 To see it, check out `a534bd80`, change `tagged::encode` to `tagged::encode_compressed` in `books/saved.rs`, and run `overload::a_burst_that_fills_the_links_leaves_a_backlog_that_drains`.
 The change only reshuffles the run. Later commits reshuffle it again and pass, which mends nothing.

@@ -136,32 +136,29 @@ pub enum Parentless {
 
 /// The probability that every request of a trace has exactly its calls, from their confidences.
 ///
-/// Processes are matched apart, so those multiply. But a slight doubt is mostly a precaution that keeps a request from passing
-/// for certain, and comes true about one time in three. So beside the worst, such doubts count for less, and still keep the trace from that.
+/// Processes are matched apart, so those multiply. But a request's doubt is the largest of several estimates, and a slight
+/// one comes true about one time in three. So beside the worst, such doubts count for less.
 #[derive(Clone, Copy)]
 pub struct Exactness {
     least: f32,
     of_others: f32,
-    of_all: f32,
 }
 
 impl Default for Exactness {
     fn default() -> Self {
-        Exactness { least: 1.0, of_others: 1.0, of_all: 1.0 }
+        Exactness { least: 1.0, of_others: 1.0 }
     }
 }
 
 impl Exactness {
-    const UNCERTAIN_MAX: f32 = 0.99;
-
     pub fn add(&mut self, confidence: f32) {
         let doubt = 1.0 - confidence.max(self.least);
         self.of_others *= 1.0 - doubt * (0.3 + 3.0 * doubt).min(1.0);
-        (self.least, self.of_all) = (self.least.min(confidence), self.of_all * confidence);
+        self.least = self.least.min(confidence);
     }
 
     pub fn probability(self) -> f32 {
-        (self.least * self.of_others).min(Self::UNCERTAIN_MAX).max(self.of_all)
+        self.least * self.of_others
     }
 }
 

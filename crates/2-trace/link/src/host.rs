@@ -212,11 +212,7 @@ impl HostLinker {
 
     /// Every span that was announced as unfinished and still is.
     pub fn unfinished(&self) -> Vec<Span> {
-        self.instances
-            .iter()
-            .flat_map(|linker| linker.window.announced())
-            .chain(self.left_open.iter().copied())
-            .collect()
+        self.instances.iter().flat_map(InstanceLinker::announced).chain(self.left_open.iter().copied()).collect()
     }
 
     /// Whether a process that is past its cold start is in a haze, behind a queue, or below the floor.
@@ -294,8 +290,8 @@ impl HostLinker {
         }
         let announce_before_ns = self.progress.watermark_ns.saturating_sub(ANNOUNCE_AFTER_NS);
         self.progress.linked_ns = self.progress.watermark_ns;
-        for InstanceLinker { window, .. } in &mut self.instances {
-            let earliest_ns = window.announce(announce_before_ns, &mut unfinished);
+        for linker in &mut self.instances {
+            let (earliest_ns, window) = (linker.announce(announce_before_ns, &mut unfinished), &mut linker.window);
             self.progress.linked_ns = self.progress.linked_ns.min(earliest_ns);
             self.robbed.append(&mut window.robbed);
             outliving_calls.append(&mut window.outliving_calls);
@@ -307,7 +303,7 @@ impl HostLinker {
         }
         self.aftermath.review(&mut fragments);
         self.forget_gone_instances();
-        let held = self.instances.iter().filter(|_| !self.robbed.is_empty()).flat_map(|it| it.window.announced());
+        let held = self.instances.iter().filter(|_| !self.robbed.is_empty()).flat_map(InstanceLinker::announced);
         let oldest_open_ns = held.map(|span| span.start_ns).fold(self.progress.watermark_ns, i64::min);
         let robbed = self.robbed.find(&mut fragments, oldest_open_ns);
         Linked {

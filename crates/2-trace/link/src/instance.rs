@@ -4,6 +4,7 @@ use reqpath_records::{Instance, Kind, Name, Span, Stuck};
 
 use crate::abandoned::Abandoned;
 use crate::blind::Blind;
+use crate::claims::Claims;
 use crate::containment::{contain, unmatch};
 use crate::contest::Contest;
 use crate::engine::{Engine, Round};
@@ -13,7 +14,7 @@ use crate::horizon::Horizon;
 use crate::late_calls::LateCalls;
 use crate::lost_calls::LostCalls;
 use crate::model::Model;
-use crate::orphans::{self, Orphans};
+use crate::orphans::Orphans;
 use crate::queues::Queues;
 use crate::tiers::Tiers;
 use crate::unproven::Unproven;
@@ -74,6 +75,7 @@ pub struct InstanceLinker {
     blind: Blind,
     orphans: Orphans,
     lost_calls: LostCalls,
+    claims: Claims,
     queues: Queues,
     unproven: Unproven,
     concurrency: f32,
@@ -103,6 +105,7 @@ impl InstanceLinker {
             blind,
             orphans,
             lost_calls,
+            claims: Claims::default(),
             queues: Queues::default(),
             unproven: Unproven::default(),
             concurrency,
@@ -181,9 +184,12 @@ impl InstanceLinker {
             self.lost_calls.follow(fragments, horizon.watermark_ns, open_requests);
             let reach_ns = || contest.search.belief.model.shapes.reaction.quantile_ns(0.99) as i64;
             self.orphans.follow(fragments, horizon.watermark_ns, reach_ns, &mut self.window.robbed);
-            orphans::doubt_beside_undecided(&mut self.window, earlier_fragments, reach_ns());
             // They follow their messages' ends just as late calls would.
             self.queues.free_polls(finished, &mut self.window.fragments, earlier_fragments);
+            horizon.is_final |= !has_survived;
+            let gap_ns = contest.search.belief.model.shapes.typical_ns as i64;
+            self.claims.is_waiting_futile = self.needs_short_rounds();
+            self.claims.follow(&mut self.window, earlier_fragments, horizon, gap_ns);
         }
         let least =
             if self.is_flagged && self.window.tally.linked_calls > FIRST_LINKS { CLEARED_FROM } else { FLAGGED_BELOW };
@@ -192,6 +198,16 @@ impl InstanceLinker {
         if let Some(failed_ns) = self.failed_ns.filter(|&failed_ns| failed_ns <= horizon.watermark_ns) {
             unmatch(&mut self.window.fragments, earlier_fragments, failed_ns);
         }
+    }
+
+    /// Announces the waiting spans that began before `before_ns`, and gives the earliest start among the others.
+    pub fn announce(&mut self, before_ns: i64, unfinished: &mut Vec<Span>) -> i64 {
+        self.window.announce(before_ns, unfinished).min(self.claims.announce(before_ns, unfinished))
+    }
+
+    /// The spans that were announced, and have yet to leave.
+    pub fn announced(&self) -> impl Iterator<Item = Span> {
+        self.window.announced().chain(self.claims.announced())
     }
 
     /// Whether long rounds would cost it accuracy: in a haze, behind a queue, or below the floor.

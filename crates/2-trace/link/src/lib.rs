@@ -14,6 +14,7 @@
 //!
 //! Both give each link a calibrated `rating`. What either gives is then mended for `late_calls` and `abandoned` requests, whose calls come after they have left.
 //! `holders` weighs whether the lone calls are those of requests that pause, and tells the engines where to look.
+//! A request that has `claims` on undecided calls waits for them, or leaves with its share of them as doubt.
 //!
 //! It reads no clock, socket or disk, and the same batches at the same effort always give the same fragments.
 
@@ -25,6 +26,7 @@ mod belief;
 mod bidding;
 mod blind;
 mod bracket;
+mod claims;
 mod clock;
 mod containment;
 mod contest;

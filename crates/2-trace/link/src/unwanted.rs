@@ -18,7 +18,7 @@ pub const CROWD_SPANS_MIN: usize = 1024;
 /// A candidate's weight is the calls of that class which its method usually makes, from the first of these to one. It has the
 /// second part of that unless it shows a sign of lacking one.
 const WEIGHT_MIN: f32 = 0.01;
-const UNSUSPECTED_FACTOR: f32 = 0.15;
+pub const UNSUSPECTED_FACTOR: f32 = 0.15;
 /// The weight of a cause that is no request, which grows with the share of the class that has had no taker.
 const OTHER_CAUSE_MIN: f32 = 0.03;
 const OTHER_CAUSE_PER_LONE: f32 = 400.0;

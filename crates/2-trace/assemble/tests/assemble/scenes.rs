@@ -552,13 +552,13 @@ fn a_trace_of_40_000_spans_names_its_deep_failure() {
 }
 
 #[test]
-fn slight_doubts_beside_the_worst_count_for_less_and_still_keep_a_trace_from_certainty() {
+fn slight_doubts_beside_the_worst_count_for_less_and_still_count() {
     let of_both = |confidence| {
         let ([_, front], [to_back, back]) = (call(1, 250, 1, 0, 10), call(2, 1, 2, 1, 9));
         let front = Fragment::Request { request: front, calls: vec![inferred(to_back)], confidence };
         assemble(vec![front, Fragment::Request { request: back, calls: Vec::new(), confidence }])[0].confidence.unwrap()
     };
-    assert!((0.97..0.975).contains(&of_both(0.98)) && (0.988..=0.99).contains(&of_both(0.994)));
+    assert!((0.97..0.975).contains(&of_both(0.98)) && (0.991..0.993).contains(&of_both(0.994)));
 }
 
 #[test]

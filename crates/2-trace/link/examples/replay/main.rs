@@ -152,41 +152,6 @@ fn replay(input: &Path, arguments: &Arguments) -> Result<String> {
             )?;
         }
     }
-    if std::env::var("DUMP").is_ok() {
-        for (host, o) in outcomes.clone() {
-            let by: std::collections::HashMap<_, _> = host.spans.iter().map(|s| (s.id, s)).collect();
-            let mut order: Vec<usize> = (0..host.spans.len()).collect();
-            order.sort_by_key(|&i| host.spans[i].start_ns);
-            let (mut nth, mut rows) = (std::collections::HashMap::new(), std::collections::BTreeMap::new());
-            for i in order {
-                let (s, a, f) = (&host.spans[i], &host.answers[i], &o.fates[i]);
-                if s.kind == reqpath_records::Kind::Client {
-                    let n: &mut u32 = nth.entry((a.parent, s.method)).or_default();
-                    *n += 1;
-                    let pm = a.parent.and_then(|p| by.get(&p)).map_or("-", |p| p.method.as_str());
-                    let r: &mut [f32; 5] =
-                        rows.entry((pm, s.method.as_str(), (*n).min(2), s.shares.is_some())).or_default();
-                    r[0] += 1.0;
-                    r[1] += f32::from(a.parent == f.parent);
-                    r[2] += f32::from(f.parent.is_none());
-                    r[3] += if f.parent.is_some() { f.confidence } else { 0.0 };
-                    r[4] += f32::from(f.parent.and_then(|p| by.get(&p)).is_some_and(|p| p.method.as_str() != pm));
-                }
-            }
-            for (k, r) in rows {
-                if r[0] - r[1] > 40.0 {
-                    println!(
-                        "{k:?} n{} right {:.0} lost {:.0} said {:.0} othermethod {:.0}",
-                        r[0],
-                        100.0 * r[1] / r[0],
-                        100.0 * r[2] / r[0],
-                        100.0 * r[3] / r[0],
-                        100.0 * r[4] / r[0]
-                    );
-                }
-            }
-        }
-    }
     let flags = if arguments.flags { flags::report(outcomes.clone(), from_ns) } else { String::new() };
     let robbed = if arguments.robbed { tally::robbed(outcomes.clone(), from_ns) } else { String::new() };
     let traces = tally::traces(outcomes.clone());

@@ -244,44 +244,61 @@ pub fn traces<'a>(hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>) -> Strin
         for ((span, answer), fate) in host.spans.iter().zip(&host.answers).zip(&outcome.fates) {
             let is_request = span.kind == Kind::Server;
             parents.insert(span.id, if is_request { answer.parent } else { fate.parent });
-            requests.extend(is_request.then(|| (span.id, fate.confidence, !spoiled.contains(&span.id))));
+            let times_ns = [span.last_ns(), span.last_ns() + fate.held_ns];
+            requests.extend(is_request.then(|| (span.id, fate.confidence, !spoiled.contains(&span.id), times_ns)));
         }
     }
     let mut traces = FxHashMap::from_iter(
         requests
             .iter()
             .filter(|it| parents[&it.0].is_none_or(|call| !parents.contains_key(&call)))
-            .map(|it| (it.0, (Exactness::default(), true))),
+            .map(|it| (it.0, (Exactness::default(), true, [0; 2]))),
     );
-    for (request, confidence, is_exact) in requests {
+    for (request, confidence, is_exact, times_ns) in requests {
         let mut ancestors = std::iter::successors(Some(request), |id| *parents.get(id)?).take(DEPTH_MAX);
         let root = ancestors.find(|id| traces.contains_key(id));
         let Some(trace) = root.and_then(|root| traces.get_mut(&root)) else { continue };
         trace.0.add(confidence);
         trace.1 &= is_exact;
+        trace.2 = [0, 1].map(|it| times_ns[it].max(trace.2[it]));
     }
     let (mut ratings, mut exact) = (Ratings::default(), Mean::default());
-    for (confidence, is_exact) in traces.into_values() {
+    let (mut sure, mut held_ms) = (Mean::default(), Vec::new());
+    for (confidence, is_exact, [ended_ns, left_ns]) in traces.into_values() {
+        sure.add(is_exact && confidence.probability() >= SURE);
+        held_ms.push((left_ns - ended_ns) / 1_000_000);
         ratings.add(confidence.probability(), is_exact);
         exact.add(is_exact);
     }
-    format!("  traces: {:.1} exact, {:.1} said, error {:.1}\n", exact.percent(), ratings.0.percent(), ratings.error())
+    held_ms.sort_unstable();
+    let held_ms = [50, 90, 99].map(|percent| *held_ms.get(held_ms.len() * percent / 100).unwrap_or(&0));
+    let (exact, said, error, sure) = (exact.percent(), ratings.0.percent(), ratings.error(), sure.percent());
+    format!(
+        "  traces: {exact:.1} exact, {said:.1} said, error {error:.1}, {sure:.1} sure and exact, held ms p50 p90 p99 {held_ms:?}\n"
+    )
 }
 
-/// A line for each request that is rated over 0.99, though a call of its own lies in it and has left with no parent.
+/// A line for each request that is rated sure, though a call of its own lies in it and has left with no parent.
+/// The last holds the bands of confidence against the truth.
 pub fn robbed<'a>(hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>, from_ns: i64) -> String {
-    let mut lines = String::new();
-    for (host, Outcome { fates, .. }) in hosts {
+    const BANDS: [f32; 5] = [0.997, 0.99, 0.97, 0.9, 0.0];
+    let (mut lines, mut bands) = (String::new(), [[0.0; 2]; BANDS.len()]);
+    for (host, outcome @ Outcome { fates, .. }) in hosts {
+        let spoiled = outcome.spoiled(host);
+        for (request, fate) in host.spans.iter().zip(fates).filter(|it| it.0.kind == Kind::Server) {
+            let band = &mut bands[BANDS.partition_point(|&least| least > fate.confidence)];
+            *band = [band[0] + f64::from(spoiled.contains(&request.id)), band[1] + f64::from(1.0 - fate.confidence)];
+        }
         let places = FxHashMap::from_iter(host.spans.iter().enumerate().map(|(place, span)| (span.id, place)));
         for ((call, answer), _) in host.spans.iter().zip(&host.answers).zip(fates).filter(|(_, fate)| fate.is_lost) {
             let Some(&place) = answer.parent.and_then(|parent| places.get(&parent)) else { continue };
             let (request, confidence) = (&host.spans[place], fates[place].confidence);
-            if confidence > 0.99 && call.last_ns() <= request.last_ns() {
+            if confidence >= SURE && call.last_ns() <= request.last_ns() {
                 let (instance, second) = (call.instance.name(), (call.start_ns - from_ns) as f64 / 1e9);
                 let (methods, ids) = ([request.method, call.method], [request.id, call.id]);
                 lines += &format!("  {instance} at {second:.1} s: {methods:?} {ids:?} at {confidence:.3}\n");
             }
         }
     }
-    lines
+    lines + &format!("  requests from {BANDS:?}, inexact and admitted: {bands:.0?}\n")
 }

@@ -70,13 +70,14 @@ impl Belief {
         self.release_lone_calls(window, horizon);
     }
 
-    fn unwanted(&self, window: &Window) -> Unwanted<Class> {
+    fn unwanted(&self, window: &mut Window) -> Unwanted<Class> {
         let calls = self.board.offers.iter().rev().map(|&(_, call)| call).filter(|&call| !self.board[call].decided);
         let claimed = |call: Slot| {
             let staying = self.leaders[call as usize].into_iter().filter(|it| !self.board[it.0].decided);
             staying.map(|it| it.1).sum::<f32>() + f32::from(self.board[call].is_kept)
         };
-        let calls = calls.map(|call| (call, self.board[call].class, claimed(call)));
+        calls.clone().for_each(|call| window.note_wanted(call, claimed(call)));
+        let calls = calls.map(|call| (call, self.board[call].class, window.wanted(call)));
         Unwanted::among(calls.filter(|it| it.2 < CLAIMED_MAX && !self.is_background_work(it.0)), window)
     }
 

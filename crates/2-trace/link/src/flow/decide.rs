@@ -119,14 +119,20 @@ impl Flow {
 
     fn doubt_beside_unwanted(&self, window: &mut Window, first_fragment: usize) {
         let calls = self.undecided_calls.iter().rev().map(|&id| &self.graph.nodes[id]);
+        let is_placed =
+            |call: &Node| call.observed.cause.is_some() || self.model.classes[call.class].audit.awaits_claims();
+        let claimed = |call: &Node| call.verdict.owners.iter().map(|it| it.1).sum::<f32>().min(1.0);
+        for call in calls.clone() {
+            if call.ticket.is_undecided(window) {
+                window.note_wanted(call.ticket.slot, if is_placed(call) { 1.0 } else { claimed(call) });
+            }
+        }
         let is_loose = |call: &&Node| {
-            let is_placed = call.observed.cause.is_some() || self.model.classes[call.class].audit.awaits_claims();
-            !is_placed
+            !is_placed(call)
                 && call.ticket.is_undecided(window)
                 && call.owner().1 < CLAIMED_MAX
                 && !(self.is_background_work(call) && (self.proves_background_work(call.class) || self.goes_on(call)))
         };
-        let claimed = |call: &Node| call.verdict.owners.iter().map(|it| it.1).sum::<f32>().min(1.0);
         let unwanted =
             Unwanted::among(calls.filter(is_loose).map(|it| (it.ticket.slot, it.class, claimed(it))), window);
         unwanted.doubt_requests(

@@ -3,7 +3,7 @@
 use reqpath_records::{Inference, MILLISECOND_NS, Parentless, RunnerUp, SECOND_NS};
 
 use super::ladder::{SURPRISE_MAX, Track};
-use super::lattice::{Claim, Lattice};
+use super::lattice::Lattice;
 use super::market::Market;
 use super::ring::NONE;
 use super::timeline::{CallId, Timeline};
@@ -26,10 +26,6 @@ const BACKGROUND_NS: i64 = SECOND_NS / 2;
 const UNWANTED_PRICE_MAX: f32 = 0.1;
 /// Of the links of a request that only a surprise explains.
 const SURPRISED_CONFIDENCE_MAX: f32 = 0.7;
-/// A search near the turns can miss that two requests have traded like calls, which only the other's end shows.
-const TWIN_CONFIDENCE_MAX: f32 = 0.985;
-const TWIN_GAPS: f32 = 4.0;
-const TWIN_PLACES: CallId = 3;
 
 /// The places of the two requests that believe most in a call, with their confidences.
 pub type Leaders = [(u32, f32); 2];
@@ -86,21 +82,8 @@ impl Decider<'_> {
             || waited_ns > TRAILING_NS && lattice.surprise < SURPRISE_MAX && is_sure() && !is_detained()
     }
 
-    /// Whether a like call left at about the same time, for a request that has yet to be decided.
-    fn has_unsettled_twin(&self, id: CallId, are_leaving: &[bool]) -> bool {
-        let (calls, reach_ns) = (&self.timeline.calls, (TWIN_GAPS * self.model.shapes.typical_ns) as u64);
-        let first = calls.end() - calls.len() as CallId;
-        (id.saturating_sub(TWIN_PLACES).max(first)..calls.end().min(id + TWIN_PLACES + 1)).any(|other| {
-            let (call, twin) = (&calls[id], &calls[other]);
-            let stays = || are_leaving.get(self.leaders[calls.place(other)][0].0 as usize) != Some(&true);
-            twin.class == call.class && !twin.is_decided && twin.start_ns.abs_diff(call.start_ns) < reach_ns && stays()
-        })
-    }
-
     /// Gives a request each call that it believes in more than any other does, and sends it off.
-    pub fn release(&mut self, place: usize, lattice: &Lattice, are_leaving: &[bool]) {
-        let has_twin = |claim: &Claim| claim.belief > 0.5 && self.has_unsettled_twin(claim.call, are_leaving);
-        let of_twins = if lattice.call_claims().iter().any(has_twin) { TWIN_CONFIDENCE_MAX } else { 1.0 };
+    pub fn release(&mut self, place: usize, lattice: &Lattice) {
         let (Timeline { calls, requests, .. }, window) = (&mut *self.timeline, &mut *self.window);
         let is_surprised = lattice.surprise > 2.0 * SURPRISE_MAX;
         let confidence_max = if is_surprised { SURPRISED_CONFIDENCE_MAX } else { 1.0 };
@@ -131,18 +114,19 @@ impl Decider<'_> {
         }
         // Errors come in runs, so a request is about as sure as its least sure link, or as its doubts in pairs.
         let of_doubts = (1.0 - 0.25 * lattice.doubt).max(0.0).powi(2);
-        window.release(request, (least.min(of_doubts).min(of_twins) * (1.0 - links * self.lost_share)).clamp(0.0, 1.0));
+        window.release(request, (least.min(of_doubts) * (1.0 - links * self.lost_share)).clamp(0.0, 1.0));
         window.forget(request);
     }
 
     /// Among the calls from `first` on. `have_left` is by place, and may be empty.
-    pub fn unwanted(&self, first: CallId, have_left: &[bool]) -> Unwanted<Class> {
+    pub fn unwanted(&mut self, first: CallId, have_left: &[bool]) -> Unwanted<Class> {
         let calls = &self.timeline.calls;
         let loose = (first..calls.end()).rev().filter(|&id| !calls[id].is_decided).map(|id| {
             let staying =
                 self.leaders[calls.place(id)].into_iter().filter(|it| have_left.get(it.0 as usize) != Some(&true));
             (calls[id].slot, calls[id].class, staying.map(|it| it.1).sum::<f32>())
         });
+        loose.clone().for_each(|(call, _, belief)| self.window.note_wanted(call, belief));
         let is_unwanted = |it: &(_, Class, f32)| it.2 < CLAIMED_MAX && !self.model.callee(it.1).may_be_background();
         Unwanted::among(loose.filter(is_unwanted), self.window)
     }

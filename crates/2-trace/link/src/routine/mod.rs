@@ -239,13 +239,14 @@ impl Routine {
         );
         let first_fragment = decider.window.fragments.len();
         for (place, track) in tracks.iter().enumerate().filter(|(place, _)| are_leaving[*place]) {
-            decider.release(place, &track.lattice, are_leaving);
+            decider.release(place, &track.lattice);
             if track.searches > 0 {
                 teacher.teach(place, track, decider.timeline, decider.model, pace);
             }
         }
+        let unwanted = decider.unwanted(self.undecided, are_leaving);
         let usual_calls = |method, class| decider.model.calls_per_request(method, class);
-        decider.unwanted(self.undecided, are_leaving).doubt_requests(
+        unwanted.doubt_requests(
             decider.window,
             first_fragment,
             horizon.watermark_ns - YOUNG_NS,

@@ -60,6 +60,8 @@ struct Held {
     listed_round: u32,
     /// The call that it was attached to.
     head: Option<Slot>,
+    /// Of an undecided call: how far its engine last believed that a request will take it.
+    wanted: f32,
     announced: bool,
     forgotten: bool,
 }
@@ -222,6 +224,7 @@ impl Window {
             calls,
             listed_round: self.round,
             head: None,
+            wanted: 0.0,
             announced: false,
             forgotten: false,
         };
@@ -252,6 +255,14 @@ impl Window {
 
     pub fn undecided(&self) -> impl Iterator<Item = Slot> {
         (0..self.held.len() as Slot).filter(|&slot| self.is_undecided(slot))
+    }
+
+    pub fn note_wanted(&mut self, call: Slot, belief: f32) {
+        self.held[call as usize].wanted = belief.min(1.0);
+    }
+
+    pub fn wanted(&self, call: Slot) -> f32 {
+        self.held[call as usize].wanted
     }
 
     /// For a matcher that hands over to another, and will mention no slot again.

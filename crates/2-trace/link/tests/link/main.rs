@@ -16,6 +16,7 @@ mod hints;
 mod honesty;
 mod known_issues;
 mod late;
+mod missing_calls;
 mod models;
 mod observed;
 mod oracle;

@@ -87,3 +87,35 @@ fn no_request_of_a_hurried_crowd_is_certain_without_its_call() {
     let certain = outcome.requests_from(0.0).filter(|it| it.1 > 0.99 && victims.contains(&it.0.id)).count();
     assert!(victims.len() >= 5 && certain == 0, "{certain} of {} are certain without a call", victims.len());
 }
+
+/// A longer request that is still open believes in the call, and later lets it go.
+#[test]
+fn a_short_request_is_seldom_sure_without_a_call_that_a_long_one_lets_go() {
+    let (mut robbed, mut sure, mut requests, mut all_sure) = (0, 0, 0, 0);
+    for seed in 0..10 {
+        let mut process = Process::new(seed);
+        process.serve("GET /bill", 30.0, 0.0..30.0, |handler| {
+            handler.wait(1.0);
+            if handler.chance(0.02) {
+                handler.call("stock", 2.0);
+            }
+            handler.wait(5.0);
+        });
+        process.serve("GET /order", 10.0, 0.0..30.0, |handler| {
+            handler.wait(3.0);
+            handler.call("stock", 2.0);
+            handler.call("query", 500.0);
+        });
+        let outcome = process.link();
+        let victims = std::collections::BTreeSet::from_iter(outcome.fragments.iter().filter_map(|it| match it {
+            Fragment::Lone { call, why: Parentless::NotFound } => process.truth[&call.id],
+            _ => None,
+        }));
+        robbed += victims.len();
+        requests += outcome.requests_from(0.0).count();
+        all_sure += outcome.requests_from(0.0).filter(|it| it.1 >= 0.9).count();
+        sure += outcome.requests_from(0.0).filter(|it| it.1 >= 0.9 && victims.contains(&it.0.id)).count();
+    }
+    assert!(robbed >= 50 && 10 * sure <= robbed, "{sure} of {robbed} are sure without their call");
+    assert_at_least(100.0 * all_sure as f64 / requests as f64, 76.0);
+}

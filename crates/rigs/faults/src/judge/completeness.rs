@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::Breaches;
 use super::Promise::Final;
+use super::confidence::{self, Lacking};
 use crate::history::Record;
 
 pub(super) fn check(record: &Record, breaches: &mut Breaches) {
@@ -48,14 +49,20 @@ pub(super) fn check(record: &Record, breaches: &mut Breaches) {
 }
 
 pub(super) fn check_calls(record: &Record, breaches: &mut Breaches) {
-    let stored = traces_by_span(record);
+    let (stored, mut lacking) = (traces_by_span(record), Lacking::default());
     for truth in &record.truth {
         let span_of = |id| truth.spans.iter().map(|it| &it.record.span).find(|span| span.id == id);
         for made in truth.spans.iter().filter(|it| it.record.span.kind == Kind::Client) {
             let (call, Some(request)) = (&made.record.span, made.parent.and_then(span_of)) else { continue };
             let (Some(whole), Some(part)) = (stored.get(&request.id), stored.get(&call.id)) else { continue };
-            let lacks_call =
-                whole.is_complete() && call.last_ns() <= request.last_ns() && was_given_up(call, part, whole);
+            if whole.id == part.id || !whole.is_complete() || call.last_ns() > request.last_ns() {
+                continue;
+            }
+            lacking.all.entry(call.instance).or_default().insert(whole.id);
+            if part.root().span.id == call.id {
+                lacking.given_up.entry(call.instance).or_default().insert(whole.id);
+            }
+            let lacks_call = was_given_up(call, part, whole);
             let example = || {
                 format!(
                     "{request:?} in {} ({:?}) and {call:?} in {} {:?}",
@@ -65,6 +72,7 @@ pub(super) fn check_calls(record: &Record, breaches: &mut Breaches) {
             breaches.require(!lacks_call, Final, "a complete trace lacks a stored call", example);
         }
     }
+    confidence::check(record, lacking, breaches);
 }
 
 /// A request that says that its caller has no record of the call is right, unless it also says that the agent was behind.

@@ -2,6 +2,7 @@
 
 mod agents;
 mod completeness;
+mod confidence;
 mod durability;
 mod finality;
 mod ledger;

@@ -34,7 +34,7 @@ const BELIEF_MIN: f32 = 0.02;
 /// In requests: a method, and a process, gets no surer with more.
 const EXPERIENCE_MAX: (f32, f32) = (1000.0, 5000.0);
 /// The least risk that a request lacks a call, for each unit of doubt in the links of its method, and of its own shortfall.
-/// Most wrong links are trades, of which both requests know.
+/// Most wrong links are trades, of which both requests know. `journal/matcher-claims.md` has the fit of the first.
 const LACKING_PER_DOUBT: f32 = 0.25;
 const LACKING_PER_SHORTFALL: f32 = 0.5;
 

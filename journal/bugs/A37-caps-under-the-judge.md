@@ -1,0 +1,16 @@
+# A37: sure traces lacked stored calls, and four caps hid that
+
+**Found by** the fault tests. A reviewer (a model) saw that the caps only quieted their judge.
+
+**How it showed.** Of the requests that lost a call, 96% were sure. The judge objected only over 0.99, and the caps were 0.95, 0.985, 0.99 and 0.99.
+
+**Cause.** A request left while its call was undecided, and nothing charged it for that call.
+
+**Fix.** The judge also holds each process's traces from 0.9 up against their confidences. The caps are gone. A request waits up to 1 s for a call
+that it may have made, or takes its share as doubt. [Claims](../matcher-claims.md#in-the-product) has the figures, and what was tried in vain.
+
+**Tests.** `a_short_request_is_seldom_sure_without_a_call_that_a_long_one_lets_go`, `missing_calls.rs` and `claims/tests.rs`.
+
+**Cost.** From timing alone, a trace's median wait in the linker rises by about 0.15 s. Where a capture begins amid a crowd, 60% of its first requests are sure, against 69%.
+
+**Left.** Unprompted parallel calls and hedges. A calibrated rating over 0.99 will now and then lack a call, which the judge never allows.
