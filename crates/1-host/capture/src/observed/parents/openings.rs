@@ -36,8 +36,8 @@ struct Call {
 /// What a thread has done since its last response.
 #[derive(Default)]
 pub(super) struct Turn {
-    answered: Option<Work>,
-    free_ns: i64,
+    pub answered: Option<Work>,
+    pub free_ns: i64,
     first_calls: Vec<Call>,
     calls: usize,
     has_opened: bool,
@@ -51,6 +51,14 @@ impl Turn {
     pub fn call(&mut self, class: Name, sent_ns: i64) {
         self.first_calls.extend((self.calls < PLACES).then_some(Call { class, free_ns: self.free_ns, sent_ns }));
         (self.calls, self.free_ns) = (self.calls + 1, sent_ns);
+    }
+
+    pub fn began_promptly(&self) -> bool {
+        self.first_calls.first().is_some_and(|call| call.sent_ns - call.free_ns <= PROMPT_NS_MAX)
+    }
+
+    pub fn goes_on(&self, now_ns: i64) -> bool {
+        now_ns - self.free_ns <= PROMPT_NS_MAX
     }
 
     pub fn reply(&mut self, time_ns: i64) {
@@ -93,7 +101,7 @@ impl Openings {
         if left_over.holds() || forecast.is_some_and(|it| it.streak >= STREAK_MIN && it.class == Some(class)) {
             return Opening::LeftOver(answered);
         }
-        turn.has_opened = own.holds_for_kind() || own >= Credit::default() && now_ns - turn.free_ns > PROMPT_NS_MAX;
+        turn.has_opened = own.holds_for_kind() || own >= Credit::default() && !turn.goes_on(now_ns);
         if turn.has_opened { Opening::Own } else { Opening::Unproven }
     }
 

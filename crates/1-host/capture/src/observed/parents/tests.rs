@@ -259,6 +259,22 @@ fn a_thread_calls_for_the_request_that_it_holds_and_then_for_none() {
 }
 
 #[test]
+fn a_call_that_follows_every_response_of_a_worker_is_for_the_answered_request() {
+    let links =
+        Story::of(Runtime::Unknown).repeat(30, |story, a, _| _ = story.read(a).write(a).write(a + 1).read(a + 1));
+    assert_eq!(links, [[11, 10]]);
+}
+
+#[test]
+fn a_call_that_a_thread_also_makes_while_idle_is_not_for_the_request_that_it_holds() {
+    let links = Story::of(Runtime::Unknown).repeat(10, |story, a, _| {
+        story.read(a).write(a + 1).write(a + 2).read(a + 2).read(a + 1).write(a).now.time_ns += 100_000_000;
+        story.write(a + 12).read(a + 12);
+    });
+    assert_eq!(links, [[11, 10]]);
+}
+
+#[test]
 fn a_goroutine_calls_for_its_makers_request_through_the_connections_writer() {
     let links = Story::of(Runtime::Go).repeat(1, |story, a, b| {
         story.task(1).read(a).spawn(a).spawn(a + 1).act(Action::HandOver, Act::Other, a + 1);

@@ -4,6 +4,7 @@
 use reqpath_probe::{Action, Event, Runtime};
 use reqpath_records::{Rule, SECOND_NS};
 
+use super::between::Between;
 use super::ledger::{Ledger, Work};
 use super::openings::{Opening, Turn};
 use super::proof::Proof;
@@ -50,6 +51,7 @@ impl Thread {
 #[derive(Default)]
 pub(super) struct Threads {
     threads: Recent<u32, Thread, LINGERING_KEPT>,
+    between: Between,
     items: Recent<u64, Work, KEPT>,
     /// As for the last that answered. A pool of hundreds takes long to show it of each.
     are_handed_requests: bool,
@@ -95,6 +97,9 @@ impl Follow for Threads {
             let has_strays = event.time_ns < self.strays_until_ns;
             match act {
                 Act::TakeRequests if thread.work.is_none_or(|work| work.first != message.id) => {
+                    if thread.work.is_none() {
+                        self.between.record(&thread.turn);
+                    }
                     let overlaps = thread.work.replace(Work::of_request(message)).is_some_and(|it| ledger.is_open(&it));
                     thread.penalty = if overlaps { OVERLAP_PENALTY } else { thread.penalty.saturating_sub(1) };
                     (thread.is_loop, thread.rounds[0]) = (thread.rounds[1] != event.round, event.round);
@@ -113,6 +118,11 @@ impl Follow for Threads {
                 Act::TakeReplies { .. } => thread.turn.reply(event.time_ns),
                 // A loop's first call for a request shows nothing amiss, and its response is never put to the test.
                 Act::Call if event.round > 0 && !ledger.proof.is_earned() => {}
+                Act::Call if thread.work.is_none() && !thread.is_loop && thread.penalty == 0 => {
+                    let answered = self.between.call(&thread.turn, message.method, event.time_ns);
+                    answered.into_iter().for_each(|work| ledger.link(message, work));
+                }
+                Act::Call if !thread.is_loop && self.between.may_be_unrelated(message.method) => {}
                 Act::Call => work.into_iter().for_each(|work| ledger.call(message, work)),
                 Act::Respond => {
                     let has_read = thread.work.take().is_some_and(|work| work.unclaimed_since_ns.is_none());
