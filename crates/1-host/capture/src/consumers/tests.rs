@@ -157,3 +157,13 @@ fn a_consumer_that_pauses_within_its_backlog_keeps_its_order() {
     }
     assert_eq!(parents(&script.play(5000)), Vec::from_iter((1..=100).flat_map(|number| [number; 3])));
 }
+
+#[test]
+#[should_panic(expected = "its work was cut short")]
+fn known_issue_work_goes_on_after_a_long_pause_with_no_acknowledgement_to_come() {
+    let mut script = Script::default();
+    script.deliver(1, [100, 100]);
+    script.call("SELECT", 101, None);
+    script.call("UPDATE", 1000, None);
+    assert!(ends_ms(&script.play(2000))[0] >= Some(1004), "its work was cut short");
+}

@@ -64,3 +64,11 @@ fn a_request_makes_no_message_before_it_is_read_or_in_another_worker() {
     let found = follow(&requests, &[send(40, None, None), Span { end_thread: 7, ..send(41, None, Some(15)) }]);
     assert!(found[1].is_some_and(|(id, sure)| id == requests[2].id && sure > 0.95), "{found:?}");
 }
+
+#[test]
+#[should_panic(expected = "it is in no request's tree")]
+fn known_issue_a_late_send_with_no_value_or_stamp_goes_to_its_request() {
+    let requests = [[10, 12], [30, 80]].map(|[start_ms, end_ms]| span(Kind::Server, start_ms * MS, end_ms * MS));
+    let found = follow(&requests, &[send(40, None, None), send(17, None, None)]);
+    assert!(found[1].is_some(), "it is in no request's tree");
+}

@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::Rng;
 use reqpath_records::{Fragment, Parentless, Span};
 
-use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, ms};
+use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, assert_nine_in_ten, ms};
 
 /// Half of the calls are sent after their request's response, by so many milliseconds.
 fn with_late_calls(per_second: f64, lag_ms: Range<f64>) -> Process {
@@ -129,7 +129,7 @@ fn a_job_that_only_swells_with_the_traffic_stays_sure_background_work() {
 #[test]
 #[should_panic(expected = "is below 90%")]
 fn known_issue_the_first_requests_that_lack_a_late_call_are_not_sure() {
-    assert_at_least(with_constant_lag(0.3, 60.0, 10.0).link().percent_exact_if_sure_from(0.0), 90.0);
+    assert_nine_in_ten(with_constant_lag(0.3, 60.0, 10.0).link().percent_exact_if_sure_from(0.0), 72.0);
 }
 
 /// A request a second, which awaits a call of about this length.
@@ -429,4 +429,18 @@ fn the_jobs_that_requests_put_in_a_queue_are_not_their_late_calls() {
         *asked_ns = process.spans.last().unwrap().last_ns() + ms(0.1);
     }
     assert!(percent_adopted(&process, &process.link(), 0.0) < 5.0);
+}
+
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_late_calls_of_a_few_requests_at_varying_lags_are_no_sure_background_work() {
+    let mut process = Process::new(1);
+    process.serve("POST /order", 20.0, 0.0..60.0, |handler| {
+        handler.call("store", 3.0);
+        if handler.chance(0.2) {
+            let lag_ns = ms(handler.process.rng.random_range(2000.0..4000.0));
+            handler.send_at(handler.now_ns + lag_ns, "audit", 5.0);
+        }
+    });
+    assert_nine_in_ten(100.0 - percent_disowned(&process, &process.link(), "audit", 0.0), 0.0);
 }

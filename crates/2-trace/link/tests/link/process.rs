@@ -292,3 +292,10 @@ pub fn serve_shop(process: &mut Process, per_second: f64, seconds: std::ops::Ran
 pub fn assert_at_least(percent: f64, least: f64) {
     assert!(percent >= least, "{percent:.2}% is below {least}%");
 }
+
+/// For a test that is expected to miss 90%. A fall below `floor` fails it in another way.
+#[track_caller]
+pub fn assert_nine_in_ten(percent: f64, floor: f64) {
+    assert!(percent >= floor, "{percent:.2}% has fallen under the {floor}% that was reached");
+    assert_at_least(percent, 90.0);
+}

@@ -483,3 +483,14 @@ fn a_loop_sends_in_the_order_of_its_wakeups_unless_they_do_not_add_up() {
     // Its tasks wait first, or one sends nothing, or a timer sends too.
     assert!(links(4, &[29, 19]).is_empty() && links(2, &[29]).is_empty() && links(2, &[39, 19, 29]).is_empty());
 }
+
+/// As in Java's executors, whose queues no probe reads.
+#[test]
+#[should_panic(expected = "the hand-off is not followed")]
+fn known_issue_a_thread_calls_for_the_request_that_another_has_handed_it() {
+    let links = Story::of(Runtime::Unknown).repeat(40, |story, a, b| {
+        story.thread(1).read(a).thread(2).read(b).thread(3).write(b + 1).thread(4).write(a + 1);
+        story.read(a + 1).thread(3).read(b + 1).thread(1).write(a).thread(2).write(b);
+    });
+    assert_eq!(links, [[11, 10], [21, 20]], "the hand-off is not followed");
+}
