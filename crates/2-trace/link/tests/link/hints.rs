@@ -71,3 +71,36 @@ fn a_hint_can_be_dropped_by_a_process_that_started_cold_with_long_gaps() {
     assert_at_least(without, 95.0);
     assert_at_least(percent(POOLED_THREADS), without - 0.5);
 }
+
+/// As in Netty, where each connection has a thread.
+#[test]
+#[should_panic(expected = "threads cost links")]
+fn known_issue_threads_that_belong_to_connections_cost_the_flow_nothing() {
+    let [without, with] = [false, true].map(|has_threads| {
+        let mut process = Process::new(5);
+        process.gap_ms = 0.4;
+        process.serve("GET /order", 800.0, 0.0..6.0, |handler| {
+            ["token", "query", "stock"].into_iter().for_each(|method| _ = handler.call(method, 150.0));
+        });
+        // The pool lends the connection that came back last.
+        process.spans.sort_by_key(|span| span.start_ns);
+        let mut freed_ns = Vec::new();
+        for span in &mut process.spans {
+            if span.kind == Kind::Server {
+                span.end_thread = u32::from(has_threads) * (1 + span.seq % 30);
+                continue;
+            }
+            let idle = (0..freed_ns.len()).filter(|&it| freed_ns[it] < span.start_ns).max_by_key(|&it| freed_ns[it]);
+            let connection = idle.unwrap_or(freed_ns.len());
+            freed_ns.resize(freed_ns.len().max(connection + 1), 0);
+            freed_ns[connection] = span.last_ns();
+            span.local = reqpath_records::Endpoint::new([192, 0, 2, 1].into(), connection as u16);
+            span.thread = u32::from(has_threads) * (1 + connection as u32 % 30);
+        }
+        let options = reqpath_link::Options { matcher: reqpath_link::Matcher::Flow };
+        process
+            .link_with(reqpath_link::HostLinker::new("host".into(), options), &Default::default())
+            .percent_right_during(2.0..6.0)
+    });
+    assert!(with >= without - 0.5, "threads cost links: {with}% against {without}%");
+}
