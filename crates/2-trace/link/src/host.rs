@@ -2,14 +2,15 @@
 
 use rayon::prelude::*;
 use reqpath_records::{
-    Batch, BatchEnd, ClockAnchor, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS, Span,
-    Uncovered,
+    Batch, BatchEnd, Call, ClockAnchor, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS,
+    Span, SpanId, Uncovered,
 };
 use rustc_hash::FxHashMap;
 
 use crate::aftermath::Aftermath;
 use crate::horizon::Horizon;
 use crate::instance::InstanceLinker;
+use crate::late_calls::LateClass;
 use crate::model::Model;
 use crate::saved::{self, RestoreError, Saved};
 use crate::window::clamp_time;
@@ -122,6 +123,27 @@ impl HostLinker {
     /// Says that its first batch follows one with this watermark and anchor, so that a pause between them is told.
     pub fn resume_from(&mut self, watermark_ns: i64, anchor: ClockAnchor) {
         self.left_off = Some(BatchEnd { watermark_ns, anchor: Some(anchor), last: false });
+    }
+
+    /// For the spans that are left out of its next batches since they are linked elsewhere. Late calls may follow them.
+    pub fn overhear<'a>(&mut self, spans: impl Iterator<Item = &'a Span>) {
+        for request in spans.filter(|span| span.kind == Kind::Server) {
+            if let Some(&place) = self.places.get(&request.instance) {
+                self.instances[place].late_calls.overheard.push(*request);
+            }
+        }
+    }
+
+    /// By process and method.
+    pub fn late_classes(&self) -> impl Iterator<Item = ((Instance, Name), LateClass)> {
+        self.instances
+            .iter()
+            .flat_map(|it| it.late_calls.classes().map(|(method, class)| ((it.instance, method), class)))
+    }
+
+    /// The open calls whose requests have left, each after that request.
+    pub fn open_detached_calls(&self) -> impl Iterator<Item = (SpanId, Call)> {
+        self.instances.iter().flat_map(|linker| linker.window.open_detached_calls())
     }
 
     /// The learned models, without any span.

@@ -69,7 +69,7 @@ pub struct InstanceLinker {
     pub window: Window,
     matcher: Matcher,
     decider: Decider,
-    late_calls: LateCalls,
+    pub late_calls: LateCalls,
     holders: Holders,
     abandoned: Abandoned,
     blind: Blind,

@@ -61,6 +61,7 @@ mod window;
 pub use containment::is_panic_contained;
 pub use host::{HostLinker, STEP_NS};
 pub use instance::FLAGGED_BELOW;
+pub use late_calls::LateClass;
 pub use library::Library;
 #[cfg(feature = "signs")]
 pub use rating::trail::{sign_names, take_signs};

@@ -108,6 +108,7 @@ impl Book {
         let shipped_through_ns = ahead.map_or(main.shipped_through_ns, |ahead| ahead.shipped_through_ns);
         (self.heard, self.shipped_through_ns) = (main.heard, shipped_through_ns.max(from_ns));
         self.suspects.clone_from(&main.suspects);
+        main.work.causes.append(&mut self.work.causes);
         self.linked.clear();
         // Once it has a batch it has all that follow, whatever their clocks say.
         let (usual_ns, from_ns) = (from_ns + BATCH_GAP_NS_MAX, if self.watermark_ns == 0 { from_ns } else { i64::MIN });

@@ -38,6 +38,25 @@ const NAMES_MAX: usize = 256;
 const MEMORY_COUNT: f32 = 40.0;
 const RUNNER_UP_MIN: f32 = 0.02;
 
+/// A process's calls of one method, of which some follow a response.
+#[derive(Clone, Copy)]
+pub struct LateClass {
+    reach_ns: i64,
+    is_mostly_late: bool,
+}
+
+impl LateClass {
+    /// Whether one of its calls cannot be judged without the responses up to then.
+    pub fn may_follow(self, fragment: &Fragment, until_ns: i64) -> bool {
+        let may_be_late = match fragment {
+            Fragment::Lone { .. } => true,
+            Fragment::Detached { call, .. } => self.is_mostly_late && call.span.facts.observed.is_none(),
+            Fragment::Request { .. } | Fragment::Unmatched { .. } => false,
+        };
+        may_be_late && fragment.head().start_ns.saturating_sub(self.reach_ns) <= until_ns
+    }
+}
+
 #[derive(Default)]
 struct Responder {
     spacing: Spacing,
@@ -52,6 +71,8 @@ pub struct LateCalls {
     watched_until_ns: i64,
     quiet_until_ns: i64,
     responses: Responses,
+    /// Requests that are linked elsewhere, until the round in which they end.
+    pub overheard: Vec<Span>,
     responders: FxHashMap<ResponseKind, Responder>,
     callees: FxHashMap<Name, Callee>,
     returns: Returns,
@@ -65,6 +86,19 @@ impl LateCalls {
         (1.0 - self.errors.leaning_on(0.0, 1.0)).max(0.0)
     }
 
+    pub fn classes(&self) -> impl Iterator<Item = (Name, LateClass)> {
+        let late = self.callees.iter().filter(|(_, callee)| callee.has_late_calls() || callee.source.is_some());
+        late.map(|(&class, callee)| {
+            (
+                class,
+                LateClass {
+                    reach_ns: callee.lag_ns().saturating_add(NEAR_NS),
+                    is_mostly_late: callee.is_mostly_lone(),
+                },
+            )
+        })
+    }
+
     /// `fragments` are those that the round's `finished` spans led to.
     pub fn follow(
         &mut self,
@@ -74,10 +108,16 @@ impl LateCalls {
         watermark_ns: i64,
     ) {
         let watermark_ns = clamp_time(watermark_ns);
+        // A clock that was set back would never reach them.
+        let until_ns = if watermark_ns < self.watermark_ns { i64::MAX } else { watermark_ns };
+        let (overheard, later): (Vec<_>, _) = self.overheard.drain(..).partition(|it| it.last_ns() <= until_ns);
+        let with_overheard = (!overheard.is_empty()).then(|| [finished, &Vec::from_iter(&overheard)].concat());
+        let finished = with_overheard.as_deref().unwrap_or(finished);
         if watermark_ns < self.watermark_ns || self.watermark_ns == 0 {
             let known_from_ns = finished.iter().map(|span| clamp_time(span.last_ns())).fold(watermark_ns, i64::min);
             *self = LateCalls { responses: Responses::from(known_from_ns), ..LateCalls::default() };
         }
+        self.overheard = later;
         let kept = kept_over((watermark_ns - std::mem::replace(&mut self.watermark_ns, watermark_ns)) as f32);
         if finished.len() <= QUIET_SPANS_MAX {
             self.quiet_until_ns = watermark_ns + QUIET_NS;

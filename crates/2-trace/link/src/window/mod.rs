@@ -469,6 +469,15 @@ impl Window {
         self.open.values().map(|&slot| *self.span(slot))
     }
 
+    pub fn open_detached_calls(&self) -> impl Iterator<Item = (SpanId, Call)> {
+        self.open.values().filter_map(|&slot| match &self.held[slot as usize] {
+            Held { span, fate: Fate::Alone(Solo::Detached { cause, inference, .. }), .. } => {
+                Some((*cause, Call { span: *span, inference: inference.clone() }))
+            }
+            _ => None,
+        })
+    }
+
     pub fn open_requests(&self) -> Vec<Span> {
         self.open_spans().filter(|span| span.kind == Kind::Server).collect()
     }

@@ -467,6 +467,7 @@ impl Book {
         self.given_up.forget_old(horizon_ns);
         self.sealed.shrink();
         let sealed = &self.sealed;
+        self.work.forget_sealed(sealed);
         // A later batch stays, since a new linker learns from it which of the spans listed as open are sealed.
         while self.linked.pop_front_if(|batch| sealed.count_missing(batch.ordinals.clone()) == 0).is_some() {}
         self.survivors.retain(|span| !sealed.contains(span.ordinal));

@@ -12,6 +12,7 @@ use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use super::SharedLibrary;
+use super::detached::{Causes, LateClasses};
 use super::doubles::{Doubles, Known};
 use super::lookahead::Lookahead;
 use super::namesakes::Namesakes;
@@ -66,6 +67,8 @@ pub(super) struct Job {
     pub from_ns: i64,
     /// How many such batches it passes over before its first.
     pub unread: usize,
+    /// In an express lane: those that either lane has found.
+    pub late_classes: LateClasses,
     /// As in the last [`Output`].
     pub untold: Arc<Vec<Span>>,
     pub effort: f32,
@@ -114,6 +117,7 @@ pub(super) struct Output {
     pub retired: Vec<(Range<u64>, Vec<Span>)>,
     pub given_up: Vec<Span>,
     pub dated: Vec<Dated>,
+    pub causes: Causes,
     pub models: Option<Bytes>,
     pub reports: Option<Vec<InstanceReport>>,
     pub effort: Effort,
@@ -178,12 +182,23 @@ impl Linker {
     }
 
     /// Their spans are still joined, and spoil the trees that they are part of. So those are left to the main lane.
-    fn disown_foreign(&self, fragments: &mut Vec<Fragment>) {
-        let Some((end, until_ns)) = self.foreign else { return };
+    /// Returns the causes of the other calls.
+    fn disown_foreign(&self, fragments: &mut Vec<Fragment>, late_classes: &LateClasses) -> Causes {
+        let Some((end, until_ns)) = self.foreign else { return Causes::default() };
         let until_ns = until_ns.max(self.snapshots_ns.unwrap_or(i64::MIN));
-        let is_foreign = |it: &mut Fragment| it.spans().any(|span| span.ordinal < end || span.start_ns <= until_ns);
+        let is_foreign = |it: &mut Fragment| {
+            it.spans().any(|span| span.ordinal < end || span.start_ns <= until_ns)
+                || late_classes
+                    .get(&(it.head().instance, it.head().method))
+                    .is_some_and(|class| class.may_follow(it, until_ns))
+        };
         let foreign = Vec::from_iter(fragments.extract_if(.., is_foreign));
         fragments.extend(foreign.iter().flat_map(Fragment::spans).map(|&span| Fragment::Unmatched { span }));
+        let ended = fragments.iter().filter_map(|fragment| match fragment {
+            Fragment::Detached { call, cause, late: false } => Some((*cause, call.clone())),
+            _ => None,
+        });
+        self.matcher.open_detached_calls().filter(|(_, call)| call.span.start_ns > until_ns).chain(ended).collect()
     }
 
     pub fn follow_orphans(&mut self, Linked { fragments, progress, .. }: &Linked) {
@@ -254,9 +269,12 @@ impl Job {
             if let Some((watermark_ns, anchor)) = self.left_off.or_else(before_its_run) {
                 self.linker.matcher.resume_from(watermark_ns, anchor);
             }
-            batches = self.only(batches, |ordinal| !self.linker.finished.contains(ordinal));
-        } else if self.batches.first().is_some_and(|first| first.ordinals.start < self.linker.finished.end()) {
-            keep_wanted(&mut batches, |ordinal| !self.linker.finished.contains(ordinal));
+            self.add_survivors(&mut batches);
+        }
+        let Linker { matcher, finished, .. } = &mut *self.linker;
+        if self.is_new || self.batches.first().is_some_and(|first| first.ordinals.start < finished.end()) {
+            matcher.overhear(batches.iter().flat_map(|it| &it.spans).filter(|span| finished.contains(span.ordinal)));
+            keep_wanted(&mut batches, |ordinal| !finished.contains(ordinal));
         }
         output.effort = Effort::over(&batches, self.effort);
         // Survivors make a batch even if every stored batch is lost.
@@ -281,7 +299,7 @@ impl Job {
                 add(&mut linked, self.redo(redo, &mut bodies, library, &mut output));
             }
             self.linker.follow_orphans(&linked);
-            self.linker.disown_foreign(&mut linked.fragments);
+            output.causes = self.linker.disown_foreign(&mut linked.fragments, &self.late_classes);
             linked.is_undated &= self.linker.lacks_anchor;
             (output.linked, output.reports) = (Some(linked), Some(self.linker.matcher.reports()));
         }
@@ -323,14 +341,18 @@ impl Job {
 
     /// The wanted spans of the survivors and the batches.
     pub fn only(&self, mut batches: Vec<Batch>, is_wanted: impl Fn(u64) -> bool) -> Vec<Batch> {
+        self.add_survivors(&mut batches);
+        keep_wanted(&mut batches, is_wanted);
+        batches
+    }
+
+    fn add_survivors(&self, batches: &mut Vec<Batch>) {
         if let Some(watermark_ns) = self.survivors.iter().map(Span::last_ns).max() {
             if batches.is_empty() {
                 batches.push(Batch::empty(self.host, watermark_ns));
             }
             batches[0].spans.splice(..0, self.survivors.iter().copied());
         }
-        keep_wanted(&mut batches, is_wanted);
-        batches
     }
 
     /// The host's own linker is past these spans, so they get one of their own.

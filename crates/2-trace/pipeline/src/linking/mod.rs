@@ -3,6 +3,7 @@
 mod announce;
 mod backlog;
 mod credit;
+mod detached;
 mod doubles;
 #[cfg(test)]
 mod flow_tests;
@@ -12,6 +13,8 @@ mod lookahead;
 mod namesakes;
 mod pace;
 mod pin;
+#[cfg(test)]
+mod skip_tests;
 mod skips;
 mod spares;
 #[cfg(test)]

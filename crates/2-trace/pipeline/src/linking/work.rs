@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::announce::Joined;
 use super::backlog::Patience;
 use super::credit::Grant;
+use super::detached::{Causes, LateClasses};
 use super::job::{Done, Job, Linker, Output, Redo};
 use super::pace::Pace;
 use super::pin::Pin;
@@ -19,6 +20,7 @@ use super::skips::Stretch;
 use crate::assemble_stage::Input;
 use crate::books::{Book, Books, Loan, Stored};
 use crate::lane::Lane;
+use crate::ordinals::Ordinals;
 
 /// Short steps keep a backlog flowing, since the other seats hear of each only when it ends.
 const STEP_NS_MAX: i64 = SECOND_NS;
@@ -95,6 +97,8 @@ pub(crate) struct Work {
     failing: Option<Instant>,
     pub(super) pace: Pace,
     pin: Pin,
+    pub causes: Causes,
+    late_classes: LateClasses,
     /// As of its last step, here or on an earlier owner.
     pub reports: Option<Vec<InstanceReport>>,
 }
@@ -102,7 +106,11 @@ pub(crate) struct Work {
 impl Work {
     /// For the same host in a new lane.
     pub fn successor(&self) -> Work {
-        Work { pace: self.pace.clone(), ..Work::default() }
+        Work { pace: self.pace.clone(), late_classes: self.late_classes.clone(), ..Work::default() }
+    }
+
+    pub fn forget_sealed(&mut self, sealed: &Ordinals) {
+        self.causes.forget(sealed, self.progress.as_ref().map_or(i64::MIN, |progress| progress.watermark_ns));
     }
 
     /// The cluster time of its last linked batch's watermark.
@@ -259,6 +267,7 @@ impl Book {
             is_express: now.is_express,
             from_ns: within_ns.start,
             unread,
+            late_classes: self.work.late_classes.clone(),
             untold: self.work.joined.untold.clone(),
         };
         self.work.linking = job.batches.len();
@@ -288,6 +297,7 @@ impl Book {
             retired,
             given_up,
             dated,
+            mut causes,
             models,
             reports,
             effort,
@@ -300,6 +310,13 @@ impl Book {
         if let Some(linked) = linked.as_mut().filter(|_| jumps > 0 || work.progress.is_none()) {
             linked.former_clocks.clone_from(&self.former_clocks.clocks);
         }
+        if now.is_express {
+            work.causes.append(&mut causes);
+        } else {
+            linked.iter_mut().for_each(|linked| work.causes.restore(&mut linked.fragments));
+            work.late_classes.clear();
+        }
+        work.late_classes.extend(work.linker.iter().flat_map(|linker| linker.matcher.late_classes()));
         work.failing = None;
         work.pace.note(effort);
         if let Some(last) = batches.checked_sub(1) {

@@ -1,0 +1,105 @@
+//! One host through both lanes, with its real matchers.
+
+use reqpath_records::{Batch, ClockAnchor, Fragment, Kind, MILLISECOND_NS, Seats, Span, SpanId};
+use rustc_hash::FxHashMap;
+
+use super::tests::{at, call, grant, with_backlog};
+use super::*;
+
+const BATCH_NS: i64 = SECOND_NS / 4;
+const SECONDS: i64 = 90;
+
+fn time_ns(second: i64) -> i64 {
+    call(0).start_ns + second * SECOND_NS
+}
+
+/// Ten requests a second at irregular times. Each has a call with the next id, which has these times from its response.
+fn traffic(call_ms: [i64; 2]) -> Vec<Batch> {
+    let span = |id, kind, method: &str, [start_ns, end_ns]: [i64; 2]| {
+        let (method, end_ns) = (method.into(), Some(end_ns));
+        Span { kind, method, start_ns, end_ns, status: 200, error: Some(false), ..call(id) }
+    };
+    let spans = Vec::from_iter((10..10 * (SECONDS - 5) as u64).flat_map(|number| {
+        let jitter_ns = Name::new(&number.to_string()).stable_hash() % 90_000_000;
+        let end_ns = time_ns(0) + (number * 100_000_000 + jitter_ns) as i64;
+        let [request_ns, call_ns] = [[-5, 0], call_ms].map(|times| times.map(|ms| end_ns + ms * MILLISECOND_NS));
+        [span(2 * number, Kind::Server, "GET /", request_ns), span(2 * number + 1, Kind::Client, "PUT /log", call_ns)]
+    }));
+    let batch = |number| {
+        let watermark_ns = time_ns(0) + number * BATCH_NS;
+        let ended = spans.iter().filter(|it| (0..BATCH_NS).contains(&(watermark_ns - it.last_ns())));
+        let open = spans.iter().filter(|it| (it.start_ns..it.last_ns()).contains(&watermark_ns));
+        Batch {
+            spans: ended.copied().collect(),
+            open: open.map(|&span| Span { end_ns: None, ..span }).collect(),
+            anchor: Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 }),
+            ..Batch::empty("host".into(), watermark_ns)
+        }
+    };
+    (0..4 * SECONDS).map(batch).collect()
+}
+
+fn store(book: &mut Book, batches: &[Batch], numbers: Range<usize>) {
+    for number in numbers {
+        let [start, end] = [number, number + 1].map(|end| batches[..end].iter().map(|it| it.spans.len() as u64).sum());
+        let (position, cut_ns) = (number as u64, batches[number].watermark_ns);
+        let like = with_backlog().unlinked[0].clone();
+        book.unlinked.push_back(Stored { position, ordinals: start..end, due_ns: cut_ns, cut_ns, ..like });
+    }
+}
+
+fn link_all(book: &mut Book, batches: &[Batch], skips_ns: &[Range<i64>]) -> Vec<Fragment> {
+    let mut fragments = Vec::new();
+    while let Some(next) = book.next_batch() {
+        let instant = Instant::now() + Duration::from_nanos(next.position * BATCH_NS as u64);
+        let now = Moment { instant, is_express: !skips_ns.is_empty(), ..at(time_ns(0)) };
+        let job = book.begin("host".into(), &grant(now), skips_ns, &Seats::default(), false);
+        let bodies = job.batches.iter().chain(&job.ahead).map(|it| Some(batches[it.position as usize].encode()));
+        let bodies = Vec::from_iter(bodies).into_iter();
+        let done = job.run(bodies, &Default::default(), &Library::default(), &SharedLibrary::default());
+        fragments.extend(book.finish(done, now).0.into_iter().flat_map(|linked| linked.fragments));
+    }
+    fragments
+}
+
+/// The seconds in which calls began that lack their true cause unmarked, once the matcher has had time to learn.
+fn parted_by_skips(call_ms: [i64; 2]) -> Vec<i64> {
+    let (batches, mut main) = (traffic(call_ms), Book::default());
+    let skips_ns = [i64::MIN..time_ns(20), time_ns(24)..time_ns(30), time_ns(34)..time_ns(40)];
+    store(&mut main, &batches, 0..76);
+    let mut fragments = link_all(&mut main, &batches, &[]);
+    store(&mut main, &batches, 76..batches.len());
+    let mut express = main.for_express();
+    express.borrow(&mut main, time_ns(20), 0);
+    let mut committed = link_all(&mut express, &batches, &skips_ns);
+    express.borrow(&mut main, time_ns(20), 0);
+    let is_seen = |root: &Span| skips_ns.iter().all(|skip| root.last_ns() < skip.start || skip.end <= root.start_ns);
+    committed.retain(|it| is_seen(it.head()) && !matches!(it, Fragment::Unmatched { .. }));
+    assert!(committed.iter().filter(|it| it.head().kind == Kind::Client).count() > 100);
+    committed.iter().flat_map(Fragment::spans).for_each(|span| main.sealed.insert(span.ordinal));
+    main.unlinked.iter_mut().for_each(|batch| batch.marks = Marks::default());
+    fragments.extend(committed.into_iter().chain(link_all(&mut main, &batches, &[])));
+
+    let spans = || batches.iter().flat_map(|batch| &batch.spans);
+    assert_eq!(fragments.iter().flat_map(Fragment::spans).count(), spans().count());
+    let causes = FxHashMap::from_iter(fragments.iter().filter_map(|fragment| match fragment {
+        Fragment::Detached { call, cause, .. } => Some((call.span.id, Some(*cause))),
+        Fragment::Lone { call, why: Parentless::NotFound } => Some((call.id, None)),
+        _ => None,
+    }));
+    let calls = spans().filter(|span| span.kind == Kind::Client && span.start_ns > time_ns(15));
+    let (marked, others): (Vec<&Span>, _) = calls.partition(|call| causes.get(&call.id) == Some(&None));
+    assert!(marked.len() < others.len() / 100, "{} calls say that their cause was not found", marked.len());
+    let parted = others.into_iter().filter(|call| causes.get(&call.id) != Some(&Some(SpanId(call.id.0 - 1))));
+    parted.map(|call| (call.start_ns - time_ns(0)) / SECOND_NS).collect()
+}
+
+#[test]
+fn a_call_that_follows_its_response_keeps_its_cause_across_skips() {
+    assert_eq!([[30, 35], [700, 705], [2500, 2505]].map(parted_by_skips), [[0; 0]; 3]);
+}
+
+#[test]
+fn a_call_that_outlives_its_request_keeps_its_cause_across_skips() {
+    assert_eq!([[-1, 400], [-1, 3000]].map(parted_by_skips), [[0; 0]; 2]);
+}
