@@ -11,7 +11,7 @@ use anyhow::Result;
 use futures::FutureExt;
 use reqpath_assemble::{Assembler, Origin};
 use reqpath_catalog::{Moment, Slice, Worker};
-use reqpath_records::{Batch, ClockAnchor, SECOND_NS, Seat, Trace, View};
+use reqpath_records::{Batch, ClockAnchor, SECOND_NS, Seat, Span, Trace, View};
 use tokio::task::JoinSet;
 
 use crate::Context;
@@ -165,11 +165,15 @@ pub(crate) fn defer_unfinished(
 /// Tells the main lane of the spans whose other sides may yet come to it, which it must not take for lost. The traces must
 /// be committed: it links again those that a slice's end fences off, and would take each side's partner for sealed.
 pub(crate) fn tell_loose_ends(context: &Context, traces: &[Trace]) {
-    let incomplete = traces.iter().filter(|trace| !trace.is_complete());
-    let sealed_calls = Vec::from_iter(incomplete.flat_map(|trace| &trace.spans).map(|placed| placed.span));
+    let sealed_calls = Vec::from_iter(traces.iter().flat_map(loose_ends));
     if let Some(main) = context.main_lane().filter(|_| !sealed_calls.is_empty()) {
         main.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
     }
+}
+
+/// A trace is complete without the callee of a call that was given up.
+fn loose_ends(trace: &Trace) -> impl Iterator<Item = Span> {
+    trace.spans.iter().map(|placed| &placed.span).filter(|span| !trace.is_complete() || span.went_unanswered()).copied()
 }
 
 /// A failure at a host that has fallen silent is most likely the incident itself, so it does not wait for that host.
