@@ -54,6 +54,7 @@ pub(crate) async fn load(context: &Context, resume: &Resume, groups: &[(Group, u
     let first_ns = entries.first().map_or(context.catalog.now_ns(), |first| first.at.time_ns);
     let unknown_until_ns = lost_pack_ns.unwrap_or(first_ns);
     books.do_without(context, unusable, REPEATED_WITHIN_NS, Some(unknown_until_ns), |_| true).await?;
+    books.hosts.values_mut().for_each(|book| book.suspects.forgotten_before_ns = Some(first_ns - REPEATED_WITHIN_NS));
     if resume.packs_position > resume.first_position() {
         // Lenders may yet seal what they have of the earlier batches, so the traces cannot tell.
         for book in books.hosts.values_mut() {

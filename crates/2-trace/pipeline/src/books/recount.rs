@@ -10,7 +10,7 @@ use reqpath_segments::Segment;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{sleep, timeout};
 
-use super::{Books, Stored};
+use super::{Books, Period, Stored};
 use crate::Context;
 use crate::fetch::fetch_all;
 
@@ -29,10 +29,10 @@ pub(crate) fn identity(span: &Span) -> Identity {
     (span.id, span.start_ns)
 }
 
-/// A host's spans in the traces that were committed between two times.
+/// A host's spans in the traces of a period.
 #[derive(Clone)]
 pub(crate) struct Sealed {
-    pub between_ns: (i64, i64),
+    pub period: Period,
     pub spans: FxHashSet<Identity>,
     /// Some of those traces, up to this time, have expired or were written off.
     pub gone_until_ns: Option<i64>,
@@ -69,22 +69,21 @@ impl Books {
     }
 }
 
-pub(crate) async fn sealed_between(context: &Context, host: Name, between_ns: (i64, i64)) -> Result<Sealed> {
-    let (segments, gone_until_ns) = committed(context, between_ns).await?;
+pub(crate) async fn sealed_between(context: &Context, host: Name, period: Period) -> Result<Sealed> {
+    let (mut segments, gone_until_ns) = committed(context, period.between_ns).await?;
+    segments.retain(|segment| segment.summary.coverage.start_ns.min <= period.began_by_ns);
     let spans = find(context, segments, move |of, span| (of == host).then_some(span)).await?.into_iter().collect();
-    Ok(Sealed { between_ns, spans, gone_until_ns })
+    Ok(Sealed { period, spans, gone_until_ns })
 }
 
-/// At least the host's sealed spans that were in no batch yet at some moment between these times, and whether some
-/// of their traces may be gone.
+/// At least the host's sealed spans that were in no batch yet at some moment between these times.
 pub(crate) async fn sealed_from_snapshot(
     context: &Context,
     host: Name,
     (from_ns, until_ns): (i64, i64),
-) -> Result<(Vec<Identity>, bool)> {
-    let (mut segments, gone_until_ns) = committed(context, (from_ns, context.catalog.read(State::now).time_ns)).await?;
-    segments.retain(|segment| segment.summary.coverage.start_ns.min <= until_ns);
-    Ok((find(context, segments, move |of, span| (of == host).then_some(span)).await?, gone_until_ns.is_some()))
+) -> Result<Sealed> {
+    let between_ns = (from_ns, context.catalog.read(State::now).time_ns);
+    sealed_between(context, host, Period { between_ns, began_by_ns: until_ns }).await
 }
 
 async fn find<T: Send + 'static>(

@@ -21,6 +21,15 @@ const FORKS_MAX: usize = 64;
 const PERIODS_MAX: usize = 16;
 /// An agent that has spans cuts a batch sooner than this after the last, even on a slow disk.
 const BETWEEN_CUTS_NS_MAX: i64 = 5 * SECOND_NS;
+/// The batches that were cut within one such stretch share a look at the traces.
+const LOOKED_UP_TOGETHER_NS: i64 = 60 * SECOND_NS;
+
+/// The traces that were committed between two times, and that began by a third.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Period {
+    pub between_ns: (i64, i64),
+    pub began_by_ns: i64,
+}
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "saved::Saved", into = "saved::Saved")]
@@ -31,6 +40,10 @@ pub(crate) struct Suspects {
     pub unknowable_until_ns: Option<i64>,
     /// Where the others of those traces are, for the batches that are spared on a disk's word.
     unknowable: Option<Unexplained>,
+    /// A lost checkpoint alone knew of the unexplained periods before this time.
+    pub(super) forgotten_before_ns: Option<i64>,
+    /// Of the batches that may have been sent by then.
+    forgotten: Vec<Range<u64>>,
     /// The cluster times that the batches cover which were given up, in order.
     pub holes_ns: Vec<(i64, i64)>,
     pub forks: Vec<Fork>,
@@ -92,6 +105,11 @@ fn holds(ordinals: &[Range<u64>], batch: &Stored) -> bool {
     ordinals.iter().any(|it| it.contains(&batch.ordinals.start))
 }
 
+fn hold(held: &mut Vec<Range<u64>>, ordinals: &Range<u64>) {
+    let before = held.pop_if(|last| last.end == ordinals.start);
+    held.push(before.map_or(ordinals.start, |it| it.start)..ordinals.end);
+}
+
 fn meet(one: (i64, i64), other: (i64, i64)) -> bool {
     one.0 <= other.1 && other.0 <= one.1
 }
@@ -128,9 +146,17 @@ impl Suspects {
     }
 
     /// The periods in whose traces the batch's spans may be.
-    pub fn periods_ns(&self, batch: &Stored) -> impl Iterator<Item = (i64, i64)> {
+    pub fn periods_of(&self, batch: &Stored) -> impl Iterator<Item = Period> {
         let has_it = |period: &&Unexplained| holds(&period.ordinals, batch) || holds(&period.vouched, batch);
-        self.unexplained.iter().chain(&self.unknowable).filter(has_it).map(|period| period.between_ns)
+        let known = self.unexplained.iter().chain(&self.unknowable).filter(has_it);
+        let forgotten = self.forgotten_before_ns.filter(|_| holds(&self.forgotten, batch)).map(|until_ns| {
+            let from_ns = batch.cut_ns - batch.cut_ns.rem_euclid(LOOKED_UP_TOGETHER_NS);
+            Period {
+                between_ns: (from_ns - CLOCK_SLACK_NS, until_ns),
+                began_by_ns: from_ns + LOOKED_UP_TOGETHER_NS + CLOCK_SLACK_NS,
+            }
+        });
+        known.map(|it| Period { between_ns: it.between_ns, began_by_ns: i64::MAX }).chain(forgotten)
     }
 
     /// Whether the batch is given up if some of that period's traces are gone.
@@ -161,9 +187,10 @@ impl Suspects {
             return false;
         }
         for period in self.periods().filter(|period| surely_after_ns <= period.sent_ns) {
-            let held = if *sent_after_ns <= period.sent_ns { &mut period.ordinals } else { &mut period.vouched };
-            let before = held.pop_if(|last| last.end == ordinals.start);
-            held.push(before.map_or(ordinals.start, |it| it.start)..ordinals.end);
+            hold(if *sent_after_ns <= period.sent_ns { &mut period.ordinals } else { &mut period.vouched }, ordinals);
+        }
+        if Some(surely_after_ns) < self.forgotten_before_ns {
+            hold(&mut self.forgotten, ordinals);
         }
         true
     }

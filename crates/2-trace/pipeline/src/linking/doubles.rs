@@ -10,7 +10,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::REACH_NS;
 use super::job::{Output, decode};
 use crate::Context;
-use crate::books::{Book, Fork, Identity, Sealed, Stored, Suspects, identity, sealed_between, sealed_from_snapshot};
+use crate::books::{
+    Book, Fork, Identity, Period, Sealed, Stored, Suspects, identity, sealed_between, sealed_from_snapshot,
+};
 use crate::fetch::fetch_all;
 use crate::ordinals::Ordinals;
 
@@ -42,8 +44,7 @@ impl Doubles {
         self.suspects.forks.retain(|fork| batches.iter().any(|batch| fork.streams.contains(&batch.stream)));
         // A backlog can have many jobs' worth of suspects.
         self.known.sealed.retain(|sealed| {
-            let may_need =
-                |it: &Stored| it.spans() == 0 || book.suspects.periods_ns(it).any(|ns| ns == sealed.between_ns);
+            let may_need = |it: &Stored| it.spans() == 0 || book.suspects.periods_of(it).any(|it| it == sealed.period);
             batches.is_empty() || batches.iter().any(may_need)
         });
         let may_look_up = self.unknown_forks().next().is_some();
@@ -59,13 +60,13 @@ impl Doubles {
     }
 
     /// The periods whose traces must be read before these batches are linked.
-    pub fn unread_ns(&self, batches: &[Stored]) -> BTreeSet<(i64, i64)> {
-        let needed = batches.iter().flat_map(|batch| self.suspects.periods_ns(batch));
-        needed.filter(|&ns| self.known.sealed.iter().all(|sealed| sealed.between_ns != ns)).collect()
+    pub fn unread(&self, batches: &[Stored]) -> BTreeSet<Period> {
+        let needed = batches.iter().flat_map(|batch| self.suspects.periods_of(batch));
+        needed.filter(|&period| self.known.sealed.iter().all(|sealed| sealed.period != period)).collect()
     }
 
     fn sealed_for(&self, stored: &Stored) -> impl Iterator<Item = &Sealed> {
-        self.known.sealed.iter().filter(|sealed| self.suspects.periods_ns(stored).any(|ns| ns == sealed.between_ns))
+        self.known.sealed.iter().filter(|sealed| self.suspects.periods_of(stored).any(|it| it == sealed.period))
     }
 
     fn unknown_forks(&self) -> impl Iterator<Item = &Fork> {
@@ -80,8 +81,8 @@ impl Doubles {
         bodies: &[Option<Bytes>],
     ) -> Result<Known> {
         let mut found = Known::default();
-        for between_ns in self.unread_ns(batches) {
-            found.sealed.push(sealed_between(context, host, between_ns).await?);
+        for period in self.unread(batches) {
+            found.sealed.push(sealed_between(context, host, period).await?);
         }
         if self.unknown_forks().next().is_none() {
             return Ok(found);
@@ -94,8 +95,9 @@ impl Doubles {
             let (linked, survivors) = &self.earlier;
             let pieces = Vec::from_iter(linked.iter().map(|batch| (batch.blob, batch.bytes.clone())));
             let pending = decode_all(linked, fetch_all(context, &pieces).await?);
-            let (mut all, are_some_gone) = sealed_from_snapshot(context, host, fork.between_ns).await?;
-            found.expired_ns.extend(are_some_gone.then_some(fork.between_ns));
+            let Sealed { spans: mut all, gone_until_ns, .. } =
+                sealed_from_snapshot(context, host, fork.between_ns).await?;
+            found.expired_ns.extend(gone_until_ns.map(|_| fork.between_ns));
             all.extend(pending.iter().flat_map(|(_, batch)| &batch.spans).map(identity).chain(survivors.clone()));
             found.from_snapshots.extend(all.into_iter().filter(|&(_, start_ns)| start_ns <= fork.host_ns));
             found.snapshots_ns.push(fork.between_ns);
@@ -123,7 +125,7 @@ impl Doubles {
 
     /// Whether the batch is left out whole, so that its host's coverage has a hole where its spans are given up.
     pub fn gives_up(&self, stored: &Stored) -> bool {
-        let is_needed = |sealed: &Sealed| self.suspects.needs_all_of(sealed.between_ns, stored);
+        let is_needed = |sealed: &Sealed| self.suspects.needs_all_of(sealed.period.between_ns, stored);
         self.known.sealed.iter().any(|sealed| sealed.gone_until_ns.is_some() && is_needed(sealed))
     }
 

@@ -100,9 +100,9 @@ pub(crate) fn link_with_some_gone(
         Job { batches: book.unlinked.range(..batches.len()).cloned().collect(), flushes: true, ..begin(book) };
     job.linker.begin(book, &job.batches, false);
     let bodies = Vec::from_iter(batches.iter().map(|batch| Some(batch.encode())));
-    let sealed = job.linker.doubles.unread_ns(&job.batches).into_iter().map(|between_ns| {
-        let spans = sealed_ids(between_ns).into_iter().map(|id| (id, START_NS)).collect();
-        crate::books::Sealed { between_ns, spans, gone_until_ns }
+    let sealed = job.linker.doubles.unread(&job.batches).into_iter().map(|period| {
+        let spans = sealed_ids(period.between_ns).into_iter().map(|id| (id, START_NS)).collect();
+        crate::books::Sealed { period, spans, gone_until_ns }
     });
     let sealed = doubles::Known { sealed: sealed.collect(), ..Default::default() };
     let done = job.run(bodies.into_iter(), &sealed, &Library::default(), &SharedLibrary::default());

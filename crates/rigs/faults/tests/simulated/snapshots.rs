@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::Result;
-use reqpath_catalog::FeedItem;
+use reqpath_catalog::{FeedItem, Start};
 use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Cluster, SECOND, Scenario, eventually};
 use reqpath_node::operator::Order;
@@ -368,6 +368,42 @@ fn the_ledger_says_how_many_it_may_count_twice_once_their_first_traces_have_expi
     scenario.run_bare(script).unwrap();
 }
 
+fn packs_since(cluster: &Cluster, position: u64) -> Vec<String> {
+    let entries = cluster.any().catalog().unwrap().read(|state| state.feed.since(position)).unwrap();
+    entries
+        .iter()
+        .filter_map(|entry| match entry.item {
+            FeedItem::Pack { blob, .. } => Some(blob.to_string()),
+            _ => None,
+        })
+        .collect()
+}
+
+fn checkpoint_of(cluster: &Cluster, agent: &Agent) -> String {
+    match cluster
+        .any()
+        .catalog()
+        .unwrap()
+        .read(|state| state.groups.of_host(agent.pattern.instance.host()).resume.start.clone())
+    {
+        Start::Checkpoint { blob, .. } => blob.to_string(),
+        _ => panic!("the host has no checkpoint"),
+    }
+}
+
+async fn lose_and_write_off(cluster: &Cluster, blobs: &[String]) -> Result<()> {
+    let servers = cluster.in_service();
+    servers.iter().for_each(|server| server.kill());
+    for (server, blob) in servers.iter().flat_map(|server| blobs.iter().map(move |blob| (server, blob))) {
+        server.host.disk.remove(&format!("blobs/{blob}.v1")).await?;
+    }
+    servers.iter().for_each(|server| server.release());
+    sleep(15 * SECOND).await;
+    cluster.order(Order::WriteOff).await?;
+    sleep(10 * SECOND).await;
+    Ok(())
+}
+
 /// Its first spans are sealed before any checkpoint has its book.
 #[test]
 fn a_new_hosts_repeats_double_nothing_though_all_of_its_packs_were_written_off() {
@@ -384,18 +420,7 @@ fn a_new_hosts_repeats_double_nothing_though_all_of_its_packs_were_written_off()
             while stored_spans(cluster).await?.is_empty() {
                 sleep(SECOND / 20).await;
             }
-            let entries = catalog.read(|state| state.feed.since(position)).unwrap();
-            let servers = cluster.in_service();
-            servers.iter().for_each(|server| server.kill());
-            for (server, entry) in servers.iter().flat_map(|server| entries.iter().map(move |entry| (server, entry))) {
-                if let FeedItem::Pack { blob, .. } = entry.item {
-                    server.host.disk.remove(&format!("blobs/{blob}.v1")).await?;
-                }
-            }
-            servers.iter().for_each(|server| server.release());
-            sleep(15 * SECOND).await;
-            cluster.order(Order::WriteOff).await?;
-            sleep(10 * SECOND).await;
+            lose_and_write_off(cluster, &packs_since(cluster, position)).await?;
             agent.ship_all(cluster, usize::MAX).await?;
             sleep(30 * SECOND).await;
             let (stored, ledger) = (stored_spans(cluster).await?, cluster.any().status().await?.ledger);
@@ -406,4 +431,32 @@ fn a_new_hosts_repeats_double_nothing_though_all_of_its_packs_were_written_off()
         };
         scenario.run_bare(script).unwrap();
     }
+}
+
+/// The second write-off takes the checkpoint that knew of the first.
+#[test]
+fn a_repeat_doubles_nothing_though_its_agent_was_away_for_two_write_offs() {
+    let scenario = Scenario::calm(21);
+    let script = async |cluster: &Cluster| {
+        sleep(20 * SECOND).await;
+        let (mut agent, mut made) = (Agent::of_server(&scenario, cluster), 0);
+        agent.run(cluster, 60, &mut made).await?;
+        let position = cluster.any().catalog().unwrap().read(|state| state.feed.end());
+        sleep(SECOND).await;
+        (0..10).for_each(|_| agent.cut(&mut made));
+        agent.clone().ship_all(cluster, usize::MAX).await?;
+        while stored_spans(cluster).await?.len() <= 60 {
+            sleep(SECOND / 20).await;
+        }
+        lose_and_write_off(cluster, &[packs_since(cluster, position), vec![checkpoint_of(cluster, &agent)]].concat())
+            .await?;
+        sleep(70 * SECOND).await;
+        lose_and_write_off(cluster, &[checkpoint_of(cluster, &agent)]).await?;
+        agent.ship_all(cluster, usize::MAX).await?;
+        sleep(30 * SECOND).await;
+        let stored = stored_spans(cluster).await?;
+        assert_eq!([stored.len(), BTreeSet::from_iter(&stored).len()], [made as usize; 2]);
+        Ok(())
+    };
+    scenario.run_bare(script).unwrap();
 }

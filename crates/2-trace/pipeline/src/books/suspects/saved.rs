@@ -17,6 +17,8 @@ pub(super) struct Saved {
     ordinals: Vec<Range<u64>>,
     unknowable_until_ns: Option<i64>,
     unknowable: Option<Unexplained>,
+    forgotten_before_ns: Option<i64>,
+    forgotten: Vec<Range<u64>>,
     earlier_holes_ns: Vec<(i64, i64)>,
     /// The latest hole.
     given_up_ns: Option<(i64, i64)>,
@@ -27,8 +29,17 @@ pub(super) struct Saved {
 
 impl From<Suspects> for Saved {
     fn from(suspects: Suspects) -> Self {
-        let Suspects { unexplained, unknowable_until_ns, unknowable, mut holes_ns, forks, successions, unsought } =
-            suspects;
+        let Suspects {
+            unexplained,
+            unknowable_until_ns,
+            unknowable,
+            forgotten_before_ns,
+            forgotten,
+            mut holes_ns,
+            forks,
+            successions,
+            unsought,
+        } = suspects;
         let all = unexplained.iter().cloned().reduce(|mut all, period| {
             all.add(period);
             all
@@ -42,6 +53,8 @@ impl From<Suspects> for Saved {
             ordinals,
             unknowable_until_ns,
             unknowable,
+            forgotten_before_ns,
+            forgotten,
             given_up_ns: holes_ns.pop(),
             earlier_holes_ns: holes_ns,
             forks,
@@ -53,12 +66,33 @@ impl From<Suspects> for Saved {
 
 impl From<Saved> for Suspects {
     fn from(saved: Saved) -> Self {
-        let Saved { sent_ns, ordinals, unknowable_until_ns, unknowable, forks, successions, unsought, .. } = saved;
+        let Saved {
+            sent_ns,
+            ordinals,
+            unknowable_until_ns,
+            unknowable,
+            forgotten_before_ns,
+            forgotten,
+            forks,
+            successions,
+            unsought,
+            ..
+        } = saved;
         let all =
             saved.unexplained_ns.map(|between_ns| Unexplained { ordinals, ..Unexplained::new(sent_ns, between_ns) });
         let unexplained = saved.unexplained.unwrap_or_else(|| Vec::from_iter(all));
         let holes_ns = saved.earlier_holes_ns.into_iter().chain(saved.given_up_ns).collect();
-        Suspects { unexplained, unknowable_until_ns, unknowable, holes_ns, forks, successions, unsought }
+        Suspects {
+            unexplained,
+            unknowable_until_ns,
+            unknowable,
+            forgotten_before_ns,
+            forgotten,
+            holes_ns,
+            forks,
+            successions,
+            unsought,
+        }
     }
 }
 

@@ -166,7 +166,7 @@ fn batches_that_only_a_disk_says_were_never_sent_are_looked_for_in_the_traces() 
         let backlog = Arrival { position: Some(Position { unsent, ..Position::default() }), ..arrival("h", 1, 1..2) };
         books.enter(pack(), at(9.0), Some(vec![dated(901, backlog)]));
         let book = books.book("h");
-        assert_eq!(book.suspects.periods_ns(&book.unlinked[1]).count(), usize::from(is_from_disk));
+        assert_eq!(book.suspects.periods_of(&book.unlinked[1]).count(), usize::from(is_from_disk));
     }
 }
 
