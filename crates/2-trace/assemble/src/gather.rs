@@ -76,7 +76,7 @@ struct Notes {
 const UNPROVEN_CONFIDENCE: f32 = 0.7;
 
 /// What the link stage already knows of a fragment's place.
-fn known_place(fragment: &Fragment) -> (Marks, Option<Gap>, Option<Cause>) {
+fn known_place(fragment: &Fragment, is_flush: bool) -> (Marks, Option<Gap>, Option<Cause>) {
     let instance = fragment.head().instance;
     match *fragment {
         Fragment::Request { ref request, .. } => {
@@ -86,6 +86,7 @@ fn known_place(fragment: &Fragment) -> (Marks, Option<Gap>, Option<Cause>) {
             let gap = match why {
                 Parentless::Background | Parentless::Unproven => None,
                 Parentless::NotFound => Some(Gap::ParentNotFound(instance.host())),
+                Parentless::NotRecorded if is_flush => Some(Gap::ParentOpen(instance.host())),
                 Parentless::NotRecorded => Some(Gap::ParentMissing(instance.host())),
             };
             (Marks::ROOT, gap, None)
@@ -191,7 +192,7 @@ impl Gatherer {
                 _ => None,
             };
             let intact = if let Some(Doubt::Slight(probability)) = doubt { probability } else { 1.0 };
-            let home = self.hold(fragment, intact, offset_ns, post);
+            let home = self.hold(fragment, linked.is_flush, intact, offset_ns, post);
             self.note(home, linked.is_undated.then(|| Gap::Late.into()), None);
             self.serials.push(home.serial);
             if let Fragment::Lone { call, why: Parentless::Background | Parentless::Unproven } = fragment {
@@ -259,8 +260,8 @@ impl Gatherer {
     }
 
     /// `intact` is the probability that its agent lost none of its calls.
-    fn hold(&mut self, fragment: &Fragment, intact: f32, offset_ns: i64, post: &mut Post) -> Home {
-        let (marks, gap, cause) = known_place(fragment);
+    fn hold(&mut self, fragment: &Fragment, is_flush: bool, intact: f32, offset_ns: i64, post: &mut Post) -> Home {
+        let (marks, gap, cause) = known_place(fragment, is_flush);
         // A request has no link to be inferred, so its confidence travels in that place, with any call of another trace that it awaited.
         let (head, inference, calls) = match fragment {
             &Fragment::Request { ref request, ref calls, confidence } => {

@@ -18,6 +18,8 @@ pub(crate) enum Gap {
     /// This host recorded the other side, under another sequence number.
     Renumbered(Name),
     ParentMissing(Name),
+    /// Its request may yet be recorded.
+    ParentOpen(Name),
     ParentNotFound(Name),
     MatcherFailed(Name),
     EndNotSeen(Name),
@@ -52,6 +54,7 @@ impl From<Gap> for Reason {
             Gap::Renumbered(host) => ("renumbered", Some(host)),
             Gap::CallsMissing(host) => ("calls_missing", Some(host)),
             Gap::ParentMissing(host) => ("parent_missing", Some(host)),
+            Gap::ParentOpen(host) => ("parent_open", Some(host)),
             Gap::ParentNotFound(host) => ("parent_not_found", Some(host)),
             Gap::MatcherFailed(host) => ("matcher_failed", Some(host)),
             Gap::EndNotSeen(host) => ("end_not_seen", Some(host)),
@@ -94,6 +97,7 @@ pub fn explain_reason(reason: Reason) -> String {
         }
         "calls_missing" => format!("A request may lack calls, at a time when calls from {host} went unrecorded."),
         "parent_missing" => format!("The request that made this call on {host} was not recorded."),
+        "parent_open" => format!("The request that made this call was still open in the last report from {host}."),
         "parent_not_found" => format!("A request on {host} probably made this call, but it could not be told which."),
         "matcher_failed" => format!("Matching failed for a process on {host}, so its calls were left unlinked."),
         "end_not_seen" => format!("The agent on {host} never saw a request end."),

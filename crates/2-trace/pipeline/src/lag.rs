@@ -1,7 +1,7 @@
 //! The lag: the age of the oldest batch that should be in traces by now, and is not. Answers go by it to say whether they
 //! may lack traces, so it errs on the long side.
 
-use reqpath_catalog::Lag;
+use reqpath_catalog::{Lag, State};
 use reqpath_records::MILLISECOND_NS;
 
 use crate::books::{Book, Stored};
@@ -34,6 +34,7 @@ impl Lane {
     /// Of the traces that wait for another seat or for their commit.
     pub fn lag(&self, now_ns: i64) -> Lag {
         let age_ns = now_ns - self.sealing.oldest_horizon_ns().unwrap_or_else(|| self.assembled.lock().slowest_ns);
-        Lag { backlog_ns: age_ns, cluster_ns: age_ns }
+        let awaits_fleet = self.context.catalog.read(State::awaits_fleet);
+        Lag { backlog_ns: age_ns, cluster_ns: if awaits_fleet { 0 } else { age_ns } }
     }
 }

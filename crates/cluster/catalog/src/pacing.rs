@@ -13,6 +13,10 @@ const EXPRESS_DELAY_NS_MAX: i64 = SECOND_NS;
 const AFTER_SKIP_NS: i64 = 3 * SECOND_NS;
 /// A host that has yet to reach an older one could bring nothing in time.
 const SKIPS_KEPT: usize = 3;
+/// A host that the horizon has passed by more fell silent by itself.
+const SILENT_TOGETHER_NS: i64 = 5 * SECOND_NS;
+/// A fleet that is in touch ships more often.
+const UNSHIPPED_NS_MIN: i64 = 2 * SECOND_NS;
 
 /// Batches cut from `from_ns` on are linked ahead of the older ones. It lasts for one epoch, so its end fences off its
 /// commits as the loss of a seat does.
@@ -135,6 +139,19 @@ impl State {
             left < 0
         };
         medians.into_iter().find(is_middle).map(|(median_ns, _)| median_ns)
+    }
+
+    /// The agents have fallen silent together, which is far likelier a cut than their end, and no deadline has passed since.
+    pub fn is_fleet_cut_off(&self) -> bool {
+        let is_recent = |it: &&Backlog| it.front_ns > self.roster.linked_ns() - SILENT_TOGETHER_NS;
+        let silent = self.backlogs(None).filter(|it| it.cause == Cause::Silence).filter(is_recent);
+        let shipped_ns = self.pacings(None).filter_map(|(_, it)| it.shipped_ns).max();
+        shipped_ns < Some(self.now.time_ns - UNSHIPPED_NS_MIN) && silent.map(|it| it.hosts.len()).sum::<usize>() > 1
+    }
+
+    /// The horizon then stands still through no fault of the cluster's.
+    pub fn awaits_fleet(&self) -> bool {
+        self.is_fleet_cut_off() && self.pacings(None).all(|(_, it)| it.active == 0)
     }
 
     /// The credit of a seat's agents. When most links are filling, every agent's spans crowd those of the seat that is worst off.

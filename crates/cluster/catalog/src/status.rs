@@ -98,8 +98,8 @@ impl DraftStatus {
         let mut agents: Vec<_> = intake.hosts.into_iter().map(|host| self.agent_status(host)).collect();
         agents.sort_unstable_by_key(|agent| agent.host);
         agents.iter().for_each(|agent| *hosts_by_node.entry(agent.node).or_default() += 1);
-        let [lag_ms, backlog_ms] =
-            [intake.lag.cluster_ns, intake.lag.backlog_ns].map(|age_ns| self.status.lag_ms.max(age_ms(age_ns, 0)));
+        let lag_ms = self.status.lag_ms.max(age_ms(intake.lag.cluster_ns, 0));
+        let backlog_ms = self.status.backlog_ms.max(age_ms(intake.lag.backlog_ns, 0));
         let mut status = Status { agents, unaccounted_hosts, lag_ms, backlog_ms, ledger: total, ..self.status };
         // A node that has just ended keeps its seat for a moment, and a rolling restart waits for `working`.
         let silent = status.nodes.iter_mut().filter(|node| intake.silent.contains(&NodeId(node.id)));
@@ -163,13 +163,14 @@ impl State {
         let (blob_bytes, totals) = (self.blobs.bytes_by_node(), self.segments.totals());
         let now_ns = self.now.time_ns - ahead_ns;
         let [all_kept_since_ns, failed_kept_since_ns] = self.segments.kept_since_ns(now_ns);
+        let backlog_ms = age_ms(self.now.time_ns, self.roster.linked_ns());
         let status = Status {
             now_ns,
             nodes: members.iter().map(|member| self.node_status(member, leader, &blob_bytes)).collect(),
             agents: Vec::new(),
             unaccounted_hosts: Vec::new(),
-            lag_ms: age_ms(self.now.time_ns, self.roster.linked_ns()),
-            backlog_ms: 0,
+            lag_ms: if self.awaits_fleet() { 0 } else { backlog_ms },
+            backlog_ms,
             present_since_ns: self.slice().map(|slice| slice.from_ns - ahead_ns),
             ledger: Ledger { in_traces: totals.spans, expired: totals.spans_expired, ..self.hosts.forgotten.clone() },
             retention: self.retention_status(members),

@@ -14,6 +14,8 @@ const BACKLOG_NS_MIN: i64 = 2 * SECOND_NS;
 const BEHIND_NS: i64 = 4 * SECOND_NS;
 /// How long an agent that is behind may stall. One shipment on a narrow link takes seconds.
 const PATIENCE_NS: i64 = 10 * SECOND_NS;
+/// If the agents have really all died, their last moments' traces are this late.
+const FLEET_AWAITED_NS: i64 = 60 * SECOND_NS;
 /// Agents that were cut off together are all back this long after the first.
 const GATHER_NS: i64 = 3 * SECOND_NS;
 /// A minute. While a host's present is being linked, the rest of its backlog would only crowd the links and the feed.
@@ -30,6 +32,8 @@ pub(super) struct Patience {
     /// Once it is back from a silence: until which uptime its front stays where, so that it does not run ahead of others
     /// that are about to return.
     gathering: Option<(i64, i64)>,
+    /// The last uptime at which it was cut off together with the whole fleet.
+    cut_off_ns: Option<i64>,
 }
 
 fn came_late(batch: &Stored) -> bool {
@@ -54,10 +58,26 @@ impl Book {
         if has_caught_up && now.has_fourth_level { Cause::FormerLateness } else { Cause::Lateness }
     }
 
+    /// The horizon waits here while the fleet is cut off, and for the last of its agents to return.
+    pub(super) fn cut_off_since_ns(&self, now: Moment) -> Option<i64> {
+        self.work
+            .patience
+            .cut_off_ns
+            .filter(|ns| now.read_at.uptime_ns - ns < GATHER_NS && !self.account.is_closed())?;
+        // A shipment that was held up in the cut says nothing of the backlog behind it.
+        Some(self.reported_ns().max(now.slowest_ns))
+    }
+
+    /// Its linker must let go of what it holds before the horizon leaps past all their deadlines.
+    pub(super) fn is_cut_off_for_good(&self, now: Moment) -> bool {
+        self.cut_off_since_ns(now).is_some() && now.read_at.uptime_ns - self.heard.uptime_ns >= FLEET_AWAITED_NS
+    }
+
     fn follow_agent(&mut self, now: Moment, fleet_shipped_ns: i64) {
         let seen @ (uptime_ns, shipped_ns, is_live) =
             (now.read_at.uptime_ns, self.shipped_ns(), self.is_live(now.read_at));
-        let is_excused = self.was_just_refused(now.read_at);
+        let is_cut_off = now.is_fleet_cut_off && !is_live && uptime_ns - self.heard.uptime_ns < FLEET_AWAITED_NS;
+        let is_excused = is_cut_off || self.was_just_refused(now.read_at);
         let (position_ns, patience) = (self.position_ns(), &mut self.work.patience);
         let before = patience.seen.replace(seen).unwrap_or((self.heard.uptime_ns, shipped_ns, is_live));
         let lost_ns = ((uptime_ns - before.0) / 4 * 5).saturating_sub(shipped_ns.saturating_sub(before.1).max(0));
@@ -65,6 +85,9 @@ impl Book {
         patience.debt_ns = if trails { patience.debt_ns.saturating_add(lost_ns).clamp(0, 2 * PATIENCE_NS) } else { 0 };
         if is_live && !before.2 && uptime_ns - patience.heard_ns > WAIT_NS {
             (patience.debt_ns, patience.gathering) = (0, Some((uptime_ns + GATHER_NS, position_ns)));
+        }
+        if is_cut_off && shipped_ns > now.slowest_ns - WAIT_NS {
+            patience.cut_off_ns = Some(uptime_ns);
         }
         patience.heard_ns = self.heard.uptime_ns;
         patience.gathering.take_if(|(until_ns, _)| uptime_ns >= *until_ns);
@@ -109,7 +132,7 @@ pub(super) fn survey(books: &mut Books, unloaded: &[Name], fleet_shipped_ns: Opt
         book.follow_agent(now, fleet_shipped_ns.unwrap_or(now.read_at.time_ns));
         let (backlog, is_live) = (book.backlog(now), book.is_live(now.read_at));
         let is_awaited = backlog.as_ref().is_some_and(|backlog| backlog.is_awaited);
-        // A fleet that falls silent must still meet its deadlines, but one that an outage has silenced gets time to return.
+        // Hosts that fall silent must still meet their deadlines, but those that an outage has silenced get time to return.
         if (is_live || is_awaited && is_catching_up) && book.position_ns() > now.slowest_ns - WAIT_NS {
             positions_ns.push(book.position_ns());
         }

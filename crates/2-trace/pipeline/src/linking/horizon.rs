@@ -34,6 +34,8 @@ pub(super) fn horizon_ns(books: &Books, limit_ns: i64, now: Moment) -> Option<i6
     let is_loading = books.loading.values().any(|loading| !loading.is_stuck);
     let is_untold = |book: &Book| book.work.announced_view != books.view || book.has_lost_lender(&books.seats);
     let is_known = books.view > 0 && !is_loading && !counted().any(is_untold);
-    let waits_at_ns = |book: &Book| book.unjoined_since_ns().or_else(|| book.refused_since_ns(now));
+    let waits_at_ns = |book: &Book| {
+        book.unjoined_since_ns().or_else(|| book.refused_since_ns(now)).or_else(|| book.cut_off_since_ns(now))
+    };
     is_known.then(|| counted().filter_map(waits_at_ns).fold(limit_ns, i64::min))
 }

@@ -87,6 +87,7 @@ struct Others {
     told: Pacing,
     is_express_short: bool,
     is_overloaded: bool,
+    is_fleet_cut_off: bool,
     reach_ns_max: i64,
     skipped_ns: i64,
     /// If every seat knows of them. Any other's assembler would take what is skipped for absent.
@@ -112,6 +113,7 @@ impl Others {
                 told: own(lane.slice).cloned().unwrap_or_default(),
                 is_express_short: state.is_express_short(),
                 is_overloaded: state.is_overloaded(),
+                is_fleet_cut_off: lane.slice.is_none() && state.is_fleet_cut_off(),
                 reach_ns_max: lane
                     .slice
                     .zip(last_ns)
@@ -192,6 +194,7 @@ fn moment(lane: &Lane, others: &Others) -> Moment {
         is_express,
         gives_way: others.is_express_short && !is_express,
         is_overloaded: others.is_overloaded,
+        is_fleet_cut_off: others.is_fleet_cut_off,
         reach_ns_max: others.reach_ns_max,
         has_fourth_level,
     }

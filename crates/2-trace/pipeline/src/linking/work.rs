@@ -53,6 +53,7 @@ pub(super) struct Moment {
     pub is_overloaded: bool,
     /// Later batches wait for the slowest seat, since the slice may end before that gets to them.
     pub reach_ns_max: i64,
+    pub is_fleet_cut_off: bool,
     pub has_fourth_level: bool,
 }
 
@@ -187,7 +188,10 @@ impl Book {
 
     fn has_gone_silent(&self, now: Moment) -> bool {
         self.unlinked.is_empty()
-            && self.work.heard_ns.is_some_and(|it| now.horizon_ns - it > SILENT_AFTER_NS)
+            && self
+                .work
+                .heard_ns
+                .is_some_and(|it| now.horizon_ns - it > SILENT_AFTER_NS || self.is_cut_off_for_good(now))
             && self.backlog(now).is_none_or(|backlog| !backlog.is_awaited || backlog.cause == Cause::Silence)
     }
 

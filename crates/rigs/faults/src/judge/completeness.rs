@@ -102,7 +102,7 @@ fn was_given_up(call: &Span, own: &Trace, of_request: &Trace) -> bool {
     let confidence = of_request.confidence.unwrap_or(1.0);
     let is_unexplained = |reason: &Reason| match reason.code.as_str() {
         "matcher_failed" => true,
-        "parent_missing" => confidence > 0.9,
+        "parent_missing" | "parent_open" => confidence > 0.9,
         "parent_not_found" => confidence > 0.99,
         _ => false,
     };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Rig, SECOND, Server};
 use reqpath_records::Name;
 use tokio::time::sleep;
@@ -143,4 +144,25 @@ fn a_restart_in_the_drain_after_a_cut_leaves_traces_whole() {
 #[test]
 fn an_outage_soon_after_a_cut_leaves_traces_whole() {
     stay_whole(78, 12 * SECOND, SECOND / 2, async |rig| restart_nodes(rig, 4 * SECOND, 20 * SECOND).await);
+}
+
+#[test]
+fn requests_that_are_under_way_as_all_agents_are_cut_off_stay_whole() {
+    for (seed, cut) in (79..).zip([8, 12, 25, 55].map(|seconds| seconds * SECOND)) {
+        let mut scenario = lasting(WARM + cut + 15 * SECOND, seed);
+        scenario.options.load = 3.0;
+        let (_, history) = survive_with(&scenario, async |rig: &Rig| {
+            sleep(WARM).await;
+            rig.fleet.uplink.set_cut(true);
+            sleep(cut).await;
+            assert!(rig.cluster.any().status().await?.lag_ms < 3000, "the cluster takes the blame");
+            rig.fleet.uplink.set_cut(false);
+            Ok(())
+        });
+        let mut traces = history.traces();
+        let began_ns = traces.iter().map(|trace| trace.root().start_ns).min().unwrap();
+        let is_gap = |code: &str| ["agent_late", "agent_silent", "sealed_apart", "caller_apart"].contains(&code);
+        traces.retain(|trace| trace.reasons.iter().any(|it| is_gap(it.code.as_str())));
+        assert!(traces.is_empty(), "{} traces are in pieces after {cut:?}: {}", traces.len(), list(&traces, began_ns));
+    }
 }
