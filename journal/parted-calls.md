@@ -1,6 +1,6 @@
 # Calls that are parted from their requests
 
-**This describes `b7474d63`, which was [held back](held-back.md). Its code is not in the product.**
+The figures for skips are of `b7474d63`, which had [another matcher](held-back.md). With this one, 3 of 700 calls at a lag of 2.5 s still say `parent_not_found`, for a reason that was not traced.
 
 **Problem.** A call that outlives or follows its request is a trace of its own, which names its cause. So one of the two can be sealed while the other is still to be linked.
 A model's review suspected that the express lane's skips then lose the cause. The fault judge could not show it, since it exempts such calls.
@@ -20,14 +20,13 @@ Each row's figures are with only that mend turned off. With all three, every cal
 - **Defer the requests instead.** A skip is known 1.25 s ahead, and a slice's end not at all. Not built.
 - **Defer every call of a class that has any late call.** This was the first form. It also caught half of the mails that the fault workload does not await, which cost 3% of a stretch's traces. Now a call that an engine linked stays, unless its class is mostly late.
 
-## Not solved
+## A change of owner
 
-The causes that were found, and all that is known of late calls, are only in memory. So any change of a host's owner parts the calls that are under way, with or without a slice.
-`known_issue_such_calls_keep_their_causes_when_their_host_changes_owner` has a new owner after the same slice:
+The causes were only in memory, so [any move of a host](bugs/K243-moved-host-loses-causes.md) parted the calls that were under way.
 
-| Calls | Say `parent_not_found` | Pass as sure background work, which is wrong |
-| --- | --- | --- |
-| Outlive their requests by 0.4 s; by 3 s | 12; 35 | 0; 55 |
-| Follow the response by 0.03 s; 0.7 s; 2.5 s | 0 | 3; 12; 34 |
-
-The checkpoint should hold the classes that have detached calls. A next owner could then mark those that it leaves alone in its first seconds.
+| Option | Outcome |
+| --- | --- |
+| Causes in the receipts | On paper. Exact after any loss, but it changes a stored format and every commit |
+| Causes in the checkpoint alone | Enough for a hand-over. A lost owner has sealed up to 3 s of requests since |
+| Only mark the heir's lone calls | It ends the wrong answer, and loses the link. Taken for late calls, whose ties no checkpoint holds |
+| **The checkpoint, and a second matcher for the seconds since** | **Chosen.** It sees sealed requests too, and only its causes are kept, so no call can go into a final request |

@@ -47,8 +47,9 @@ impl Express {
         let (ended, mut books) = (ended.lane.books.lock(), self.lane.books.lock());
         books.spares.clone_from(&ended.spares);
         for (&host, book) in &main.hosts {
-            books.hosts.entry(host).or_insert(book.for_express()).work =
-                ended.hosts.get(&host).unwrap_or(book).work.successor();
+            let (next, earlier) =
+                (books.hosts.entry(host).or_insert(book.for_express()), ended.hosts.get(&host).unwrap_or(book));
+            (next.work, next.detached) = (earlier.work.successor(), earlier.detached.for_express());
         }
     }
 
@@ -98,6 +99,7 @@ impl Book {
     pub(crate) fn for_express(&self) -> Book {
         let mut book = Book::default();
         (book.sealed, book.models, book.work) = (self.sealed.clone(), self.models.clone(), self.work.successor());
+        book.detached = self.detached.for_express();
         book
     }
 
@@ -108,7 +110,7 @@ impl Book {
         let shipped_through_ns = ahead.map_or(main.shipped_through_ns, |ahead| ahead.shipped_through_ns);
         (self.heard, self.shipped_through_ns) = (main.heard, shipped_through_ns.max(from_ns));
         self.suspects.clone_from(&main.suspects);
-        main.work.causes.append(&mut self.work.causes);
+        main.detached.take_causes(&mut self.detached);
         self.linked.clear();
         // Once it has a batch it has all that follow, whatever their clocks say.
         let (usual_ns, from_ns) = (from_ns + BATCH_GAP_NS_MAX, if self.watermark_ns == 0 { from_ns } else { i64::MIN });

@@ -14,6 +14,7 @@ mod waiters;
 
 use reqpath_records::{Call, Exchange, Fragment, Inference, Kind, Name, Parentless, RunnerUp, SECOND_NS, Span, SpanId};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::health::kept_over;
 use crate::holders::parentless;
@@ -39,7 +40,7 @@ const MEMORY_COUNT: f32 = 40.0;
 const RUNNER_UP_MIN: f32 = 0.02;
 
 /// A process's calls of one method, of which some follow a response.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct LateClass {
     reach_ns: i64,
     is_mostly_late: bool,
@@ -53,7 +54,12 @@ impl LateClass {
             Fragment::Detached { call, .. } => self.is_mostly_late && call.span.facts.observed.is_none(),
             Fragment::Request { .. } | Fragment::Unmatched { .. } => false,
         };
-        may_be_late && fragment.head().start_ns.saturating_sub(self.reach_ns) <= until_ns
+        may_be_late && self.reaches(until_ns, fragment.head().start_ns)
+    }
+
+    /// Whether a response of the first time bears on a call of the second.
+    pub fn reaches(self, response_ns: i64, call_ns: i64) -> bool {
+        call_ns.saturating_sub(self.reach_ns) <= response_ns
     }
 }
 

@@ -26,7 +26,7 @@ use super::long_requests::LongRequests;
 use super::losses::Losses;
 use super::saved::{in_runs, packed};
 use super::suspects::Suspects;
-use crate::linking::{Marks, Work};
+use crate::linking::{Detached, Marks, Work};
 use crate::ordinals::Ordinals;
 
 /// More than any packs hold that an owner had read since its checkpoint. An agent's counts can claim any number.
@@ -78,6 +78,8 @@ pub(crate) struct Book {
     pub former_horizon_ns: Option<i64>,
     pub former_clocks: FormerClocks,
     pub robbed: Robbed,
+    #[serde(skip_serializing_if = "Detached::is_empty")]
+    pub detached: Detached,
     pub losses: Losses,
     pub long_requests: LongRequests,
     /// The latest [parting](BatchArrival::is_parting), and its stream as its agent calls it.
@@ -466,8 +468,8 @@ impl Book {
     pub fn forget_sealed(&mut self, horizon_ns: i64) {
         self.given_up.forget_old(horizon_ns);
         self.sealed.shrink();
+        self.forget_causes();
         let sealed = &self.sealed;
-        self.work.forget_sealed(sealed);
         // A later batch stays, since a new linker learns from it which of the spans listed as open are sealed.
         while self.linked.pop_front_if(|batch| sealed.count_missing(batch.ordinals.clone()) == 0).is_some() {}
         self.survivors.retain(|span| !sealed.contains(span.ordinal));

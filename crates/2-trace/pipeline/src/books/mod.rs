@@ -33,6 +33,7 @@ pub(crate) use self::former_clocks::{BATCH_GAP_NS_MAX, Dated};
 pub(crate) use self::load::{load, load_accounts, resumes};
 pub(crate) use self::read::{Read, read_packs, read_receipts};
 pub(crate) use self::recount::{Identity, Sealed, identity, sealed_between, sealed_from_snapshot};
+pub(crate) use self::saved::packed;
 pub(crate) use self::suspects::{Fork, Period, Suspects};
 use crate::Context;
 use crate::fetch::Piece;

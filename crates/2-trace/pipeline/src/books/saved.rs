@@ -48,7 +48,7 @@ struct Host<B> {
 }
 
 /// For a long list, whose items' names would take most of the room and the time. Another form of it needs another name.
-pub(super) mod packed {
+pub(crate) mod packed {
     use serde::de::{DeserializeOwned, Error as _};
     use serde::ser::Error as _;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};

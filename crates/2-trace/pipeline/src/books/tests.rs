@@ -511,7 +511,7 @@ impl Books {
         self.through_checkpoint_as(false).through_checkpoint_as(true)
     }
 
-    fn through_checkpoint_as(&self, is_tagged: bool) -> Books {
+    pub fn through_checkpoint_as(&self, is_tagged: bool) -> Books {
         let ((bytes, head), mut books) = (self.encode(Vec::new(), is_tagged), Books::of_all());
         let part = |range: &Range<u32>| &bytes[range.start as usize..range.end as usize];
         let head = saved::Head::decode(part(&head)).unwrap();

@@ -6,17 +6,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reqpath_link::{HostLinker, InstanceReport, Library, Options, Robbed};
 use reqpath_records::{
-    Batch, BatchEnd, ClockAnchor, Fragment, HostProgress, Linked, Name, Parentless, SECOND_NS, Seat, Span, SpanId,
+    Batch, BatchEnd, Call, ClockAnchor, Fragment, HostProgress, Instance, Linked, Name, Parentless, SECOND_NS, Seat,
+    Span, SpanId,
 };
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use super::SharedLibrary;
-use super::detached::{Causes, LateClasses};
+use super::detached::{LateClasses, found_by};
 use super::doubles::{Doubles, Known};
 use super::lookahead::Lookahead;
 use super::namesakes::Namesakes;
 use super::pace::Effort;
+use super::replay::Replay;
 use super::skips::Seam;
 use super::spares::Spares;
 use crate::Context;
@@ -39,6 +41,9 @@ pub(super) struct Linker {
     pub namesakes: Namesakes,
     lookahead: Lookahead,
     pub doubles: Doubles,
+    replay: Option<Replay>,
+    /// Its first watermark, if an earlier matcher knew of late calls.
+    pub inherited_ns: Option<i64>,
     /// In an express lane: the main one answers for the spans before this ordinal, and those that began by this time.
     pub foreign: Option<(u64, i64)>,
     /// And for those that may be in a snapshot, which began by this time.
@@ -67,8 +72,10 @@ pub(super) struct Job {
     pub from_ns: i64,
     /// How many such batches it passes over before its first.
     pub unread: usize,
-    /// In an express lane: those that either lane has found.
+    /// Those that any lane or earlier owner has found.
     pub late_classes: LateClasses,
+    /// For a new linker: the processes of its [`Replay`].
+    pub replayed: FxHashSet<Instance>,
     /// As in the last [`Output`].
     pub untold: Arc<Vec<Span>>,
     pub effort: f32,
@@ -117,7 +124,8 @@ pub(super) struct Output {
     pub retired: Vec<(Range<u64>, Vec<Span>)>,
     pub given_up: Vec<Span>,
     pub dated: Vec<Dated>,
-    pub causes: Causes,
+    pub causes: Vec<(SpanId, Call)>,
+    pub replayed: Vec<(SpanId, Call)>,
     pub models: Option<Bytes>,
     pub reports: Option<Vec<InstanceReport>>,
     pub effort: Effort,
@@ -167,6 +175,8 @@ impl Linker {
             namesakes: Namesakes::default(),
             lookahead: Lookahead::default(),
             doubles: Doubles::default(),
+            replay: None,
+            inherited_ns: None,
             foreign: None,
             snapshots_ns: None,
             orphans: Vec::new(),
@@ -183,8 +193,8 @@ impl Linker {
 
     /// Their spans are still joined, and spoil the trees that they are part of. So those are left to the main lane.
     /// Returns the causes of the other calls.
-    fn disown_foreign(&self, fragments: &mut Vec<Fragment>, late_classes: &LateClasses) -> Causes {
-        let Some((end, until_ns)) = self.foreign else { return Causes::default() };
+    fn disown_foreign(&self, fragments: &mut Vec<Fragment>, late_classes: &LateClasses) -> Vec<(SpanId, Call)> {
+        let Some((end, until_ns)) = self.foreign else { return found_by(&self.matcher, fragments).collect() };
         let until_ns = until_ns.max(self.snapshots_ns.unwrap_or(i64::MIN));
         let is_foreign = |it: &mut Fragment| {
             it.spans().any(|span| span.ordinal < end || span.start_ns <= until_ns)
@@ -194,11 +204,7 @@ impl Linker {
         };
         let foreign = Vec::from_iter(fragments.extract_if(.., is_foreign));
         fragments.extend(foreign.iter().flat_map(Fragment::spans).map(|&span| Fragment::Unmatched { span }));
-        let ended = fragments.iter().filter_map(|fragment| match fragment {
-            Fragment::Detached { call, cause, late: false } => Some((*cause, call.clone())),
-            _ => None,
-        });
-        self.matcher.open_detached_calls().filter(|(_, call)| call.span.start_ns > until_ns).chain(ended).collect()
+        found_by(&self.matcher, fragments).filter(|(_, call)| call.span.start_ns > until_ns).collect()
     }
 
     pub fn follow_orphans(&mut self, Linked { fragments, progress, .. }: &Linked) {
@@ -260,6 +266,9 @@ impl Job {
         self.linker.lookahead.apply(&mut batches);
         output.end = batches.last().or(seam.early.as_ref()).map(BatchEnd::of);
         output.heard_ns = batches.last().or(seam.early.as_ref()).map(Batch::cluster_watermark_ns);
+        if !self.linker.knows_open_spans && !self.late_classes.is_empty() {
+            self.linker.inherited_ns = batches.first().map(|first| first.watermark_ns);
+        }
         self.linker.knows_open_spans |= !batches.is_empty();
         self.linker.lacks_anchor = batches.last().map_or(self.linker.lacks_anchor, |batch| batch.anchor.is_none());
         if self.is_new {
@@ -270,8 +279,12 @@ impl Job {
                 self.linker.matcher.resume_from(watermark_ns, anchor);
             }
             self.add_survivors(&mut batches);
+            let (processes, end) = (std::mem::take(&mut self.replayed), self.linker.finished.end());
+            self.linker.replay = (!processes.is_empty()).then(|| Replay::new(self.restore(), processes, end));
         }
-        let Linker { matcher, finished, .. } = &mut *self.linker;
+        let Linker { matcher, finished, replay, .. } = &mut *self.linker;
+        output.replayed.extend(replay.iter_mut().flat_map(|it| it.step(&batches, finished, self.effort, library)));
+        replay.take_if(|replay| replay.is_over);
         if self.is_new || self.batches.first().is_some_and(|first| first.ordinals.start < finished.end()) {
             matcher.overhear(batches.iter().flat_map(|it| &it.spans).filter(|span| finished.contains(span.ordinal)));
             keep_wanted(&mut batches, |ordinal| !finished.contains(ordinal));

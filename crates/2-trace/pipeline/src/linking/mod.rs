@@ -13,6 +13,7 @@ mod lookahead;
 mod namesakes;
 mod pace;
 mod pin;
+mod replay;
 #[cfg(test)]
 mod skip_tests;
 mod skips;
@@ -38,6 +39,7 @@ use tokio::time::{Instant, timeout};
 use self::announce::{Announcement, SEAT_SPANS_MAX};
 pub(crate) use self::credit::REACH_NS;
 use self::credit::{Credit, Grant, WINDOW_NS};
+pub(crate) use self::detached::Detached;
 use self::job::{Done, Job};
 pub(crate) use self::lookahead::LOOKAHEAD_NS;
 use self::pace::Hurry;

@@ -1,6 +1,6 @@
-//! One host through both lanes, with its real matchers.
+//! One host through both lanes or two owners, with its real matchers.
 
-use reqpath_records::{Batch, ClockAnchor, Fragment, Kind, MILLISECOND_NS, Seats, Span, SpanId};
+use reqpath_records::{Batch, ClockAnchor, Fragment, Kind, MILLISECOND_NS, Parentless, Seats, Span, SpanId};
 use rustc_hash::FxHashMap;
 
 use super::tests::{at, call, grant, with_backlog};
@@ -102,4 +102,52 @@ fn a_call_that_follows_its_response_keeps_its_cause_across_skips() {
 #[test]
 fn a_call_that_outlives_its_request_keeps_its_cause_across_skips() {
     assert_eq!([[-1, 400], [-1, 3000]].map(parted_by_skips), [[0; 0]; 2]);
+}
+
+/// The first owner's last checkpoint is at second 40, and it seals what it links up to `lost_s`. Returns the calls that
+/// lack their true cause, once it has had time to learn.
+fn parted_by_a_new_owner(call_ms: [i64; 2], lost_s: usize) -> Vec<Fragment> {
+    let (batches, mut books) = (traffic(call_ms), Books::of_all());
+    let mut fragments = Vec::new();
+    let mut advance = |books: &mut Books, numbers| {
+        let book = books.hosts.entry("host".into()).or_default();
+        store(book, &batches, numbers);
+        fragments.iter().flat_map(Fragment::spans).for_each(|span| book.sealed.insert(span.ordinal));
+        fragments.extend(link_all(book, &batches, &[]));
+        fragments.iter().flat_map(Fragment::spans).for_each(|span| book.sealed.insert(span.ordinal));
+        book.forget_sealed(0);
+    };
+    advance(&mut books, 0..160);
+    let mut heirs = books.through_checkpoint_as(true);
+    advance(&mut books, 160..4 * lost_s);
+    advance(&mut heirs, 160..batches.len());
+    assert_eq!(fragments.iter().flat_map(Fragment::spans).count(), batches.iter().flat_map(|it| &it.spans).count());
+    fragments.retain(|it| !matches!(it, Fragment::Detached { call, cause, .. } if cause.0 + 1 == call.span.id.0));
+    fragments.retain(|it| it.head().kind == Kind::Client && it.head().start_ns > time_ns(15));
+    fragments
+}
+
+#[test]
+fn a_call_that_outlives_its_request_keeps_its_cause_when_its_host_changes_owner() {
+    for (call_ms, lost_s) in [([-1, 400], 40), ([-1, 400], 43), ([-1, 4000], 40), ([-1, 4000], 43)] {
+        assert_eq!(parted_by_a_new_owner(call_ms, lost_s).len(), 0, "{call_ms:?}, {lost_s}");
+    }
+}
+
+#[test]
+fn one_that_follows_its_response_does_not_pass_as_background_work_then() {
+    for (call_ms, lost_s) in [([30, 35], 40), ([700, 705], 40), ([700, 705], 43), ([2500, 2505], 43)] {
+        let parted = parted_by_a_new_owner(call_ms, lost_s);
+        println!("{call_ms:?}, {lost_s}: {} are parted", parted.len());
+        let unmarked = parted.iter().filter(|it| !matches!(it, Fragment::Lone { why: Parentless::NotFound, .. }));
+        let is_doubted =
+            |it: &&Fragment| matches!(it, Fragment::Detached { call, .. } if call.inference.confidence < 0.9);
+        assert_eq!(unmarked.filter(|it| !is_doubted(it)).count(), 0, "{call_ms:?}, {lost_s}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "they lost their causes")]
+fn known_issue_a_call_that_follows_its_response_keeps_its_cause_when_its_host_changes_owner() {
+    assert!(parted_by_a_new_owner([700, 705], 40).is_empty(), "they lost their causes");
 }

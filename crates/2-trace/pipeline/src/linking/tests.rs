@@ -121,7 +121,7 @@ fn a_next_owner_tells_once_of_the_given_up_calls_that_were_sealed_and_keeps_them
     let mut book = Book::default();
     assert_eq!(step(&mut book, given_up(&[0, 1, 3])), [0; 0]);
 
-    let mut successor: Book = postcard::from_bytes(&postcard::to_stdvec(&book).unwrap()).unwrap();
+    let mut successor: Book = reqpath_platform::tagged::decode(&reqpath_platform::tagged::encode(&book)).unwrap();
     [0, 1, 3, 6, 9].into_iter().for_each(|ordinal| successor.sealed.insert(ordinal));
     assert_eq!(step(&mut successor, given_up(&[3, 6, 7, 9])), [6, 9]);
     assert_eq!(step(&mut successor, given_up(&[9])), [0; 0]);

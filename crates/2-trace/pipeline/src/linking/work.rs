@@ -12,7 +12,6 @@ use tokio::time::Instant;
 use super::announce::Joined;
 use super::backlog::Patience;
 use super::credit::Grant;
-use super::detached::{Causes, LateClasses};
 use super::job::{Done, Job, Linker, Output, Redo};
 use super::pace::Pace;
 use super::pin::Pin;
@@ -20,7 +19,6 @@ use super::skips::Stretch;
 use crate::assemble_stage::Input;
 use crate::books::{Book, Books, Loan, Stored};
 use crate::lane::Lane;
-use crate::ordinals::Ordinals;
 
 /// Short steps keep a backlog flowing, since the other seats hear of each only when it ends.
 const STEP_NS_MAX: i64 = SECOND_NS;
@@ -98,8 +96,6 @@ pub(crate) struct Work {
     failing: Option<Instant>,
     pub(super) pace: Pace,
     pin: Pin,
-    pub causes: Causes,
-    late_classes: LateClasses,
     /// As of its last step, here or on an earlier owner.
     pub reports: Option<Vec<InstanceReport>>,
 }
@@ -107,11 +103,7 @@ pub(crate) struct Work {
 impl Work {
     /// For the same host in a new lane.
     pub fn successor(&self) -> Work {
-        Work { pace: self.pace.clone(), late_classes: self.late_classes.clone(), ..Work::default() }
-    }
-
-    pub fn forget_sealed(&mut self, sealed: &Ordinals) {
-        self.causes.forget(sealed, self.progress.as_ref().map_or(i64::MIN, |progress| progress.watermark_ns));
+        Work { pace: self.pace.clone(), ..Work::default() }
     }
 
     /// The cluster time of its last linked batch's watermark.
@@ -271,7 +263,8 @@ impl Book {
             is_express: now.is_express,
             from_ns: within_ns.start,
             unread,
-            late_classes: self.work.late_classes.clone(),
+            late_classes: self.detached.late_classes.clone(),
+            replayed: self.detached.processes().filter(|_| is_new && !now.is_express).collect(),
             untold: self.work.joined.untold.clone(),
         };
         self.work.linking = job.batches.len();
@@ -301,7 +294,8 @@ impl Book {
             retired,
             given_up,
             dated,
-            mut causes,
+            causes,
+            replayed,
             models,
             reports,
             effort,
@@ -314,13 +308,15 @@ impl Book {
         if let Some(linked) = linked.as_mut().filter(|_| jumps > 0 || work.progress.is_none()) {
             linked.former_clocks.clone_from(&self.former_clocks.clocks);
         }
-        if now.is_express {
-            work.causes.append(&mut causes);
-        } else {
-            linked.iter_mut().for_each(|linked| work.causes.restore(&mut linked.fragments));
-            work.late_classes.clear();
+        if let Some((Linked { fragments, progress, .. }, linker)) = linked.as_mut().zip(work.linker.as_ref()) {
+            if !now.is_express {
+                self.detached.note(replayed, false);
+                self.detached.restore(fragments);
+                self.detached.doubt_lone(fragments, linker.inherited_ns.unwrap_or(i64::MIN), progress.watermark_ns);
+            }
+            self.detached.note(causes, !now.is_express);
+            self.detached.late_classes.extend(linker.matcher.late_classes());
         }
-        work.late_classes.extend(work.linker.iter().flat_map(|linker| linker.matcher.late_classes()));
         work.failing = None;
         work.pace.note(effort);
         if let Some(last) = batches.checked_sub(1) {
@@ -369,6 +365,10 @@ impl Book {
         let mut given_up = self.given_up.take(given_up, now.horizon_ns);
         given_up.retain(|call| self.sealed.contains(call.ordinal));
         (linked, given_up)
+    }
+
+    pub(crate) fn forget_causes(&mut self) {
+        self.work.progress.iter().for_each(|progress| self.detached.forget(&self.sealed, progress.watermark_ns));
     }
 
     /// Keeps what the linker knows for a next owner, and says whether that has changed.

@@ -1,0 +1,17 @@
+# K243 (A27), A26, A23: calls lost their causes when a host changed owner or lane
+
+**Found by** a model's review. An independent tester (a model) showed K243 on real nodes.
+
+**How it showed.** After three drains, 340 of 1,886 calls that outlived their requests had no `caused_by`, and 339 passed as sure background work. After three kills, 305 and 304.
+
+**Cause.** An heir leaves out the spans that are sealed, so its matcher never saw those requests. The main lane does the same after a skip (A26), and was not told of given-up calls in complete traces (A23).
+
+**Fix.** [The book keeps the causes](../parted-calls.md#a-change-of-owner), the processes that detach calls, and the classes of late calls.
+The tester's script now has 3 calls without a cause after drains, all marked, and 4 after kills, of which one is not. With no fault it has 2.
+
+**Tests.** `linking/skip_tests.rs`.
+
+**Cost.** About 35 bytes of a checkpoint for each unsealed detached call. After a move, the first seconds of those processes are matched twice.
+
+**Left.** A call that follows its response loses its cause for a second or two after a move, and says `parent_not_found`.
+A process whose first detached calls come after the last checkpoint is not matched again.
