@@ -133,6 +133,12 @@ impl Span {
         }
     }
 
+    /// Whether it is a call whose callee may go on without it, be that in the middle of an answer.
+    pub fn was_left(&self) -> bool {
+        let broke_off = || matches!(self.outcome(), Some(Outcome::GaveUp | Outcome::Reset | Outcome::Closed));
+        self.kind == Kind::Client && self.failed() && (self.lacks_answer() || broke_off())
+    }
+
     /// Whether it is a call whose caller gave up or lost the connection.
     pub fn went_unanswered(&self) -> bool {
         self.kind == Kind::Client && self.lacks_answer()

@@ -167,7 +167,7 @@ impl Joining<'_> {
                 continue;
             }
             waiting.stub.spot.take_if(|_| is_lost);
-            if waiting.answered && waiting.stub.span.went_unanswered() {
+            if waiting.answered && waiting.stub.span.was_left() {
                 // Its callee may be linked again, and the horizon may go on before that one's host is taken over.
                 waiting.deadline_ns = waiting.deadline_ns.max(self.fleet.horizon_ns.saturating_add(GAP_KEPT_NS));
             }
@@ -449,7 +449,7 @@ impl Joining<'_> {
             }
         }
         // The callee needs its cause once more if its seat is lost before it is committed.
-        let given_up = (!fits && pair.client.went_unanswered()).then_some(Stub { spot: None, ..*client.stub });
+        let given_up = (!fits && pair.client.was_left()).then_some(Stub { spot: None, ..*client.stub });
         // A new seat's horizon, or one that has fallen back, may be far behind the callee's own deadline.
         let ended_ns = server.stub.fragment_end_ns.max(client.stub.fragment_end_ns).min(self.fleet.now_ns);
         self.joiner.table.remove(other);

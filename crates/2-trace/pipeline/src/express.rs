@@ -175,7 +175,7 @@ pub(crate) fn tell_loose_ends(context: &Context, traces: &[Trace]) {
 
 /// A trace is complete without the callee of a call that was given up.
 fn loose_ends(trace: &Trace) -> impl Iterator<Item = Span> {
-    trace.spans.iter().map(|placed| &placed.span).filter(|span| !trace.is_complete() || span.went_unanswered()).copied()
+    trace.spans.iter().map(|placed| &placed.span).filter(|span| !trace.is_complete() || span.was_left()).copied()
 }
 
 /// A failure at a host that has fallen silent is most likely the incident itself, so it does not wait for that host.

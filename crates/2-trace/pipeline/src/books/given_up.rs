@@ -8,7 +8,8 @@ use std::collections::VecDeque;
 use reqpath_records::{SECOND_NS, Span};
 use serde::{Deserialize, Serialize};
 
-const KEPT_NS: i64 = 30 * SECOND_NS;
+/// As long as a seat keeps such a call for its callee.
+const KEPT_NS: i64 = 120 * SECOND_NS;
 /// Every checkpoint holds this many. A busy host gives up as many in 4 s of an incident, so its owner remembers more.
 const SAVED_CALLS_MAX: usize = 2_000;
 const UNSAVED_CALLS_MAX: usize = 14_000;

@@ -180,7 +180,7 @@ impl Announcement {
             let read = self.batches.iter().map_while(|stored| decode(stored, &mut bodies));
             let mut batches = Vec::from_iter(read.take_while(|batch| batch.anchor.is_some() || !self.needs_anchor));
             batches.first_mut().into_iter().for_each(|first| first.spans.append(&mut self.survivors));
-            let given_up = batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.went_unanswered());
+            let given_up = batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.was_left());
             self.sealed_calls = given_up.filter(|span| self.unwanted.contains(span.ordinal)).copied().collect();
             keep_wanted(&mut batches, |ordinal| !self.unwanted.contains(ordinal));
             for batch in batches.chunks(1) {

@@ -261,7 +261,7 @@ impl Job {
                 None => output.lost.extend(stored.ordinals.clone()),
             }
         }
-        output.given_up.extend(batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.went_unanswered()));
+        output.given_up.extend(batches.iter().flat_map(|batch| &batch.spans).filter(|span| span.was_left()));
         self.linker.lookahead.scan(self.ahead.iter().filter_map(|it| decode(it, &mut bodies)), &self.linker.finished);
         self.linker.lookahead.apply(&mut batches);
         output.end = batches.last().or(seam.early.as_ref()).map(BatchEnd::of);

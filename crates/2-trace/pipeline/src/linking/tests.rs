@@ -126,8 +126,21 @@ fn a_next_owner_tells_once_of_the_given_up_calls_that_were_sealed_and_keeps_them
     assert_eq!(step(&mut successor, given_up(&[3, 6, 7, 9])), [6, 9]);
     assert_eq!(step(&mut successor, given_up(&[9])), [0; 0]);
     assert_eq!(ordinals(successor.given_up.iter()), [0, 1, 3, 6, 7, 9]);
-    successor.forget_sealed(START_NS + 31 * SECOND_NS);
+    successor.forget_sealed(START_NS + 119 * SECOND_NS);
+    assert_eq!(successor.given_up.iter().count(), 6);
+    successor.forget_sealed(START_NS + 121 * SECOND_NS);
     assert_eq!(successor.given_up.iter().count(), 0);
+}
+
+#[test]
+fn a_call_that_was_left_in_the_middle_of_its_answer_is_kept_too() {
+    let [mut left, failed] = [0, 1].map(|ordinal| Span { status: 200, resp_bytes: 42, ..call(ordinal) });
+    left.facts.outcome = Some(reqpath_records::Outcome::GaveUp);
+    let mut book = with_backlog();
+    link(&mut book, &[Batch { spans: vec![left, failed], ..Batch::empty("host".into(), START_NS + 1) }], |_| {
+        Default::default()
+    });
+    assert_eq!(Vec::from_iter(book.given_up.iter().map(|call| call.id)), [left.id]);
 }
 
 #[test]
