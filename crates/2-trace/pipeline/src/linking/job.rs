@@ -298,6 +298,7 @@ impl Job {
             let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
             let first = batches.first().filter(|_| self.is_new);
             linked.progress.uncovered.extend(first.into_iter().flat_map(|it| self.linker.doubles.holes_before(it)));
+            linked.progress.uncovered.extend(batches.last().into_iter().flat_map(|it| self.linker.namesakes.holes(it)));
             seam.add_to(&mut linked, batches.is_empty());
             if !self.linker.knows_open_spans {
                 self.linker.matcher.robbed.note_unknown(&mut linked.fragments);

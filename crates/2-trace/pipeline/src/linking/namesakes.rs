@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::mem::take;
 
-use reqpath_records::{Batch, Span, StreamId};
+use reqpath_records::{Batch, Instance, Lapse, SECOND_NS, Span, StreamId, Uncovered};
 
 use super::work::SILENT_AFTER_NS;
 
@@ -12,6 +12,8 @@ use super::work::SILENT_AFTER_NS;
 const AGENTS_MAX: usize = 16;
 /// Over twice what an agent cuts before the slowest counts as silent.
 const WAITING_BATCHES_MAX: usize = 64;
+/// One that is silent this long is taken to be dead, as a host is.
+const MISSED_NS_MAX: i64 = 120 * SECOND_NS;
 
 /// A batch's stream, and when it was cut.
 pub(super) type Source = (StreamId, i64);
@@ -22,6 +24,8 @@ pub(super) struct Namesakes {
     agents: Vec<Agent>,
     /// One was heard again after another. A restarted agent's streams only follow each other.
     take_turns: bool,
+    /// Those that took turns and fell behind with no farewell. The others cannot vouch for them.
+    missed: Vec<Agent>,
 }
 
 #[derive(Default)]
@@ -72,6 +76,20 @@ impl Namesakes {
         batches.extend(flushes.then(|| self.flush()).flatten());
     }
 
+    pub fn are_several(&self) -> bool {
+        self.take_turns || !self.missed.is_empty()
+    }
+
+    /// What the missed agents have left uncovered, up to this batch of the others.
+    pub fn holes(&self, newest: &Batch) -> impl Iterator<Item = Uncovered> {
+        self.missed.iter().filter(|agent| agent.heard_ns < newest.watermark_ns).map(|agent| {
+            let period = Uncovered::declared(agent.heard_ns, newest.watermark_ns);
+            // No process that is heard has lost anything.
+            let instance = Some(Instance::named(newest.host.as_str(), "", ""));
+            Uncovered { anchor: newest.anchor, lapse: Lapse::Missing, instance, ..period }
+        })
+    }
+
     fn merge(&mut self, source: Source, batch: &mut Batch) {
         let heard_ns = batch.watermark_ns;
         let is_apart = |agent: &mut Agent| heard_ns.abs_diff(agent.heard_ns) >= SILENT_AFTER_NS as u64;
@@ -96,9 +114,19 @@ impl Namesakes {
         }
         self.agents.push(agent);
         gone.iter_mut().for_each(|agent| agent.pass_on(i64::MAX, batch));
+        self.follow_missed(gone.into_iter().filter(|_| took_turns), heard_ns);
         if self.take_turns {
             self.speak_for_all(batch);
         }
+    }
+
+    /// One is back once an agent that began later takes turns, since it may have restarted.
+    fn follow_missed(&mut self, gone: impl Iterator<Item = Agent>, heard_ns: i64) {
+        self.missed.extend(gone.filter(|agent| !agent.has_stopped && agent.heard_ns < heard_ns));
+        let is_back =
+            |missed: &Agent| self.take_turns && self.agents.iter().any(|agent| agent.cuts_ns.0 > missed.cuts_ns.1);
+        self.missed.retain(|agent| heard_ns.saturating_sub(agent.heard_ns) < MISSED_NS_MAX && !is_back(agent));
+        self.missed.truncate(AGENTS_MAX);
     }
 
     fn take_out(&mut self, (stream, cut_ns): Source) -> Agent {
@@ -137,7 +165,7 @@ impl Namesakes {
 #[cfg(test)]
 mod tests {
     use reqpath_link::{HostLinker, Library, Options};
-    use reqpath_records::{Fragment, Instance, Kind, MILLISECOND_NS, SpanId};
+    use reqpath_records::{Fragment, Kind, MILLISECOND_NS, SpanId};
 
     use super::*;
     use crate::linking::tests::call;
@@ -234,6 +262,23 @@ mod tests {
         }
         let counts = [1, 2, 8].map(|batches_per_step| link_shipped(shipped.iter().cloned(), 0, batches_per_step));
         assert!(counts.iter().all(|&[whole, marked, _]| whole + marked == 80), "requests lack calls: {counts:?}");
+    }
+
+    #[test]
+    fn one_does_not_vouch_for_another_that_is_silent_until_that_is_back_or_long_gone() {
+        for (back_at, stream, last_hole) in [(100, 1, 100), (100, 2, 100), (1000, 1, 499)] {
+            let (mut namesakes, mut with_hole) = (Namesakes::default(), Vec::new());
+            for number in 0..600 {
+                let other = [(number < 20, 1), (number >= back_at, stream)].into_iter().filter(|it| it.0);
+                for (agent, stream) in [(0, 0)].into_iter().chain(other.map(|it| (1, it.1))) {
+                    let mut batch = batch(agent, number);
+                    namesakes.merge((StreamId(stream), batch.watermark_ns), &mut batch);
+                    with_hole.extend(namesakes.holes(&batch).map(|hole| (number, hole.from_ns)));
+                }
+            }
+            with_hole.dedup();
+            assert_eq!(with_hole, Vec::from_iter((46..=last_hole).map(|number| (number, batch(1, 19).watermark_ns))));
+        }
     }
 
     #[test]

@@ -96,6 +96,8 @@ pub(crate) struct Work {
     failing: Option<Instant>,
     pub(super) pace: Pace,
     pin: Pin,
+    /// Only its linker can then tell how far all of its agents have come.
+    pub(super) has_namesakes: bool,
     /// As of its last step, here or on an earlier owner.
     pub reports: Option<Vec<InstanceReport>>,
 }
@@ -317,6 +319,7 @@ impl Book {
             self.detached.note(causes, !now.is_express);
             self.detached.late_classes.extend(linker.matcher.late_classes());
         }
+        work.has_namesakes = work.linker.as_ref().is_some_and(|linker| linker.namesakes.are_several());
         work.failing = None;
         work.pace.note(effort);
         if let Some(last) = batches.checked_sub(1) {
