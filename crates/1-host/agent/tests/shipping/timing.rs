@@ -192,6 +192,16 @@ fn a_boot_that_never_had_an_answer_goes_by_the_clock_of_the_next() {
 }
 
 #[test]
+#[should_panic(expected = "misdated")]
+fn known_issue_such_a_boot_is_dated_rightly_though_its_clock_was_set_forward_before_the_next() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        let errors_ns = errors_after_restarts(&rig, [0, 3600, 0], || rig.lose_power()).await;
+        assert!(errors_ns.iter().all(|&ns| ns < 60 * SECOND_NS), "misdated: {errors_ns:?}");
+    });
+}
+
+#[test]
 fn such_a_boot_is_dated_no_more_surely_than_the_answer_that_the_next_one_got() {
     run(1, |world| async move {
         let rig = Rig::new(world);
@@ -218,5 +228,19 @@ fn a_machine_that_has_stood_still_knows_at_its_next_answer_that_it_may_be_a_copy
             wait_ms(250).await;
             assert_eq!(shipper.may_be_a_copy(), round == 10);
         }
+    });
+}
+
+/// Its capture draws new ids once it knows.
+#[test]
+#[should_panic(expected = "it goes on with the original's ids")]
+fn known_issue_it_knows_that_before_its_first_batch() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        let shipper = rig.boot(ROOMY).await;
+        wait_ms(2000).await;
+        rig.ingest().ahead_ns = 60 * SECOND_NS;
+        wait_ms(200).await;
+        assert!(shipper.may_be_a_copy(), "it goes on with the original's ids");
     });
 }

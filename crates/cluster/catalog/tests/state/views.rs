@@ -240,3 +240,15 @@ fn a_node_that_alone_complains_of_a_dead_one_is_not_evicted_for_it() {
     rig.run(1800, &[2, 3], |pulse| pulse.cannot_reach.extend((pulse.node == NodeId(3)).then_some(NodeId(1))));
     assert_eq!((rig.workers(), rig.view()), (vec![2, 3], view + 1));
 }
+
+#[test]
+#[should_panic(expected = "both keep their seats")]
+fn known_issue_two_nodes_that_are_equally_slow_are_set_aside() {
+    let (mut rig, nodes) = (Rig::with_nodes(6), [1, 2, 3, 4, 5, 6]);
+    rig.run(10_000, &nodes, |_| ());
+    let stuck_ns = rig.at.time_ns;
+    rig.run(20_000, &nodes, |pulse| {
+        pulse.work.iter_mut().filter(|_| pulse.node.0 > 4).for_each(|work| work.linked_ns = stuck_ns)
+    });
+    assert!(rig.workers().len() < 6, "both keep their seats");
+}

@@ -26,6 +26,26 @@ fn come_back_after(
     meanwhile: impl AsyncFnOnce(&Rig) + Send,
     then: impl AsyncFnOnce(&Rig) + Send,
 ) -> (History, i64) {
+    let (history, back_ns) = cut_and_return(seed, spread, meanwhile, then);
+    let mut traces = history.traces();
+    traces.retain(|trace| trace.root().start_ns > back_ns - AWAY.as_nanos() as i64);
+    for status in history.statuses() {
+        let behind = status.agents.iter().filter(|agent| agent.state != AgentState::Prompt).map(|agent| agent.lag_ms);
+        let final_ns =
+            status.now_ns - behind.fold(status.backlog_ms, u64::max) as i64 * MILLISECOND_NS - FINAL_WITHIN_NS;
+        let is_unannounced =
+            |it: &&Trace| it.root().last_ns() < final_ns && it.sealed_ns > Some(status.now_ns + SECOND_NS / 2);
+        assert_eq!(traces.iter().filter(is_unannounced).count(), 0, "{status:?}");
+    }
+    (history, back_ns)
+}
+
+fn cut_and_return(
+    seed: u64,
+    spread: Duration,
+    meanwhile: impl AsyncFnOnce(&Rig) + Send,
+    then: impl AsyncFnOnce(&Rig) + Send,
+) -> (History, i64) {
     let (mut scenario, mut back_ns) = (lasting(WARM + AWAY + 50 * SECOND, seed), 0);
     // What counts as a large backlog goes by this.
     scenario.spool_bytes_max = 8 << 20;
@@ -45,16 +65,6 @@ fn come_back_after(
         then(rig).await;
         Ok(())
     });
-    let mut traces = history.traces();
-    traces.retain(|trace| trace.root().start_ns > back_ns - AWAY.as_nanos() as i64);
-    for status in history.statuses() {
-        let behind = status.agents.iter().filter(|agent| agent.state != AgentState::Prompt).map(|agent| agent.lag_ms);
-        let final_ns =
-            status.now_ns - behind.fold(status.backlog_ms, u64::max) as i64 * MILLISECOND_NS - FINAL_WITHIN_NS;
-        let is_unannounced =
-            |it: &&Trace| it.root().last_ns() < final_ns && it.sealed_ns > Some(status.now_ns + SECOND_NS / 2);
-        assert_eq!(traces.iter().filter(is_unannounced).count(), 0, "{status:?}");
-    }
     (history, back_ns)
 }
 
@@ -109,6 +119,24 @@ fn a_second_cut_meanwhile_leaves_the_present_in_time() {
         rig.fleet.uplink.set_cut(false);
     });
     assert_in_time(&run, 24, 1);
+}
+
+/// A book keeps ordinals free for one backlog only.
+#[test]
+#[should_panic(expected = "new requests wait")]
+fn known_issue_a_long_second_cut_leaves_the_present_in_time_too() {
+    let (history, back_ns) = cut_and_return(
+        109,
+        Duration::ZERO,
+        async |_| sleep(AWAY).await,
+        async |rig| {
+            sleep(3 * SECOND).await;
+            rig.fleet.uplink.set_cut(true);
+            sleep(44 * SECOND).await;
+            rig.fleet.uplink.set_cut(false);
+        },
+    );
+    assert!(marked(&history, back_ns, 48..50, &["late"]).0.is_empty(), "new requests wait");
 }
 
 #[test]

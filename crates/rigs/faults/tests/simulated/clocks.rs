@@ -203,3 +203,20 @@ fn the_promises_hold_when_an_excursion_meets_any_other_faults() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "prompt agents seem late")]
+fn known_issue_a_leap_of_the_clocks_is_not_counted_as_the_agents_lag() {
+    let mut lag_ms = 0;
+    let script = async |rig: &Rig| {
+        sleep(WARM).await;
+        rig.fleet.uplink.set_cut(true);
+        jump_all(rig, 20 * SECOND_NS);
+        sleep(3 * SECOND).await;
+        lag_ms = rig.cluster.any().status().await?.agents[0].lag_ms;
+        rig.fleet.uplink.set_cut(false);
+        Ok(())
+    };
+    prompt(49, &[]).run_with(script).unwrap();
+    assert!(lag_ms < 10_000, "prompt agents seem late, by {lag_ms} ms");
+}

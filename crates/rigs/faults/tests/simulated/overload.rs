@@ -108,6 +108,14 @@ fn a_third_of_every_ten_seconds_is_in_time_while_only_half_can_be_linked() {
 }
 
 #[test]
+#[should_panic(expected = "neither final nor marked")]
+fn known_issue_a_trace_is_final_or_marked_in_time_in_an_overload() {
+    let (_, history) = survive(&prompt(2, &[Strike::at_worst(Fault::Overload, 10 * SECOND, 25 * SECOND)]));
+    let waits_ns = history.traces().into_iter().map(|trace| trace.sealed_ns.unwrap() - trace.root().last_ns());
+    assert!(waits_ns.max() <= Some(FINAL_WITHIN_NS), "some trace was neither final nor marked");
+}
+
+#[test]
 fn every_status_owns_up_to_the_traces_that_an_overload_has_deferred() {
     let (_, history) = survive(&prompt(2, &[Strike::at_worst(Fault::Overload, 10 * SECOND, 25 * SECOND)]));
     let times_ns = |trace: Trace| (trace.root().last_ns(), trace.sealed_ns.unwrap());

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, VecDeque};
 use anyhow::Result;
 use reqpath_catalog::{FeedItem, Start};
 use reqpath_faults::Reader;
-use reqpath_faults::simulated::{Cluster, SECOND, Scenario, eventually};
+use reqpath_faults::simulated::{Cluster, SECOND, Scenario, Server, eventually};
 use reqpath_node::operator::Order;
 use reqpath_platform::Disk;
 use reqpath_records::status::Ledger;
@@ -459,4 +459,24 @@ fn a_repeat_doubles_nothing_though_its_agent_was_away_for_two_write_offs() {
         Ok(())
     };
     scenario.run_bare(script).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "new spans pass for repeats")]
+fn known_issue_a_reverted_agents_spans_are_stored_while_the_node_with_its_fingerprints_is_down() {
+    let scenario = Scenario::calm(22);
+    let script = async |cluster: &Cluster| {
+        sleep(20 * SECOND).await;
+        let (mut agent, mut made) = (Agent::new(&scenario, cluster), 0);
+        agent.run(cluster, 10, &mut made).await?;
+        agent.clone().run(cluster, 600, &mut made).await?;
+        let owner = cluster.any().status().await?.agents[0].node;
+        let is_owner = |server: &&Server| server.catalog().map(|catalog| catalog.id().0) == owner;
+        cluster.servers.iter().filter(is_owner).for_each(Server::kill);
+        sleep(10 * SECOND).await;
+        agent.run(cluster, 8, &mut made).await?;
+        sleep(SECOND).await;
+        Ok(made - cluster.leader().unwrap().status().await?.ledger.stored)
+    };
+    assert!(scenario.run_bare(script).unwrap() == 0, "new spans pass for repeats");
 }

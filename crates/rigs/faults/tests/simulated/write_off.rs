@@ -400,3 +400,44 @@ fn a_backlog_that_was_never_sent_outlasts_its_agents_restart_and_a_write_off_of_
     });
     assert!(kept == all && all > 1000, "{kept} of {all} spans are kept");
 }
+
+/// Its file, and the number of its spans.
+fn newest_segment(rig: &Rig) -> Result<(String, u64)> {
+    let catalog = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
+    let segment = catalog.read(|state| state.segments.visible().last()).context("no segment")?;
+    Ok((format!("blobs/{}.v1", segment.blob), segment.summary.spans))
+}
+
+/// Nothing then tells which of the pending spans the lost traces held.
+#[test]
+#[should_panic(expected = "sound spans are given up")]
+fn known_issue_a_checkpoint_and_a_segment_that_are_lost_together_cost_only_that_segment() {
+    let mut gone = 0;
+    let script = async |rig: &Rig| {
+        sleep(10 * SECOND).await;
+        let (checkpoint, (segment, spans)) = (path_of_a_checkpoint(rig).await?, newest_segment(rig)?);
+        gone = spans;
+        lose_all(rig, &[checkpoint, segment]).await?;
+        rig.cluster.order(Order::WriteOff).await
+    };
+    let (_, history) = lasting(WARM, 68).run_with(script).unwrap();
+    assert!(counted_as_lost(&closing_ledger(&history)) <= gone, "sound spans are given up");
+}
+
+#[test]
+#[should_panic(expected = "the counters stand still")]
+fn known_issue_the_services_counters_go_on_past_a_lost_segment() {
+    let mut counted = Vec::new();
+    let script = async |rig: &Rig| {
+        sleep(10 * SECOND).await;
+        lose(rig, &newest_segment(rig)?.0).await?;
+        let catalog = rig.cluster.any().catalog().context("it is down")?;
+        sleep(40 * SECOND).await;
+        counted.extend(
+            catalog.read(|state| [state.oversight.counted.next_sequence.unwrap(), state.segments.next_sequence()]),
+        );
+        rig.cluster.order(Order::WriteOff).await
+    };
+    reqpath_faults::simulated::Scenario { oversees: true, ..lasting(WARM, 69) }.run_with(script).unwrap();
+    assert!(counted[0] == counted[1], "the counters stand still");
+}
