@@ -45,6 +45,8 @@ struct Reading {
     express_view: Option<NewView>,
     /// The least that those seats have linked which are to hand groups to this one.
     givers_ns: Option<i64>,
+    /// Where in the feed this seat handed over groups that its books still have.
+    handed_over_at: Option<u64>,
 }
 
 struct Follower {
@@ -99,9 +101,9 @@ impl Follower {
     /// `None` once the seat is lost.
     fn read(&mut self) -> Option<Result<(Reading, u64)>> {
         let Lane { context, seat, books, .. } = &*self.stay.main;
-        let (known_view, position) = {
+        let (known_view, position, leaving) = {
             let books = books.lock();
-            (books.view, books.receipts_position)
+            (books.view, books.receipts_position, books.leaving.clone())
         };
         let from = self.adopted.iter().map(|(adopted, _)| adopted.receipts_position).fold(position, u64::min);
         context.catalog.read(|state| {
@@ -112,6 +114,7 @@ impl Follower {
                 self.givers = inherited.map(|(_, holding)| holding.owner).filter(|owner| owner != seat).collect();
             }
             let givers_ns = self.givers.iter().filter_map(|giver| Some(state.roster.standing(giver)?.linked_ns)).min();
+            let handed_over = leaving.iter().map(|&group| state.groups.get(group)).filter(|it| it.owner != *seat);
             let workers = || state.roster.workers().map(|(seat, worker)| (seat, worker.clone())).collect();
             let owned = state.groups.iter().filter(|(_, holding)| holding.owner == *seat);
             let (slice, express) = (state.slice(), self.express.as_ref().and_then(|express| express.lane.slice));
@@ -126,6 +129,7 @@ impl Follower {
                 express_view: (slice.is_some() && slice != express)
                     .then(|| (view.clone(), workers(), state.feed.end())),
                 givers_ns,
+                handed_over_at: handed_over.map(|holding| holding.since_position).min(),
             });
             Some(reading.map(|reading| (reading, changes)))
         })
@@ -134,6 +138,10 @@ impl Follower {
     /// Each part either finishes or changes nothing, so a failed turn is simply taken again.
     async fn turn(&mut self, reading: Reading, changes: u64) -> Result<()> {
         let main = self.stay.main.clone();
+        if let Some(position) = reading.handed_over_at {
+            // The heirs count only the requests from there on.
+            self.read_packs_until(&reading, position).await?;
+        }
         if let Some(owned) = &reading.owned {
             self.match_groups(owned);
             self.changes = changes;
@@ -211,14 +219,21 @@ impl Follower {
         self.stay.main.link_now.notify_one();
     }
 
-    async fn take_packs(&mut self, reading: &Reading) -> Result<()> {
+    /// Returns whether there were any.
+    async fn read_packs_until(&self, reading: &Reading, end: u64) -> Result<bool> {
         let Lane { context, seat, books, .. } = &*self.stay.main;
-        let unread = between(&reading.entries, books.lock().packs_position, reading.end);
+        let unread = between(&reading.entries, books.lock().packs_position, end);
         let packs = read_packs(context, unread, &[*seat]).await?;
         let (has_news, horizon_ns) = (!packs.is_empty(), self.stay.main.flow.lock().horizon_ns.max(reading.linked_ns));
         let books = &mut *books.lock();
-        books.take_packs_with(context, packs, reading.end, horizon_ns);
+        books.take_packs_with(context, packs, end.max(books.packs_position), horizon_ns);
         context.served.lock().add(&std::mem::take(&mut books.served));
+        Ok(has_news)
+    }
+
+    async fn take_packs(&mut self, reading: &Reading) -> Result<()> {
+        let has_news = self.read_packs_until(reading, reading.end).await?;
+        let books = &mut *self.stay.main.books.lock();
         self.stay.main.flow.lock().read_at = reading.now;
         self.express.iter_mut().for_each(|express| express.borrow(books, reading.now));
         if has_news {
@@ -260,7 +275,12 @@ impl Follower {
     fn adopt(&mut self, read_at: Moment) {
         let Some((mut adopted, _)) = self.adopted.pop() else { return };
         let mut books = self.stay.main.books.lock();
+        let groups = adopted.groups.len();
         adopted.keep_only(|group, tenure| books.loading.get(&group).is_some_and(|loading| loading.tenure == tenure));
+        if adopted.groups.len() < groups {
+            // Some have moved on, and their next owners count their requests too.
+            adopted.served = Default::default();
+        }
         let pending: u64 = adopted.hosts.values().map(|book| book.pending()).sum();
         let lent = adopted.hosts.values().flat_map(|book| &book.loans).map(|loan| loan.ordinals.len() as u64);
         self.stay.main.context.relinked_spans.fetch_add(pending.saturating_sub(lent.sum()), Relaxed);

@@ -230,6 +230,7 @@ impl Books {
         self.loading.retain(|group, _| !other.groups.contains_key(group));
         self.groups.extend(other.groups);
         self.hosts.extend(other.hosts);
+        self.served.add(&other.served);
     }
 
     pub fn keep_only(&mut self, is_kept: impl Fn(Group, u64) -> bool) {

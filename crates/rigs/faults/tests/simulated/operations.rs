@@ -141,3 +141,23 @@ fn a_drain_that_waits_for_a_dead_node_names_it() {
         rig.cluster.order(Order::Drain { node }).await
     });
 }
+
+#[test]
+fn drains_leave_the_services_request_counts_exact() {
+    let mut counted = 0;
+    let (_, history) = crate::survive_with(&crate::lasting(30 * SECOND, 39), async |rig| {
+        for server in &rig.cluster.servers {
+            sleep(4 * SECOND).await;
+            let node = server.catalog().unwrap().id();
+            rig.cluster.order(Order::Drain { node }).await?;
+            sleep(4 * SECOND).await;
+            rig.cluster.order(Order::Resume { node }).await?;
+        }
+        sleep(15 * SECOND).await;
+        counted = rig.cluster.servers.iter().flat_map(|it| it.served().0.into_values()).map(|it| it.requests()).sum();
+        Ok(())
+    });
+    let mut stored = reqpath_records::ServedByService::default();
+    history.traces().iter().flat_map(|trace| &trace.spans).for_each(|placed| stored.count(&placed.span));
+    assert_eq!(counted, stored.0.values().map(|it| it.requests()).sum::<u64>());
+}
