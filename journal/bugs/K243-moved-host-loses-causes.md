@@ -7,7 +7,7 @@
 **Cause.** An heir leaves out the spans that are sealed, so its matcher never saw those requests. The main lane does the same after a skip (A26), and was not told of given-up calls in complete traces (A23).
 
 **Fix.** [The book keeps the causes](../parted-calls.md#a-change-of-owner), the processes that detach calls, and the classes of late calls.
-The tester's script now has 3 calls without a cause after drains, all marked, and 4 after kills, of which one is not. With no fault it has 2.
+In four runs the tester's script now has 3 to 6 calls without a cause, of which up to 2 pass as sure background work. Those were not traced. With no fault it has 2, both marked.
 
 **Tests.** `linking/skip_tests.rs`.
 
