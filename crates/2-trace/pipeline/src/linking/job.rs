@@ -21,6 +21,7 @@ use super::pace::Effort;
 use super::replay::Replay;
 use super::skips::Seam;
 use super::spares::Spares;
+use super::strays::Strays;
 use crate::Context;
 use crate::books::{Book, Dated, Stored};
 use crate::express::left_off_before_run;
@@ -42,6 +43,7 @@ pub(super) struct Linker {
     lookahead: Lookahead,
     pub doubles: Doubles,
     replay: Option<Replay>,
+    strays: Strays,
     /// Its first watermark, if an earlier matcher knew of late calls.
     pub inherited_ns: Option<i64>,
     /// In an express lane: the main one answers for the spans before this ordinal, and those that began by this time.
@@ -176,6 +178,7 @@ impl Linker {
             lookahead: Lookahead::default(),
             doubles: Doubles::default(),
             replay: None,
+            strays: Strays::default(),
             inherited_ns: None,
             foreign: None,
             snapshots_ns: None,
@@ -282,11 +285,13 @@ impl Job {
             let (processes, end) = (std::mem::take(&mut self.replayed), self.linker.finished.end());
             self.linker.replay = (!processes.is_empty()).then(|| Replay::new(self.restore(), processes, end));
         }
-        let Linker { matcher, finished, replay, .. } = &mut *self.linker;
+        let Linker { matcher, finished, replay, strays, .. } = &mut *self.linker;
         output.replayed.extend(replay.iter_mut().flat_map(|it| it.step(&batches, finished, self.effort, library)));
         replay.take_if(|replay| replay.is_over);
         if self.is_new || self.batches.first().is_some_and(|first| first.ordinals.start < finished.end()) {
-            matcher.overhear(batches.iter().flat_map(|it| &it.spans).filter(|span| finished.contains(span.ordinal)));
+            let elsewhere = batches.iter().flat_map(|it| &it.spans).filter(|span| finished.contains(span.ordinal));
+            strays.note(elsewhere.clone());
+            matcher.overhear(elsewhere);
             keep_wanted(&mut batches, |ordinal| !finished.contains(ordinal));
         }
         output.effort = Effort::over(&batches, self.effort);
@@ -312,6 +317,7 @@ impl Job {
             for redo in &self.redos {
                 add(&mut linked, self.redo(redo, &mut bodies, library, &mut output));
             }
+            self.linker.strays.doubt_requests(&mut linked);
             self.linker.follow_orphans(&linked);
             output.causes = self.linker.disown_foreign(&mut linked.fragments, &self.late_classes);
             linked.is_undated &= self.linker.lacks_anchor;

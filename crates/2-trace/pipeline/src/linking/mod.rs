@@ -18,6 +18,7 @@ mod replay;
 mod skip_tests;
 mod skips;
 mod spares;
+mod strays;
 #[cfg(test)]
 pub(crate) mod tests;
 mod work;

@@ -247,3 +247,21 @@ fn an_agents_pause_is_told_though_its_host_moved_meanwhile() {
     // The agent ran on, or the next owner links a batch again. The assemblers' lore has the earlier pause.
     assert_eq!([told(2, 4250), told(0, 0), told(1, 4000)], [None; 3]);
 }
+
+#[test]
+fn a_next_owner_is_not_sure_of_a_request_around_a_call_that_was_sealed_alone() {
+    let span = |ordinal, kind, start_s: i64, end_s: i64| Span {
+        kind,
+        start_ns: START_NS + start_s * SECOND_NS,
+        end_ns: Some(START_NS + end_s * SECOND_NS),
+        ..call(ordinal)
+    };
+    let requests = [span(0, Kind::Server, 0, 9), span(1, Kind::Server, 10, 19), span(5, Kind::Server, 10, 17)];
+    let sealed = [span(2, Kind::Client, 2, 8), span(3, Kind::Server, 11, 18), span(4, Kind::Client, 12, 17)];
+    let fragments = requests.map(|request| Fragment::Request { request, calls: Vec::new(), confidence: 1.0 }).into();
+    let (mut strays, mut linked) = (strays::Strays::default(), Linked { fragments, ..Linked::empty("host".into()) });
+    strays.note(sealed.iter());
+    strays.doubt_requests(&mut linked);
+    let are_sure = linked.fragments.iter().map(|it| matches!(it, Fragment::Request { confidence: 0.9.., .. }));
+    assert_eq!(Vec::from_iter(are_sure), [false, true, false]);
+}
