@@ -8,8 +8,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher24};
 
-use crate::Fingerprint;
 use crate::text::parse_hex;
+use crate::{Fingerprint, Name};
 
 /// All agents and nodes of a cluster share it. It belongs in credentials files, and nowhere else.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,13 @@ impl HashKey {
         let mut hasher = SipHasher24::new_with_key(b"reqpath hash key");
         hasher.write(secret);
         HashKey(hasher.finish128().as_bytes())
+    }
+
+    /// As [`Process::evidence`](crate::Process::evidence). It tells keys apart, and is of no help in finding one.
+    pub fn evidence(&self) -> (Name, Name) {
+        let mut hasher = SipHasher24::new_with_key(&self.0);
+        hasher.write(b"check");
+        ("ids".into(), Name::new(&format!("hashed under key {:06x}", hasher.finish() >> 40)))
     }
 
     /// Only the last part may vary in length.

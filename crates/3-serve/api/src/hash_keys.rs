@@ -7,7 +7,7 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::{Extension, Router};
-use reqpath_records::{Fingerprint, HashKey};
+use reqpath_records::{Fingerprint, HashKey, Name};
 
 use crate::{Problem, pasted};
 
@@ -22,6 +22,12 @@ impl HashKeys {
 
     pub fn give_to(self, routes: Router) -> Router {
         routes.layer(Extension(self))
+    }
+
+    /// Whether an instance's evidence names a key that is none of these.
+    pub(crate) fn lack(&self, evidence: &[(Name, Name)]) -> bool {
+        let differs = |(kind, own): (Name, Name)| evidence.iter().any(|said| said.0 == kind && said.1 != own);
+        self.0.iter().map(HashKey::evidence).all(differs)
     }
 
     pub(crate) fn of_id(&self, id: &str) -> Result<Vec<Fingerprint>, Problem> {

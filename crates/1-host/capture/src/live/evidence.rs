@@ -5,11 +5,12 @@
 use foldhash::HashMap;
 use reqpath_records::{Batch, Instance, NAME_BYTES_MAX, Name, Process};
 
-use crate::Rules;
+use crate::{Options, Rules};
 
 pub(super) struct Evidence {
     /// `probed`, or why not.
     sockets: Name,
+    key: Option<(Name, Name)>,
     pub rules: Rules,
     /// Whether each instance that uses TLS is read.
     pub tls: HashMap<Instance, Name>,
@@ -20,8 +21,13 @@ pub(super) fn state(text: &str) -> Name {
 }
 
 impl Evidence {
-    pub fn new(sockets: &str, rules: Rules) -> Self {
-        Evidence { sockets: state(sockets), rules, tls: HashMap::default() }
+    pub fn new(sockets: &str, options: &Options) -> Self {
+        Evidence {
+            sockets: state(sockets),
+            key: options.hash_key.map(|key| key.evidence()),
+            rules: options.rules.clone(),
+            tls: HashMap::default(),
+        }
     }
 
     /// `parents` holds those instances of which more is known than that their links rest on timing.
@@ -38,6 +44,7 @@ impl Evidence {
                 if self.rules.mutes(instance.service()) { "probing is turned off".into() } else { self.sockets };
             let mut evidence = vec![("sockets".into(), sockets), ("parents".into(), parents)];
             evidence.extend(self.tls.get(&instance).map(|state| ("tls".into(), *state)));
+            evidence.extend(self.key);
             batch.processes.push(Process { instance, labels: labels(instance), evidence });
         }
     }

@@ -150,7 +150,7 @@ impl Capture {
             interfaces,
             solicitations: Solicitations::default(),
             sockets,
-            evidence: Evidence::new(&state, options.rules.clone()),
+            evidence: Evidence::new(&state, options),
             tracker,
             clock,
             restamper: Restamper::default(),

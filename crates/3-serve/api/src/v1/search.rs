@@ -14,7 +14,7 @@ use super::tally::whole;
 use super::{Absence, AbsenceCause, Coverage, Order, Place, Selection};
 use crate::problem::{Answer, Problem, Query};
 use crate::reads::Unread;
-use crate::sources::{Pulse, Shared, Sources};
+use crate::sources::{Pulse, Shared, Sources, in_time};
 use crate::{HashKeys, Length, Period, pasted};
 
 const USUAL_PERIOD: Length = Length(15 * 60 * SECOND_NS);
@@ -150,7 +150,10 @@ impl Sources {
         let absence = match &selection.id {
             Some(_) if !answer.traces.is_empty() || selection.after.is_some() => None,
             Some(_) if named.is_some() => Some(Absence::filtered_out()),
-            Some(id) => Some(self.absence(id, selection, &filter, period, &pulse, unread).await?),
+            Some(id) => {
+                let absence = self.absence(id, selection, &filter, period, &pulse, unread).await?;
+                Some(self.unless_under_another_key(absence, keys).await)
+            }
             None => None,
         };
         // Asking who was silent in the past is worth its cost only for an empty answer, or one with calls that lack a side.
@@ -211,6 +214,17 @@ impl Sources {
             );
         }
         Ok(if causes.is_empty() { absence } else { Absence::out_of_reach(&causes) })
+    }
+
+    /// No id of a host is ever found whose agent has another key than this node.
+    async fn unless_under_another_key(&self, absence: Absence, keys: &HashKeys) -> Absence {
+        let denies = matches!(absence.cause, AbsenceCause::NeverSeen | AbsenceCause::NeverSeenOrExpired);
+        let Some(health) = self.health().ok().filter(|_| denies) else { return absence };
+        let reports = in_time(health.instances()).await.unwrap_or_default();
+        reports.iter().find(|report| keys.lack(&report.evidence)).map_or(absence, |report| {
+            let host = report.instance.host();
+            Absence::out_of_reach(&[format!("the agent of {host} hashes ids under another key than this node")])
+        })
     }
 
     /// Each page of the newest raises the duration that older ones must beat, so the pages soon run out.

@@ -260,3 +260,13 @@ async fn a_small_set_is_drawn_whole_though_every_instance_has_the_same_name() {
         assert!(answer[large]["requests"].as_u64().unwrap().abs_diff(3_980) < 500, "{answer}");
     }
 }
+
+#[tokio::test]
+async fn no_id_is_denied_while_an_agent_hashes_under_another_key() {
+    let mut traces = fleet(canary, |_, _, usual| usual);
+    traces.iter_mut().flat_map(|it| &mut it.spans).for_each(|it| it.span.facts.protocol = Some(Protocol::Http1));
+    for (key, cause) in [(key(), "never_seen"), (HashKey::derive(b"a third"), "out_of_reach")] {
+        let server = serve(&traces, Cluster { evidence: vec![key.evidence()], ..Cluster::default() }).await;
+        assert_eq!(server.json("/api/v1/traces?id=order-1", 200).await["absence"]["cause"], cause);
+    }
+}

@@ -68,6 +68,7 @@ pub struct Cluster {
     /// Retention has come this far since the status was made.
     pub kept_since_ns: Option<i64>,
     pub unaccounted_hosts: Vec<Name>,
+    pub evidence: Vec<(Name, Name)>,
     /// By service.
     pub stuck: Vec<(&'static str, Stuck)>,
 }
@@ -111,7 +112,7 @@ impl Health for Cluster {
             stuck: Vec::new(),
             cut_short: false,
             matcher_failures: 0,
-            evidence: Vec::new(),
+            evidence: self.evidence.clone(),
             linked_calls: 7,
             lone_calls: 1,
             plans: vec![PlanReport { method: "GET /".into(), steps: vec![step] }],
