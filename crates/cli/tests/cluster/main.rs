@@ -1,6 +1,7 @@
 //! The built program as an operator runs it. Nothing here is timed.
 
 mod backups;
+mod chart;
 mod losses;
 mod mistakes;
 mod old_data;

@@ -6,7 +6,11 @@ use crate::files::{ClientCredentials, NodeCredentials, Role, digest};
 
 /// For programs without credentials. Such a cluster is on loopback, so its agents and nodes share a machine.
 pub fn machine_hash_key() -> HashKey {
-    HashKey::derive(std::fs::read("/etc/machine-id").unwrap_or_default().trim_ascii())
+    key_in("/etc/machine-id")
+}
+
+fn key_in(machine_id: &str) -> HashKey {
+    HashKey::derive(std::fs::read(machine_id).unwrap_or_default().trim_ascii())
 }
 
 /// For files from before there was a key. A shipper's token and a node's digest of it are all that both sides know.
@@ -56,6 +60,12 @@ mod tests {
         let key = keys(&authority).0;
         assert_ne!(key, keys(&Authority::new().unwrap()).0);
         assert_lasts(authority, key, &folder.path().join("authority"));
+    }
+
+    #[test]
+    #[should_panic(expected = "anyone can derive it")]
+    fn known_issue_a_machine_with_no_id_has_a_secret_key() {
+        assert_ne!(key_in("/dev/null"), HashKey::derive(b""), "anyone can derive it");
     }
 
     #[test]

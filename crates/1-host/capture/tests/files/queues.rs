@@ -327,3 +327,9 @@ fn known_issue_a_dead_letter_is_not_joined_to_its_send() {
     assert!(is_joined("jobs"));
     assert!(is_joined("first-try"), "it is not followed");
 }
+
+#[test]
+#[should_panic(expected = "it is kept")]
+fn known_issue_a_tenants_name_that_begins_a_topic_is_hidden() {
+    assert!(!played(&[(CLIENT, &publish("kowalski_orders", "a"))]).calls()[0].contains("kowalski"), "it is kept");
+}

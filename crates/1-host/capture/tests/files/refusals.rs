@@ -70,3 +70,10 @@ fn a_subject_that_shares_an_id_with_an_inbox_is_no_reply() {
     let sent = format!("PUB jobs {job}.done 0\r\n\r\nPUB {job}.status 0\r\n\r\n");
     assert_eq!(played(&[(CLIENT, sent.as_bytes())]).calls(), ["send jobs 0 endless", "send jobs.{id}.status 0 ended"]);
 }
+
+#[test]
+#[should_panic(expected = "the refusal is lost")]
+fn known_issue_an_unconfirmed_publish_that_is_returned_fails() {
+    let found = played(&[(CLIENT, &publish("jobs", "a")), (SERVER, &returned(b"\0\x04jobs", "a"))]);
+    assert_eq!(found.calls(), ["send jobs 312 failed"], "the refusal is lost");
+}

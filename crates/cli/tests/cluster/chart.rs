@@ -1,0 +1,8 @@
+//! What the chart's text shows. `.ci/checks/kubernetes` runs it.
+
+#[test]
+#[should_panic(expected = "one Secret has them all")]
+fn known_issue_a_nodes_pod_mounts_only_its_own_key() {
+    let nodes = include_str!("../../../../deploy/helm/reqpath/templates/nodes.yaml");
+    assert!(!nodes.contains("secretName: {{ $name }}-node,"), "one Secret has them all");
+}
