@@ -23,6 +23,8 @@ pub struct Oversight {
     /// Oldest first.
     pub incidents: VecDeque<Incident>,
     pub notify: Notify,
+    /// The time of the backup that it was restored from. Earlier requests were another cluster's to judge.
+    pub restored_ms: i64,
     /// The Kubernetes Service at each virtual address.
     pub address_names: BTreeMap<IpAddr, String>,
     /// Those that an address had until a time, in Unix nanoseconds.
@@ -289,8 +291,9 @@ impl Oversight {
     /// A backup's incidents are its cluster's, which may run on. A restored one lists them up to the backup's time, and tells
     /// nobody of them.
     pub(crate) fn disown_incidents(&mut self, backup_ns: i64) {
+        self.restored_ms = backup_ns / MILLISECOND_NS;
         for incident in &mut self.incidents {
-            incident.finish(Ending { until_ms: backup_ns / MILLISECOND_NS, reason: EndReason::NoLongerSeen });
+            incident.finish(Ending { until_ms: self.restored_ms, reason: EndReason::NoLongerSeen });
             incident.told = self.notify.receivers.keys().map(|&number| (number, Stage::Ended)).collect();
         }
     }

@@ -74,12 +74,10 @@ impl Suspicion {
         Suspicion { reach_ms, sightings: BTreeMap::new(), proven: None }
     }
 
-    /// It leaves out the last incident, which was seen until `after_ms`.
-    pub fn period(&self, now_ms: i64, after_ms: i64) -> Period {
-        Period {
-            since_ms: since_ms((now_ms - self.reach_ms).max((after_ms + GRAIN_MS - 1).min(now_ms - 1))),
-            until_ms: now_ms,
-        }
+    /// It leaves out every step that began before `after_ms`.
+    pub fn period(&self, now_ms: i64, after_ms: i64) -> Option<Period> {
+        let since_ms = since_ms((now_ms - self.reach_ms).max(after_ms + GRAIN_MS - 1));
+        (since_ms < now_ms).then_some(Period { since_ms, until_ms: now_ms })
     }
 
     /// Gives the culprit, if this makes an incident.

@@ -48,6 +48,7 @@ pub struct Watch {
 pub struct Past {
     ongoing: Vec<Incident>,
     last_id: Option<i64>,
+    restored_ms: i64,
     /// With its beginning.
     last_ended: Option<(i64, Ending)>,
     /// When each service's last one ended.
@@ -63,6 +64,7 @@ impl Past {
         Past {
             ongoing: oversight.ongoing().cloned().collect(),
             last_id: incidents.back().map(|last| last.id),
+            restored_ms: oversight.restored_ms,
             last_ended: ended.clone().map(|(it, end)| (it.since_ms, end)).max_by_key(|(_, end)| end.until_ms),
             ends_ms: ended.map(|(it, end)| (it.charge.service.clone(), end.until_ms)).collect(),
             closed: closed.map(|it| (it.id, it.charge.clone())).collect(),
@@ -200,7 +202,8 @@ impl Watch {
         let unclear = last_ended
             .filter(|(_, end)| end.reason == EndReason::NoLongerSeen && now_ms - end.until_ms < REACHES_MS[1]);
         for reach in 0..=usize::from(with_long_look) {
-            let period = self.suspicions[reach].period(now_ms, last_ended.map_or(0, |(_, end)| end.until_ms));
+            let after_ms = last_ended.map_or(0, |(_, end)| end.until_ms).max(past.restored_ms);
+            let Some(period) = self.suspicions[reach].period(now_ms, after_ms) else { continue };
             let mut look = self.look(period, unclear.map(|(since_ms, _)| since_ms)).await?;
             look.accused.retain(|it| !accepted.iter().any(|charge| covers(charge, &it.charge)));
             if !ongoing.is_empty() {

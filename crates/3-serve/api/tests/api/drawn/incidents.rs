@@ -1,9 +1,19 @@
 //! An incident lasts as long as its own harm does.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use reqpath_api::{Past, Watch};
+use reqpath_catalog::Oversight;
+use reqpath_records::MILLISECOND_NS;
+use reqpath_store::MemoryTraces;
+use tokio::time::sleep;
 
 use super::mesh::{Call, Effect, Fault, Mesh, call, route};
-use super::replay::{Replay, second_of};
+use super::replay::{Replay, Stage, second_of};
+use crate::scene::{hop, play};
+use crate::support::START_NS;
 
 const EVER: i64 = i64::MAX;
 
@@ -59,5 +69,20 @@ async fn it_begins_and_ends_when_its_harm_does() {
         let replay = Replay::of(&shop(1, 20.0, [fault("pay", effect, [(47..73, 1.0)])])).await;
         let times = replay.incidents.iter().map(|(it, _)| [it.since_ms, it.end.unwrap().until_ms].map(second_of));
         assert_eq!(Vec::from_iter(times), [[47, 73]]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_cluster_declares_none_for_the_requests_of_its_backup() {
+    let traces = play(0..45, |tick| [hop("web", "GET /", 5).failing_if(tick >= 380)]);
+    for (restored_ms, is_declared) in [(0, true), (START_NS / MILLISECOND_NS + 45_000, false)] {
+        let mut watch = Watch::new(Arc::new(MemoryTraces::new(&traces)), Stage::begin());
+        let (oversight, mut commands) = (Oversight { restored_ms, ..Oversight::default() }, Vec::new());
+        sleep(Duration::from_secs(46)).await;
+        for _ in 0..15 {
+            commands.extend(watch.look_around(Past::of(&oversight)).await.unwrap());
+            sleep(Duration::from_secs(2)).await;
+        }
+        assert_eq!(!commands.is_empty(), is_declared);
     }
 }

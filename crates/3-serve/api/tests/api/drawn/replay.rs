@@ -38,9 +38,15 @@ pub struct Request {
     pub harmed_by: u8,
 }
 
-struct Stage {
+pub struct Stage {
     began: Instant,
     stuck: parking_lot::Mutex<Vec<(&'static str, Stuck)>>,
+}
+
+impl Stage {
+    pub fn begin() -> Arc<Self> {
+        Arc::new(Stage { began: Instant::now(), stuck: Default::default() })
+    }
 }
 
 #[async_trait]
@@ -93,8 +99,7 @@ impl Replay {
         let mut replay = Replay { requests, ..Replay::default() };
         traces.sort_by_key(|it| it.root().last_ns());
 
-        let (store, stage) =
-            (Arc::new(MemoryTraces::new([])), Arc::new(Stage { began: Instant::now(), stuck: Default::default() }));
+        let (store, stage) = (Arc::new(MemoryTraces::new([])), Stage::begin());
         let (mut watch, mut oversight) = (Watch::new(store.clone(), stage.clone()), Oversight::default());
         let mut unended = &traces[..];
         for second in (2..=mesh.seconds).step_by(2) {
