@@ -298,16 +298,21 @@ impl Oversight {
         }
     }
 
-    /// A receiver that stays is told nothing twice, and a new one nothing of the past.
+    /// A receiver that stays is told nothing twice, and a new one nothing of the past. One that replaces another of its kind on
+    /// the same host and port, as with a new password or token, is owed what that was.
     fn notify_only(&mut self, wanted: Vec<Receiver>, link: Option<String>) {
         let notify = &mut self.notify;
-        notify.receivers.retain(|_, receiver| wanted.contains(receiver));
+        let mut removed = Vec::from_iter(notify.receivers.extract_if(.., |_, receiver| !wanted.contains(receiver)));
         for receiver in wanted {
             if !notify.receivers.values().any(|known| *known == receiver) {
                 notify.last_number += 1;
+                let replaced = removed.extract_if(.., |(_, it)| it.to_string() == receiver.to_string()).next();
                 notify.receivers.insert(notify.last_number, receiver);
-                let past = self.incidents.iter_mut().filter(|incident| incident.end.is_some());
-                past.for_each(|incident| _ = incident.told.insert(notify.last_number, Stage::Ended));
+                // It may be another channel there, so it hears of those that go on in any case.
+                for incident in self.incidents.iter_mut().filter(|incident| incident.end.is_some()) {
+                    let told = replaced.as_ref().map_or(Some(Stage::Ended), |it| incident.told.get(&it.0).copied());
+                    incident.told.extend(told.map(|stage| (notify.last_number, stage)));
+                }
             }
         }
         notify.link = link;
@@ -354,6 +359,18 @@ mod tests {
         state.begin_restore(7);
         assert!(state.oversight.incidents.iter().all(|it| it.end.is_some() && it.told.get(&1) == Some(&Stage::Ended)));
         assert!(state.oversight.apply(declare(Some(2), 3)).is_ok());
+    }
+
+    #[test]
+    fn a_receiver_with_a_new_password_is_still_owed_its_notices() {
+        let notify =
+            |url: &str| OversightCommand::Notify { receivers: vec![Receiver::Webhook(url.into())], link: None };
+        let (mut oversight, told) =
+            (Oversight::default(), OversightCommand::Told { id: 1, receiver: 1, stage: Stage::Begun });
+        for command in [notify("http://u:old@a/"), declare(None, 1), told, end(1), notify("http://u:new@a/")] {
+            oversight.apply(command).unwrap();
+        }
+        assert_eq!(oversight.incidents[0].told, BTreeMap::from([(2, Stage::Begun)]));
     }
 
     #[test]
