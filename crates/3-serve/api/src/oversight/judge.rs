@@ -30,6 +30,8 @@ pub(super) struct Accused {
     /// The steps within which its harm began, and the last that has any. `None` if it is no worse than it was.
     pub onset: Option<Period>,
     pub last_hot: Option<Period>,
+    /// Otherwise its harm is older than the steps before the period.
+    pub is_recent: bool,
     /// The services that pass its trouble on.
     pub through: Vec<String>,
 }

@@ -30,8 +30,8 @@ const USUAL_NS: i64 = 300 * SECOND_NS;
 const SLOW_ENTRIES_MAX: usize = 32;
 /// Each takes a look of its own.
 const ONGOING_MAX: usize = 4;
-/// Harm that has lasted this long fills the longest look's baseline too, and accuses nobody.
-const BECOMES_USUAL_MS: i64 = 4 * REACHES_MS[1];
+/// Harm that has lasted this long fills the steps before the longest look, and then the samples from long before.
+const BECOMES_USUAL_MS: [i64; 2] = [4 * REACHES_MS[1], 25 * 3_600_000];
 
 /// Finds incidents and follows them. A test can drive it without a catalog.
 pub struct Watch {
@@ -70,6 +70,12 @@ impl Past {
             closed: closed.map(|it| (it.id, it.charge.clone())).collect(),
         }
     }
+
+    /// Whether an operator has closed an incident for this very harm.
+    fn accepts(&self, accused: &Accused, now_ms: i64) -> bool {
+        let for_ms = accused.onset.map_or(i64::MAX, |_| BECOMES_USUAL_MS[usize::from(!accused.is_recent)]);
+        self.closed.iter().any(|(id, charge)| covers(charge, &accused.charge) && now_ms - id < for_ms)
+    }
 }
 
 pub(super) async fn keep_watching(sources: Arc<Sources>, catalog: Catalog) -> Infallible {
@@ -107,7 +113,15 @@ fn accused(
     };
     let felt_after_ms = last_hot.filter(|_| is_felt).map(|step| step.since_ms);
     let onset = first_hot.map(|hot| Period { since_ms: last_calm.unwrap_or(hot).since_ms, ..hot });
-    Some(Accused { charge, is_clear, felt_after_ms, onset, last_hot, through: finding.through })
+    Some(Accused {
+        charge,
+        is_clear,
+        felt_after_ms,
+        onset,
+        last_hot,
+        is_recent: last_calm.is_some(),
+        through: finding.through,
+    })
 }
 
 /// Whether `other` is of the same service, and no graver.
@@ -195,9 +209,6 @@ impl Watch {
         with_long_look: bool,
     ) -> Result<Option<OversightCommand>, Problem> {
         let &Past { ref ongoing, last_id: after, last_ended, .. } = past;
-        // Those that were closed before their harm could become usual.
-        let accepted =
-            Vec::from_iter(past.closed.iter().filter(|(id, _)| now_ms - id < BECOMES_USUAL_MS).map(|it| &it.1));
         // One that has had no all-clear must not be what the next is held against.
         let unclear = last_ended
             .filter(|(_, end)| end.reason == EndReason::NoLongerSeen && now_ms - end.until_ms < REACHES_MS[1]);
@@ -205,7 +216,7 @@ impl Watch {
             let after_ms = last_ended.map_or(0, |(_, end)| end.until_ms).max(past.restored_ms);
             let Some(period) = self.suspicions[reach].period(now_ms, after_ms) else { continue };
             let mut look = self.look(period, unclear.map(|(since_ms, _)| since_ms)).await?;
-            look.accused.retain(|it| !accepted.iter().any(|charge| covers(charge, &it.charge)));
+            look.accused.retain(|it| !past.accepts(it, now_ms));
             if !ongoing.is_empty() {
                 // Whoever is in doubt may only be an echo of those.
                 look.accused.retain(|Accused { charge, is_clear, felt_after_ms, .. }| {

@@ -77,7 +77,7 @@ pub(crate) struct Suspect {
     pub is_felt: bool,
     /// The last step in which it was worse than usual.
     pub last_hot: Option<Period>,
-    /// The last step before that began, and the first in which it was worse.
+    /// The last step before that began, unless it shows only against samples from long before.
     pub last_calm: Option<Period>,
     pub first_hot: Option<Period>,
     pub harmed: Vec<Harmed>,
@@ -175,7 +175,10 @@ impl Grounds<'_> {
             is_clear: culprit.is_sure() || culprit.doubts().all(|doubt| matches!(doubt, Doubt::Shared(_))),
             is_felt: harm.symptom != Symptom::FailedCalls,
             last_hot: self.inquest.last_of(harm.hot()),
-            last_calm: self.inquest.last_of(harm.last_calm() - self.inquest.fleet.timeline.distant),
+            last_calm: self
+                .inquest
+                .last_of(harm.calm())
+                .filter(|_| (harm.calm() & self.inquest.fleet.timeline.distant).is_empty()),
             first_hot: self.inquest.each_of(harm.hot()).next(),
             harmed: self.inquest.fleet.harmed_by(harm),
         };

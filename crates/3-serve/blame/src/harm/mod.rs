@@ -54,9 +54,9 @@ impl Harm {
         self.spell.map_or(Steps::default(), |spell| spell.hot)
     }
 
-    /// The last step that was as usual before that.
-    pub fn last_calm(&self) -> Steps {
-        self.spell.and_then(|spell| spell.calm.before(spell.hot.first()?).last()).into_iter().collect()
+    /// The earlier steps that it is held against.
+    pub fn calm(&self) -> Steps {
+        self.spell.map_or(Steps::default(), |spell| spell.calm.before(spell.hot.first().unwrap_or(0)))
     }
 
     /// In failed requests.

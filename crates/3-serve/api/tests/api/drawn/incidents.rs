@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use reqpath_api::{Past, Watch};
-use reqpath_catalog::Oversight;
+use reqpath_catalog::{Oversight, OversightCommand};
 use reqpath_records::MILLISECOND_NS;
 use reqpath_store::MemoryTraces;
 use tokio::time::sleep;
@@ -85,4 +85,20 @@ async fn a_restored_cluster_declares_none_for_the_requests_of_its_backup() {
         }
         assert_eq!(!commands.is_empty(), is_declared);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closed_slowdown_comes_back_only_if_it_gets_worse() {
+    let own_ms = |second| [5, 100, 900][usize::from(second >= 60) + usize::from(second >= 900)];
+    let traces = play(0..940, |tick| [hop("web", "GET /", own_ms(tick / 10))]);
+    let store = Arc::new(MemoryTraces::new([]));
+    let (mut watch, mut oversight) = (Watch::new(store.clone(), Stage::begin()), Oversight::default());
+    for more in traces.chunks(50) {
+        sleep(Duration::from_secs(5)).await;
+        store.add(more);
+        let mut commands = watch.look_around(Past::of(&oversight)).await.unwrap();
+        commands.extend(oversight.ongoing().map(|it| OversightCommand::Close { id: it.id, until_ms: it.id }));
+        commands.into_iter().for_each(|command| oversight.apply(command).unwrap());
+    }
+    assert_eq!(Vec::from_iter(oversight.incidents.iter().map(|it| second_of(it.since_ms))), [60, 900]);
 }
