@@ -6,9 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
+use reqpath_blame::Present;
 use reqpath_catalog::Catalog;
 use reqpath_records::status::{AgentState, AgentStatus, Status};
-use reqpath_records::{CaptureGap, FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason, Stuck};
+use reqpath_records::{CaptureGap, FINAL_WITHIN_NS, MILLISECOND_NS, Name, Reason};
 use reqpath_store::{Filter, Rollup, Traces};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
@@ -108,10 +109,17 @@ impl Sources {
         Removals { now_ns, kept_since_ns: self.health.as_ref().map_or([None; 2], |health| health.kept_since_ns()) }
     }
 
-    /// What has been open for long, by service. `None` if that cannot be had quickly.
-    pub async fn stuck(&self) -> Option<Vec<(Name, Stuck)>> {
+    /// `None` if that cannot be had quickly.
+    pub async fn present(&self, pulse: &Pulse) -> Option<Present> {
         let reports = timeout(STUCK_ANSWER_WITHIN, self.health.as_ref()?.instances()).await.ok()?.ok()?;
-        Some(reports.iter().flat_map(|it| it.stuck.iter().map(|&stuck| (it.instance.service(), stuck))).collect())
+        let mut present = Present::default();
+        for report in reports {
+            let (service, lag_ms) = (report.instance.service(), pulse.lags_ms.get(&report.instance.host()));
+            let lag_ms = Some(pulse.lag_ms.max(lag_ms.copied().unwrap_or(0))).filter(|&ms| ms > USUAL_LAG_MS);
+            present.stuck.extend(report.stuck.iter().map(|&stuck| (service, stuck)));
+            present.unheard_seconds.entry(service).or_default().push(lag_ms.unwrap_or(0) as f64 / 1e3);
+        }
+        Some(present)
     }
 
     /// From the oldest trace to the newest.
@@ -137,6 +145,8 @@ pub(crate) struct Pulse {
     silent_for_ms: Vec<(Name, u64)>,
     /// When each host had requests open for long.
     long_requests: Arc<BTreeMap<Name, Vec<CaptureGap>>>,
+    /// By host, without those that are taken to be retired.
+    lags_ms: Arc<BTreeMap<Name, u64>>,
     /// When a host's agent captured nothing, and when one was stopped or silent and not yet taken to be retired.
     gaps: Arc<[(Name, Period)]>,
     absences: Arc<[(Name, AgentState, Period)]>,
@@ -203,6 +213,7 @@ impl Pulse {
             let since_ms = now_ms - agent.lag_ms as i64;
             (agent.host, agent.state, Period { since_ms, until_ms: now_ms.min(since_ms + RETIRED_AFTER_MS) })
         });
+        let awaited = status.agents.iter().filter(|it| !it.retired && (it.lag_ms as i64) < RETIRED_AFTER_MS);
         let is_restarted =
             |it: &&AgentStatus| !it.losses.is_empty() && it.ledger.dropped == 0 && it.ledger.refused == 0;
         Pulse {
@@ -213,6 +224,7 @@ impl Pulse {
             absences: absences.collect(),
             has_only_absent_agents,
             now_ns: status.now_ns,
+            lags_ms: Arc::new(awaited.map(|agent| (agent.host, agent.lag_ms)).collect()),
             late_by_ms: lags_ms(AgentState::Late),
             silent_for_ms: lags_ms(AgentState::Silent),
             lag_ms: status.unexplained_lag_ms(),

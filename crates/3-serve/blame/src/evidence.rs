@@ -10,7 +10,7 @@ use reqpath_store::figures::{Beyond, Sheet, Site};
 use crate::flow::{Flow, Series, Track};
 use crate::purpose::{is_connect, is_probe, is_web};
 use crate::scale::*;
-use crate::{Directory, Party, Timeline};
+use crate::{Directory, Party, Present, Timeline};
 
 pub(crate) struct Edge {
     pub caller: Name,
@@ -63,14 +63,14 @@ pub(crate) fn add_to(sums: &mut [f64], more: impl IntoIterator<Item = f64>) {
 }
 
 impl Evidence {
-    /// The roll-ups follow each other on the timeline. `stuck` is by service, and `None` unless the period reaches the present.
-    pub fn new(timeline: Timeline, rollups: &[Rollup], stuck: Option<&[(Name, Stuck)]>) -> Self {
-        let mut evidence = Evidence { timeline, is_live: stuck.is_some(), ..Evidence::default() };
+    /// The roll-ups follow each other on the timeline. `present` is `None` unless the period reaches the present.
+    pub fn new(timeline: Timeline, rollups: &[Rollup], present: Option<&Present>) -> Self {
+        let mut evidence = Evidence { timeline, is_live: present.is_some(), ..Evidence::default() };
         evidence.directory.asked = evidence.timeline.period;
         rollups.iter().for_each(|rollup| evidence.directory.learn(rollup));
         let (mut edges, length) = (Edges::new(), evidence.timeline.seconds.len());
         rollups.iter().for_each(|rollup| evidence.append(rollup, &mut edges));
-        for &(service, ref stuck @ Stuck { kind, method, peer, .. }) in stuck.into_iter().flatten() {
+        for &(service, ref stuck @ Stuck { kind, method, peer, .. }) in present.into_iter().flat_map(|it| &it.stuck) {
             let site = Site { service, method, kind, beyond: peer.map_or(Beyond::Nothing, Beyond::MissingAt) };
             let flow = match kind {
                 Kind::Server => evidence.served.entry(service).or_default(),
@@ -81,9 +81,14 @@ impl Evidence {
         evidence.edges = edges.into_values().collect();
         let Evidence { served, edges, inbound, timeline, .. } = &mut evidence;
         edges.iter().enumerate().for_each(|(at, edge)| inbound.entry(edge.callee).or_default().push(at));
-        for series in served.values_mut().chain(edges.iter_mut().map(|it| &mut it.flow)).flat_map(|it| &mut it.series) {
-            series.find_patience(timeline);
-            series.keep_overdue(timeline);
+        let calls = edges.iter_mut().map(|it| (&it.caller, &mut it.flow));
+        for (service, flow) in served.iter_mut().chain(calls) {
+            let unheard = present.and_then(|it| it.unheard_seconds.get(service));
+            for series in &mut flow.series {
+                series.unheard_seconds = unheard.map_or(0.0, |it| it.iter().sum::<f64>() / it.len() as f64);
+                series.find_patience(timeline);
+                series.keep_overdue(timeline);
+            }
         }
         let recent = rollups.iter().max_by_key(|rollup| rollup.steps.len());
         evidence.fronts = recent.map_or_else(Vec::new, |rollup| evidence.find_fronts(&rollup.sheet));

@@ -43,6 +43,8 @@ pub(crate) struct Series {
     pub is_patient: bool,
     /// For each process, those that are open now, if they are more than is usual.
     pub overdue: Vec<Open>,
+    /// How far the instances that record it are behind, on average.
+    pub unheard_seconds: f64,
 }
 
 /// Some series and their sum.
@@ -198,7 +200,10 @@ impl Flow {
         self.track.add(0, &[], length);
         let at = self.series.binary_search_by_key(&method, |series| series.method).unwrap_or_else(|at| {
             let (track, unjoined) = (Track(vec![Figures::default(); length]), Track::default());
-            self.series.insert(at, Series { method, track, unjoined, is_patient: false, overdue: Vec::new() });
+            self.series.insert(
+                at,
+                Series { method, track, unjoined, is_patient: false, overdue: Vec::new(), unheard_seconds: 0.0 },
+            );
             at
         });
         &mut self.series[at]

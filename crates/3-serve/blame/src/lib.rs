@@ -25,6 +25,7 @@ pub use culprit::{Culprit, Doubt, Fault};
 pub use directory::{Directory, Party};
 pub use evidence::Evidence;
 pub use harm::{Expense, Harm, Part, Slowdown, Symptom};
+pub use open::Present;
 pub use purpose::topic;
 pub use recovery::{Reading, Recovery};
 pub use steps::{Steps, Timeline};

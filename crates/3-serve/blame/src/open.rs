@@ -1,6 +1,8 @@
 //! Spans that do not end. They are in no trace yet, and may be all that a frozen process leaves.
 
-use reqpath_records::{SECOND_NS, Stuck, Trouble};
+use std::collections::BTreeMap;
+
+use reqpath_records::{Name, SECOND_NS, Stuck, Trouble};
 use reqpath_store::figures::{Figures, TAIL_FROM_NS};
 
 use crate::change::{Contrast, Measure, quantile};
@@ -12,6 +14,14 @@ use crate::{Steps, Timeline};
 
 /// An agent that ends loses the answers of about this long.
 const CUT_OFF_SECONDS: f64 = 4.0;
+
+/// What no trace shows yet, by service.
+#[derive(Default)]
+pub struct Present {
+    pub stuck: Vec<(Name, Stuck)>,
+    /// For each instance, how far its agent or the linking of its spans is behind.
+    pub unheard_seconds: BTreeMap<Name, Vec<f64>>,
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Open {
@@ -88,7 +98,13 @@ impl Series {
         let hot = recent.filter(|step| timeline.length(recent.after(step)) < age_seconds);
         let calm = Some(recent - hot).filter(|steps| !steps.is_empty()).unwrap_or(timeline.distant);
         let contrast = Contrast { hot, calm };
-        (self.per(Figures::well, &timeline.seconds).change(contrast).loss() >= HALF * self.held()).then_some(contrast)
+        let loss = self.per(Figures::well, &timeline.seconds).change(contrast).loss();
+        (loss - self.unheard(contrast, timeline) >= HALF * self.held()).then_some(contrast)
+    }
+
+    /// The most spans that may be missing only because they are not in a trace yet.
+    pub fn unheard(&self, contrast: Contrast, timeline: &Timeline) -> f64 {
+        by_chance(self.unheard_seconds * self.per(|it| it.spans, &timeline.seconds).over(contrast.calm).rate())
     }
 
     /// The spans of some steps that never ended, if they are more than the ends of a recording or of agents would leave.

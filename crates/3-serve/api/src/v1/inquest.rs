@@ -151,26 +151,26 @@ impl Inquest {
         let stored = pulse.observed(stored.unwrap_or(period));
         let (queries, samples) = queries(period, scope.usual_until_ms, stored);
         scope.fronts = sources.fronts.lock().clone();
-        let stuck = OptionFuture::from(pulse.is_present(period).then(|| sources.stuck()));
+        let present = OptionFuture::from(pulse.is_present(period).then(|| sources.present(pulse)));
         let mut everything = Scope { entry_service: None, entry_method: None, labels: Vec::new(), ..scope.clone() };
-        let (rollups, stuck) = tokio::join!(everything.rollups(sources, &queries), stuck);
-        let lacks_open_requests = matches!(stuck, Some(None));
-        let (mut rollups, stuck) = (rollups?, stuck.flatten());
+        let (rollups, present) = tokio::join!(everything.rollups(sources, &queries), present);
+        let lacks_open_requests = matches!(present, Some(None));
+        let (mut rollups, present) = (rollups?, present.flatten());
         let steps: Vec<Period> = rollups.iter().flat_map(steps_of).collect();
         let distant = rollups[..samples].iter().map(|rollup| rollup.steps.len()).sum();
         let timeline = Timeline { restarts: pulse.restarts(period), ..timeline(&steps, distant, period, stored) };
-        let evidence = |rollups: &[Rollup], stuck| Evidence::new(timeline.clone(), rollups, stuck);
-        let mut fleet = evidence(&rollups, stuck.as_deref());
+        let evidence = |rollups: &[Rollup], present| Evidence::new(timeline.clone(), rollups, present);
+        let mut fleet = evidence(&rollups, present.as_ref());
         let fronts: Vec<String> = fleet.fronts().iter().map(Name::to_string).collect();
         if fronts != scope.fronts {
             (everything.fronts, scope.fronts, *sources.fronts.lock()) = (fronts.clone(), fronts.clone(), fronts);
             rollups = everything.rollups(sources, &queries).await?;
-            fleet = evidence(&rollups, stuck.as_deref());
+            fleet = evidence(&rollups, present.as_ref());
         }
         let mut narrowed = None;
         if scope.is_narrowed() {
             rollups = scope.rollups(sources, &queries).await?;
-            narrowed = Some(evidence(&rollups, stuck.as_deref()));
+            narrowed = Some(evidence(&rollups, present.as_ref()));
         }
         Ok(Inquest { fleet, narrowed, lacks_open_requests, steps, queries })
     }

@@ -233,3 +233,20 @@ async fn an_address_belongs_to_whoever_had_it_when_the_calls_failed() {
         assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), expected);
     }
 }
+
+#[tokio::test]
+async fn what_a_late_agent_has_yet_to_ship_is_not_missing() {
+    let streams =
+        Stuck { kind: Kind::Server, method: "GET /sums".into(), peer: None, count: 12, oldest_age_ns: 80 * SECOND_NS };
+    for (work, stuck) in [
+        (hop("web-host", "GET /sums", 200), vec![("web-host", streams)]),
+        (hop("web", "process labels", 5).exchange("process"), Vec::new()),
+    ] {
+        let shop = || hop("shop", "GET /", 2).calling([send()]);
+        let traces = play(880..1000, |tick| (tick < 9_800).then(|| work.clone()).into_iter().chain([shop()]));
+        for late_agent in [false, true] {
+            let finding = finding_in(&traces, Cluster { late_agent, stuck: stuck.clone(), ..Cluster::default() }).await;
+            assert_eq!(finding.place.is_none(), late_agent, "{finding:?}");
+        }
+    }
+}

@@ -59,8 +59,10 @@ impl Case<'_> {
             Track::sum(self.fleet.served.values().filter_map(|it| it.method(series.method)).map(|it| &**it));
         let [done, pace] = [&sent, &timeline.seconds].map(|exposure| series.per(|it| it.durations.count, exposure));
         // Another service may have taken its messages over.
-        let waiting =
-            |spell| done.change(spell).loss().min(consumers.per(|it| it.durations.count, &sent).change(spell).loss());
+        let waiting = |spell| {
+            done.change(spell).loss().min(consumers.per(|it| it.durations.count, &sent).change(spell).loss())
+                - series.unheard(spell, timeline)
+        };
         // The newest may still be in hand.
         let seconds_min = MANY.max(FAR * series.quick_ns()? / 1e9);
         let fall = |share: f64| {
