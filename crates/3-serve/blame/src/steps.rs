@@ -91,10 +91,10 @@ impl Timeline {
         (self.distant & self.all()).iter().map(|step| Steps::from_iter([step]))
     }
 
-    /// The period and each end of it of some length, against each distant sample and against the steps before.
-    pub(crate) fn ends(&self, seconds_min: f64) -> impl Iterator<Item = Contrast> {
-        let ends = self.period.iter().map(|onset| (onset, self.period - self.period.before(onset)));
-        ends.filter(move |&(_, end)| end == self.period || self.length(end) >= seconds_min).flat_map(|(onset, hot)| {
+    /// Some steps and each end of them of some length, against each distant sample and against the steps before.
+    pub(crate) fn ends(&self, steps: Steps, seconds_min: f64) -> impl Iterator<Item = Contrast> {
+        let ends = steps.iter().map(move |onset| (onset, steps - steps.before(onset)));
+        ends.filter(move |&(_, end)| end == steps || self.length(end) >= seconds_min).flat_map(|(onset, hot)| {
             let baselines = self.distant_samples().chain([self.recent().before(onset)]);
             baselines.filter(|calm| !calm.is_empty()).map(move |calm| Contrast { hot, calm })
         })

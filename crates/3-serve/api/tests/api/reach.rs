@@ -250,3 +250,15 @@ async fn what_a_late_agent_has_yet_to_ship_is_not_missing() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_dead_consumer_shows_in_a_short_period_however_long_ago_it_died() {
+    for died in [9_800, 8_600] {
+        let done = |tick| (tick < died).then(|| hop("worker", "process labels", 5).exchange("process"));
+        let server =
+            Server::with(&play(825..1000, |tick| done(tick).into_iter().chain([web([send()])])), Cluster::default())
+                .await;
+        let finding = &server.json("/api/v1/overview?since=10s", 200).await["finding"];
+        assert_eq!(finding["place"]["service"], "worker", "{finding}");
+    }
+}

@@ -139,7 +139,10 @@ impl Evidence {
 
     fn comparisons(&self) -> Vec<Comparison<'_>> {
         let (evidence, timeline) = (self, &self.timeline);
-        timeline.ends(END_SECONDS_MIN).map(|contrast| Comparison { evidence, timeline, contrast }).collect()
+        timeline
+            .ends(timeline.period, END_SECONDS_MIN)
+            .map(|contrast| Comparison { evidence, timeline, contrast })
+            .collect()
     }
 
     /// What is never usual, however long it has lasted.

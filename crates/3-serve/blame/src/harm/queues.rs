@@ -66,9 +66,15 @@ impl Case<'_> {
         // The newest may still be in hand.
         let seconds_min = MANY.max(FAR * series.quick_ns()? / 1e9);
         let fall = |share: f64| {
-            let has_fallen = |it: &Contrast| done.change(*it).fell(share, CLEAR) && waiting(*it) >= MANY;
-            largest(timeline.ends(0.0).filter(has_fallen), |&it| -done.change(it).deviations())
-                .filter(|it| timeline.length(it.hot) >= seconds_min)
+            let goes_on =
+                |it: Contrast| done.change(Contrast { hot: it.hot & timeline.period, ..it }).fell(share, HINT);
+            let has_fallen = |&it: &Contrast| done.change(it).fell(share, CLEAR) && waiting(it) >= MANY && goes_on(it);
+            // It may have begun before the period.
+            largest(
+                timeline.ends(timeline.recent().before(timeline.period.last()? + 1), 0.0).filter(has_fallen),
+                |&it| -done.change(it).deviations(),
+            )
+            .filter(|it| timeline.length(it.hot) >= seconds_min)
         };
         let durations = series.durations();
         let slower = durations.spell(timeline, FAR).filter(|it| durations.over(it.hot).rate() >= LATE_NS);
