@@ -6,12 +6,11 @@ use reqpath_blame::{Party, Verdict};
 use reqpath_records::{Labels, MILLISECOND_NS, Name};
 use reqpath_store::{About, MemberStep, Requests, RollupQuery};
 
-use super::inquest::Inquest;
+use super::inquest::{Inquest, Scope};
 use super::tally::whole;
 use super::{Finding, Mood, Release};
 use crate::Period;
 use crate::problem::Problem;
-use crate::reads::Unread;
 use crate::sources::Sources;
 use crate::text::{duration, percent};
 
@@ -156,10 +155,12 @@ impl Finding {
         verdict: &Verdict,
         inquest: &Inquest,
         watched: Period,
-        unread: &Unread,
+        Scope { labels, unread, .. }: &Scope,
     ) -> Result<(), Problem> {
         let failing = verdict.blames.first().and_then(|parts| parts.first()).filter(|_| verdict.has_late_failures);
         let (party, hot) = match &verdict.headline {
+            // What has come back often enough is no worse than before, and may be confined all the same.
+            Some(harm) if harm.hot().is_empty() => (Some(harm.culprit.party), vec![watched]),
             Some(harm) => (Some(harm.culprit.party), Vec::from_iter(inquest.each_of(harm.hot()))),
             None if self.mood == Mood::Unknown => {
                 (failing.map(|it| it.culprit.party).or(verdict.slight), vec![watched])
@@ -171,11 +172,16 @@ impl Finding {
         };
         let period = Period { since_ms: (first.since_ms - EARLIER_MS).max(0), until_ms: last.until_ms };
         let (period, step_ns) = period.in_steps(STEPS);
-        let query =
-            RollupQuery { about: About::Members, service: Some(service.to_string()), step_ns, ..whole(period, false) };
+        let query = RollupQuery {
+            about: About::Members,
+            service: Some(service.to_string()),
+            labels: labels.clone(),
+            step_ns,
+            ..whole(period, false)
+        };
         let (rollup, releases) = tokio::try_join!(
             async { Ok(sources.traces.rollup(&query).await?.noting(unread)) },
-            sources.releases(Some(service.as_str()), &[], period, unread)
+            sources.releases(Some(service.as_str()), labels, period, unread)
         )?;
         let step_of = |step: usize| {
             let at_ms = |step: usize| (rollup.from_ns + step as i64 * rollup.step_ns) / MILLISECOND_NS;

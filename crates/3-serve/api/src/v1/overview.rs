@@ -192,7 +192,7 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
     if let Some(harm) = verdict.headline.as_ref().filter(|harm| harm.symptom == Symptom::Slowness) {
         finding.example = slow_example(sources, &scope, period, &inquest, &verdict, harm.culprit.party).await?;
     }
-    finding.confine(sources, &verdict, &inquest, watched, &scope.unread).await?;
+    finding.confine(sources, &verdict, &inquest, watched, &scope).await?;
     let is_blind = grounds.missing().is_some();
     let mut suspects = if asker == Asker::Reader { Vec::new() } else { grounds.suspects() };
     suspects.iter_mut().take(1).for_each(|first| first.finding = finding.clone());

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 
 use axum::Json;
 use axum::extract::State;
-use reqpath_blame::{Culprit, Doubt, Party};
-use reqpath_records::{Inference, Kind, MILLISECOND_NS, SpanId, Trace, TraceId, TraceLine};
+use reqpath_blame::{Culprit, Doubt, Fault, Party};
+use reqpath_records::{Inference, Kind, MILLISECOND_NS, PlacedSpan, SpanId, Trace, TraceId, TraceLine, Trouble};
 use reqpath_store::Operation;
 use reqpath_store::figures::Site;
 use rustc_hash::FxHashSet;
@@ -88,7 +88,23 @@ impl Sources {
         if scope.unread.cause().is_some() {
             culprit.doubt(Doubt::OutOfReach);
         }
-        Some((site, inquest.fleet.party(&site), culprit))
+        let callee = inquest.fleet.party(&site);
+        let below =
+            self.failure_below(trace, &trace.spans[failure.span as usize]).await.map(|it| inquest.fleet.party(&it));
+        if let Some(rival) = below.filter(|&it| culprit.party == callee && it != callee) {
+            culprit.doubt(Doubt::Callee(rival, Fault::Errors));
+        }
+        Some((site, callee, culprit))
+    }
+
+    /// What had failed behind a call when that was given up. The callee's side is then a trace of its own.
+    async fn failure_below(&self, trace: &Trace, call: &PlacedSpan) -> Option<Site> {
+        (Trouble::of(&call.span) == Some(Trouble::GaveUp)).then_some(())?;
+        let effects = self.traces.linked(trace).await.ok()?.noting(&Unread::default()).effects;
+        let callee = effects.iter().find(|it| it.caused_by.is_some_and(|cause| cause.span == call.span.id))?;
+        let (at, mut sites) = (callee.first_failure?.span as usize, Vec::new());
+        Site::load(&callee.spans, &mut sites);
+        (callee.spans[at].last_ns() - callee.root().start_ns < call.last_ns() - call.start_ns).then(|| sites[at])
     }
 }
 

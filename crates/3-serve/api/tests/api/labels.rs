@@ -270,3 +270,24 @@ async fn no_id_is_denied_while_an_agent_hashes_under_another_key() {
         assert_eq!(server.json("/api/v1/traces?id=order-1", 200).await["absence"]["cause"], cause);
     }
 }
+
+#[tokio::test]
+async fn an_overview_of_one_zone_says_nothing_of_anothers_version() {
+    let version = |instance, second| if instance >= 4 && second >= RELEASE_S - 30 { "9" } else { "1" };
+    let traces = fleet(version, |instance, second, usual| Request {
+        fails: second > RELEASE_S && (instance >= 4 || second % 10 == 5),
+        ..usual
+    });
+    let finding = &ask(&traces, "overview?since=100s&label=zone%3Da").await["finding"];
+    let said = [&finding["place"]["service"], &finding["confined_to"], &finding["release"]];
+    assert_eq!(said, [&json!("cart"), &Value::Null, &Value::Null], "{finding}");
+}
+
+#[tokio::test]
+async fn failures_that_were_always_there_are_still_confined_and_have_their_earlier_rate() {
+    let version = |instance, _| if instance == 1 { "2" } else { "1" };
+    let traces = fleet(version, |instance, _, usual| Request { fails: instance == 1, ..usual });
+    let overview = ask(&traces, "overview?since=1h").await;
+    assert_eq!(overview["finding"]["confined_to"]["version"], "2");
+    assert!(overview["failures"][0]["baseline_per_second"].as_f64().unwrap() > 1.6);
+}

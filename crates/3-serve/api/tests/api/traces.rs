@@ -1,6 +1,7 @@
 use reqpath_api::v1::{Link, Selection};
 use reqpath_records::{Cause, MILLISECOND_NS, Trace, TraceId};
 
+use crate::scene::{hop, play};
 use crate::support::{Cluster, Request, Server, client, traffic};
 
 fn caused_by(mut effect: Trace, cause: &Trace) -> Trace {
@@ -112,4 +113,19 @@ async fn the_longest_periods_are_answered() {
             server.json(&format!("/api/v1/{route}?since=0&until=2199-12-31T00:00:00Z"), 200).await;
         }
     }
+}
+
+#[tokio::test]
+async fn a_timeout_does_not_point_surely_at_a_callee_whose_own_call_had_failed() {
+    let entry =
+        |bank_status| hop("ledger", "POST /entries", 5).calling([hop("bank", "POST /debit", 6).status(bank_status)]);
+    let order = |ledger| hop("orders", "POST /orders", 2).calling([ledger]);
+    let mut traces = play(900..1000, |tick| match tick {
+        9_500 => vec![order(hop("ledger", "POST /entries", 300).timed_out()).status(500), entry(500).status(500)],
+        _ => vec![order(entry(200))],
+    });
+    traces[501] = caused_by(traces[501].clone(), &traces[500]);
+    let tree = client(&[&Server::with(&traces, Cluster::default()).await.url]).tree(traces[500].id).await.unwrap();
+    let culprit = tree.first_failure.unwrap().culprit.unwrap();
+    assert!(!culprit.sure && culprit.explanation.contains("bank"), "{culprit:?}");
 }

@@ -83,18 +83,15 @@ impl Case<'_> {
         let ask = |contrast: Contrast| {
             Inquiry { evidence: self.fleet, contrast }.after_failure(site, reason, contrast.hot.sum(&counts).max(1.0))
         };
+        // With nothing before it, a period is held against its own beginning.
+        let earlier = (timeline.recent() - timeline.period) | timeline.recent().first().into_iter().collect();
         let part = |culprit, steps: Vec<f64>| {
             let own = Vec::from_iter(counts.iter().zip(&steps).map(|(count, share)| count * share));
             let share = |within: Steps| match within.sum(&counts) {
                 0.0 => within.first().map_or(0.0, |step| steps[step]),
                 all => within.sum(&own) / all,
             };
-            Part {
-                culprit,
-                share: share(timeline.period),
-                earlier_share: share(timeline.recent() - timeline.period),
-                steps,
-            }
+            Part { culprit, share: share(timeline.period), earlier_share: share(earlier), steps }
         };
         let steady = || ask(Contrast { hot: timeline.period, calm: Steps::default() });
         // Too few to show an onset of their own may still belong to that of all.
