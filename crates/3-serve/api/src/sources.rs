@@ -299,7 +299,8 @@ impl Pulse {
 
     /// What is missing from the period, if that is enough to hide an incident.
     pub fn blind_spot(&self, period: Period) -> Option<String> {
-        let hides = |host, lag_ms| lag_ms > BLIND_LAG_MS && self.lag_touches(host, lag_ms, period);
+        let hides =
+            |host, lag_ms: u64, tolerated_ms: u64| lag_ms > tolerated_ms && self.lag_touches(host, lag_ms, period);
         let is_silent = |&(host, state, gap): &(Name, AgentState, Period)| {
             state == AgentState::Silent
                 && gap.length_ms() > BLIND_LAG_MS as i64
@@ -307,8 +308,13 @@ impl Pulse {
         };
         let why = match () {
             () if self.unknown => "the cluster's status is out of reach".into(),
-            () if hides(None, self.lag_ms) => format!("linking is {} s behind", self.lag_ms / 1000),
-            () if self.late_by_ms.iter().any(|&(host, lag_ms)| hides(Some(host), lag_ms)) => "an agent is late".into(),
+            // Traces are then overdue, or deferred.
+            () if hides(None, self.lag_ms, (FINAL_WITHIN_NS / MILLISECOND_NS) as u64) => {
+                format!("linking is {} s behind", self.lag_ms / 1000)
+            }
+            () if self.late_by_ms.iter().any(|&(host, lag_ms)| hides(Some(host), lag_ms, BLIND_LAG_MS)) => {
+                "an agent is late".into()
+            }
             () if self.absences.iter().any(is_silent) => "an agent was silent".into(),
             () => return self.uncaptured(period, BLIND_GAP_MS.min(period.length_ms() / 2)),
         };

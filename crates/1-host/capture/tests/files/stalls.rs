@@ -81,3 +81,12 @@ fn one_whose_kernel_often_acknowledges_at_once_by_itself_is_noticed() {
     let frozen: Stretch = |it, from| each_after(it, from, |index| if index % 20 < 16 { 0 } else { 40 });
     assert_eq!(is_noticed([READS, frozen]), [true; 2], "it is missed");
 }
+
+/// Its kernel acknowledges each of so few messages at once, as a reader would.
+#[test]
+#[should_panic(expected = "it is missed")]
+fn known_issue_a_frozen_one_that_gets_two_messages_a_second_is_noticed() {
+    let frozen: Stretch =
+        |it, from| (0..40).for_each(|_| _ = message(it, from).send(1 - from, Flag::Ack, b"").wait_ms(500));
+    assert_eq!(is_noticed([READS, frozen]), [true; 2], "it is missed");
+}

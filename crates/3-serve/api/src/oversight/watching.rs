@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_catalog::{Catalog, Charge, Command, EndReason, Ending, Incident, Oversight, OversightCommand};
+use reqpath_catalog::{Catalog, Charge, Command, EndReason, Ending, Incident, Oversight, OversightCommand, Subject};
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use reqpath_store::{Bounds, RollupQuery, SlowTraces, Traces};
 use tokio::time::{Instant, sleep};
@@ -127,6 +127,20 @@ fn accused(
 /// Whether `other` is of the same service, and no graver.
 fn covers(charge: &Charge, other: &Charge) -> bool {
     charge.service == other.service && (charge.is_failing || !other.is_failing)
+}
+
+/// Whether each harms some entries, and none that the other does or serves.
+fn are_apart(one: &Charge, other: &Charge) -> bool {
+    let entries = |charge: &Charge| {
+        Vec::from_iter(charge.harmed.iter().filter_map(|it| match it.indicator.subject {
+            Subject::Entry(service, method) => Some((service, method)),
+            Subject::Culprit(_) => None,
+        }))
+    };
+    [(one, other), (other, one)].into_iter().all(|(one, other)| {
+        let (own, others) = (entries(one), entries(other));
+        !own.is_empty() && own.iter().all(|it| !others.contains(it) && it.0.as_str() != other.service)
+    })
 }
 
 impl Watch {
@@ -250,10 +264,10 @@ impl Watch {
         Ok(dating::beginning_ms(&self.sources, &charge.harmed, within).await?.or(Some(first_hot_ms)))
     }
 
-    /// Whether this harm was there when one of the incidents was declared. The traces tell, so a next leader agrees.
+    /// Whether this harm was there when one of the incidents was declared, and may be its echo. The traces tell, so a next leader agrees.
     async fn began_with(&self, ongoing: &[Incident], charge: &Charge) -> Result<bool, Problem> {
         let is_same = |it: &Accused| it.felt_after_ms.is_some() && covers(&it.charge, charge);
-        for &Incident { id, since_ms, .. } in ongoing {
+        for &Incident { id, since_ms, .. } in ongoing.iter().filter(|it| !are_apart(&it.charge, charge)) {
             if self.look(Period { since_ms, until_ms: id }, None).await?.accused.iter().any(is_same) {
                 return Ok(true);
             }

@@ -666,6 +666,7 @@ async fn time_that_was_not_seen_gets_no_all_clear() {
         (Amended(|it| it.agents[0].gaps = flickers(60..100)), "nothing was captured on web-host for 10"),
         (Amended(|it| it.agents[0].losses = flickers(60..100)), "spans of web-host were lost within 10"),
         (Amended(|it| it.lag_ms = 80_000), "linking is 80 s behind"),
+        (Amended(|it| it.backlog_ms = 12_000), "linking is 12 s behind"),
     ];
     for (health, why) in blind {
         let Overview { finding, coverage, .. } = overview(&traces, health).await;

@@ -256,6 +256,16 @@ async fn stalls_in_the_answers_of_most_callees_point_at_their_caller() {
 }
 
 #[tokio::test]
+async fn but_not_if_the_callee_that_stalls_most_does_so_for_its_other_callers_too() {
+    let scene = |broken: bool, tick: i64| {
+        let stall = |ms| if broken && tick % 10 == 0 { ms } else { 0 };
+        let calls = [database(1 + stall(300)), cart(10 + stall(50)), hop("search", "GET /find", 10 + stall(50))];
+        [web(calls), hop("reports", "GET /sums", 1).calling([database(1 + stall(300))])]
+    };
+    assert_eq!(verdict(scene).await, "database slow?");
+}
+
+#[tokio::test]
 async fn a_backlog_is_followed_through_a_gateway_whose_callees_share_the_added_time() {
     let scene = |broken: bool, _| {
         let ms = |now| if broken { now } else { 2 };

@@ -144,3 +144,12 @@ async fn a_hiccup_that_fills_the_newest_sliver_of_a_step_accuses_nobody() {
         assert_eq!(outline(&finding_in(&play(950..until_s, page), Cluster::default()).await), expected);
     }
 }
+
+#[tokio::test]
+async fn a_quick_fall_back_does_not_make_the_recovery_slow() {
+    let traces = play(400..1000, |tick| match tick {
+        5_000..6_500 => [hop("web", "GET /", 1).calling([cart(0).refused()])],
+        _ => [hop("web", "GET /", 40).calling([cart(5)])],
+    });
+    assert_eq!(finding_in(&traces, Cluster::default()).await.place, None);
+}

@@ -10,6 +10,7 @@ mod drawn;
 mod export;
 mod hedges;
 mod jaeger;
+mod known_issues;
 mod labels;
 mod out_of_reach;
 mod overview;

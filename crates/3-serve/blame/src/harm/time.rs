@@ -128,10 +128,19 @@ impl Case<'_> {
         beyond.into_iter().chain([self.measured(place(), &series.own_time(), series, |_| 1.0, blame(Fault::Network))])
     }
 
-    fn slow_spell(&self, measure: &Measure, series: &Series) -> Option<Contrast> {
+    fn slow_spell(&self, service: Name, measure: &Measure, series: &Series) -> Option<Contrast> {
         let timeline = &self.requests.timeline;
+        let (recent, mut unsound) = (timeline.recent(), spoiled(series, timeline.all()));
+        // While a callee was down, a fall-back may have skipped the work too. It must have been called before and after.
+        for edge in
+            self.requests.edges_from(service).iter().filter(|it| it.flow.total(|it| it.spans - it.well()) >= MANY)
+        {
+            let down = spoiled(&edge.flow, recent);
+            let up = (recent - down).filter(|step| edge.flow.steps()[step].well() > 0.0);
+            unsound = unsound | down.filter(|step| !up.before(step).is_empty() && up.after(step).has_neighbours());
+        }
         // One pause of a process moves a mean, so a lone step is slow only if its typical span is.
-        measure.spell_without(spoiled(series, timeline.all()), timeline, RISEN).filter(|&spell| {
+        measure.spell_without(unsound, timeline, RISEN).filter(|&spell| {
             let change @ Change { now, usual } = measure.change(spell);
             let factor = change.factor().sqrt().clamp(NUDGED, DOUBLED);
             let is_slow = |step| measure.at(step).rate() >= NUDGED * usual.rate();
@@ -170,7 +179,7 @@ impl Case<'_> {
             steps.iter().map(|step| (measure.at(step).amount - measure.at(step).exposure * rate) * awaited(step)).sum()
         };
         let all_ns = beyond(period, 0.0);
-        let spell = (all_ns > 0.0).then(|| self.slow_spell(measure, series)).flatten();
+        let spell = (all_ns > 0.0).then(|| self.slow_spell(place.service, measure, series)).flatten();
         let contrast = spell.unwrap_or_else(|| {
             let calm = recent.filter(|step| measure.at(step).exposure > 0.0) - measure.high(recent, recent, RISEN);
             let earlier = Some(calm - period).filter(|earlier| !earlier.is_empty());
@@ -201,7 +210,7 @@ impl Case<'_> {
     /// The time of requests that have become slower by making more calls, each as quick as ever.
     fn extra_calls(&self, service: Name, series: &Series) -> Option<Expense> {
         let whole = series.durations();
-        let contrast = self.slow_spell(&whole, series)?;
+        let contrast = self.slow_spell(service, &whole, series)?;
         let (inquiry, time, own) =
             (Inquiry { evidence: self.fleet, contrast }, whole.change(contrast), series.own_time().change(contrast));
         let (edges, load) = (self.fleet.edges_from(service), inquiry.load_of(service));

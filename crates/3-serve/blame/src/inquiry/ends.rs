@@ -27,9 +27,10 @@ impl Inquiry<'_> {
                 culprit.fault = if self.held_in(edge.callee) > 0.0 { Fault::Hangs } else { Fault::Network };
             }
             // Answers that must be sent again are late as the callee's agent sees them too. But a slow statement looks the
-            // same, unless the caller's other callees stall as well.
+            // same, unless the caller's other callees stall as well, and the callee's other callers do not.
             Fault::Slow if self.may_be_resent(edge, culprit) => {
-                if self.burst_factor(edge, HALF).is_some() {
+                let is_shared = self.evidence.other_callers(edge).any(|it| self.delay(&it.flow).factor() >= FAR);
+                if self.burst_factor(edge, HALF).is_some() && !is_shared {
                     turn_to_caller(culprit, edge);
                     culprit.doubt(Doubt::OtherEnd(edge.callee));
                     return true;

@@ -102,3 +102,18 @@ async fn a_closed_slowdown_comes_back_only_if_it_gets_worse() {
     }
     assert_eq!(Vec::from_iter(oversight.incidents.iter().map(|it| second_of(it.since_ms))), [60, 900]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn faults_that_begin_together_on_different_routes_are_two() {
+    let faults = ["pay", "cache"].map(|service| fault(service, Effect::Errors, [(50..EVER, 0.5)]));
+    assert_eq!(outline(shop(1, 10.0, faults)).await, ["cache goes on", "pay goes on"]);
+}
+
+/// The lesser may be the other's echo.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they are one")]
+async fn known_issue_faults_that_begin_together_on_one_route_are_two() {
+    let faults =
+        [("catalog", 0.5), ("cache", 1.0)].map(|(service, share)| fault(service, Effect::Errors, [(50..EVER, share)]));
+    assert_eq!(outline(shop(1, 10.0, faults)).await.len(), 2, "they are one");
+}

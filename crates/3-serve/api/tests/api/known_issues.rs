@@ -1,0 +1,53 @@
+//! Causes that leave the same records as a likelier one, which is named in their place.
+
+use reqpath_records::{Labels, SECOND_NS};
+
+use crate::blame::{ONSET, cart, database, finding_in, incident, verdict, web};
+use crate::scene::hop;
+use crate::support::{Cluster, START_NS};
+
+/// Like a callee that has moved, and does not listen yet.
+#[tokio::test]
+#[should_panic(expected = "refuses? is named")]
+async fn known_issue_a_wrong_port_in_a_callers_settings_names_the_caller() {
+    let named =
+        verdict(|broken, _| [web([if broken { cart(0).refused().on_port(81) } else { cart(5) }]).failing_if(broken)])
+            .await;
+    assert!(named.starts_with("web"), "{named} is named");
+}
+
+/// Like a slow statement.
+#[tokio::test]
+#[should_panic(expected = "database slow? is named")]
+async fn known_issue_packet_loss_at_a_caller_with_one_callee_names_the_caller() {
+    let named = verdict(|broken, tick| [web([database(if broken && tick % 8 == 0 { 200 } else { 1 })])]).await;
+    assert!(named.starts_with("web"), "{named} is named");
+}
+
+/// Like a database that has become slow for some statements.
+#[tokio::test]
+#[should_panic(expected = "database slow is named")]
+async fn known_issue_a_heavier_mix_under_one_entry_accuses_nobody() {
+    let query = |is_heavy| hop("web", "POST /query", 2).calling([database(if is_heavy { 80 } else { 2 })]);
+    let named = verdict(|shifted, tick| [query(tick % 20 < if shifted { 10 } else { 1 })]).await;
+    assert!(!named.contains(' '), "{named} is named");
+}
+
+/// Like a timeout that has been lowered.
+#[tokio::test]
+#[should_panic(expected = "they count as failed")]
+async fn known_issue_users_who_leave_at_once_keep_the_all_clear() {
+    let page = |leaves| if leaves { hop("web", "GET /", 20).status(0) } else { hop("web", "GET /", 60) };
+    assert_eq!(verdict(|_, tick| [page(tick % 25 == 0)]).await, "Calm", "they count as failed");
+}
+
+#[tokio::test]
+#[should_panic(expected = "only the culprit's releases count")]
+async fn known_issue_a_callers_release_that_slows_its_callee_is_told() {
+    let mut traces = incident(|released, _| [web([database(if released { 80 } else { 2 })])]);
+    for root in traces.iter_mut().map(|trace| &mut trace.spans[0].span) {
+        let is_new = root.start_ns >= START_NS + ONSET / 10 * SECOND_NS;
+        root.facts.labels = Labels::new([("version", if is_new { "2" } else { "1" })]);
+    }
+    assert!(finding_in(&traces, Cluster::default()).await.release.is_some(), "only the culprit's releases count");
+}
