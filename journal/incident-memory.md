@@ -23,3 +23,12 @@ Each is a mesh of 4 to 12 services with up to two faults, played for 220 s into 
 - A callee's fault excused its caller's own refusals, which ended that incident. Failures that began in a service are never another's.
 - Requests that waited for a slow callee counted as overdue at a mended caller.
 - Failures too few to accuse their service prolonged the incident of another on the same route.
+- The time that had to be clear began at the last look that saw harm, and not with the last harmed step. So 1.2% of failures, left of 50%, passed for none in 12 s.
+
+## On seeds that nothing was tuned on
+
+| Seeds | Calm during harm | Early ends | Ends over 100 s late | Sure and wrong overviews | Wrong incidents | Healthy overviews that are calm |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1000 to 1999, before the last mend | 27 of 20,853 | 5 of 932 | 21 | 0 | 1 | 8,868 of 8,880 |
+
+So the aim of none is not met. In about half of the calm scenes, the harm lay only in the period's first seconds. Each kind has a `known_issue_` test.

@@ -14,6 +14,8 @@ use crate::{Steps, Timeline};
 
 /// An agent that ends loses the answers of about this long.
 const CUT_OFF_SECONDS: f64 = 4.0;
+/// An agent then reports a span with no end.
+const OPEN_SECONDS_MAX: f64 = 900.0;
 
 /// What no trace shows yet, by service.
 #[derive(Default)]
@@ -77,12 +79,20 @@ impl Series {
         self.per(seconds, &Vec::from_iter(timeline.seconds.iter().map(|it| it.max(1.0))))
     }
 
-    /// How many are overdue now, if that is beyond chance. What was open before the recent steps began is a stream.
+    /// How many are overdue now, if that is beyond chance. What has been open since the stored traces began is a stream.
     pub fn held_up(&self, timeline: &Timeline) -> Option<f64> {
-        let seconds = timeline.length(timeline.recent());
-        let open = self.overdue.iter().filter(|it| it.age_seconds < seconds).map(|it| it.count).reduce(|a, b| a + b)?;
-        let usually = self.overdue_seconds(timeline).over(self.sound_steps(timeline)).rate();
-        (open > by_chance(usually)).then_some(open)
+        let recent_seconds = timeline.length(timeline.recent());
+        let known_seconds = recent_seconds.max(timeline.stored_seconds - timeline.seconds.first()?);
+        let open =
+            |seconds: f64| self.overdue.iter().filter(|it| it.age_seconds < seconds).map(|it| it.count).sum::<f64>();
+        let (young, all) = (open(recent_seconds), Some(open(known_seconds)).filter(|&all| all > 0.0)?);
+        let (seconds, sound) = (self.overdue_seconds(timeline), self.sound_steps(timeline));
+        let usually = seconds.over(sound).rate();
+        // Only samples from long before can hold spans that outlast the recent steps.
+        let unended = self.per(|it| it.troubled(&[Trouble::NoEnd]).spans * OPEN_SECONDS_MAX, &timeline.seconds);
+        let long_ago = [seconds, unended].map(|it| it.over(sound & timeline.distant).rate());
+        let counts = [(all, usually.max(long_ago.iter().sum())), (young, usually)];
+        counts.into_iter().find(|&(open, usually)| open > by_chance(usually)).map(|it| it.0)
     }
 
     /// How many are overdue now.

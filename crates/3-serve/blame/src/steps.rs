@@ -17,6 +17,8 @@ pub struct Timeline {
     pub period: Steps,
     /// Samples from long before, which come first.
     pub distant: Steps,
+    /// From the oldest stored trace to the newest.
+    pub stored_seconds: f64,
     /// How often one host's capture may have broken off while spans of the period were open.
     pub restarts: usize,
 }

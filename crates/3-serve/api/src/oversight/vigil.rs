@@ -18,6 +18,8 @@ pub(super) const HARMED_MAX: usize = 48;
 pub(super) struct Vigil {
     seen_ms: i64,
     harmed_until_ms: i64,
+    /// The end of the last step in which any harm of its culprit was seen.
+    clear_since_ms: i64,
 }
 
 /// One of an incident's figures at one look.
@@ -52,12 +54,12 @@ impl Accused {
 
 impl Vigil {
     pub fn new(now_ms: i64) -> Self {
-        Vigil { seen_ms: now_ms, harmed_until_ms: now_ms }
+        Vigil { seen_ms: now_ms, harmed_until_ms: now_ms, clear_since_ms: now_ms }
     }
 
     /// It grows for as long as nothing is seen, so that few requests can tell too.
     pub fn period(&self, now_ms: i64) -> Period {
-        Period { since_ms: since_ms(self.seen_ms.min(now_ms - REACHES_MS[0])), until_ms: now_ms }
+        Period { since_ms: since_ms(self.clear_since_ms.min(now_ms - REACHES_MS[0])), until_ms: now_ms }
     }
 
     /// There is a check for each figure that the incident has harmed.
@@ -75,8 +77,10 @@ impl Vigil {
         let worst = figures.iter().map(|(_, check)| check.recovery).max();
         if own.is_some() || worst == Some(Recovery::Harmed) {
             let hot = figures.iter().filter_map(|(_, check)| check.last_hot).map(|step| step.until_ms).max();
-            let until_ms = hot.or(own.and_then(|it| it.last_hot).map(|step| step.until_ms)).unwrap_or(now_ms);
-            (self.seen_ms, self.harmed_until_ms) = (now_ms, until_ms.min(now_ms));
+            let accused = own.map(|it| it.last_hot.map_or(now_ms, |step| step.until_ms));
+            [self.harmed_until_ms, self.clear_since_ms] =
+                [hot.or(accused), hot.max(accused)].map(|it| it.unwrap_or(now_ms).min(now_ms));
+            self.seen_ms = now_ms;
             return revised(declared, own?, look.accused.first().is_some_and(|it| is_own(&it)))
                 .map(Box::new)
                 .map(Turn::Revised);

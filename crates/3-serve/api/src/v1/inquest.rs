@@ -135,6 +135,7 @@ fn timeline(steps: &[Period], distant: usize, period: Period, stored: Period) ->
         seconds: (0..steps.len()).map(|step| length_ms(step, stored) as f64 / 1e3).collect(),
         period: if suffices { inside.collect() } else { touched.collect() },
         distant: (0..distant).collect(),
+        stored_seconds: stored.length_ms() as f64 / 1e3,
         restarts: 0,
     }
 }

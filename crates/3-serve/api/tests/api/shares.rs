@@ -103,3 +103,14 @@ async fn one_instance_of_twenty_withholds_it_once_it_is_slower_than_it_was() {
         assert!(if is_calm { headline == "Calm" } else { headline.contains("pay-7") }, "{headline}");
     }
 }
+
+#[tokio::test]
+async fn streams_of_ten_minutes_beside_quick_requests_keep_it_if_they_were_there_long_ago() {
+    for (since, is_calm) in [(-20_000, true), (4_000, false)] {
+        let traces = play(-1_500..1000, |tick| {
+            let stream = ((since..4_000).contains(&tick) && tick % 50 == 0).then(|| hop("web", "GET /items", 600_000));
+            stream.into_iter().chain([items()])
+        });
+        assert_eq!(headline(&traces, holding("GET /items", 120, 600), 20).await == "Calm", is_calm);
+    }
+}

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use reqpath_api::v1::Mood;
 use reqpath_api::{Past, Watch};
 use reqpath_catalog::{Oversight, OversightCommand};
 use reqpath_records::MILLISECOND_NS;
@@ -116,4 +117,22 @@ async fn known_issue_faults_that_begin_together_on_one_route_are_two() {
     let faults =
         [("catalog", 0.5), ("cache", 1.0)].map(|(service, share)| fault(service, Effect::Errors, [(50..EVER, share)]));
     assert_eq!(outline(shop(1, 10.0, faults)).await.len(), 2, "they are one");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_requests_that_never_end_keep_it_going_for_minutes() {
+    let faults = [fault("orders", Effect::Hangs(900_000), [(60..80, 0.5), (80..EVER, 0.03)])];
+    let replay = Replay::of(&Mesh { seconds: 400, ..shop(1, 30.0, faults) }).await;
+    assert_eq!(Vec::from_iter(replay.incidents.iter().map(|it| it.1)), [None]);
+    assert!(replay.overviews.iter().all(|(period, finding)| period[1] <= 70 || finding.mood != Mood::Calm));
+}
+
+/// It is far under a tenth of the harm, and sooner or later half a minute has hardly any of it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it ended early")]
+async fn known_issue_a_faint_rest_of_a_fault_keeps_it_going() {
+    let faults = [fault("orders", Effect::Errors, [(60..80, 0.5), (80..EVER, 0.012)])];
+    let ended_at = Replay::of(&Mesh { seconds: 300, ..shop(1, 30.0, faults) }).await.incidents[0].1;
+    assert!(ended_at.is_none_or(|second| second > 120), "the first steps after the harm were left out");
+    assert_eq!(ended_at, None, "it ended early");
 }

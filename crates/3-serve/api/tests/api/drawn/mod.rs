@@ -50,6 +50,16 @@ impl Replay {
 }
 
 impl Score {
+    async fn of(seeds: impl IntoIterator<Item = u64>) -> Self {
+        let mut score = Score::default();
+        for mesh in seeds.into_iter().map(Mesh::draw) {
+            let replay = Replay::of(&mesh).await;
+            score.judge_overviews(&mesh, &replay);
+            score.judge_incidents(&mesh, &replay);
+        }
+        score
+    }
+
     fn count(&mut self, what: &'static str, holds: bool) {
         *self.counts.entry(what).or_default() += usize::from(holds);
     }
@@ -103,13 +113,36 @@ impl Score {
 async fn no_scene_has_a_sure_wrong_culprit_an_all_clear_during_harm_or_an_early_end() {
     let seeds = std::env::var("SCENES").unwrap_or("0..20".into());
     let (first, end) = seeds.split_once("..").expect("SCENES is a range");
-    let mut score = Score::default();
-    for mesh in (first.parse().unwrap()..end.parse().unwrap()).map(Mesh::draw) {
-        let replay = Replay::of(&mesh).await;
-        score.judge_overviews(&mesh, &replay);
-        score.judge_incidents(&mesh, &replay);
-    }
+    let score = Score::of(first.parse().unwrap()..end.parse().unwrap()).await;
     println!("{:?}", score.counts);
     assert!(score.breaches.is_empty(), "{}", score.breaches.join("\n"));
     assert!(10 * score.counts["healthy overviews that are calm"] >= 9 * score.counts["healthy overviews"]);
+}
+
+async fn assert_none(breach: &str, seed: u64) {
+    assert_eq!(Score::of([seed]).await.counts[breach], 0, "{breach}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "calm during harm")]
+async fn known_issue_a_slowdown_of_150_ms_withholds_the_all_clear_in_its_first_seconds() {
+    assert_none("calm during harm", 1109).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "early ends")]
+async fn known_issue_a_milder_slowdown_keeps_its_incident_beside_anothers_timeouts() {
+    assert_none("early ends", 1856).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "late ends")]
+async fn known_issue_an_incident_of_few_failures_ends_soon_after_them() {
+    assert_none("late ends", 1064).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "wrong incidents")]
+async fn known_issue_a_callee_that_two_faults_leave_uncalled_gets_no_incident() {
+    assert_none("wrong incidents", 1716).await;
 }
