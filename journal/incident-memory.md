@@ -30,5 +30,13 @@ Each is a mesh of 4 to 12 services with up to two faults, played for 220 s into 
 | Seeds | Calm during harm | Early ends | Ends over 100 s late | Sure and wrong overviews | Wrong incidents | Healthy overviews that are calm |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1000 to 1999, before the last mend | 27 of 20,853 | 5 of 932 | 21 | 0 | 1 | 8,868 of 8,880 |
+| 2000 to 2999, after it, and before those below | 44 of 20,802 | 2 of 934 | 14 | 1 | 0 | 9,430 of 9,456 |
 
-So the aim of none is not met. In about half of the calm scenes, the harm lay only in the period's first seconds. Each kind has a `known_issue_` test.
+So the aim of none is not met. In about half of the first row's calm scenes, the harm lay only in the period's first seconds. Each kind has a `known_issue_` test.
+
+## Found by an independent tester (a model) in the first version
+
+| What | Cause | Now |
+| --- | --- | --- |
+| A mended slowdown's incident never ended | The culprit's time was one mean, which a shift to its slower route kept up | Its figures are kept by method |
+| 20 of 21 healthy overviews lost the all-clear | A client's long polls moved to another instance | An instance's slow requests must add to its service's, without the routes that are always slow |

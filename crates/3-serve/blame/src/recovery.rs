@@ -13,6 +13,7 @@ use crate::change::{Change, Measure, Sample};
 use crate::evidence::add_to;
 use crate::flow::{FAILED, Flow, MILD_NS, NOTICED_NS, Series, Track};
 use crate::harm::is_awaited;
+use crate::purpose::is_connect;
 use crate::scale::*;
 use crate::{Evidence, Harm, Party, Steps, Symptom};
 
@@ -86,16 +87,20 @@ impl Evidence {
                 risen_to: now.rate(),
             })
         };
-        let own = Subject::Culprit(culprit.party.to_string());
+        let own = |method| Subject::Culprit(culprit.party.to_string(), method);
         let shown = match symptom {
-            Symptom::FailedCalls => return Vec::from_iter(risen(&own, Ill::FailedCalls)),
+            Symptom::FailedCalls => return Vec::from_iter(risen(&own(None), Ill::FailedCalls)),
             Symptom::Backlog | Symptom::Lag => return Vec::new(),
             Symptom::Failures | Symptom::Hanging | Symptom::Outage => Ill::Failed,
             Symptom::Rejections => Ill::TurnedDown,
             Symptom::Slowness => Ill::Slow,
         };
         let ills = [Ill::Failed, Ill::TurnedDown, Ill::Refused, Ill::Slow];
-        let mut harmed = Vec::from_iter(ills.into_iter().filter_map(|ill| risen(&own, ill)));
+        let methods = BTreeSet::from_iter(self.series_of(culprit.party, shown).map(|it| it.method.as_str()));
+        let mut harmed = Vec::new();
+        for subject in [None].into_iter().chain(methods.into_iter().map(|it| Some(it.into()))).map(own) {
+            harmed.extend(ills.into_iter().filter_map(|ill| risen(&subject, ill)));
+        }
         // An entry's other ills may be another culprit's.
         let ills = ills.into_iter().filter(|&ill| ill == shown || harmed.iter().any(|it| it.indicator.ill == ill));
         let (ills, mut entries) = (Vec::from_iter(ills), self.entries_reaching(culprit.party));
@@ -157,10 +162,12 @@ impl Evidence {
     }
 
     /// The overdue requests to a party that do not wait for its callees.
-    fn held_up_by(&self, party: Party) -> f64 {
+    fn held_up_by(&self, party: Party, method: Option<Name>) -> f64 {
         let held = |flow: &Flow| flow.work().filter_map(|it| it.held_up(&self.timeline)).sum::<f64>();
         let asked = self.served_by(party).map_or(0.0, held).max(self.edges_to(party).map(|it| held(&it.flow)).sum());
-        (asked - self.edges_of(party).iter().map(|it| held(&it.flow)).sum::<f64>()).max(0.0)
+        let own = (asked - self.edges_of(party).iter().map(|it| held(&it.flow)).sum::<f64>()).max(0.0);
+        let of_method = self.series_of(party, Ill::Failed).filter(|it| Some(it.method) == method);
+        method.map_or(own, |_| own.min(of_method.filter_map(|it| it.held_up(&self.timeline)).sum()))
     }
 
     fn entries_reaching(&self, party: Party) -> Vec<(Name, &Series)> {
@@ -188,9 +195,9 @@ impl Evidence {
                 };
                 (measure, series.held_up(&self.timeline).unwrap_or(0.0))
             }
-            Subject::Culprit(name) => {
+            Subject::Culprit(name, method) => {
                 let party = self.party_named(name)?;
-                (self.of_culprit(party, *ill)?, self.held_up_by(party))
+                (self.of_culprit(party, *method, *ill)?, self.held_up_by(party, *method))
             }
         };
         let open = match ill {
@@ -202,22 +209,37 @@ impl Evidence {
     }
 
     /// Of a party with no agent only the calls to it are known.
-    fn of_culprit(&self, party: Party, ill: Ill) -> Option<Measure> {
+    fn series_of(&self, party: Party, ill: Ill) -> impl Iterator<Item = &Series> {
         let served = self.served_by(party).filter(|_| ill != Ill::FailedCalls);
         let flows = served.map_or_else(|| self.edges_to(party).map(|edge| &edge.flow).collect(), |flow| vec![flow]);
-        let series = flows.into_iter().flat_map(|flow| &flow.series).filter(|it| is_awaited(it));
-        let track = Track::sum(series.map(|it| &**it));
+        flows.into_iter().flat_map(|flow| &flow.series).filter(|it| is_awaited(it))
+    }
+
+    /// With no method, for the ills that belong to none, as a refused connection does.
+    fn of_culprit(&self, party: Party, method: Option<Name>, ill: Ill) -> Option<Measure> {
+        let series =
+            Vec::from_iter(self.series_of(party, ill).filter(|it| method.is_none_or(|method| it.method == method)));
+        let track = Track::sum(series.iter().map(|it| &***it));
         Some(match ill {
+            Ill::Slow | Ill::TurnedDown if method.is_none() => return None,
+            Ill::Refused if method.is_some() => return None,
             Ill::Failed => {
+                let is_meant = |named| {
+                    method.map_or_else(
+                        || is_connect(named) || series.iter().all(|it| it.method != named),
+                        |it| it == named,
+                    )
+                };
                 // What it refuses, it does not serve.
-                let (failed, mut asked) = (self.failures_begun_at(party), self.failures_begun_at(party));
+                let failed = self.failures_begun_in(party, is_meant);
+                let mut asked = failed.clone();
                 add_to(&mut asked, track.steps().iter().map(Figures::well));
                 Measure::of(&failed, &asked)
             }
             Ill::FailedCalls => track.troubles(&FAILED),
             Ill::TurnedDown => track.troubles(&TURNED_DOWN),
             Ill::Refused => self.users_refused(party.service()?).unwrap_or_else(|| track.troubles(&[])),
-            Ill::Slow if served.is_some() => {
+            Ill::Slow if self.served_by(party).is_some() => {
                 let own = |it: &Figures| Sample { amount: it.own_ns, exposure: it.in_requests, spans: it.durations };
                 track.steps().iter().map(own).collect()
             }

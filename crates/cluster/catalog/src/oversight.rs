@@ -82,8 +82,8 @@ pub struct Indicator {
 pub enum Subject {
     /// A service, and its method that users call.
     Entry(Name, Name),
-    /// A service, or the address of a peer with no agent.
-    Culprit(String),
+    /// A service, or the address of a peer with no agent. Its methods are kept apart, so that a shift between them is no harm.
+    Culprit(String, Option<Name>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -45,7 +45,7 @@ impl Accused {
         match &indicator.subject {
             Subject::Entry(..) => self.charge.harmed.iter().any(|it| it.indicator == *indicator),
             // A callee can fill its pool, but failures that began in it are its own.
-            Subject::Culprit(service) => {
+            Subject::Culprit(service, _) => {
                 indicator.ill != Ill::Failed && self.is_clear && self.through.contains(service)
             }
         }

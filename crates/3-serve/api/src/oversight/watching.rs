@@ -134,7 +134,7 @@ fn are_apart(one: &Charge, other: &Charge) -> bool {
     let entries = |charge: &Charge| {
         Vec::from_iter(charge.harmed.iter().filter_map(|it| match it.indicator.subject {
             Subject::Entry(service, method) => Some((service, method)),
-            Subject::Culprit(_) => None,
+            Subject::Culprit(..) => None,
         }))
     };
     [(one, other), (other, one)].into_iter().all(|(one, other)| {

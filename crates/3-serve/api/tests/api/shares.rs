@@ -114,3 +114,12 @@ async fn streams_of_ten_minutes_beside_quick_requests_keep_it_if_they_were_there
         assert_eq!(headline(&traces, holding("GET /items", 120, 600), 20).await == "Calm", is_calm);
     }
 }
+
+#[tokio::test]
+async fn a_slow_route_that_moves_to_another_instance_keeps_it() {
+    let traces = play(860..1000, |tick| {
+        let report = (tick % 15 == 0).then(|| hop("pay", "GET /report", 300).on_instance(u8::from(tick >= 9_300)));
+        report.into_iter().chain([checkout(pay(10).on_instance((tick % 3) as u8), false)])
+    });
+    assert_eq!(headline(&traces, Cluster::default(), 60).await, "Calm");
+}

@@ -7,7 +7,8 @@ use reqpath_records::{Member, Name, Trouble};
 use reqpath_store::{Requests, Rollup};
 
 use super::{Sign, Unusual};
-use crate::change::{Change, Measure, Sample, quantile};
+use crate::change::{Change, Contrast, Measure, Sample, quantile};
+use crate::evidence::add_to;
 use crate::flow::{MILD_NS, Series};
 use crate::purpose::is_probe;
 use crate::scale::*;
@@ -79,6 +80,11 @@ impl Evidence {
         let limit_ns = DOUBLED * usual_ns + MILD_NS;
         // Retries may get past all errors of an instance.
         let felt = self.failures_begun_at(Party::Service(service));
+        // Polls and slow routes may come to any instance.
+        let long = self.served[&service].series.iter().filter(|it| it.is_patient || it.quick_ns() >= Some(limit_ns));
+        let mut slow = Vec::from_iter(all.iter().map(|it| it.slower_than(limit_ns as i64) as f64));
+        long.for_each(|series| add_to(&mut slow, series.steps().iter().map(|it| -it.spans)));
+        let slow = Measure::of(&slow, &Vec::from_iter(all.iter().map(|it| it.count() as f64)));
         [None, Some(limit_ns)].into_iter().find_map(|slower_than_ns| {
             let bad = |it: &Requests| slower_than_ns.map_or(it.failed(), |ns| it.slower_than(ns as i64)) as f64;
             let of_all: Measure = all.iter().map(|it| Sample::count(bad(it), it.count() as f64)).collect();
@@ -87,12 +93,12 @@ impl Evidence {
                 let own: Measure = steps.iter().map(counted).collect();
                 // A new instance has its service's past.
                 let past = (0..all.len()).map(|it| if own.at(it).exposure > 0.0 { own.at(it) } else { of_all.at(it) });
-                let hot = test.rise_over(&own, &past.collect())?.hot;
+                let contrast @ Contrast { hot, .. } = test.rise_over(&own, &past.collect())?;
                 let (now, whole) = (own.over(hot), of_all.over(hot));
                 let others = Sample::count(whole.amount - now.amount, whole.exposure - now.exposure);
                 let apart = Change { now, usual: others };
-                let is_felt = slower_than_ns.is_some() || hot.sum(&felt) >= HALF * apart.excess();
-                (is_felt && apart.odds_rose(DOUBLED, LIKELY)).then(|| Sign::OddInstance {
+                let added = if slower_than_ns.is_some() { slow.change(contrast).excess() } else { hot.sum(&felt) };
+                (added >= HALF * apart.excess() && apart.odds_rose(DOUBLED, LIKELY)).then(|| Sign::OddInstance {
                     instance: member.instance,
                     share: now.rate(),
                     slower_than_ns,

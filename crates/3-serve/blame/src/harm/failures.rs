@@ -32,8 +32,13 @@ impl Evidence {
 
     /// The failed requests whose traces name this party.
     pub(crate) fn failures_begun_at(&self, party: Party) -> Vec<f64> {
+        self.failures_begun_in(party, |_| true)
+    }
+
+    /// The same for some of its methods.
+    pub(crate) fn failures_begun_in(&self, party: Party, is_meant: impl Fn(Name) -> bool) -> Vec<f64> {
         let mut counts = vec![0.0; self.requests.len()];
-        let own = self.failures.iter().filter(|((site, _), _)| self.party(site) == party);
+        let own = self.failures.iter().filter(|((site, _), _)| is_meant(site.method) && self.party(site) == party);
         own.for_each(|(_, more)| add_to(&mut counts, more.iter().copied()));
         counts
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use reqpath_api::v1::Mood;
 use reqpath_api::{Past, Watch};
 use reqpath_catalog::{Oversight, OversightCommand};
-use reqpath_records::MILLISECOND_NS;
+use reqpath_records::{MILLISECOND_NS, Trace};
 use reqpath_store::MemoryTraces;
 use tokio::time::sleep;
 
@@ -29,6 +29,22 @@ fn shop(seed: u64, checkouts: f64, faults: impl IntoIterator<Item = Fault>) -> M
         route("POST /checkout", checkouts, call("orders", 3, [call("pay", 40, [])])),
     ];
     Mesh { seed, seconds: 170, routes, faults: Vec::from_iter(faults), steady_errors: None }
+}
+
+/// Ten requests a second. An operator may close each incident at once.
+async fn watched(traces: &[Trace], closes: bool) -> Oversight {
+    let store = Arc::new(MemoryTraces::new([]));
+    let (mut watch, mut oversight) = (Watch::new(store.clone(), Stage::begin()), Oversight::default());
+    for more in traces.chunks(50) {
+        sleep(Duration::from_secs(5)).await;
+        store.add(more);
+        let mut commands = watch.look_around(Past::of(&oversight)).await.unwrap();
+        commands.extend(
+            oversight.ongoing().filter(|_| closes).map(|it| OversightCommand::Close { id: it.id, until_ms: it.id }),
+        );
+        commands.into_iter().for_each(|command| oversight.apply(command).unwrap());
+    }
+    oversight
 }
 
 async fn outline(mesh: Mesh) -> Vec<String> {
@@ -78,7 +94,8 @@ async fn a_restored_cluster_declares_none_for_the_requests_of_its_backup() {
     let traces = play(0..45, |tick| [hop("web", "GET /", 5).failing_if(tick >= 380)]);
     for (restored_ms, is_declared) in [(0, true), (START_NS / MILLISECOND_NS + 45_000, false)] {
         let mut watch = Watch::new(Arc::new(MemoryTraces::new(&traces)), Stage::begin());
-        let (oversight, mut commands) = (Oversight { restored_ms, ..Oversight::default() }, Vec::new());
+        let (mut oversight, mut commands) = (Oversight::default(), Vec::new());
+        oversight.restored_ms = restored_ms;
         sleep(Duration::from_secs(46)).await;
         for _ in 0..15 {
             commands.extend(watch.look_around(Past::of(&oversight)).await.unwrap());
@@ -92,15 +109,7 @@ async fn a_restored_cluster_declares_none_for_the_requests_of_its_backup() {
 async fn a_closed_slowdown_comes_back_only_if_it_gets_worse() {
     let own_ms = |second| [5, 100, 900][usize::from(second >= 60) + usize::from(second >= 900)];
     let traces = play(0..940, |tick| [hop("web", "GET /", own_ms(tick / 10))]);
-    let store = Arc::new(MemoryTraces::new([]));
-    let (mut watch, mut oversight) = (Watch::new(store.clone(), Stage::begin()), Oversight::default());
-    for more in traces.chunks(50) {
-        sleep(Duration::from_secs(5)).await;
-        store.add(more);
-        let mut commands = watch.look_around(Past::of(&oversight)).await.unwrap();
-        commands.extend(oversight.ongoing().map(|it| OversightCommand::Close { id: it.id, until_ms: it.id }));
-        commands.into_iter().for_each(|command| oversight.apply(command).unwrap());
-    }
+    let oversight = watched(&traces, true).await;
     assert_eq!(Vec::from_iter(oversight.incidents.iter().map(|it| second_of(it.since_ms))), [60, 900]);
 }
 
@@ -135,4 +144,13 @@ async fn known_issue_a_faint_rest_of_a_fault_keeps_it_going() {
     let ended_at = Replay::of(&Mesh { seconds: 300, ..shop(1, 30.0, faults) }).await.incidents[0].1;
     assert!(ended_at.is_none_or(|second| second > 120), "the first steps after the harm were left out");
     assert_eq!(ended_at, None, "it ended early");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shift_to_its_culprits_slower_route_does_not_prolong_it() {
+    let traces = play(0..170, |tick| match tick % 10 < if tick < 900 { 1 } else { 5 } {
+        true => [hop("web", "GET /report", 100)],
+        false => [hop("web", "GET /", if (500..900).contains(&tick) { 200 } else { 5 })],
+    });
+    assert_eq!(watched(&traces, false).await.incidents[0].end.map(|end| second_of(end.until_ms)), Some(90));
 }
