@@ -146,3 +146,9 @@ async fn known_issue_an_incident_of_few_failures_ends_soon_after_them() {
 async fn known_issue_a_callee_that_two_faults_leave_uncalled_gets_no_incident() {
     assert_none("wrong incidents", 1716).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "sure and wrong")]
+async fn known_issue_a_service_that_fails_before_it_calls_never_gets_its_callee_named() {
+    assert_none("sure and wrong", 2722).await;
+}
