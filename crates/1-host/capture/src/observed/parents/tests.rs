@@ -260,8 +260,8 @@ fn a_thread_calls_for_the_request_that_it_holds_and_then_for_none() {
 
 #[test]
 fn a_call_that_follows_every_response_of_a_worker_is_for_the_answered_request() {
-    let links =
-        Story::of(Runtime::Unknown).repeat(30, |story, a, _| _ = story.read(a).write(a).write(a + 1).read(a + 1));
+    let links = Story::of(Runtime::Unknown)
+        .repeat(30, |story, a, _| _ = story.read(a).write(a).read(a).write(a + 1).read(a + 1));
     assert_eq!(links, [[11, 10]]);
 }
 

@@ -96,6 +96,8 @@ impl Follow for Threads {
             let work = thread.work_at(event);
             let has_strays = event.time_ns < self.strays_until_ns;
             match act {
+                // PHP reads the rest of a request after its response.
+                Act::TakeRequests if thread.turn.answered.is_some_and(|work| work.first == message.id) => {}
                 Act::TakeRequests if thread.work.is_none_or(|work| work.first != message.id) => {
                     if thread.work.is_none() {
                         self.between.record(&thread.turn);
