@@ -148,7 +148,17 @@ fn an_outage_soon_after_a_cut_leaves_traces_whole() {
 
 #[test]
 fn requests_that_are_under_way_as_all_agents_are_cut_off_stay_whole() {
-    for (seed, cut) in (79..).zip([8, 12, 25, 55].map(|seconds| seconds * SECOND)) {
+    part_no_request(&[8, 12, 25, 55]);
+}
+
+#[test]
+#[should_panic(expected = "traces are in pieces")]
+fn known_issue_they_stay_whole_through_a_cut_of_over_a_minute() {
+    part_no_request(&[90; 3]);
+}
+
+fn part_no_request(cuts_s: &[u32]) {
+    for (seed, cut) in (79..).zip(cuts_s.iter().map(|&seconds| seconds * SECOND)) {
         let mut scenario = lasting(WARM + cut + 15 * SECOND, seed);
         scenario.options.load = 3.0;
         let (_, history) = survive_with(&scenario, async |rig: &Rig| {
