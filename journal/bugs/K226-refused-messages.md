@@ -26,6 +26,6 @@ A return failed the oldest send of the same name, wrongly in 20 of 20. A Kafka f
 **Cost.** Redis's own agent has a span for each element.
 
 **A fault of this fix.** A node of `1cf00ac1` knows a one-sided send by its success. The first plan was to upgrade nodes before agents, but the manual allows any order, and a second tester (a model) got 200 of 200 traces incomplete.
-So an agent ships the old form until the cluster has finished its upgrade: `the_previous_release_gets_an_unconfirmed_send_in_the_form_that_it_knows`. Batches that are cut before a run's first answer have the new one.
+So an agent ships the old form until the cluster has finished its upgrade: `the_previous_release_gets_an_unconfirmed_send_in_the_form_that_it_knows`. That was first done as a batch was cut, and a third tester showed that the level is unknown before a run's first answer. It is now done as the batch leaves, at the cost of decoding each until the upgrade is finished.
 
 **Left.** An unconfirmed publish that is returned shows no failure. Nor do confirmed ones beyond 2,048 that are open.

@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use reqpath_records::{Ack, Shipment, StreamReport};
+use reqpath_records::{Ack, Batch, EncodedBatch, Exchange, Shipment, Span, StreamReport};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Urls;
@@ -154,7 +154,11 @@ impl Sender {
             }
             anchor.into_iter().for_each(|anchor| add_anchor(batch, anchor));
         }
-        if self.shared.state.lock().spool.level < Shipment::LEVEL_WITH_SECTIONS {
+        let level = self.shared.state.lock().spool.level;
+        if level < Shipment::LEVEL_WITH_PARTINGS {
+            shipment.batches.iter_mut().for_each(show_unanswered_as_successes);
+        }
+        if level < Shipment::LEVEL_WITH_SECTIONS {
             shipment.remove_sections();
         }
         (shipment, report)
@@ -242,4 +246,16 @@ fn warning_is_due() -> bool {
         *last = Some(std::time::Instant::now());
     }
     is_due
+}
+
+/// Earlier releases know a message that awaits no answer only by its success.
+fn show_unanswered_as_successes(encoded: &mut EncodedBatch) {
+    let Ok(mut batch) = Batch::decode_stored(&encoded.body) else { return };
+    let is_unanswered = |span: &Span| {
+        span.error.is_none() && matches!(span.exchange(), Exchange::Send | Exchange::OneWay) && span.is_one_sided()
+    };
+    if batch.spans.iter().any(is_unanswered) {
+        batch.spans.iter_mut().filter(|span| is_unanswered(span)).for_each(|span| span.error = Some(false));
+        encoded.body = batch.encode();
+    }
 }

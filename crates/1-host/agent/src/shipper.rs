@@ -12,8 +12,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reqpath_platform::Disk;
 use reqpath_records::{
-    AGENT_CRASHED, BATCH_ADDRESSES_MAX, Batch, CaptureGap, ClockAnchor, Coverage, EncodedBatch, Exchange,
-    MILLISECOND_NS, NAME_BYTES_MAX, Name, REPORT_ITEMS_MAX, Shipment, Span, StreamId, StreamReport, TIME_NS_MAX,
+    AGENT_CRASHED, BATCH_ADDRESSES_MAX, Batch, CaptureGap, ClockAnchor, Coverage, EncodedBatch, MILLISECOND_NS,
+    NAME_BYTES_MAX, Name, REPORT_ITEMS_MAX, StreamId, StreamReport, TIME_NS_MAX,
 };
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -297,7 +297,6 @@ impl Shipper {
         tail.is_in_haste = patience == Patience::None;
         tail.disk_is_behind |= tail.is_in_haste;
         batch.host = self.host;
-        self.adapt_to_level(&mut batch);
         batch.lossy |= self.has_dropped_more(tail);
         let (reasons, invalid): (Vec<_>, _) = split::remove_invalid(&mut batch).into_iter().unzip();
         reasons.into_iter().for_each(|reason| self.count_dropped(reason, 1));
@@ -384,16 +383,6 @@ impl Shipper {
                     ..*it
                 }
             });
-        }
-    }
-
-    /// The previous release knows a message that awaits no answer only by its success.
-    fn adapt_to_level(&self, batch: &mut Batch) {
-        if self.shared.state.lock().spool.level == Shipment::LEVEL_WITH_SECTIONS {
-            let is_message = |span: &&mut Span| matches!(span.exchange(), Exchange::Send | Exchange::OneWay);
-            for span in batch.spans.iter_mut().filter(is_message).filter(|span| span.is_one_sided()) {
-                span.error.get_or_insert(false);
-            }
         }
     }
 

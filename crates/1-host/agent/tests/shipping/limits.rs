@@ -125,8 +125,6 @@ fn the_previous_release_gets_an_unconfirmed_send_in_the_form_that_it_knows() {
             let rig = Rig::new(world);
             rig.ingest().knows_no_partings = is_previous;
             let shipper = rig.boot(ROOMY).await;
-            shipper.ship(batch(0..1)).await;
-            crate::rig::wait_ms(1000).await;
             let mut sent = batch(1..2);
             sent.spans[0].error = None;
             sent.spans[0].facts.exchange = Some(reqpath_records::Exchange::Send);
