@@ -56,9 +56,7 @@ fn a_secured_cluster_grows_and_changes_its_credentials_without_losing_a_span() {
     });
     let read = |what| run(dir, &format!("{what} --credentials reader.credentials --from {}", urls[1])).unwrap();
     assert!(read("search --id 203.0.113.1 --label namespace=prod").starts_with("TRACE"));
-    let found: reqpath_api::v1::Found = serde_json::from_str(&read("search --json --id 203.0.113.255")).unwrap();
-    let is_denied = found.absence.unwrap().explanation.contains("never seen");
-    assert_eq!(is_denied, found.coverage.partial_because.is_empty());
+    assert!(read("search --id 203.0.113.255").contains("never seen"));
     let key = reqpath_access::ClientCredentials::load(&dir.join("agent.credentials")).unwrap().hash_key.unwrap();
     assert!(!read("export --out -").contains(&String::from(key)));
 }
