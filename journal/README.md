@@ -10,6 +10,11 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Changing the span once](span-facts.md)
 - [The baseline](baseline.md)
 
+## Mending what is known to be wrong
+
+- [Feature level 4](fourth-level.md)
+- [An incident remembers what it harmed](incident-memory.md)
+
 ## Agents and protocols
 
 - [What the agent's fixes cost](agent-cost.md)
