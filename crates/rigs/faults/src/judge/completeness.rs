@@ -5,9 +5,9 @@ use std::net::IpAddr;
 use reqpath_records::{Kind, Name, Reason, Span, SpanId, Trace};
 use rustc_hash::FxHashMap;
 
-use super::Breaches;
 use super::Promise::Final;
 use super::confidence::{self, Lacking};
+use super::{Breaches, LACKS_UNMATCHED_CALL};
 use crate::history::Record;
 
 pub(super) fn check(record: &Record, breaches: &mut Breaches) {
@@ -69,7 +69,9 @@ pub(super) fn check_calls(record: &Record, breaches: &mut Breaches) {
                     whole.id, whole.confidence, part.id, part.reasons
                 )
             };
-            breaches.require(!lacks_call, Final, "a complete trace lacks a stored call", example);
+            let is_unmatched = part.reasons.iter().any(|reason| reason.code.as_str() == "parent_not_found");
+            let fault = if is_unmatched { LACKS_UNMATCHED_CALL } else { "a complete trace lacks a stored call" };
+            breaches.require(!lacks_call, Final, fault, example);
         }
     }
     confidence::check(record, lacking, breaches);

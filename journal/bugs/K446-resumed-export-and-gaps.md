@@ -1,4 +1,4 @@
-# K445: an export that resumed was not told of gaps
+# K446: an export that resumed was not told of gaps
 
 **Found by** an independent tester (a model), with an agent that was away for 8 s between two runs.
 
