@@ -16,3 +16,31 @@ takes over. So an absence must also be ten times the upper quartile of the pause
 **Tests.** `releases.rs` in the API's tests.
 
 **Cost and what is left.** A service that always runs two versions costs one more roll-up for each 1,000 s. A version that is back within 10 s has no second release.
+
+## The fix's regression: versions side by side
+
+**Found by** an independent tester (a model). Two versions shared the users, each of whom made 20 requests on one connection.
+One release in three hours was listed as about 150. `compare` took the last of them, and missed that the new version failed 20%.
+
+**Cause.** Both rules took requests for independent. One user's 20 were enough to be missed, and the upper quartile of the pauses lay within a user's burst, at zero.
+Coarse steps had hidden that over long periods, but not over short ones.
+
+**Fix.** An absence is also measured in the requests that other versions served, against the version's other absences within 30 minutes.
+If it gave way three times to the same version there, or twice each to two, this absence must be ten times their upper quartile.
+The tester's case gave one release in 6 of 6 runs, and `compare` found the failures in each.
+
+False releases in three hours of such traffic with no release, asked for whole or in pieces. One seed; each cell is `1cf00ac1` / first fix / now.
+
+| Traffic | 5 minutes | 15 minutes | 1 hour | 3 hours |
+| --- | --- | --- | --- | --- |
+| A user each 20 s, two equal versions | 133 / 117 / 9 | 95 / 189 / 0 | 41 / 212 / 0 | 9 / 219 / 0 |
+| Three equal versions | 180 / 181 / 62 | 158 / 229 / 0 | 98 / 261 / 0 | 36 / 268 / 0 |
+| A canary of 10% | 65 / 57 / 52 | 56 / 57 / 16 | 20 / 73 / 0 | 10 / 75 / 0 |
+| A user each 120 s, two equal versions | 40 / 40 / 40 | 31 / 36 / 36 | 19 / 40 / 4 | 9 / 43 / 1 |
+
+**Not chosen.** Scaling the 12 requests by the traffic's burstiness. By reasoning, it misses a plain release of a service that works in batches.
+
+**Tests.** `versions_that_share_the_connections_are_one_release` and those after it.
+
+**Cost and what is left.** Four quick tries of one version pass for turns: of their 8 releases, 3 were listed in an hour, where `1cf00ac1` listed all.
+A period with few turns still has false releases. Each has a test that is expected to fail. Telling them apart needs the instances' lifetimes, not only their requests.

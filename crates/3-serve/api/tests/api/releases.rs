@@ -47,3 +47,59 @@ async fn a_small_canary_that_later_takes_over_is_one_release() {
     let traces = (-4_000..0).map(|at| request(at * 1000, "cart", "prod", if is_new(at) { "2" } else { "1" }));
     assert_eq!(listed(traces.collect(), "").await, ["cart 2 -3000"]);
 }
+
+#[tokio::test]
+async fn versions_that_share_the_connections_are_one_release() {
+    for seed in 0..4 {
+        let users = (-7_200..-10).filter(|&at| at == -5_000 || lot((seed, at)).is_multiple_of(20));
+        let traces = users.flat_map(|at: i64| {
+            let is_new = at == -5_000 || at > -5_000 && lot((seed, at, "version")).is_multiple_of(2);
+            let at_ms = move |n: i64| at * 1000 + n * 301;
+            (0..20).map(move |n| request(at_ms(n), "cart", "prod", if is_new { "2" } else { "1" }))
+        });
+        assert_eq!(listed(traces.collect(), "").await, ["cart 2 -5000"], "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn a_version_that_took_turns_and_was_withdrawn_is_released_again() {
+    // One steady client, which connects anew every 30 s.
+    let is_new = |turn: i64| match turn {
+        -300 | -100 => true,
+        -299..-200 | -99.. => lot(turn).is_multiple_of(2),
+        _ => false,
+    };
+    let version = |at: i64| if is_new(at.div_euclid(30)) { "2" } else { "1" };
+    let traces = (-12_000..0).map(|at| request(at * 1000, "cart", "prod", version(at)));
+    assert_eq!(listed(traces.collect(), "").await, ["cart 2 -9000", "cart 2 -3000"]);
+}
+
+/// Each version runs for 70 s, and then version 1 for as long.
+async fn assert_each_is_listed(tries: &[&str]) {
+    let plan = Vec::from_iter((-1_500..).step_by(70).zip(tries.iter().flat_map(|&new| [new, "1"])));
+    let version = |at: i64| plan.iter().rfind(|(since, _)| *since <= at).map_or("1", |it| it.1);
+    let traces = (-2_000..0).map(|at| request(at * 1000, "cart", "prod", version(at)));
+    let expected = Vec::from_iter(plan.iter().map(|(at, version)| format!("cart {version} {at}")));
+    assert_eq!(listed(traces.collect(), "").await, expected, "not every try is listed");
+}
+
+#[tokio::test]
+async fn tries_in_quick_succession_each_have_their_roll_back() {
+    assert_each_is_listed(&["2"; 3]).await;
+    assert_each_is_listed(&["2", "3", "4", "5", "6"]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "not every try is listed")]
+async fn known_issue_four_quick_tries_of_one_version_are_all_listed() {
+    assert_each_is_listed(&["2"; 4]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a turn is listed")]
+async fn known_issue_the_turns_of_a_few_users_are_no_releases() {
+    let users = (-600..).step_by(120).zip(["1", "2", "2", "1", "2"]);
+    let traces =
+        users.flat_map(|(at, version)| (0..20).map(move |n| request(at * 1000 + n * 300, "cart", "prod", version)));
+    assert_eq!(listed(traces.collect(), "").await, [""; 0], "a turn is listed");
+}

@@ -2,7 +2,7 @@
 
 mod timeline;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::Json;
 use axum::extract::State;
@@ -28,6 +28,10 @@ const MISSED_REQUESTS_MIN: f64 = 12.0;
 /// long as three in four of the nearest pauses on either side.
 const PAUSE_FACTOR: i64 = 10;
 const NEAR_PAUSES: usize = 32;
+/// Versions run side by side if, within this time of an absence, one gave way so often to another that it had given
+/// way to already. Both are guesses at what no operator does.
+const NEAR_MS: i64 = 30 * 60_000;
+const REPEATED_TURNS_MIN: usize = 2;
 const SECOND_MS: i64 = 1000;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -129,6 +133,16 @@ impl Sources {
     }
 }
 
+/// A time in which only other versions served.
+struct Absence {
+    period: Period,
+    /// What they served.
+    requests: u64,
+    previous: Name,
+    /// The index of the version's step that ends it.
+    end: usize,
+}
+
 /// Of one service: each step in which a version follows its own absence, with the version that ran until then.
 fn beginnings(cells: &[Served]) -> Vec<(Served, Name)> {
     // By a step's start: all its requests, and the version that served most.
@@ -142,24 +156,50 @@ fn beginnings(cells: &[Served]) -> Vec<(Served, Name)> {
     for own in cells.chunk_by(|one, next| one.version == next.version) {
         let requests = own.iter().map(|cell| cell.requests).sum::<u64>() as f64;
         let share = requests / own.iter().map(|cell| steps[&cell.step.since_ms].0).sum::<u64>() as f64;
-        for (at, first) in own.iter().enumerate() {
-            let (earlier, later) = own.split_at(at);
-            let absence = earlier.last().map_or(start_ms, |last| last.step.until_ms)..first.step.since_ms;
-            let missed = steps.range(absence.clone()).map(|(_, (total, _))| *total).sum::<u64>() as f64 * share;
-            let near = [&earlier[at.saturating_sub(NEAR_PAUSES)..], &later[..later.len().min(NEAR_PAUSES)]];
-            if missed >= MISSED_REQUESTS_MIN
-                && near.iter().all(|near| absence.end - absence.start >= PAUSE_FACTOR * usual_pause_ms(near))
+        let absences = Vec::from_iter((0..own.len()).filter_map(|end| {
+            let since_ms = own[..end].last().map_or(start_ms, |last| last.step.until_ms);
+            let period = Period { since_ms, until_ms: own[end].step.since_ms };
+            let others = steps.range(period.since_ms..period.until_ms).map(|(_, step)| *step);
+            let (_, (_, previous)) = others.clone().next_back()?;
+            Some(Absence { period, requests: others.map(|(total, _)| total).sum(), previous, end })
+        }));
+        for (index, &Absence { period, requests, previous, end }) in absences.iter().enumerate() {
+            let near = [&own[end.saturating_sub(NEAR_PAUSES)..end], &own[end..own.len().min(end + NEAR_PAUSES)]];
+            if requests as f64 * share >= MISSED_REQUESTS_MIN
+                && near.iter().all(|near| period.length_ms() >= PAUSE_FACTOR * usual_pause_ms(near))
+                && requests >= PAUSE_FACTOR as u64 * usual_turn(&absences, index)
             {
-                found.extend(steps.range(absence).next_back().map(|(_, &(_, (_, previous)))| (*first, previous)));
+                found.push((own[end], previous));
             }
         }
     }
     found
 }
 
+/// How many requests in a row the other versions usually serve near this absence, or 0 if they take no turns.
+/// A connection keeps to one version, so that may be any number.
+fn usual_turn(absences: &[Absence], index: usize) -> u64 {
+    let Period { since_ms, until_ms } = absences[index].period;
+    let is_near = |it: &&Absence| {
+        it.end > 0 && it.period.since_ms >= since_ms - NEAR_MS && it.period.until_ms <= until_ms + NEAR_MS
+    };
+    let earlier = Vec::from_iter(absences[..index].iter().rev().take(NEAR_PAUSES).take_while(is_near));
+    let later = Vec::from_iter(absences[index + 1..].iter().take(NEAR_PAUSES).take_while(is_near));
+    let repeat = |turns: &Vec<&Absence>| {
+        turns.len() >= BTreeSet::from_iter(turns.iter().map(|it| it.previous)).len() + REPEATED_TURNS_MIN
+    };
+    // Each side also counts alone, since the shares may have changed here.
+    let sides = [[&earlier[..], &later].concat(), earlier, later].into_iter().filter(repeat);
+    sides.map(|turns| upper_quartile(turns.iter().map(|it| it.requests))).max().unwrap_or(0)
+}
+
 /// The upper quartile of the times between a version's steps, of which a second is hidden in the steps themselves.
 fn usual_pause_ms(own: &[Served]) -> i64 {
-    let mut pauses_ms = Vec::from_iter(own.windows(2).map(|pair| pair[1].step.since_ms - pair[0].step.until_ms));
-    pauses_ms.sort_unstable();
-    SECOND_MS + pauses_ms.get(pauses_ms.len().saturating_sub(1) * 3 / 4).unwrap_or(&0)
+    SECOND_MS + upper_quartile(own.windows(2).map(|pair| pair[1].step.since_ms - pair[0].step.until_ms))
+}
+
+fn upper_quartile<T: Copy + Default + Ord>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len().saturating_sub(1) * 3 / 4).copied().unwrap_or_default()
 }
