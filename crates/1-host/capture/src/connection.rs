@@ -473,6 +473,15 @@ impl Connection {
         }
     }
 
+    /// For a side that will read nothing beyond `ack`. It may have read an answer whose write is still to be reported.
+    pub fn note_gone(&mut self, side: Side, ack: u32) {
+        let answers = &self.directions[side.other() as usize];
+        let is_up_to_date = answers.next().is_none_or(|next| next == ack) || answers.is_beyond(ack);
+        if side == self.conversation.client() && is_up_to_date {
+            self.conversation.note_client_gone();
+        }
+    }
+
     pub fn close(&mut self, ending: Ending, harvest: &mut Harvest) {
         if let Some((at_ns, breakdown)) = self.failure {
             self.end_connecting(Some(at_ns), Some(breakdown), &mut harvest.findings);

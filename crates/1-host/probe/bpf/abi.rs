@@ -10,7 +10,7 @@ pub enum Action {
     /// `seq` is the SYN's number.
     Connect,
     /// The process has closed the socket, and `seq` is its FIN's number. `len` bytes were not yet acknowledged.
-    /// Of a TCP socket that `is_hidden`, it may have shut only the sending half.
+    /// Of a socket that `is_hidden`, it may have shut only the sending half. `parent` says which ends are [`gone`].
     Close,
     /// The process has left an attempt to connect that never succeeded.
     Abandon,
@@ -49,6 +49,12 @@ pub enum Action {
     Rouse,
     /// The loop has read that.
     Roused,
+}
+
+/// Bits for the ends of a hidden socket that are known to hear no more, unlike one that has shut only its sending half.
+pub mod gone {
+    pub const OWN: u64 = 1;
+    pub const PEER: u64 = 2;
 }
 
 /// Whose tasks an event names.

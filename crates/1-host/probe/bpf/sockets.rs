@@ -1,7 +1,7 @@
 //! The tracepoints on sockets. Each runs in the thread that acts.
 
 use crate::abi::Field::*;
-use crate::abi::{Action, Event};
+use crate::abi::{Action, Event, gone};
 use crate::kernel::{Context, SETTINGS, TYPED, UNTYPED, ktime_get_boot_ns, load, offset, read};
 use crate::machine::*;
 use crate::watch::{Read, Task, emit};
@@ -73,6 +73,14 @@ unsafe fn report(task: Task, sock: u64, action: Action) -> Option<()> {
     emit(event)
 }
 
+#[inline(always)]
+unsafe fn report_hidden_close(task: Task, sock: u64, gone: u64) -> Option<()> {
+    let event = &mut Event::default();
+    describe::<UNTYPED>(task, sock, Action::Close, 0, event)?;
+    event.parent = event.is_hidden.then_some(gone)?;
+    emit(event)
+}
+
 program! {
     "tp_btf/sock_send_length" fn sock_send_length(task, context) {
         let (sock, len) = (context.argument(0), context.argument(1) as i32);
@@ -121,7 +129,7 @@ program! {
             // Reported first, or the end that its own reader now finds would pass for the peer's.
             let (sock, how) = (subject(task)?, task.registers().register::<u32>(CALL_ARGUMENTS[1]));
             (how != SHUT_RD && !tcp::is_tcp::<UNTYPED>(sock)).then_some(())?;
-            return report(task, sock, Action::Close);
+            return report_hidden_close(task, sock, if unix::has_lost_peer(sock) { gone::PEER } else { 0 });
         }
         if is_write(context.argument(1) as u32) || context.argument(1) as u32 == CONNECT {
             task.thread()?.entered_ns = ktime_get_boot_ns() as i64;
@@ -134,16 +142,21 @@ program! {
         (context.argument(1) as u32 == CLOSE).then_some(())?;
         let sock = subject(task)?;
         if tcp::is_tcp::<UNTYPED>(sock) {
-            // Any other changes its state.
-            return report(task, sock, tcp::has_failed_to_connect(sock).then_some(Action::Abandon)?);
+            if tcp::has_failed_to_connect(sock) {
+                return report(task, sock, Action::Abandon);
+            }
+            // As after a reset. Any other changes its state.
+            (tcp::has_ended(sock) && has_one_descriptor(sock)).then_some(())?;
+            return report_hidden_close(task, sock, gone::PEER);
         }
         has_one_descriptor(sock).then_some(())?;
         unix::end_waiting(task, sock);
         // Its peer may have gone with no `close`, as when a process ends.
-        if unix::has_lost_peer(sock) {
+        let has_lost_peer = unix::has_lost_peer(sock);
+        if has_lost_peer {
             report(task, sock, Action::End);
         }
-        report(task, sock, Action::Close)
+        report_hidden_close(task, sock, if has_lost_peer { gone::OWN | gone::PEER } else { gone::OWN })
     }
 }
 

@@ -84,10 +84,15 @@ pub unsafe fn is_held_up(task: Task, sock: u64) -> Option<bool> {
     Some(core::mem::take(&mut task.known_thread()?.is_held_up) || (tcp != 0 && load::<u8>(tcp, Repeats) > 0))
 }
 
+#[inline(always)]
+pub unsafe fn has_ended(sock: u64) -> bool {
+    read::<u8>(sock, State) == CLOSED
+}
+
 /// Whether it has sent a SYN, and the kernel has since ended it with nothing acknowledged.
 #[inline(always)]
 pub unsafe fn has_failed_to_connect(sock: u64) -> bool {
-    read::<u8>(sock, State) == CLOSED
+    has_ended(sock)
         && read::<u32>(sock, Unacknowledged) != 0
         && read::<u64>(sock, AcknowledgedBytes) | read::<u64>(sock, ReceivedBytes) == 0
 }
@@ -141,7 +146,8 @@ program! {
         describe::<UNTYPED>(task, sock, event)?;
         // After a `shutdown`, the close changes no state.
         (is_closed || event.is_hidden).then_some(())?;
-        event.len = event.seq.wrapping_sub(read(sock, Unacknowledged));
+        // Its peer's next write still succeeds, so an answer may yet show, as it would in packets.
+        (event.len, event.parent) = (event.seq.wrapping_sub(read(sock, Unacknowledged)), 0);
         emit(event)
     }
 }

@@ -21,7 +21,7 @@ mod runtimes;
 #[cfg(target_os = "linux")]
 mod tls;
 
-pub use abi::{Action, Event, Lost, Network, POLLS_PER_TURN, Runtime, Traits};
+pub use abi::{Action, Event, Lost, Network, POLLS_PER_TURN, Runtime, Traits, gone};
 #[cfg(target_os = "linux")]
 pub use loader::{Error, Events, Newcomers, Probes};
 #[cfg(target_os = "linux")]

@@ -11,7 +11,7 @@ use std::process::{Command, Stdio};
 use std::sync::Mutex;
 
 use nix::sched::{CloneFlags, unshare};
-use reqpath_probe::{Action, Error, Event, Events, Lost, Network, Probes, Runtime};
+use reqpath_probe::{Action, Error, Event, Events, Lost, Network, Probes, Runtime, gone};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 const HOST: Network = Network { hides_loopback: false, with_unix_sockets: true };
@@ -158,6 +158,35 @@ fn a_read_that_finds_its_connection_reset_is_an_end() {
         drain(events);
         assert_eq!(client.read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
         assert_eq!(actions(events), [Action::End]);
+    });
+}
+
+fn gone_at_closes(events: &mut Events) -> Vec<u64> {
+    drain(events).iter().filter(|(event, _)| event.action == Action::Close).map(|(event, _)| event.parent).collect()
+}
+
+#[test]
+fn a_unix_close_says_which_ends_have_gone() {
+    watching(HOST, |_, events| {
+        let (client, server) = unix_connection();
+        client.shutdown(std::net::Shutdown::Write).unwrap();
+        drop((client, server));
+        assert_eq!(gone_at_closes(events), [0, gone::OWN, gone::OWN | gone::PEER]);
+    });
+}
+
+#[test]
+fn a_socket_that_was_reset_on_a_containers_loopback_is_seen_to_close() {
+    watching(CONTAINER, |_, events| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut server = listener.accept().unwrap().0;
+        server.write_all(b"pong").unwrap();
+        client.read_exact(&mut [0]).unwrap();
+        drop(client);
+        assert_eq!(server.read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
+        drop((server.try_clone(), server));
+        assert_eq!(gone_at_closes(events), [0, gone::PEER]);
     });
 }
 

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use reqpath_probe::{Action, Event};
+use reqpath_probe::{Action, Event, gone};
 use reqpath_records::{Endpoint, MILLISECOND_NS};
 use reqpath_wire::Side;
 
@@ -32,6 +32,8 @@ pub(crate) enum Signal {
     Abandoned(Ends, i64),
     /// This side waited, and then closed its socket with bytes still in it.
     Left(Ends, Side, i64),
+    /// The sender of this empty segment will read nothing beyond its `ack`.
+    Gone(Segment<'static>),
 }
 
 #[derive(Default)]
@@ -193,7 +195,15 @@ impl Signals {
             // Its peer is not watched, so only the size of its bytes is known.
             Action::Read if peer.is_none() => self.send(data([ends[1], ends[0]], event, &[])),
             Action::End => self.send(Segment { fin: true, ..from_peer }),
-            Action::Close => self.send(Segment { fin: true, ..from_it }),
+            Action::Close => {
+                if event.parent & gone::PEER != 0 {
+                    self.ready.push_back(Signal::Gone(Segment { seq: event.ack, ack: Some(event.seq), ..from_peer }));
+                }
+                if event.parent & gone::OWN != 0 {
+                    self.ready.push_back(Signal::Gone(Segment { ack: Some(event.ack), ..from_it }));
+                }
+                self.send(Segment { fin: true, ..from_it });
+            }
             Action::Abandon => {
                 let (seq, time_ns) = sockets.get_mut(event.socket)?.dialling.take()?;
                 self.send(Segment { syn: true, seq, time_ns, ..from_it });

@@ -32,6 +32,11 @@ impl<I: Identity> Tracker<I> {
                 }
                 Signal::Connected(ends) => self.update(ends, |connection, _, harvest| connection.lose_sight(harvest)),
                 Signal::Abandoned(ends, time_ns) => self.abandon(ends, time_ns),
+                Signal::Gone(segment) => {
+                    if let Some((place, ack)) = self.place_of(&segment).zip(segment.ack) {
+                        self.update(place.ends, |connection, _, _| connection.note_gone(place.sender, ack));
+                    }
+                }
                 Signal::Left(ends, side, time_ns) => {
                     self.update(ends, |connection, _, harvest| connection.leave(side, time_ns, &mut harvest.findings));
                 }

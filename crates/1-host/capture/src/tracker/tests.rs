@@ -1,4 +1,5 @@
-use reqpath_records::{Instance, SECOND_NS};
+use reqpath_probe::{Action, Event, gone};
+use reqpath_records::{Instance, MILLISECOND_NS, SECOND_NS};
 
 use super::*;
 use crate::identity::{End, Pair};
@@ -181,4 +182,82 @@ fn a_cut_write_is_a_loss_unless_a_known_body_covers_the_cut() {
     };
     assert_eq!(losses(b"*2\r\n$3\r\nGET\r\n$1\r\na\r\n"), 1);
     assert_eq!(losses(b"*3\r\n$3\r\nSET\r\n$1\r\na\r\n$900\r\n"), 0);
+}
+
+/// The status and the milliseconds of a call on a hidden socket. Its client closes after 1 ms, having read this many
+/// bytes. The server's answer and close are reported after 300 ms.
+fn hasty_call([by_client, by_server]: [u64; 2], read_bytes: usize, answer: &[u8]) -> (u16, i64) {
+    let options = Options::new("host".into());
+    let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+    let mut report = |action, ms, event: Event, payload: &[u8]| {
+        let event = Event { action, time_ns: SECOND_NS + ms * MILLISECOND_NS, len: payload.len() as u32, ..event };
+        tracker.observer.get_or_insert_default().handle(&event, payload);
+        tracker.follow_signals(event.time_ns);
+    };
+    let request = b"GET / HTTP/1.1\r\n\r\n";
+    let client = Event { socket: 1, ports: [40_000, 80], is_hidden: true, ..Event::default() };
+    let (server, asked) = (Event { socket: 2, ports: [80, 40_000], ..client }, request.len() as u32);
+    report(Action::Connect, 0, Event { seq: u32::MAX, ..client }, b"");
+    report(Action::Write, 0, client, request);
+    report(Action::Payload, 0, client, request);
+    report(Action::Read, 0, server, request);
+    report(Action::Close, 1, Event { seq: asked, ack: read_bytes as u32, parent: by_client, ..client }, b"");
+    report(Action::Payload, 300, Event { ack: asked, ..server }, answer);
+    report(Action::Close, 300, Event { seq: answer.len() as u32, ack: asked, parent: by_server, ..server }, b"");
+    let [span] = tracker.finish(3 * SECOND_NS).batch.spans[..] else { panic!("not one span") };
+    (span.status, (span.end_ns.unwrap() - span.start_ns) / MILLISECOND_NS)
+}
+
+#[test]
+fn a_server_has_not_dropped_the_call_of_a_client_that_had_gone() {
+    assert_eq!(hasty_call([gone::OWN, gone::OWN | gone::PEER], 0, b""), (0, 1));
+    assert_eq!(hasty_call([0, gone::PEER], 0, b""), (0, 300));
+    assert_eq!(hasty_call([0, gone::OWN], 0, b""), (Breakdown::Closed.status(), 300));
+}
+
+#[test]
+fn a_client_whose_close_is_reported_before_the_answer_that_it_read_has_not_given_up() {
+    let answer = b"HTTP/1.1 204 No Content\r\n\r\n";
+    assert_eq!(hasty_call([gone::OWN, gone::OWN | gone::PEER], answer.len(), answer).0, 204);
+}
+
+/// The status and failure of a call that its server answers so and closes after 50 ms. Its client may half-close first.
+fn answered_call(half_close_ms: Option<i64>, payload: &[u8], missing: u32) -> (u16, Option<bool>) {
+    let options = Options::new("host".into());
+    let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+    let [client, server] = ["127.0.0.1:40000", "127.0.0.1:80"].map(|end| end.parse().unwrap());
+    let sent = |ends, seq, ack, ms| Segment {
+        ack: Some(ack),
+        ..Segment::of_socket(ends, seq, SECOND_NS + ms * MILLISECOND_NS)
+    };
+    let request = Segment { payload: b"GET / HTTP/1.1\r\n\r\n", ..sent([client, server], 0, 0, 0) };
+    let half_close =
+        half_close_ms.map(|ms| Segment { fin: true, ..sent([client, server], request.wire_bytes(), 0, ms) });
+    let answer = Segment { payload, missing, fin: true, ..sent([server, client], 0, request.wire_bytes(), 50) };
+    [Some(request), half_close, Some(answer)].iter().flatten().for_each(|segment| tracker.handle_written(segment));
+    let [span] = tracker.finish(3 * SECOND_NS).batch.spans[..] else { panic!("not one span") };
+    (span.status, span.error)
+}
+
+#[test]
+#[should_panic(expected = "it has not given up")]
+fn known_issue_a_client_that_half_closes_after_a_pause_fails() {
+    let answer = b"HTTP/1.1 204 No Content\r\n\r\n";
+    assert_eq!(answered_call(Some(1), answer, 0), (204, Some(false)));
+    assert_eq!(answered_call(Some(10), answer, 0), (204, Some(false)), "it has not given up");
+}
+
+#[test]
+#[should_panic(expected = "the server dropped it")]
+fn known_issue_a_server_that_drops_a_call_soon_after_a_half_close_is_excused() {
+    assert_eq!(answered_call(None, b"", 0).0, Breakdown::Closed.status());
+    assert_eq!(answered_call(Some(1), b"", 0).0, Breakdown::Closed.status(), "the server dropped it");
+}
+
+#[test]
+#[should_panic(expected = "its answer was whole")]
+fn known_issue_a_chunked_answer_whose_write_is_cut_has_no_outcome() {
+    let answer = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n1\r\nb\r\n0\r\n\r\n";
+    assert_eq!(answered_call(None, answer, 0), (200, Some(false)));
+    assert_eq!(answered_call(None, &answer[..answer.len() - 11], 11), (200, Some(false)), "its answer was whole");
 }

@@ -66,6 +66,12 @@ impl Conversation {
         self.was_forgotten = by != self.client;
     }
 
+    /// Its socket has shown what no FIN does: that the client has not just shut its sending half.
+    /// That excuses no server that closed first.
+    pub fn note_client_gone(&mut self) {
+        self.client_gone |= !self.server_left && !self.has_deferred_close();
+    }
+
     pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
         let Some(ending) = self.end_inside(ending, now_ns, findings) else { return };
         if ending.is_by(self.client.other()) {
@@ -119,13 +125,14 @@ impl Conversation {
         if ending == Ending::Closed(self.client) {
             let is_polling = calls.open.front().is_some_and(|call| call.exchange == Exchange::Wait);
             let has_waited = now_ns - self.last_request_ns > HALF_CLOSE_NS || self.opening.is_some() || is_polling;
-            let has_given_up = has_waited || is_request_unfinished;
+            let has_given_up = has_waited || is_request_unfinished || self.client_gone;
             (self.client_closed, self.client_left) = (true, has_given_up || calls.answering().is_some());
             if has_given_up {
                 self.give_up(now_ns, findings);
             }
             return;
         }
+        self.client_left |= self.client_gone;
         // Most servers take any close for a departure, and follow it at once with no answer.
         self.client_left |=
             self.client_closed && now_ns - self.last_request_ns < QUIET_NS && calls.answering().is_none();

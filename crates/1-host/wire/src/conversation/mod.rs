@@ -72,6 +72,8 @@ pub struct Conversation {
     /// The client will send no more. Unless it has left too, it may still read.
     client_closed: bool,
     client_left: bool,
+    /// Its socket can read no answer.
+    client_gone: bool,
     /// The server will send no more, so no call can be answered.
     server_left: bool,
     /// The server had no such connection when the client last spoke.
@@ -107,6 +109,7 @@ impl Conversation {
             may_be_shifted: false,
             client_closed: false,
             client_left: false,
+            client_gone: false,
             server_left: false,
             was_forgotten: false,
             unreadable: false,

@@ -303,6 +303,10 @@ impl Conversation {
         None
     }
 
+    pub(super) fn has_deferred_close(&self) -> bool {
+        self.inside.as_ref().is_some_and(|inside| inside.closed_ns.is_some())
+    }
+
     fn end_deferred(&mut self, inside: &mut Inside, findings: &mut Findings) {
         if let Some(closed_ns) = inside.closed_ns.take() {
             self.end(Ending::Closed(self.client.other()), closed_ns, findings);
