@@ -65,6 +65,8 @@ impl Ledger {
         self.now_ns = event.time_ns;
         if matches!(act, Act::TakeReplies { .. }) {
             messages.iter().for_each(|reply| self.helpers.reply(reply));
+        } else if act == Act::Call {
+            messages.iter().for_each(|call| self.helpers.see(call, event.time_ns));
         }
         for request in messages.iter().filter(|_| act == Act::TakeRequests) {
             self.requests.get_or_insert_with(request.id, || Request { read_ns: event.time_ns, has_called: false });
@@ -107,7 +109,7 @@ impl Ledger {
     pub fn respond(&mut self, response: &Message, work: Option<Work>) {
         let fits = work.is_some_and(|work| self.fits(response, work));
         let Some(request) = self.requests.remove(response.id) else { return };
-        self.helpers.respond(response, work.filter(|_| fits), request.read_ns);
+        self.helpers.respond(response, work.filter(|_| fits), request.read_ns, self.now_ns);
         let Some(work) = work else { return self.proof.record_unnamed(&Work::of_request(response)) };
         // Any rule is right about a request that is answered at once.
         if request.has_called || work.first != response.id {

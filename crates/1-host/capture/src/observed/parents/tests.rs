@@ -407,6 +407,67 @@ fn a_helper_keeps_its_extra_calls_if_no_request_lacks_them() {
     assert_eq!(links, [[11, 10], [21, 20], [41, 10]]);
 }
 
+#[test]
+fn an_optional_helper_keeps_its_calls_though_requests_without_one_wait() {
+    for runtime in [Runtime::Go, Runtime::Tokio] {
+        let links = Story::of(runtime).repeat(40, |story, a, b| {
+            story.task(1).read(b).spawn(4).write(b + 1).read(b + 1).task(1).write(b);
+            story.task(2).read(a + 20).task(3).read(b + 20).task(1).read(a).spawn(4);
+            story.write(a + 1).read(a + 1).write(a + 41).read(a + 41);
+            story.task(1).write(a).task(2).write(a + 20).task(3).write(b + 20);
+        });
+        assert_eq!(links, [[11, 10], [21, 20], [51, 10]]);
+    }
+}
+
+#[test]
+fn an_optional_task_of_a_loop_keeps_its_calls() {
+    let links = Story::of(Runtime::Python).repeat(40, |story, a, b| {
+        story.round().task(0).read(b).spawn(b).spawn(b + 1).write(b + 1).round().task(0).read(b + 1);
+        story.round().task(b).write(b);
+        let requests = [a + 20, b + 20, a];
+        requests.into_iter().for_each(|id| _ = story.round().task(0).read(id).spawn(id));
+        story.spawn(a + 1).write(a + 1).round().task(0).read(a + 1);
+        story.round().task(a + 1).write(a + 41).round().task(0).read(a + 41);
+        requests.into_iter().for_each(|id| _ = story.round().task(id).write(id));
+    });
+    assert_eq!(links, [[11, 10], [21, 20], [51, 10]]);
+}
+
+#[test]
+fn an_optional_item_of_a_pool_keeps_its_calls() {
+    let links = Story::of(Runtime::Unknown).repeat(40, |story, a, b| {
+        story.thread(1).read(b).spawn(b).thread(4).write(b + 1).read(b + 1).thread(1).task(0).write(b);
+        story.thread(2).read(a + 20).thread(3).read(b + 20).thread(1).read(a).spawn(a);
+        story.thread(4).write(a + 1).read(a + 1).write(a + 41).read(a + 41);
+        story.task(0).thread(1).write(a).thread(2).write(a + 20).thread(3).write(b + 20);
+    });
+    assert_eq!(links, [[11, 10], [21, 20], [51, 10]]);
+}
+
+#[test]
+fn helpers_that_work_at_once_keep_their_calls_though_each_extra_one_has_a_witness() {
+    let links = Story::of(Runtime::Go).repeat(40, |story, a, b| {
+        story.task(3).read(a + 20).task(1).read(a).spawn(4).write(a + 1);
+        story.task(2).read(b).spawn(5).write(b + 1).read(b + 1);
+        story.task(4).read(a + 1).write(a + 41).read(a + 41);
+        story.task(1).write(a).task(2).write(b).task(3).write(a + 20);
+    });
+    assert_eq!(links, [[11, 10], [21, 20], [51, 10]]);
+}
+
+#[test]
+#[should_panic(expected = "the starter got another's call")]
+fn known_issue_a_worker_that_only_some_requests_use_is_not_taken_for_its_starters_own() {
+    let links = Story::of(Runtime::Go).repeat(40, |story, a, b| {
+        story.task(1).read(a + 20).spawn(3).write(a + 21).read(a + 21).task(1).write(a + 20);
+        story.read(b + 20).write(b + 20);
+        story.read(a).spawn(3).write(a + 1).task(2).read(b).task(3).read(a + 1).write(b + 1).read(b + 1);
+        story.task(1).write(a).task(2).write(b);
+    });
+    assert!(!links.contains(&[21, 10]), "the starter got another's call");
+}
+
 /// One thread works off a queue. Gives the links and the unproven calls of a late request, as if that were 100.
 fn behind_a_queue(mut story: Story, serve: impl Fn(&mut Story, u64)) -> (Vec<[u64; 2]>, Vec<u64>) {
     const BASE: u64 = 1_000_000_000;
