@@ -13,6 +13,7 @@ A call that is let go because its host's reports broke off says `parent_open`.
 | --- | --- |
 | Count silent hosts towards the middle one | The horizon leapt when half were back, and the rest lost their deadlines. The tester's script parted 458 callees |
 | Hold it where each agent says that it has shipped to | A shipment that a proxy held up claims no backlog. 7 calls were still let go |
+| Take a fleet for cut off once its shipping is 2 s behind | Agents that were 2.5 s late passed for that, so one dead agent held all traces for up to 71 s. A second tester (a model) found it. No agent may be active now |
 | Let it leap after the minute | Deadlines passed before the linkers had let their calls go, and a callee blamed the silence |
 | Add `agent_silent` to `parent_missing` | Untrue after a leap of cluster time, which lets calls go too. The judge caught it |
 

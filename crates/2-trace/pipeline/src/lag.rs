@@ -34,7 +34,7 @@ impl Lane {
     /// Of the traces that wait for another seat or for their commit.
     pub fn lag(&self, now_ns: i64) -> Lag {
         let age_ns = now_ns - self.sealing.oldest_horizon_ns().unwrap_or_else(|| self.assembled.lock().slowest_ns);
-        let awaits_fleet = self.context.catalog.read(State::awaits_fleet);
-        Lag { backlog_ns: age_ns, cluster_ns: if awaits_fleet { 0 } else { age_ns } }
+        let is_fleet_cut_off = self.context.catalog.read(State::is_fleet_cut_off);
+        Lag { backlog_ns: age_ns, cluster_ns: if is_fleet_cut_off { 0 } else { age_ns } }
     }
 }

@@ -146,12 +146,9 @@ impl State {
         let is_recent = |it: &&Backlog| it.front_ns > self.roster.linked_ns() - SILENT_TOGETHER_NS;
         let silent = self.backlogs(None).filter(|it| it.cause == Cause::Silence).filter(is_recent);
         let shipped_ns = self.pacings(None).filter_map(|(_, it)| it.shipped_ns).max();
-        shipped_ns < Some(self.now.time_ns - UNSHIPPED_NS_MIN) && silent.map(|it| it.hosts.len()).sum::<usize>() > 1
-    }
-
-    /// The horizon then stands still through no fault of the cluster's.
-    pub fn awaits_fleet(&self) -> bool {
-        self.is_fleet_cut_off() && self.pacings(None).all(|(_, it)| it.active == 0)
+        shipped_ns < Some(self.now.time_ns - UNSHIPPED_NS_MIN)
+            && silent.map(|it| it.hosts.len()).sum::<usize>() > 1
+            && self.pacings(None).all(|(_, it)| it.active == 0)
     }
 
     /// The credit of a seat's agents. When most links are filling, every agent's spans crowd those of the seat that is worst off.

@@ -169,7 +169,7 @@ impl State {
             nodes: members.iter().map(|member| self.node_status(member, leader, &blob_bytes)).collect(),
             agents: Vec::new(),
             unaccounted_hosts: Vec::new(),
-            lag_ms: if self.awaits_fleet() { 0 } else { backlog_ms },
+            lag_ms: if self.is_fleet_cut_off() { 0 } else { backlog_ms },
             backlog_ms,
             present_since_ns: self.slice().map(|slice| slice.from_ns - ahead_ns),
             ledger: Ledger { in_traces: totals.spans, expired: totals.spans_expired, ..self.hosts.forgotten.clone() },
