@@ -12,6 +12,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 
 ## Mending what is known to be wrong
 
+- [What the mends since `1cf00ac1` cost](cost-of-the-mends.md)
 - [Feature level 4](fourth-level.md)
 - [An incident remembers what it harmed](incident-memory.md)
 
