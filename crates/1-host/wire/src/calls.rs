@@ -46,6 +46,8 @@ pub(crate) struct Calls<'a> {
     pub crossed: bool,
     /// The connection was joined midway, and the end that sends requests seemed to be the listening one.
     pub reversed: bool,
+    /// The server speaks or closes after its client has left. A call that this begins is none of the client's.
+    pub is_unheard: bool,
     pub handover: Option<Handover>,
     /// A message that is no call, but that the server must answer before the client can make one.
     pub opening: Option<Position>,
@@ -65,7 +67,8 @@ impl Calls<'_> {
             // Most connections never have a second call open.
             self.open.reserve_exact(1);
         }
-        let mut call = Call { protocol: self.protocol, ..self.findings.new_call(method, at) };
+        let mut call =
+            Call { protocol: self.protocol, for_client: !self.is_unheard, ..self.findings.new_call(method, at) };
         if let Some(Call { number, seq, start_ns, for_client, for_server, .. }) = self.findings.heir.take() {
             call = Call { number, seq, start_ns, for_client, for_server, ..call };
         }

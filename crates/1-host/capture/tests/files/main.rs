@@ -1,5 +1,6 @@
 //! Made-up traffic, written to a capture file and read back as the agent would.
 
+mod attempts;
 mod copies;
 mod databases;
 mod formats;

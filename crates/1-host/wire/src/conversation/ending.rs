@@ -80,7 +80,7 @@ impl Conversation {
         if let (State::Reading { parser, .. }, Ending::Closed(side) | Ending::Reset(side)) = (&mut self.state, ending) {
             let role = if side == self.client { Role::Client } else { Role::Server };
             let mut calls = calls_at(&mut self.open, &mut self.probation, findings, now_ns);
-            calls.protocol = self.protocol;
+            (calls.protocol, calls.is_unheard) = (self.protocol, self.client_left);
             parser.end(role, ending.breakdown(), &mut calls);
         }
         self.end_opening(ending, now_ns, findings);

@@ -342,7 +342,7 @@ impl Conversation {
         calls.owners = [self.client, self.client.other()].map(|side| self.owners[side as usize]);
         calls.owners[Role::Server as usize].take_if(|_| self.server_left);
         (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
-        calls.may_be_shifted = self.may_be_shifted;
+        (calls.may_be_shifted, calls.is_unheard) = (self.may_be_shifted, role == Role::Server && self.client_left);
         let mut rest: &[u8] = &[];
         match &mut self.state {
             State::Sniffing { unknown, .. } if !self.unreadable => {
@@ -481,6 +481,7 @@ fn calls_at<'a>(
         may_be_shifted: false,
         crossed: false,
         reversed: false,
+        is_unheard: false,
         handover: None,
         opening: None,
         has_unread: false,

@@ -193,8 +193,12 @@ impl Mysql {
         let kind = payload.first().copied().unwrap_or_default();
         let is_old_eof = kind == EOF && length == EOF_BYTES;
         // A server that takes no more connections, or none from this host, says so in place of its greeting.
-        let is_first = !std::mem::replace(&mut self.server_has_spoken, true) && calls.doubted_ack.is_none();
-        if is_first && kind == ERR && calls.open.is_empty() {
+        let is_first = !std::mem::replace(&mut self.server_has_spoken, true);
+        if kind == ERR && calls.open.is_empty() && calls.doubted_ack.is_none() {
+            // Any later error that nobody has asked for only says why the server closes.
+            if !is_first {
+                return;
+            }
             calls.begin(sql::LOGIN.into(), head.at);
         }
         let oldest = calls.open.front().map(|call| (call.tag as u8, call.stage));

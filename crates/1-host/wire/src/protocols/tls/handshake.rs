@@ -58,7 +58,9 @@ impl Tls {
             Role::Server if self.is_refusal_likely && is_prompt => {
                 self.fail_handshake(Some((0, Outcome::Rejected)), calls)
             }
-            _ if !self.server_has_spoken => {}
+            // It can send no Finished now, so nothing that the server does later breaks the handshake.
+            Role::Client if !self.server_has_spoken => self.hello = None,
+            Role::Server if !self.server_has_spoken => {}
             Role::Server if self.is_shaking_hands() => self.fail_handshake(Some((how.status(), how.outcome())), calls),
             // It may have found another connection. Or it distrusts the server, which Node.js decides only afterwards.
             Role::Client if self.is_shaking_hands() || (is_prompt && !self.has_asked) => {
@@ -74,6 +76,11 @@ impl Tls {
         calls.findings.is_handshake_broken |= failure.is_some();
         // The server's program never saw a request that was sent along.
         calls.take_back(|_| true);
+        // A batch may have listed it. The client's span then becomes the handshake's.
+        if let Some(listed) = calls.open.front_mut() {
+            calls.findings.heir = Some(*listed);
+            listed.for_client = false;
+        }
         calls.open.iter_mut().zip(failure).for_each(|(listed, (status, outcome))| listed.fail(status, outcome));
         calls.finish_where(|_| true);
         let time_ns = hello.time_ns.max(calls.findings.reported_ns);
