@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | An id "was never seen" while agents were silent | The cause ignored coverage | It is "not found so far", with the reasons |
-| `request_id=ID`, `[ID]` or a ULID in lower case was never seen | Only the top box cleaned an id, and little | The API seeks each spelling, so the form and the commands do too |
+| `request_id=ID`, `request_id:ID`, `[ID]` or a ULID in lower case was never seen | Only the top box cleaned an id, and little | The API seeks each spelling, so the form and the commands do too |
 | The blamed release led to its roll-back | The link had no time | It has, with five minutes before |
 | Links dropped labels; a service's page and the marks ignored them | Only the period was passed on | Links keep them, both apply them, and Incidents says that it does not |
 | The "slowest" statement took 16 ms, where one took 3.2 s | It read the 200 newest traces | It reads the 200 slowest and an even sample, each with its weight. No span outlasts its root, so it knows when the slowest is exact, and otherwise shows `≥` |
@@ -20,6 +20,9 @@
 | 0.9995 was "100% sure" | Confidences are stored to a thousandth | None is shown as over ">99.9%" |
 
 A mistyped label keeps a field in which to mend it, a release's time may be typed as it is printed, a 4xx has its status in the list, a send with no consumer says so, and a phone keeps the menu and the marks.
+
+A colon with no space parts a name from its id only if the name's last word says so, since `paid:7` may be an id and must not find `7`. Other text with a colon,
+a space or `=` that finds nothing is told to give the id alone.
 
 **Tried in vain.** Excluding the new version with the comparison's existing condition, which looked only at instances of the old one. The browser's test still showed 33% failed.
 

@@ -76,7 +76,9 @@ impl Absence {
                 ),
             ),
         };
-        Absence { cause, explanation }
+        let may_hold_more = pasted::bare(id).trim_end_matches('=').contains([' ', '\t', ':', '=']);
+        let hint = if may_hold_more { " If only a part of that text is the id, give that part alone." } else { "" };
+        Absence { cause, explanation: explanation + hint }
     }
 }
 
@@ -105,6 +107,15 @@ fn time_in(id: &str) -> Option<i64> {
 mod tests {
     use super::AbsenceCause::*;
     use super::*;
+
+    #[test]
+    fn text_that_may_hold_more_than_an_id_gets_a_hint() {
+        let has_hint = |id| Absence::of(id, None, None, 0).explanation.contains("that part alone");
+        assert_eq!(
+            ["txn:8812", "INFO 8812 done", "request_id:8812", "aGVsbid="].map(has_hint),
+            [true, true, false, false]
+        );
+    }
 
     /// The UUID is RFC 9562's example, and the others have its time.
     #[test]
