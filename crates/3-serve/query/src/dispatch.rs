@@ -180,8 +180,7 @@ impl Cluster {
     /// Replaced segments stay readable for a few seconds, so the peer is told of them in full.
     async fn run_there(&self, peer: &Peer, task: &Task, segments: &[Segment]) -> Result<Outcome, NetError> {
         let ask = async |listing| {
-            let run = if task.suits_previous_release() { Request::Run } else { Request::RunAtLevel3 };
-            let request = run(Box::new(task.clone()), listing);
+            let request = Request::run(task, listing);
             self.0.platform.network.ask(&peer.address, Service::Query, &request, TASK_LIMIT * 2).await
         };
         match ask(Listing::of(segments)).await {

@@ -44,7 +44,7 @@ pub struct Filter {
 }
 
 impl Filter {
-    /// Whether the previous release knows every condition that is given. Add no new field here.
+    /// Whether earlier releases read every given condition as this one does. Add no new field here.
     #[allow(clippy::needless_update, reason = "a new field must count as unknown unasked")]
     pub(crate) fn suits_previous_release(&self) -> bool {
         let given = self.clone();
@@ -55,7 +55,6 @@ impl Filter {
             method: given.method,
             entry_service: given.entry_service,
             entry_method: given.entry_method,
-            instance: given.instance,
             duration_ns_min: given.duration_ns_min,
             duration_ns_max: given.duration_ns_max,
             failed: given.failed,
