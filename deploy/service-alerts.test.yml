@@ -28,6 +28,23 @@ tests:
           - exp_labels: { job: s, service: search, severity: warning }
             exp_annotations: { summary: "search has spent over 5% of its error budget in six hours, and goes on" }
 
+  - name: a service dies, so that only its callers have spans
+    interval: 1m
+    input_series:
+      - series: traces_spanmetrics_calls_total{job="s", instance="a", service="cart", span_name="GET /", span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_UNSET"}
+        values: 0+1000x60 60000+0x20
+      - series: traces_service_graph_request_total{job="s", instance="a", client="web", server="cart"}
+        values: 0+1000x80
+      - series: traces_service_graph_request_failed_total{job="s", instance="a", client="web", server="cart"}
+        values: 0+0x59 0+1000x20
+    alert_rule_test:
+      - { eval_time: 60m, alertname: ServiceErrorBudgetBurningFast, exp_alerts: [] }
+      - eval_time: 66m
+        alertname: ServiceErrorBudgetBurningFast
+        exp_alerts:
+          - exp_labels: { job: s, service: cart, severity: critical }
+            exp_annotations: { summary: "cart has spent over 2% of its error budget in an hour, and goes on" }
+
   - name: commits wait, and no counter moves
     interval: 1m
     input_series:

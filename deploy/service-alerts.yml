@@ -28,11 +28,30 @@ groups:
         expr: |
           sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[6h]), "service", "$1", "exported_service", "(.+)")))
           / sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[6h]), "service", "$1", "exported_service", "(.+)")))
+      # A service that is down has no span of its own, so its callers' view counts too.
+      - record: service:failed_calls:ratio_rate5m
+        expr: |
+          sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_failed_total{connection_type=""}[5m])), "service", "$1", "server", "(.+)"))
+          / sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_total{connection_type=""}[5m])), "service", "$1", "server", "(.+)"))
+      - record: service:failed_calls:ratio_rate30m
+        expr: |
+          sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_failed_total{connection_type=""}[30m])), "service", "$1", "server", "(.+)"))
+          / sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_total{connection_type=""}[30m])), "service", "$1", "server", "(.+)"))
+      - record: service:failed_calls:ratio_rate1h
+        expr: |
+          sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_failed_total{connection_type=""}[1h])), "service", "$1", "server", "(.+)"))
+          / sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_total{connection_type=""}[1h])), "service", "$1", "server", "(.+)"))
+      - record: service:failed_calls:ratio_rate6h
+        expr: |
+          sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_failed_total{connection_type=""}[6h])), "service", "$1", "server", "(.+)"))
+          / sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_total{connection_type=""}[6h])), "service", "$1", "server", "(.+)"))
 
       - alert: ServiceErrorBudgetBurningFast
         expr: |
           service:errors:ratio_rate1h > on (service) group_left 14.4 * service:error_budget:ratio
           and service:errors:ratio_rate5m > on (service) group_left 14.4 * service:error_budget:ratio
+          or service:failed_calls:ratio_rate1h > on (service) group_left 14.4 * service:error_budget:ratio
+          and service:failed_calls:ratio_rate5m > on (service) group_left 14.4 * service:error_budget:ratio
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -42,6 +61,8 @@ groups:
         expr: |
           service:errors:ratio_rate6h > on (service) group_left 6 * service:error_budget:ratio
           and service:errors:ratio_rate30m > on (service) group_left 6 * service:error_budget:ratio
+          or service:failed_calls:ratio_rate6h > on (service) group_left 6 * service:error_budget:ratio
+          and service:failed_calls:ratio_rate30m > on (service) group_left 6 * service:error_budget:ratio
         for: 2m
         labels: { severity: warning }
         annotations:
