@@ -10,5 +10,4 @@
 
 **Test.** `a_message_whose_ends_go_out_in_two_runs_keeps_its_link`.
 
-**What is left.** An end from further back gets no link after a restart. And `traces_service_graph_request_server_seconds` is still timed at the client,
-since no roll-up has a callee's time by its caller: `known_issue_an_edges_server_seconds_are_the_servers`.
+**What is left.** An end from further back gets no link after a restart.

@@ -38,10 +38,37 @@ pub(super) type Key = (String, String, bool);
 pub(super) struct Series {
     pub count: u64,
     pub failed: u64,
+    sum_us: u64,
+    buckets: [u64; BOUNDS + 1],
+    /// Of an edge whose server has been timed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    served: Option<Histogram>,
+    seen_s: i64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Histogram {
     pub sum_us: u64,
     /// Of the spans that ended. The last is for those beyond every bound.
     pub buckets: [u64; BOUNDS + 1],
-    seen_s: i64,
+}
+
+impl Histogram {
+    fn with(mut self, spread: &Spread) -> Self {
+        spread.doublings().for_each(|(doubling, count)| self.buckets[bucket_of(doubling)] += count);
+        Histogram { sum_us: self.sum_us.saturating_add(spread.sum_us()), ..self }
+    }
+}
+
+impl Series {
+    pub fn durations(&self) -> Histogram {
+        Histogram { sum_us: self.sum_us, buckets: self.buckets }
+    }
+
+    /// A server that no agent has timed has its client's times.
+    pub fn served(&self) -> Histogram {
+        self.served.unwrap_or(self.durations())
+    }
 }
 
 /// For a duration of at least 2ⁿ microseconds, and less than twice that.
@@ -61,17 +88,19 @@ impl Counters {
     pub fn add(&mut self, spreads: &Spreads, directory: &Directory, now_s: i64) {
         let operations = spreads.by(|site| Some((site.service, site.method, site.kind == Kind::Client)));
         let operations = operations.into_iter().map(|((service, method, is_call), steps)| {
-            ((service.to_string(), method.to_string(), is_call), Spread::sum(&steps))
+            ((service.to_string(), method.to_string(), is_call), Spread::sum(&steps), None)
         });
         add_all(&mut self.operations, operations.collect(), |_| OPERATIONS_MAX, now_s);
 
         let calls = spreads.by(|site| (site.kind == Kind::Client).then(|| (site.service, directory.party(site))));
         let calls = calls.into_iter().map(|((client, server), steps)| {
             let name = if let Party::CalleeOf(_) = server { OTHER.into() } else { server.to_string() };
-            ((client.to_string(), name, server.service().is_none()), Spread::sum(&steps))
+            let served = server.service().and_then(|server| spreads.served.get(&[client, server]));
+            ((client.to_string(), name, server.service().is_none()), Spread::sum(&steps), served)
         });
         let entries = spreads.entries.iter();
-        let entries = entries.map(|(entry, spread)| ((USER.into(), entry.service.to_string(), true), spread.clone()));
+        let entries =
+            entries.map(|(entry, spread)| ((USER.into(), entry.service.to_string(), true), spread.clone(), None));
         // A crawler's endless addresses must leave room for services.
         let room =
             |(client, _, is_virtual): &Key| if *is_virtual && client != USER { EDGES_MAX / 2 } else { EDGES_MAX };
@@ -79,10 +108,13 @@ impl Counters {
     }
 }
 
-fn add_all(all: &mut BTreeMap<Key, Series>, mut more: Vec<(Key, Spread)>, room: fn(&Key) -> usize, now_s: i64) {
+/// With the server's side, if it is an edge.
+type Increase<'a> = (Key, Spread, Option<&'a Spread>);
+
+fn add_all(all: &mut BTreeMap<Key, Series>, mut more: Vec<Increase>, room: fn(&Key) -> usize, now_s: i64) {
     all.retain(|_, series| now_s - series.seen_s < FORGOTTEN_AFTER_S);
-    more.sort_by_cached_key(|(_, spread)| Reverse(spread.load().count));
-    for (mut key, spread) in more {
+    more.sort_by_cached_key(|(_, spread, _)| Reverse(spread.load().count));
+    for (mut key, spread, served) in more {
         let room = room(&key);
         if all.len() >= room && !all.contains_key(&key) {
             key.1 = OTHER.into();
@@ -92,8 +124,8 @@ fn add_all(all: &mut BTreeMap<Key, Series>, mut more: Vec<(Key, Spread)>, room: 
         }
         let (series, load) = (all.entry(key).or_default(), spread.load());
         (series.count, series.failed, series.seen_s) = (series.count + load.count, series.failed + load.failed, now_s);
-        series.sum_us = series.sum_us.saturating_add(spread.sum_us());
-        spread.doublings().for_each(|(doubling, count)| series.buckets[bucket_of(doubling)] += count);
+        series.served = served.map(|served| series.served().with(served)).or(series.served);
+        Histogram { sum_us: series.sum_us, buckets: series.buckets } = series.durations().with(&spread);
     }
 }
 
@@ -101,10 +133,8 @@ fn add_all(all: &mut BTreeMap<Key, Series>, mut more: Vec<(Key, Spread)>, room: 
 mod tests {
     use super::*;
 
-    /// No roll-up has a callee's own time by its caller.
     #[tokio::test]
-    #[should_panic(expected = "the network's time is in it")]
-    async fn known_issue_an_edges_server_seconds_are_the_servers() {
+    async fn an_edges_server_seconds_are_the_servers() {
         use reqpath_records::{Instance, MILLISECOND_NS, PlacedSpan, Span, SpanId, Trace, TraceId};
         use reqpath_store::{MemoryTraces, RollupQuery, Traces};
         let placed = |(index, (service, kind, ms)): (u32, (&str, Kind, i64))| {
@@ -121,14 +151,16 @@ mod tests {
         let rollup = stored.rollup(&RollupQuery { until_ns: 1, operations: true, ..RollupQuery::default() }).await;
         let mut counters = Counters::default();
         counters.add(&rollup.unwrap().spreads, &Directory::default(), 0);
-        assert_eq!(counters.edges[&("web".into(), "cart".into(), false)].sum_us, 5_000, "the network's time is in it");
+        let edge = &Counters::decode(&counters.encode()).unwrap().edges[&("web".into(), "cart".into(), false)];
+        assert_eq!(edge.served().sum_us, 5_000, "the network's time is in it");
+        assert_eq!(edge.durations().sum_us, 80_000);
     }
 
     #[test]
     fn series_are_bounded_and_idle_ones_make_room() {
         let keys =
             |count: usize| Vec::from_iter((0..count).map(|it| (format!("s{}", it / 2), format!("m{it}"), false)));
-        let of = |keys: Vec<Key>| keys.into_iter().map(|key| (key, Spread::default())).collect();
+        let of = |keys: Vec<Key>| keys.into_iter().map(|key| (key, Spread::default(), None)).collect();
         let mut all = BTreeMap::new();
         add_all(&mut all, of(keys(100)), |_| 4, 0);
         let names = Vec::from_iter(all.keys().map(|(service, name, _)| format!("{service} {name}")));

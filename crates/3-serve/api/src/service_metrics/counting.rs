@@ -56,7 +56,11 @@ async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) 
         let query = RollupQuery { from_ns, until_ns, operations: true, without_entries: true, ..Default::default() };
         note(listeners, &sources.traces.rollup(&query).await?.noting(&Unread::default()).sheet, now_s - 1);
     }
-    let (rollup, next) = sources.traces.committed_since(before.next_sequence).await?;
+    let (mut rollup, next) = sources.traces.committed_since(before.next_sequence).await?;
+    // All nodes must give the same figures, and those of the previous release time a server at its client.
+    if !catalog.has_fourth_level() {
+        rollup.spreads.served.clear();
+    }
     note(listeners, &rollup.sheet, now_s);
     let (mut directory, mut counters) = (Directory::default(), Counters::decode(&before.counters)?);
     listeners.iter().for_each(|(&listener, &seen_s)| directory.remember(listener, now_s - seen_s));

@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Write};
 
-use super::counters::{BOUNDS, Counters, FIRST_BOUND_LOG2_US, Key, Series};
+use super::counters::{BOUNDS, Counters, FIRST_BOUND_LOG2_US, Histogram, Key};
 use super::exemplars::{Exemplar, Exemplars, Slot};
 
 struct Page<'a> {
@@ -39,7 +39,7 @@ pub(super) fn write(counters: &Counters, exemplars: Option<&Exemplars>, uncounte
         }
     }
     let name = page.family("traces_spanmetrics_latency", "histogram", "How long those took that ended, in seconds");
-    operations.iter().for_each(|(key, labels, series)| page.histogram(name, labels, series, Some(key)));
+    operations.iter().for_each(|(key, labels, series)| page.histogram(name, labels, series.durations(), Some(key)));
 
     let name = page.family("traces_service_graph_request_total", "counter", "Calls from a client to a server");
     edges.iter().for_each(|(_, labels, it)| page.sample(format_args!("{name}{{{labels}}} {}", it.count), None));
@@ -48,8 +48,11 @@ pub(super) fn write(counters: &Counters, exemplars: Option<&Exemplars>, uncounte
         page.sample(format_args!("{name}{{{labels}}} {}", series.failed), Some((key, Slot::Failures)));
     }
     let help = "How long the server took to answer, as its client saw it";
+    let name = page.family("traces_service_graph_request_client_seconds", "histogram", help);
+    edges.iter().for_each(|(_, labels, series)| page.histogram(name, labels, series.durations(), None));
+    let help = "The same as the server saw it, or as its client did if it has no agent";
     let name = page.family("traces_service_graph_request_server_seconds", "histogram", help);
-    edges.iter().for_each(|(_, labels, series)| page.histogram(name, labels, series, None));
+    edges.iter().for_each(|(_, labels, series)| page.histogram(name, labels, series.served(), None));
 
     let name = page.family("reqpath_commits_uncounted", "gauge", "Commits of traces that these counters still lack");
     page.sample(format_args!("{name} {uncounted}"), None);
@@ -72,16 +75,16 @@ impl Page<'_> {
         };
     }
 
-    fn histogram(&mut self, name: &str, labels: &str, series: &Series, key: Option<&Key>) {
+    fn histogram(&mut self, name: &str, labels: &str, histogram: Histogram, key: Option<&Key>) {
         let mut count = 0;
-        for (bucket, more) in series.buckets.iter().enumerate() {
+        for (bucket, more) in histogram.buckets.iter().enumerate() {
             count += more;
             let seconds = (1_u64 << (FIRST_BOUND_LOG2_US + bucket)) as f64 / 1e6;
             let bound: &dyn Display = if bucket < BOUNDS { &seconds } else { &"+Inf" };
             let slot = key.map(|key| (key, Slot::Latency { bucket }));
             self.sample(format_args!(r#"{name}_bucket{{{labels},le="{bound}"}} {count}"#), slot);
         }
-        self.sample(format_args!("{name}_sum{{{labels}}} {}", series.sum_us as f64 / 1e6), None);
+        self.sample(format_args!("{name}_sum{{{labels}}} {}", histogram.sum_us as f64 / 1e6), None);
         self.sample(format_args!("{name}_count{{{labels}}} {count}"), None);
     }
 }
@@ -93,7 +96,7 @@ mod tests {
     #[test]
     fn a_name_stays_inside_its_label() {
         let key = ("a\"} 1\nb".into(), "\\".into(), true);
-        let text = write(&Counters { operations: [(key, Series::default())].into(), ..Counters::default() }, None, 0);
+        let text = write(&Counters { operations: [(key, Default::default())].into(), ..Counters::default() }, None, 0);
         let line = r#"calls_total{service="a\"} 1\nb",span_name="\\",span_kind="SPAN_KIND_CLIENT",status_code="STATUS_CODE_ERROR"} 0"#;
         assert!(text.contains(line), "{text}");
     }

@@ -1,6 +1,7 @@
 //! Counts one trace into the cells. A span that went well costs one look-up, and an entry's two.
 
 use std::cmp::Reverse;
+use std::sync::LazyLock;
 
 use crate::figures::{Answer, Beyond, Listener, Site, size_class};
 use reqpath_records::{Endpoint, Exchange, Kind, Name, PlacedSpan, Reason, Span, Trace, Trouble};
@@ -20,6 +21,8 @@ const SAMPLE_BITS: u32 = 4;
 /// A less sure link may show a call that such requests never make.
 const SAMPLED_CONFIDENCE_MIN: f32 = 0.9;
 const LISTENERS_MAX: usize = 192;
+
+static ANY_METHOD: LazyLock<Name> = LazyLock::new(|| Name::new(""));
 
 #[derive(Clone, Default)]
 pub(super) struct Scratch {
@@ -46,6 +49,15 @@ impl Origin {
             _ => Origin::Loose,
         }
     }
+}
+
+/// It lasts until there is work, which says nothing of its callee's speed.
+fn is_wait(placed: &PlacedSpan) -> bool {
+    placed.span.facts.exchange == Some(Exchange::Wait)
+}
+
+fn timed_ns(placed: &PlacedSpan) -> Option<i64> {
+    placed.end_ns.filter(|_| !is_wait(placed)).map(|end_ns| end_ns.saturating_sub(placed.start_ns))
 }
 
 /// Until an upgrade is finished, agents leave out all facts. A consumer's work then has only its name.
@@ -90,6 +102,7 @@ impl Cells {
         self.add_members(trace, summary);
         let origin = Origin::of(trace, &self.scratch.sites);
         self.add_spans(trace, Group::new(Detail::Operations, summary, origin));
+        self.add_callees(trace, summary);
         if self.scratch.is_sampled() {
             self.add_reaches(trace, summary);
         }
@@ -115,11 +128,8 @@ impl Cells {
         let Scratch { sites, walker, addresses, .. } = &mut self.scratch;
         let facts = self.groups.entry(group).or_default();
         for ((placed, site), &own_ns) in trace.spans.iter().zip(sites).zip(walker.own_ns(trace)) {
-            let (span, duration_ns) =
-                (&placed.span, placed.end_ns.map(|end_ns| end_ns.saturating_sub(placed.start_ns)));
-            // A wait lasts until there is work, which says nothing of its callee's speed.
-            let is_wait = span.facts.exchange == Some(Exchange::Wait);
-            let (duration_ns, own_ns) = if is_wait { (None, 0) } else { (duration_ns, own_ns) };
+            let (span, duration_ns, own_ns) =
+                (&placed.span, timed_ns(placed), if is_wait(placed) { 0 } else { own_ns });
             let tally = match facts.get_mut(&Fact::Spans(*site)) {
                 Some(tally) => tally,
                 None => {
@@ -140,6 +150,17 @@ impl Cells {
                     u64::from(request.is_some_and(|it| it.error == Some(false) && Trouble::of(it).is_none()));
             } else if span.is_hidden() && (span.kind == Kind::Client || placed.parent.is_none()) {
                 facts.entry(Fact::Hidden(*site)).or_default().latency.add_to(size_class(span.resp_bytes));
+            }
+        }
+    }
+
+    fn add_callees(&mut self, trace: &Trace, summary: &TraceSummary) {
+        let (sites, group) = (&self.scratch.sites, Group::for_all(Detail::Operations, summary));
+        for (served, site) in trace.spans.iter().zip(sites) {
+            let call = served.parent.map(|parent| sites[parent as usize]);
+            if let Some(call) = call.filter(|call| call.kind == Kind::Client && !site.is_mark()) {
+                let fact = Fact::Answers(Site { method: *ANY_METHOD, ..call });
+                self.groups.entry(group).or_default().entry(fact).or_default().count_one(false, timed_ns(served));
             }
         }
     }

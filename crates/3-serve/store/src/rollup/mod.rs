@@ -80,6 +80,7 @@ enum Fact {
     /// Traces that lack a host's spans.
     Gap(Reason),
     /// Requests whose answers went to users. The histogram is of those answers' sorts.
+    /// At a client's site with no method, it is of the callee's own durations. Earlier releases pass those over.
     Answers(Site),
     /// The requests that it served.
     Member(Member),

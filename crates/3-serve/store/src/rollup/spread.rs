@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use reqpath_records::Name;
+
 use super::Tally;
 use crate::figures::Site;
 use crate::{Load, Operation};
@@ -12,6 +14,8 @@ pub struct Spreads {
     pub(super) sites: Vec<(Site, Vec<Spread>)>,
     /// Requests by their root, over the whole range.
     pub entries: Vec<(Operation, Spread)>,
+    /// The callee's side of calls, by caller and callee, over the whole range. Earlier releases' roll-ups have none.
+    pub served: BTreeMap<[Name; 2], Spread>,
 }
 
 /// Some spans, and how long those took that ended.

@@ -19,6 +19,7 @@ pub(super) struct Sums {
     /// By site and reason: all of them, and the count in each step.
     failures: BTreeMap<(Site, Name), (Tally, Vec<f64>)>,
     sites: FxHashMap<Site, Vec<(Tally, Figures)>>,
+    served: BTreeMap<[Name; 2], Tally>,
     reaches: BTreeMap<Site, u64>,
     listeners: BTreeMap<Listener, Vec<f64>>,
     failed_connections: BTreeMap<Listener, Vec<f64>>,
@@ -47,6 +48,9 @@ impl Sums {
                 counts.resize(steps, 0.0);
                 counts[step] += count;
                 all.merge(tally);
+            }
+            Fact::Answers(Site { service, kind: Kind::Client, beyond: Beyond::Service(callee), .. }) => {
+                self.served.entry([service, callee]).or_default().merge(tally);
             }
             Fact::Answers(site) if is_request => {
                 let answers = &mut self.site(site, step).1.answers;
@@ -116,6 +120,7 @@ impl Sums {
         let step = |step: usize| Step { requests: self.requests[step].load(), ..self.counts[step].clone() };
         let (services, calls) = self.graph();
         let entries = self.entries.iter().map(|(&entry, tally)| (entry, Spread(tally.clone()))).collect();
+        let served = self.served.into_iter().map(|(edge, tally)| (edge, Spread(tally))).collect();
         let figures = |(all, mut figures): (Tally, Figures)| {
             all.latency.values_ns().for_each(|(value_ns, count)| figures.add_to_tail(value_ns, count));
             (Figures { spans: all.count as f64, durations: all.latency.durations(), ..figures }, Spread(all))
@@ -154,7 +159,7 @@ impl Sums {
             },
             services,
             calls: Calls(calls),
-            spreads: Spreads { sites: spreads, entries },
+            spreads: Spreads { sites: spreads, entries, served },
             members: self.members,
             versions: self.versions,
             partial,
