@@ -11,12 +11,12 @@ use reqpath_blame::Directory;
 use reqpath_otlp::proto::common::v1::KeyValue;
 use reqpath_otlp::proto::common::v1::any_value::Value as Attribute;
 use reqpath_otlp::{resource_attributes, span_id};
-use reqpath_records::{Instance, Kind, MILLISECOND_NS, Member, Name, SpanId, Trace, TraceId};
+use reqpath_records::{Instance, MILLISECOND_NS, Member, Name, SpanId, Trace, TraceId};
 use reqpath_store::RollupQuery;
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::{Parameters, declaring, trace_id};
+use super::{Parameters, declaring, span_kind, trace_id};
 use crate::HashKeys;
 use crate::problem::{Path, Problem, Query};
 use crate::reads::Unread;
@@ -211,7 +211,7 @@ impl JaegerSpan {
         let ids = |index: usize| Ids { trace: trace.id, span: span_id(trace.spans[index].span.id) };
         let otlp = reqpath_otlp::span(trace, index);
         let mut tags = tags(otlp.attributes);
-        let kind = if placed.span.kind == Kind::Server { "server" } else { "client" };
+        let kind = span_kind(placed.span.kind, placed.span.method);
         tags.push(Tag { key: "span.kind".into(), value: TagValue::String(kind.into()) });
         tags.extend(placed.span.failed().then(|| Tag { key: "error".into(), value: TagValue::Bool(true) }));
         // Both ends are rounded, and not the duration, so that a child stays inside its parent.

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use axum::Router;
 use axum::response::{IntoResponse, Response};
 use reqpath_assemble::explain_reason;
-use reqpath_records::{Trace, TraceId};
+use reqpath_blame::topic;
+use reqpath_records::{Exchange, Kind, Name, Trace, TraceId};
 
 use crate::HashKeys;
 use crate::problem::Problem;
@@ -28,6 +29,16 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
 /// Jaeger's clients drop an id's leading zeros.
 fn trace_id(text: &str) -> Result<TraceId, Problem> {
     format!("{text:0>32}").parse().map_err(|_| Problem::invalid(format!("{text:?} is not a trace id")))
+}
+
+/// As in a trace's spans. Roll-ups and lists of operations know a message only by its name.
+fn span_kind(kind: Kind, method: Name) -> &'static str {
+    match kind {
+        Kind::Client if topic(method, Exchange::Send).is_some() => "producer",
+        Kind::Server if topic(method, Exchange::Process).is_some() => "consumer",
+        Kind::Client => "client",
+        Kind::Server => "server",
+    }
 }
 
 /// What Jaeger shows on the root of an incomplete trace.

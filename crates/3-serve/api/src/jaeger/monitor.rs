@@ -7,18 +7,19 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use jiff::Timestamp;
-use reqpath_records::{Kind, MILLISECOND_NS};
+use reqpath_records::MILLISECOND_NS;
 use reqpath_store::{OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX, RollupQuery, Spread};
 use serde_json::{Value, json};
 
 use super::legacy::reply;
-use super::{Parameters, declaring};
+use super::{Parameters, declaring, span_kind};
 use crate::problem::{Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
 use crate::{Length, Period};
 
 const USUAL_LOOKBACK_MS: i64 = 3_600_000;
+const KINDS: [&str; 6] = ["unspecified", "internal", "server", "client", "producer", "consumer"];
 
 #[derive(Clone, Copy)]
 enum Figure {
@@ -41,15 +42,13 @@ pub(super) fn routes() -> Router<Arc<Sources>> {
         .route("/api/metrics/dimensions", get(async || reply(Ok([(); 0]))))
 }
 
-fn kinds(parameters: &Parameters) -> Result<Vec<Kind>, Problem> {
-    let kind = |text: &str| match text.to_lowercase().trim_start_matches("span_kind_") {
-        "server" => Ok(Some(Kind::Server)),
-        "client" => Ok(Some(Kind::Client)),
-        "unspecified" | "internal" | "producer" | "consumer" => Ok(None),
-        _ => Err(Problem::invalid(format!("{text:?} is not a span kind"))),
+fn kinds(parameters: &Parameters) -> Result<Vec<&'static str>, Problem> {
+    let kind = |text: &str| {
+        let known = KINDS.into_iter().find(|&kind| kind == text.to_lowercase().trim_start_matches("span_kind_"));
+        known.ok_or_else(|| Problem::invalid(format!("{text:?} is not a span kind")))
     };
     let asked = parameters.all(&["spankind"]).map(kind).collect::<Result<Vec<_>, _>>()?;
-    Ok(if asked.is_empty() { vec![Kind::Server] } else { asked.into_iter().flatten().collect() })
+    Ok(if asked.is_empty() { vec!["server", "consumer"] } else { asked })
 }
 
 async fn family(sources: &Sources, figure: Figure, parameters: &Parameters) -> Result<Response, Problem> {
@@ -96,7 +95,7 @@ async fn family(sources: &Sources, figure: Figure, parameters: &Parameters) -> R
         Some(json!({ "gaugeValue": { "doubleValue": value }, "timestamp": time.to_string() }))
     };
     let series = rollup.spreads.by(|site| {
-        let is_wanted = kinds.contains(&site.kind) && services.contains(&site.service.as_str());
+        let is_wanted = kinds.contains(&span_kind(site.kind, site.method)) && services.contains(&site.service.as_str());
         is_wanted.then_some((site.service, is_by_operation.then_some(site.method)))
     });
     let metrics = series.iter().map(|(&(service, method), steps)| {

@@ -52,7 +52,8 @@ async fn services(State(sources): Shared) -> Answer {
 async fn operations(State(sources): Shared, Query(parameters): Query<Parameters>) -> Answer {
     let kind = parameters.get::<String>(&["spankind"])?.map(|kind| kind.to_lowercase());
     let operations = sources.operations(parameters.all(&["service"]).next()).await?.into_iter();
-    let operations = operations.map(|operation| json!({ "name": operation.method, "spanKind": operation.kind }));
+    let operations =
+        operations.map(|it| json!({ "name": it.method, "spanKind": super::span_kind(it.kind, it.method) }));
     let of_kind = operations.filter(|operation| kind.as_ref().is_none_or(|kind| operation["spanKind"] == *kind));
     Ok(Json(json!({ "operations": of_kind.collect::<Vec<_>>() })))
 }
