@@ -135,6 +135,11 @@ impl Hosts {
         self.by_name.iter().map(|(&name, host)| (name, host))
     }
 
+    /// Those of all hosts with agents.
+    pub fn addresses_at(&self, time_ns: i64) -> impl Iterator<Item = IpAddr> {
+        self.by_name.values().flat_map(move |host| host.addresses_at(time_ns))
+    }
+
     /// What is new in a batch of that time. `addresses` must be in order.
     pub fn news(
         &self,

@@ -1,11 +1,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use axum::Json;
 use axum::extract::State;
 use reqpath_blame::{Party, topic};
 use reqpath_records::{Exchange, Name};
-use reqpath_store::figures::Beyond;
+use reqpath_store::figures::{Beyond, Site};
 use reqpath_store::{Entry, OPERATION_GRAIN_NS, Rollup};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -14,7 +15,7 @@ use super::inquest::{Inquest, Scope};
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
 use super::{Coverage, Label};
 use crate::problem::{Answer, Problem, Query};
-use crate::sources::Shared;
+use crate::sources::{Shared, Sources};
 use crate::{Moment, Period};
 
 /// A few calls always lie across the edge of a period, or are lost.
@@ -67,6 +68,8 @@ pub enum Seen {
     Reported,
     /// It answered clearly more calls than it reported, so `traffic` says little.
     AgentSilent,
+    /// Its host has an agent, but most calls to it have no span there, as when a broker confirms no message.
+    Unrecorded,
     NoAgent,
 }
 
@@ -110,7 +113,7 @@ pub(super) async fn map(State(sources): Shared, Query(query): Query<MapQuery>) -
     let rollup = scope.rollup(&sources, whole(period, true)).await?;
     let roots = scope.rollup(&sources, whole(period, false)).await?;
     let seconds = seconds_covered(&rollup, stored);
-    let services = services(&rollup, &inquest, seconds);
+    let services = services(&rollup, &inquest, &monitored(&sources, &rollup, period), seconds);
     let edges = rollup.calls.by(|call| (call.service, inquest.fleet.party(call)));
     let edges = edges.into_iter().map(|((caller, callee), load)| MapEdge {
         caller: caller.to_string(),
@@ -145,7 +148,17 @@ fn queues(rollup: &Rollup, roots: &[Entry], seconds: f64) -> Vec<MapQueue> {
     queues.into_iter().map(|(name, queue)| MapQueue { name: name.into(), ..queue }).collect()
 }
 
-fn services(rollup: &Rollup, inquest: &Inquest, seconds: f64) -> Vec<MapService> {
+/// The addresses that agents have declared, or at which they have seen a service answer.
+fn monitored(sources: &Sources, rollup: &Rollup, period: Period) -> BTreeSet<IpAddr> {
+    let mut addresses = BTreeSet::from_iter(rollup.sheet.listeners.iter().map(|(listener, _)| listener.address.ip()));
+    if let Some(catalog) = sources.health().ok().and_then(|health| health.catalog()) {
+        let times_ns = [period.since_ns(), period.until_ns()];
+        catalog.read(|state| addresses.extend(times_ns.into_iter().flat_map(|ns| state.hosts.addresses_at(ns))));
+    }
+    addresses
+}
+
+fn services(rollup: &Rollup, inquest: &Inquest, monitored: &BTreeSet<IpAddr>, seconds: f64) -> Vec<MapService> {
     let mut first_failures = BTreeMap::<Party, f64>::new();
     for (accusation, parts) in rollup.failures.iter().zip(inquest.case().blame(&rollup.failures)) {
         for part in parts {
@@ -163,11 +176,15 @@ fn services(rollup: &Rollup, inquest: &Inquest, seconds: f64) -> Vec<MapService>
     // A Kubernetes Service may stand for peers with no agent.
     let observed =
         rollup.calls.by(|call| (!matches!(call.beyond, Beyond::UnobservedAt(_))).then(|| inquest.fleet.party(call)));
+    let is_unconfirmed = |call: &Site| call.address().is_some() && topic(call.method, Exchange::Send).is_some();
+    let unconfirmed = rollup.calls.by(|call| is_unconfirmed(call).then(|| inquest.fleet.party(call)));
     let parties =
         BTreeSet::from_iter(served.keys().chain(called.keys()).chain(callers.keys()).chain(first_failures.keys()));
     let service = |party: &Party| {
         let [served, called] = [&served, &called].map(|loads| loads.get(party).copied().unwrap_or_default());
         let answered = called.count.saturating_sub(called.failed) as f64;
+        let covers = |calls: f64| served.count as f64 >= REPORTED_SHARE_MIN * calls - UNREPORTED_CALLS_MAX;
+        let unconfirmed = unconfirmed.get(&Some(*party)).map_or(0.0, |load| load.count as f64);
         let seen = match party {
             Party::Service(_)
                 if served.count == 0
@@ -177,10 +194,10 @@ fn services(rollup: &Rollup, inquest: &Inquest, seconds: f64) -> Vec<MapService>
             {
                 Seen::NoAgent
             }
-            Party::Service(_) if served.count as f64 >= REPORTED_SHARE_MIN * answered - UNREPORTED_CALLS_MAX => {
-                Seen::Reported
-            }
+            Party::Service(_) if covers(answered) => Seen::Reported,
+            Party::Service(_) if covers(answered - unconfirmed) => Seen::Unrecorded,
             Party::Service(_) => Seen::AgentSilent,
+            Party::Address(address) if monitored.contains(&address.ip()) => Seen::Unrecorded,
             Party::Address(_) => Seen::NoAgent,
             Party::CalleeOf(_) => return None,
         };

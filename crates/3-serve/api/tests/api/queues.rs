@@ -114,17 +114,35 @@ async fn a_second_subscriber_has_no_repeat_unless_the_first_failed() {
     }
 }
 
-/// It confirms nothing, so on a connection that is older than its agent it has no span. Its other port shows the agent.
+/// It confirms nothing, so it has no span of a send. A login shows its agent, or a request on another port.
 #[tokio::test]
-#[should_panic(expected = "is said to have no agent")]
-async fn known_issue_the_map_knows_the_agent_of_a_broker_that_has_no_span() {
+async fn the_map_knows_the_agent_of_a_broker_that_has_no_span() {
     use crate::scene::{hop, play};
     let send = hop("broker", "send jobs", 0).on_port(4222).exchange("send").without_callee();
-    let mut traces =
-        play(900..960, |_| [hop("web", "GET /", 2).calling([send.clone()]), hop("broker", "GET /varz", 1)]);
-    traces.iter_mut().flat_map(|trace| &mut trace.spans[1..]).for_each(|send| send.unobserved_beyond = true);
-    let map = Server::with(&traces, Cluster::default()).await.json("/api/v1/map", 200).await;
-    for service in map["services"].as_array().unwrap() {
-        assert!(service["seen"] != "no_agent", "{} is said to have no agent", service["name"]);
+    for (sign, is_unobserved) in
+        [(hop("broker", "GET /varz", 1), true), (hop("broker", "login", 1).on_port(4222), false)]
+    {
+        let mut traces =
+            play(900..960, |_| [hop("web", "GET /", 2).calling([(); 3].map(|()| send.clone())), sign.clone()]);
+        let sends = traces.iter_mut().flat_map(|trace| &mut trace.spans[1..]);
+        sends.for_each(|send| send.unobserved_beyond = is_unobserved);
+        let map = Server::with(&traces, Cluster::default()).await.json("/api/v1/map", 200).await;
+        let called = map["services"].as_array().unwrap().iter().find(|it| it["called"]["calls"] != 0).unwrap();
+        assert_eq!(called["seen"], "unrecorded", "{called}");
+    }
+}
+
+#[tokio::test]
+async fn all_of_jaegers_routes_give_a_message_the_same_kinds() {
+    let traces = [producer(1, 900_000, 7), consumer(2, 900_006, 7, "mailer")];
+    let server = Server::with(&traces, Cluster::default()).await;
+    for (trace, span, service, kind) in [(0, 1, "web", "producer"), (1, 0, "mailer", "consumer")] {
+        let old = server.json(&format!("/api/traces/{}", traces[trace].id), 200).await;
+        let tags = old["data"][0]["spans"][span]["tags"].as_array().unwrap();
+        assert_eq!(tags.iter().find(|tag| tag["key"] == "span.kind").unwrap()["value"], kind);
+        for (route, list) in [("v3/operations", "operations"), ("metrics/calls", "metrics")] {
+            let answer = server.json(&format!("/api/{route}?service={service}&spanKind={kind}"), 200).await;
+            assert_eq!(answer[list].as_array().unwrap().len(), 1, "{route} {kind}");
+        }
     }
 }

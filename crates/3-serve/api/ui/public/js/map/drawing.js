@@ -19,7 +19,15 @@ export function isOrigin({ first_failures, traffic }, worst) {
 }
 
 /** Why a service's figures are those of its callers. @type {Record<import("schema").Seen, string | undefined>} */
-export const UNSEEN = { reported: undefined, agent_silent: "agent silent", no_agent: "no agent" };
+export const UNSEEN = {
+  reported: undefined,
+  agent_silent: "agent silent",
+  unrecorded: "not recorded",
+  no_agent: "no agent",
+};
+
+/** @param {{ name: string, seen: string }} service */
+export const isPeer = ({ name, seen }) => seen === "no_agent" || (seen === "unrecorded" && /:\d+$/.test(name));
 
 /** Long names often differ only at their ends, so they are cut in the middle. @param {string} name */
 export function keepingItsEnd(name) {

@@ -5,7 +5,7 @@ import { h } from "../dom.js";
 import { counted, percent, quantile, rate } from "../format.js";
 import { card, toned } from "../widgets/blocks.js";
 import { failedShare, failureTone } from "../widgets/traffic.js";
-import { isOrigin, keepingItsEnd } from "./drawing.js";
+import { isOrigin, isPeer, keepingItsEnd } from "./drawing.js";
 
 /** @typedef {{ name: string, traffic: import("schema").Traffic, isFilled?: boolean }} Tile */
 
@@ -29,7 +29,7 @@ function grid(tiles) {
 /** @param {import("schema").ServiceMap} map */
 export function fleetGrid({ services }) {
   const tiles = services.map((it) => ({ ...it, isFilled: isOrigin(it, services[0].first_failures) }));
-  return grid(tiles.filter(({ seen, isFilled }) => seen !== "no_agent" || isFilled));
+  return grid(tiles.filter((it) => !isPeer(it) || it.isFilled));
 }
 
 /**

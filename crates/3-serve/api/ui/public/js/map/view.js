@@ -8,7 +8,7 @@ import { didYouMean, nearNames } from "../widgets/suggestions.js";
 import { figure, table } from "../widgets/table.js";
 import { TRAFFIC_COLUMNS } from "../widgets/traffic.js";
 import { byInterest, columnsAround, columnsOfFleet } from "./choice.js";
-import { drawing, UNSEEN } from "./drawing.js";
+import { drawing, isPeer, UNSEEN } from "./drawing.js";
 import { fleetGrid, groupCards } from "./fleet.js";
 import { isQueue, queuesCard, withQueues } from "./queues.js";
 
@@ -52,7 +52,7 @@ export async function mapView({ query }) {
     );
   }
   const columns = focus ? columnsAround(map, focus) : columnsOfFleet(map);
-  const named = new Set(fleet.services.flatMap(({ name, seen }) => (seen === "no_agent" ? [] : name)));
+  const named = new Set(fleet.services.flatMap((it) => (isPeer(it) ? [] : it.name)));
   const drawn = columns.flat().filter((name) => named.has(name)).length;
   const choice = focus ? "the nearest" : "those failing, then the busiest";
   const hint =
