@@ -31,6 +31,7 @@ pub use hash_keys::HashKeys;
 pub use health::{Health, Measure, MeasureKind};
 pub use oversight::{Courier, Letter, Past, Watch, oversee, oversee_on};
 pub use problem::Problem;
+pub use service_metrics::service_metrics;
 pub use time::{Length, Moment, Period, wall_ns};
 
 use sources::Sources;

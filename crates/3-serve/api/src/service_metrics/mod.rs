@@ -17,6 +17,7 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures::future::OptionFuture;
+use reqpath_catalog::Catalog;
 
 use self::counters::Counters;
 pub(crate) use self::counting::keep_counting;
@@ -33,12 +34,21 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
 async fn scrape(State(sources): Shared, headers: HeaderMap) -> Result<Response, Problem> {
     // A node that is behind would give lower counts than another has, which reads as a restart.
     let catalog = sources.fresh_catalog().await?.ok_or_else(|| Problem::not_found("only a cluster keeps counters"))?;
-    let (counted, end) = catalog.read(|state| (state.oversight.counted.clone(), state.segments.next_sequence()));
     let accepted = headers.get(ACCEPT).and_then(|accepted| accepted.to_str().ok()).unwrap_or_default();
     let is_open_metrics = accepted.contains("application/openmetrics-text");
     let exemplars = OptionFuture::from(is_open_metrics.then(|| Exemplars::find(&sources))).await;
-    let uncounted = end.saturating_sub(counted.next_sequence.unwrap_or(end));
-    let text = exposition::write(&Counters::decode(&counted.counters)?, exemplars.as_ref(), uncounted);
+    let text = page(catalog, exemplars.as_ref())?;
     let format = if is_open_metrics { OPEN_METRICS } else { "text/plain; version=0.0.4; charset=utf-8" };
     Ok(([(CONTENT_TYPE, format)], text).into_response())
+}
+
+fn page(catalog: &Catalog, exemplars: Option<&Exemplars>) -> Result<String, Problem> {
+    let (counted, end) = catalog.read(|state| (state.oversight.counted.clone(), state.segments.next_sequence()));
+    let uncounted = end.saturating_sub(counted.next_sequence.unwrap_or(end));
+    Ok(exposition::write(&Counters::decode(&counted.counters)?, exemplars, uncounted))
+}
+
+/// The page for a simulation, which has no HTTP.
+pub fn service_metrics(catalog: &Catalog) -> Result<String, Problem> {
+    page(catalog, None)
 }

@@ -123,12 +123,13 @@ fn router_of(batches: &[&[Trace]], readable_from: u32, seats: Seats, kept_since_
     reqpath_api::router(Arc::new(Engine::over(backend)), Arc::new(Node { seats, kept_since_ns, was_read }))
 }
 
-fn router(batches: &[&[Trace]], readable_from: u32) -> axum::Router {
+/// Only the batches from this number on can be read. They count from 1.
+pub fn router(batches: &[&[Trace]], readable_from: u32) -> axum::Router {
     router_of(batches, readable_from, Seats::Reached, None)
 }
 
 /// Its status, whether it says that it is a part, and its text.
-async fn answer(server: &Server, address: &str) -> (u16, bool, String) {
+pub async fn answer(server: &Server, address: &str) -> (u16, bool, String) {
     let response = server.get(address).await;
     let (status, has_header) = (response.status().as_u16(), response.headers().contains_key("reqpath-partial"));
     let text = response.text().await.unwrap();

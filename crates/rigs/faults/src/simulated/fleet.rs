@@ -116,7 +116,7 @@ impl Fleet {
         self.batches.lock().clear();
     }
 
-    pub(super) fn check_finished(&self) -> Result<()> {
+    pub fn check_finished(&self) -> Result<()> {
         let shipping = self.agents.iter().filter(|(_, mishaps)| !mishaps.is_closed());
         let names = Vec::from_iter(shipping.map(|(machine, _)| &machine.address));
         ensure!(names.is_empty(), "{} agents still ship, such as {}", names.len(), names[0]);

@@ -7,6 +7,7 @@ mod full_disks;
 mod lag;
 mod local_trouble;
 mod membership;
+mod metrics;
 mod notices;
 mod operations;
 mod out_of_reach;

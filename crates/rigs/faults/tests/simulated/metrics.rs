@@ -1,0 +1,67 @@
+//! `/metrics/services` against the export, while nodes fail.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, anyhow, ensure};
+use reqpath_api::service_metrics;
+use reqpath_faults::simulated::{Rig, SECOND, Scenario, eventually};
+use reqpath_records::Kind;
+use tokio::time::sleep;
+
+use crate::survive_with;
+
+/// A family's series that are not zero, by their labels.
+fn series(page: &str, family: &str) -> BTreeMap<String, usize> {
+    let samples = page.lines().filter_map(|line| line.strip_prefix(family)?.strip_prefix('{')?.rsplit_once("} "));
+    samples.map(|(labels, count)| (labels.to_owned(), count.parse().unwrap())).filter(|it| it.1 > 0).collect()
+}
+
+fn tally(labels: impl Iterator<Item = String>) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    labels.for_each(|labels| *counts.entry(labels).or_default() += 1);
+    counts
+}
+
+#[test]
+fn the_metrics_agree_with_the_export_under_drawn_faults() {
+    for seed in 300..308 {
+        let Scenario { nodes, strikes, .. } = Scenario::drawn(seed);
+        let mut page = String::new();
+        let script = async |rig: &Rig| {
+            eventually("the end of shipping", 300 * SECOND, async || rig.fleet.check_finished()).await?;
+            sleep(40 * SECOND).await;
+            let scrape = async || {
+                let page = service_metrics(&rig.cluster.leader().and_then(|it| it.catalog()).context("no leader")?);
+                let page = page.map_err(|problem| anyhow!(problem.error))?;
+                ensure!(page.contains("reqpath_commits_uncounted 0"), "commits are uncounted");
+                Ok(page)
+            };
+            page = eventually("the last count", 30 * SECOND, scrape).await?;
+            Ok(())
+        };
+        let traces =
+            survive_with(&Scenario { nodes, strikes, oversees: true, ..Scenario::calm(seed) }, script).1.traces();
+
+        let spans = traces.iter().flat_map(|trace| &trace.spans).map(|placed| &placed.span);
+        let operations = spans.map(|span| {
+            let (service, name) = (span.instance.service(), span.method);
+            let kind = if span.kind == Kind::Client { "CLIENT" } else { "SERVER" };
+            let status = if span.failed() { "ERROR" } else { "UNSET" };
+            format!(r#"service="{service}",span_name="{name}",span_kind="SPAN_KIND_{kind}",status_code="STATUS_CODE_{status}""#)
+        });
+        assert_eq!(series(&page, "traces_spanmetrics_calls_total"), tally(operations), "seed {seed}");
+
+        let pairs = traces.iter().flat_map(|trace| {
+            trace.spans.iter().filter_map(|placed| Some((&trace.spans[placed.parent? as usize].span, placed)))
+        });
+        let edges = pairs.filter(|(call, served)| call.kind == Kind::Client && served.end_ns.is_some());
+        let edges = edges.map(|(call, served)| {
+            let [client, server] = [call, &served.span].map(|span| span.instance.service());
+            format!(r#"client="{client}",server="{server}",connection_type="""#)
+        });
+        let (edges, mut timed) = (tally(edges), series(&page, "traces_service_graph_request_server_seconds_count"));
+        // The others have their clients' times.
+        timed.retain(|labels, _| edges.contains_key(labels));
+        assert!(timed == edges && edges.len() > 5, "seed {seed}: {timed:#?} for {edges:#?}");
+    }
+}
