@@ -14,9 +14,8 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 PYTHON = HERE / ".installed/bin/python"
-TOOLS = (
-    "dnsmasq ip java mariadbd memcached mongod nats-server nft nginx openssl psql rabbitmq-server redis-server tcpdump"
-)
+TOOLS = """chromium dnsmasq ip java mariadbd memcached mongod nats-server nft nginx node openssl psql rabbitmq-server
+redis-server tcpdump"""
 GRADES = ["right", "unsure", "wrong"]
 RIGHT_FAULTS_MIN = 11
 

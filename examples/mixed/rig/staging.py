@@ -11,7 +11,7 @@ from harness import verdict
 from harness.records import read_lines
 from harness.sandbox import Process, run, wait_for
 
-from . import leaks, trees
+from . import leaks, pages, trees
 from .faults import FAULTS, FURTHER_FAULTS, judge
 from .stack import BROKERS, HOSTS, UNWATCHED, Stack, consumers_of
 
@@ -62,12 +62,13 @@ class Staging:
             list(pool.map(Process.stop, self.agents))
         wait_for("the last traces", lambda: (counts := self.ledger()) and counts["in_traces"] == counts["captured"])
         run(self.program, "export", "--from", CLUSTER, "--out", self.folder / "traces.jsonl")
-        traces = read_lines(self.folder / "traces.jsonl")
+        return trees.score(self.folder, (from_ns, until_ns), self.exported(), self.tree, TREES_MAX)
 
-        def tree(id: str) -> trees.Json:
-            return dict(json.loads(self.get(f"api/v1/traces/{id}/tree")))
+    def exported(self) -> list[trees.Json]:
+        return read_lines(self.folder / "traces.jsonl")
 
-        return trees.score(self.folder, (from_ns, until_ns), traces, tree, TREES_MAX)
+    def tree(self, id: str) -> trees.Json:
+        return dict(json.loads(self.get(f"api/v1/traces/{id}/tree")))
 
     def spooled(self) -> list[bytes]:
         """A spool is emptied as the cluster answers, so that is held up for a moment."""
@@ -95,11 +96,12 @@ def stage_calls(program: Path, folder: Path, options: list[str], seed: int, seco
     for path in ["overview", "map", "traces?limit=100", "status", "instances"]:
         staging.get(f"api/v1/{path}")
     staging.get("metrics")
+    are_pages_right = pages.are_right(CLUSTER, staging.exported(), staging.tree)
     tap.stop()
     with staging.cluster.frozen():
         problems = leaks.search_everywhere(folder, spools, staging.answers)
     print("\n".join(problems) or "calls: the secret is in no spool, shipment, file, log or answer")
-    return share >= CALLS_MIN and not problems
+    return share >= CALLS_MIN and not problems and are_pages_right
 
 
 def stage_messages(program: Path, folder: Path, options: list[str], seed: int, seconds: float, queue: str) -> bool:
