@@ -10,12 +10,13 @@ run_step() {
   log=$(mktemp -p "$scratch")
   local TIMEFORMAT='%0U + %0S s of CPU'
   { time "$@" >"$log" 2>&1 </dev/null; } 2>"$log.cpu" || verdict=FAILED
+  [[ $verdict == passed ]] && grep -q 'NOT RUN' "$log" && verdict='NOT RUN IN FULL'
   {
     flock 9
     printf '\n== %s\n' "$*"
     cat "$log"
     echo "== $verdict in $((SECONDS - began)) s, with $(<"$log.cpu"), at $SECONDS s: $*" | tee -a "$scratch/verdicts"
-    [[ $verdict == passed ]] || { printf '\n== the end of %s\n' "$*" && tail -n 40 "$log"; } >>"$scratch/failures"
+    [[ $verdict != FAILED ]] || { printf '\n== the end of %s\n' "$*" && tail -n 40 "$log"; } >>"$scratch/failures"
   } 9>"$scratch/output.lock"
 }
 
