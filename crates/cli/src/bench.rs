@@ -33,7 +33,7 @@ pub struct Args {
     /// 120 s of production, with an incident from second 45 to 80, judged from second 20. Cut the leader off at second 56
     #[arg(long, requires = "to", conflicts_with_all = ["seconds", "incident", "after", "prompt_agents", "load"])]
     worst_day: bool,
-    /// Give the matcher no evidence but timing. The fifth promise is then reported, not judged
+    /// Give the matcher no evidence but timing
     #[arg(long, conflicts_with_all = ["evidence", "probes"])]
     timing_alone: bool,
     /// From --after on, one more host sends 1M spans a second (flood), sends 600,000 long names (names), or holds

@@ -26,7 +26,7 @@ agents:
   # CAP_BPF and CAP_PERFMON, for eBPF probes on sockets: true owners, Unix sockets, sidecars and observed parents.
   # They let the agent read any process's memory. With false it works from packets alone.
   probes: true
-  # CAP_SYS_ADMIN, for uprobes: reading inside TLS, and following Go and asyncio. It is close to full root on the machine,
+  # CAP_SYS_ADMIN, for uprobes: reading inside TLS, and following Go, Tokio, asyncio and queues. It is close to full root on the machine,
   # the agent then has TLS's plain text in its memory, and each probed request takes some microseconds longer.
   # With false, TLS stays opaque and those programs are linked from timing.
   uprobes: true
