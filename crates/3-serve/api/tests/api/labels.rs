@@ -246,6 +246,15 @@ async fn no_id_is_denied_while_one_quiet_host_records_none() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the id is denied")]
+async fn known_issue_no_id_is_denied_after_a_quiet_hosts_upgrade() {
+    let mut traces = fleet(canary, |_, _, usual| usual);
+    traces.iter_mut().flat_map(|it| &mut it.spans).for_each(|it| it.span.facts.protocol = Some(Protocol::Http1));
+    traces[2].spans[2].span.facts = Default::default();
+    assert_eq!(ask(&traces, "traces?id=order-1").await["absence"]["cause"], "out_of_reach", "the id is denied");
+}
+
+#[tokio::test]
 async fn a_small_set_is_drawn_whole_though_every_instance_has_the_same_name() {
     let mut traces = fleet(|instance, second| if instance == 1 && second >= 988 { "2" } else { "1" }, |_, _, it| it);
     for cart in traces.iter_mut().map(|trace| &mut trace.spans[2].span) {

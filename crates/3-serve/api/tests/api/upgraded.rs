@@ -54,3 +54,14 @@ async fn a_consumers_work_that_came_without_facts_is_no_request() {
     let totals = &Server::with(&traces, Cluster::default()).await.json("/api/v1/overview", 200).await["totals"];
     assert_eq!([&totals["requests"]["calls"], &totals["loose_calls"]], [400, 200]);
 }
+
+/// Only a fact says that this `poll` waited for work.
+#[tokio::test]
+#[should_panic(expected = "the wait counts as latency")]
+async fn known_issue_a_long_poll_that_came_without_facts_has_no_latency() {
+    let mut traces = traffic(900..910, |_, usual| Request { callee: "kafka", callee_ms: 500, ..usual });
+    traces.iter_mut().flat_map(|trace| &mut trace.spans[1..]).for_each(|placed| placed.span.method = "poll".into());
+    let page = Server::with(&traces, Cluster::default()).await.json("/api/v1/services/kafka", 200).await;
+    assert_eq!(page["requests"]["traffic"]["calls"], 100);
+    assert!(page["requests"]["traffic"]["p50_ns"].as_i64().unwrap_or(0) == 0, "the wait counts as latency");
+}
