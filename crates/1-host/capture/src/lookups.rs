@@ -61,7 +61,7 @@ impl Lookups {
         cutter: &mut Cutter,
     ) {
         let &Datagram { source, destination, payload, wire_bytes, rejection, time_ns } = datagram;
-        let Some(message) = DnsMessage::from_datagram(payload) else {
+        let Some(message) = DnsMessage::from_datagram(payload).or_else(|| self.bare_refusal(datagram)) else {
             return cutter.count("unparsed_bytes", wire_bytes.into());
         };
         let mut earlier = self.queries.remove(&message.key);
@@ -102,6 +102,16 @@ impl Lookups {
             Some(_) => _ = self.queries.insert(message.key, query),
             None => {}
         }
+    }
+
+    /// With the key of the query that came from its port.
+    fn bare_refusal(&self, datagram: &Datagram) -> Option<DnsMessage> {
+        let mut refusal = DnsMessage::from_bare_refusal(datagram.payload)?;
+        let is_asker = |query: &Query| {
+            query.client.iter().chain(&query.server).any(|(_, ends)| ends.contains(&datagram.destination))
+        };
+        refusal.key = *self.queries.iter().find(|(key, query)| refusal.has_id_of(**key) && is_asker(query))?.0;
+        Some(refusal)
     }
 
     /// Ends the queries that have waited too long, and lists the others.

@@ -444,6 +444,9 @@ struct Collector<'a> {
 impl Collector<'_> {
     /// Takes the calls that have just finished on this connection.
     fn collect(self, connection: &mut Connection) {
+        if let Some(at_ns) = self.findings.unrecorded_ns.take() {
+            self.doubts.add(connection.owners(self.identity).client, at_ns, at_ns + 1);
+        }
         if self.findings.finished.is_empty() {
             return;
         }

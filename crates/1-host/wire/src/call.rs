@@ -195,6 +195,9 @@ impl Call {
             (None, _) => self.outcome_if_cut(),
             (Some(false), Stage::Answering) if has_waited => Some(true),
             (Some(false), _) if has_waited => None,
+            // Only a status speaks for the rest of its answer, and in GraphQL not even that.
+            (Some(false), _) if self.error.is_some() && self.status == 0 => None,
+            (Some(false), _) if self.error.is_none() && self.status != 0 => None,
             (outcome, _) => outcome,
         }
     }

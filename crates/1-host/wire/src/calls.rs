@@ -277,6 +277,14 @@ impl Calls<'_> {
         self.open.back_mut().into_iter().for_each(|call| call.stands_for_more |= messages > 0);
     }
 
+    /// For bytes that cannot be read and hold any number of messages, which count as one. A lost packet has its own count.
+    pub fn lose_messages(&mut self, packet_seen: bool) {
+        if packet_seen {
+            self.findings.losses.unrecorded_messages += 1;
+            self.findings.unrecorded_ns = Some(self.now_ns);
+        }
+    }
+
     pub fn count_unparsed(&mut self, bytes: u64) {
         self.findings.losses.unparsed_bytes += bytes;
     }

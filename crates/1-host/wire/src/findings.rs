@@ -29,6 +29,8 @@ pub struct Findings {
     pub is_handshake_broken: bool,
     /// The streams that a client has reset after their end. The caller takes them.
     pub late_resets: Vec<u32>,
+    /// When the connection carried a call that has no span. The caller takes it.
+    pub unrecorded_ns: Option<i64>,
     /// Calls that began before this time may have been reported as open.
     pub(crate) reported_ns: i64,
     /// Without it, calls get no ids, and messages no keys that are made from their content.
@@ -61,7 +63,10 @@ impl Findings {
     pub fn take_finished(&mut self) -> impl Iterator<Item = Call> {
         let served = self.finished.iter().filter(|call| call.for_server || call.kind_at(Kind::Client) == Kind::Server);
         served.for_each(|call| self.values.release(call));
-        self.finished.drain(..)
+        // Whatever its first part said, an answer whose end was not seen is no success.
+        self.finished
+            .drain(..)
+            .map(|call| Call { error: call.error.filter(|failed| *failed || call.end_ns.is_some()), ..call })
     }
 
     /// The consumer of the message with this number has done with it.

@@ -50,6 +50,15 @@ fn a_lost_query_fails_when_it_is_repeated_but_a_copy_is_no_repeat() {
 }
 
 #[test]
+fn a_refusal_that_repeats_no_question_answers_its_query() {
+    let mut recording = Recording::midway();
+    send(&mut recording, 0, &message(1, "rates", None));
+    send(&mut recording, 1, &message(2, "stock", None));
+    send(&mut recording, 1, &[0, 2, 0x81, 5, 0, 0, 0, 0, 0, 0, 0, 0]);
+    assert_eq!(recording.read().calls(), ["rates 0 endless", "stock 5 failed"]);
+}
+
+#[test]
 fn a_query_to_a_closed_port_is_refused() {
     let mut recording = Recording::midway();
     send(&mut recording, 0, &message(1, "rates", None));

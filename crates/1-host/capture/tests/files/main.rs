@@ -20,6 +20,7 @@ mod routes;
 mod stalls;
 mod stores;
 mod tcp;
+mod undecoded;
 mod unread;
 mod values;
 mod web;

@@ -28,7 +28,7 @@ pub fn publish(key: &str, body: &str) -> Vec<u8> {
     [method(60, 40, &[&[0, 0, 0, key.len() as u8], key.as_bytes()].concat()), content(body)].concat()
 }
 
-fn deliver(number: u64, body: &str) -> Vec<u8> {
+pub fn deliver(number: u64, body: &str) -> Vec<u8> {
     [method(60, 60, &[b"\x01c", &number.to_be_bytes()[..], b"\0\0\x04jobs"].concat()), content(body)].concat()
 }
 
@@ -281,8 +281,7 @@ fn a_topic_that_goes_by_its_id_gets_its_name_from_a_commit() {
 
 /// The sends, the messages that are counted instead, and whether the sender's traces may lack any.
 fn recorded(found: &Found) -> (usize, u64, bool) {
-    let mut losses = found.batches.iter().flat_map(|batch| &batch.coverage).flat_map(|coverage| &coverage.losses);
-    (keys(found, Exchange::Send).len(), found.unseen("unrecorded_messages"), losses.next().is_some())
+    (keys(found, Exchange::Send).len(), found.unseen("unrecorded_messages"), found.has_loss())
 }
 
 #[test]
@@ -303,6 +302,34 @@ fn each_record_of_a_packed_batch_has_a_span_or_is_counted() {
         let request = kafka(&[b"\0\0\0\x02\0\0\0\x01\0\x03app\0\0\0\0\0\x09", ONE_PARTITION, &batch]);
         assert_eq!(recorded(&played(&[(CLIENT, &request)])), expected);
     }
+}
+
+#[test]
+fn a_pop_inside_a_transaction_gives_its_messages() {
+    let asked = ["MULTI", "GET a", "LPOP jobs", "GET b", "LPOP events 2", "EXEC"].map(strings).concat();
+    let results = format!("*4\r\n$1\r\na\r\n$1\r\nb\r\n$1\r\nc\r\n{}", strings("d e"));
+    let answered = ["+OK\r\n", &"+QUEUED\r\n".repeat(4), &results].concat();
+    let commands = ["MULTI 0 ok", "GET 0 ok", "LPOP 0 ok", "GET 0 ok", "LPOP 0 ok", "EXEC 0 ok"];
+    let expected = [&commands[..], &["process jobs 0 ended"], &["process events 0 ended"; 2]].concat();
+    assert_calls_however_split(&[(CLIENT, asked.as_bytes()), (SERVER, answered.as_bytes())], &expected);
+}
+
+#[test]
+fn the_records_of_an_aborted_kafka_transaction_are_nobodys_work() {
+    let of_producer = |(offset, producer, attributes)| {
+        let mut batch = batch(offset);
+        (batch[22], batch[50]) = (attributes, producer);
+        batch
+    };
+    let batches = [(40, 7, 0x10), (41, 7, 0x30), (42, 7, 0x10), (43, 8, 0x10), (44, 7, 0x30), (45, 7, 0x10)];
+    let aborted = [&[0, 0, 0, 1][..], &7u64.to_be_bytes(), &42u64.to_be_bytes()].concat();
+    let records = kafka(&[&batches.map(of_producer).concat()]);
+    let found = played(&[
+        (CLIENT, &kafka(&[b"\0\x01\0\x04\0\0\0\x02\0\x03app\xff\xff\xff\xff"])),
+        (SERVER, &kafka(&[&[0, 0, 0, 2, 0, 0, 0, 0], ONE_PARTITION, &[0; 18], &aborted, &records])),
+    ]);
+    let processed = found.select(|span| span.exchange() == Exchange::Process);
+    assert_eq!(Vec::from_iter(processed.iter().map(|span| (span.seq - processed[0].seq) / 64)), [0, 3, 5]);
 }
 
 #[test]

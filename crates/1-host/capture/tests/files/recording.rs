@@ -223,6 +223,11 @@ impl Found {
         self.spans(kind).iter().map(|span| (span.last_ns() - span.start_ns) / MILLISECOND_NS).collect()
     }
 
+    /// Whether some trace is declared to lack a call, perhaps.
+    pub fn has_loss(&self) -> bool {
+        self.batches.iter().flat_map(|batch| &batch.coverage).any(|coverage| !coverage.losses.is_empty())
+    }
+
     pub fn unseen(&self, reason: &str) -> u64 {
         self.totals.unseen.get(reason).copied().unwrap_or(0)
     }

@@ -62,15 +62,6 @@ fn a_response_whose_rest_was_not_read_is_no_success_unless_its_length_covers_tha
 }
 
 #[test]
-#[should_panic(expected = "its body was broken off")]
-fn known_issue_a_response_whose_head_is_cut_has_the_outcome_of_its_status() {
-    let head = format!("HTTP/1.1 200 OK\r\nServer: {}\r\nContent-Length: 900\r\n\r\n", "x".repeat(60));
-    let mut recording = Recording { snap_length: 96, ..Recording::connected() };
-    let found = recording.ask(get("/a")).answer(head).send(SERVER, Flag::Fin, b"").read();
-    assert_ne!(found.calls(), ["GET /a 200 ok"], "its body was broken off");
-}
-
-#[test]
 fn a_lost_response_costs_one_outcome_and_shifts_nothing() {
     let failure = "HTTP/1.1 503 Busy\r\nContent-Length: 0\r\n\r\n";
     let found = Recording::connected().ask(get("/a")).answer(OK).lose_last().ask(get("/b")).answer(failure).read();

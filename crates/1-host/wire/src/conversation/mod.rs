@@ -85,6 +85,8 @@ pub struct Conversation {
     marked_ns: Option<i64>,
     last_speaker: Option<Side>,
     last_request_ns: i64,
+    /// When the client last sent bytes that could not be read.
+    unframed_ns: Option<i64>,
     state: State,
     open: VecDeque<Call>,
     probation: Option<Box<Probation>>,
@@ -118,6 +120,7 @@ impl Conversation {
             marked_ns: None,
             last_speaker: None,
             last_request_ns: 0,
+            unframed_ns: None,
             state,
             open,
             probation: None,
@@ -349,12 +352,17 @@ impl Conversation {
                 unknown.feed(role, chunk, self.at_start || turned, &mut calls)
             }
             State::Reading { parser, framers, unproven_calls, .. } => {
-                let framer = &mut framers[role as usize];
+                let (framer, strays) = (&mut framers[role as usize], calls.findings.losses.stray_responses);
                 rest = framer.feed(parser.as_mut(), role, chunk, turned, &mut calls);
                 *unproven_calls = unproven_calls.saturating_sub(calls.finished);
                 // With a call open, they may be the rest of its request. Streams begin at any time.
                 let may_hold_calls = calls.open.is_empty() || self.protocol == Protocol::Http2;
-                calls.has_unread |= role == Role::Client && chunk.seen && !framer.is_in_step() && may_hold_calls;
+                if role == Role::Client && chunk.seen && !framer.is_in_step() {
+                    calls.has_unread |= may_hold_calls;
+                    self.unframed_ns = (!may_hold_calls).then_some(chunk.time_ns);
+                } else if calls.findings.losses.stray_responses > strays {
+                    calls.findings.unrecorded_ns = self.unframed_ns.take().or(calls.findings.unrecorded_ns);
+                }
             }
             State::Sniffing { .. } | State::Ignoring => calls.count_unparsed(chunk.wire_bytes()),
         }

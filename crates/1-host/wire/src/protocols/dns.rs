@@ -35,6 +35,19 @@ impl DnsMessage {
         Self::read(&mut Cursor::new(bytes)).ok()
     }
 
+    /// A server may refuse a query with a bare header. Its key then has only the id.
+    pub fn from_bare_refusal(bytes: &[u8]) -> Option<Self> {
+        let mut cursor = Cursor::new(bytes);
+        let (id, flags, questions) = (cursor.number(2).ok()?, cursor.number(2).ok()?, cursor.number(2).ok()?);
+        let refusal =
+            DnsMessage { is_response: true, key: (id << 16) as u32, code: flags as u16 & 0xf, host: Vec::new() };
+        (flags & (RESPONSE | UNUSUAL) == RESPONSE && questions == 0 && refusal.code != 0).then_some(refusal)
+    }
+
+    pub fn has_id_of(&self, key: u32) -> bool {
+        self.key >> 16 == key >> 16
+    }
+
     fn read(cursor: &mut Cursor) -> Result<Self, Step> {
         let (id, flags) = (cursor.number(2)?, cursor.number(2)?);
         require(flags & UNUSUAL == 0 && cursor.number(2)? == 1)?;

@@ -109,7 +109,7 @@ impl Fastcgi {
             match (record.kind, content.get(4)) {
                 (END_REQUEST, Some(&OVERLOADED)) => call.fail(call.status, Outcome::Throttled),
                 (END_REQUEST, Some(1..)) => call.fail(call.status, Outcome::Error),
-                (END_REQUEST, _) if call.error.is_none() && !head.cut => call.fail(0, Outcome::Error),
+                (END_REQUEST, _) if call.stage == Stage::Asked => call.fail(0, Outcome::Error),
                 (PARAMS, _) if record.content_bytes == 0 => self.name(index, calls),
                 (ABORT_REQUEST, _) => calls.leave(index),
                 _ => self.body(role, content, calls),
@@ -172,6 +172,8 @@ impl Parser for Fastcgi {
                     lines.filter_map(|line| memchr::memchr(b':', line).map(|at| (&line[..at], &line[at + 1..])));
                 calls.note_ids_in_headers(index, headers);
                 self.bodies.read(index, role, &std::mem::take(gathered)[length..], calls);
+            } else if record.kind == STDOUT && gathered.len() == GATHERED_BYTES_MAX {
+                call.stage = Stage::Streaming;
             }
         } else if matches!(record.kind, STDIN | STDOUT) {
             self.bodies.read(index, role, content, calls);
@@ -179,8 +181,12 @@ impl Parser for Fastcgi {
     }
 
     fn miss(&mut self, role: Role, calls: &mut Calls) {
-        if let Record { kind: STDOUT, request, content_bytes: 1.., .. } = self.passing[role as usize] {
-            calls.index_of(request).into_iter().for_each(|index| self.bodies.miss(index, calls));
+        if let Record { kind: STDOUT, request, content_bytes: 1.., .. } = self.passing[role as usize]
+            && let Some(index) = calls.index_of(request)
+        {
+            // If its headers were not whole, its status stays unknown.
+            calls.open[index].stage = Stage::Streaming;
+            self.bodies.miss(index, calls);
         }
     }
 

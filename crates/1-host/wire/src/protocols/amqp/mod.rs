@@ -140,8 +140,12 @@ impl Amqp {
         let frame = Frame::read(head.bytes)?;
         let read_bytes = if frame.kind == CONTENT_HEADER { PROPERTIES_BYTES_MAX } else { KEYED_BYTES };
         let payload = &head.wait_for(HEADER_BYTES + frame.payload_bytes.min(read_bytes))?[HEADER_BYTES as usize..];
-        if self.channels.len() >= CHANNELS_MAX || self.consumers.len() >= CONSUMERS_MAX {
-            (self.channels, self.consumers) = Default::default();
+        if self.channels.len() >= CHANNELS_MAX {
+            self.lose(role, false, calls);
+        }
+        // Those that are still in use show their ways again.
+        if self.consumers.len() >= CONSUMERS_MAX {
+            self.consumers.clear();
         }
         match frame.kind {
             METHOD => calls.has_unread |= self.method(role, frame, &mut Cursor::new(payload), head.at, calls).is_err(),
@@ -367,7 +371,8 @@ impl Parser for Amqp {
         }
     }
 
-    fn lose(&mut self, _role: Role, _packet_seen: bool, calls: &mut Calls) {
+    fn lose(&mut self, _role: Role, packet_seen: bool, calls: &mut Calls) {
+        calls.lose_messages(packet_seen);
         self.channels.clear();
         calls.abandon_from(0);
     }

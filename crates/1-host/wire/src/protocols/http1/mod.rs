@@ -211,7 +211,7 @@ impl Http1 {
 
 impl Parser for Http1 {
     fn resumes(&self, role: Role, bytes: &[u8], _turned: bool) -> bool {
-        sniff(bytes) == Some(role)
+        self.expect[role as usize] == Expect::UntilClose || sniff(bytes) == Some(role)
     }
 
     fn head(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Step {
@@ -258,14 +258,16 @@ impl Parser for Http1 {
             calls.passing(role).into_iter().for_each(|index| self.bodies.conclude(index, calls));
             calls.finish_answer();
             calls.handover = self.then.take();
-        } else if let (Expect::Unknown, Some(call)) = (self.expect[role as usize], calls.answering()) {
-            // With a snap length, the status is all that is ever known.
-            call.stage = Stage::AnsweringUntilClose;
+        } else if self.expect[role as usize] == Expect::Unknown && calls.answering().is_some() {
             calls.lose_answers(true);
         }
     }
 
     fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
+        // Such a body has no framing to lose.
+        if self.expect[role as usize] == Expect::UntilClose {
+            return calls.passing(role).into_iter().for_each(|index| self.bodies.miss(index, calls));
+        }
         self.expect[role as usize] = Expect::Head;
         if role == Role::Server {
             self.ends_response = false;

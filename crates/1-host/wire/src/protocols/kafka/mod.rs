@@ -166,7 +166,7 @@ impl Kafka {
 
     fn unit(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Result<u64, Step> {
         let (mut walk, length) = match (self.walks[role as usize], role) {
-            (walk, _) if !walk.is_over() => walk.step(role, head, &self.positions, calls)?,
+            (walk, _) if !walk.is_over() => walk.step(role, head, &mut self.positions, calls)?,
             (_, Role::Client) => self.begin_request(head, calls)?,
             (_, Role::Server) => self.begin_response(head, calls)?,
         };
@@ -221,8 +221,11 @@ impl Parser for Kafka {
         }
     }
 
-    fn lose(&mut self, role: Role, _packet_seen: bool, calls: &mut Calls) {
-        self.walks[role as usize] = Walk::default();
+    fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
+        let walk = std::mem::take(&mut self.walks[role as usize]);
+        if !walk.is_over() && walk.request.key == [PRODUCE, FETCH][role as usize] {
+            calls.lose_messages(packet_seen);
+        }
         calls.abandon_where(|call| role == Role::Server || call.is_unconfirmed_send());
     }
 

@@ -19,6 +19,7 @@ const ZSTD_WINDOW_LOG_MAX: u32 = 23;
 
 const NO_PRODUCER: u64 = u64::MAX;
 const COMPRESSION: u64 = 0x07;
+const TRANSACTIONAL: u64 = 0x10;
 /// The batch marks a transaction's end.
 const CONTROL: u64 = 0x20;
 /// Java's clients frame Snappy's blocks, after this and two version numbers.
@@ -32,6 +33,8 @@ pub(super) struct Batch {
     pub stamp: u64,
     /// Its checksum, if it may have been sent with `acks=0`. A producer that has an id never does that.
     pub checksum: Option<u64>,
+    /// Its producer's id, if it is part of a transaction.
+    pub transactor: Option<u64>,
     pub is_control: bool,
     pub records: u64,
     /// How many spans it gives.
@@ -61,6 +64,7 @@ impl Batch {
             length,
             stamp: 0,
             checksum: None,
+            transactor: None,
             is_control: false,
             records: 1,
             messages: 1,
@@ -72,7 +76,7 @@ impl Batch {
             let (producer, _, records) = (cursor.number(8)?, cursor.take(6)?, cursor.number(4)?);
             (batch.stamp, batch.checksum) = (stamp, (producer == NO_PRODUCER).then_some(checksum));
             (batch.is_control, batch.compression) = (attributes & CONTROL != 0, Some(attributes & COMPRESSION));
-            batch.records = records;
+            (batch.records, batch.transactor) = (records, (attributes & TRANSACTIONAL != 0).then_some(producer));
             // A bare count must not cost memory. No packing leaves less than a byte of a record's own offset.
             if records <= RECORDS_MAX && head.wait_for(records.min(length))?.len() as u64 >= records {
                 (batch.messages, batch.is_dense) = (records, last_delta + 1 == records);

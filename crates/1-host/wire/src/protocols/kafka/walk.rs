@@ -18,15 +18,20 @@ use crate::{Position, Role};
 const TOPIC_ID_BYTES: u64 = 16;
 const POSITIONS_MAX: usize = 16_384;
 
-/// The offset from which a consumer last asked for each partition, by the hash of its topic and its index.
+/// Tells which of the records that a consumer is given it drops.
 #[derive(Default)]
-pub(super) struct Positions(FxHashMap<(u64, u64), u64>);
+pub(super) struct Positions {
+    /// The offset from which it last asked for each partition, by the hash of its topic and its index.
+    asked: FxHashMap<(u64, u64), u64>,
+    /// The producer and first offset of each aborted transaction of the passing partition, until its end has passed.
+    aborted: Vec<(u64, u64)>,
+}
 
 impl Positions {
     /// From a fetch request's fields after its replica's id, as far as they are in view.
     pub fn read(&mut self, fields: &mut Fields) -> Result<(), Step> {
-        if self.0.len() >= POSITIONS_MAX {
-            self.0.clear();
+        if self.asked.len() >= POSITIONS_MAX {
+            self.asked.clear();
         }
         // Its limits, its isolation level and its session.
         [(0, 8), (3, 4), (4, 1), (7, 8)].into_iter().try_for_each(|(since, bytes)| fields.skip_since(since, bytes))?;
@@ -35,7 +40,7 @@ impl Positions {
             for _ in 0..fields.count()? {
                 let partition = fields.number(4)?;
                 fields.skip_since(9, 4)?;
-                self.0.insert((xxh3_64(id), partition), fields.number(8)?);
+                self.asked.insert((xxh3_64(id), partition), fields.number(8)?);
                 [(12, 4), (5, 8), (0, 4)].into_iter().try_for_each(|(since, bytes)| fields.skip_since(since, bytes))?;
                 fields.skip_tags()?;
             }
@@ -44,8 +49,15 @@ impl Positions {
         Ok(())
     }
 
+    /// Says whether the batch is part of an aborted transaction.
+    fn see(&mut self, batch: &Batch) -> bool {
+        let holds = |&(producer, first): &(u64, u64)| batch.transactor == Some(producer) && first <= batch.offset;
+        self.aborted.retain(|transaction| !(batch.is_control && holds(transaction)));
+        self.aborted.iter().any(holds)
+    }
+
     pub fn heap_bytes(&self) -> usize {
-        self.0.capacity() * size_of::<[u64; 3]>()
+        self.asked.capacity() * size_of::<[u64; 3]>() + self.aborted.capacity() * size_of::<[u64; 2]>()
     }
 }
 
@@ -84,7 +96,7 @@ impl Walk {
         mut self,
         role: Role,
         head: &Head,
-        positions: &Positions,
+        positions: &mut Positions,
         calls: &mut Calls,
     ) -> Result<(Walk, u64), Step> {
         let mut fields = Fields { cursor: Cursor::new(head.bytes), request: self.request };
@@ -96,7 +108,7 @@ impl Walk {
         let is_partition = self.partitions > 0;
         if is_partition {
             self.partitions -= 1;
-            self.partition(role, &mut fields, head, calls)?;
+            self.partition(role, &mut fields, head, positions, calls)?;
         } else {
             self.topics -= 1;
             self.topic(&mut fields, calls)?;
@@ -145,7 +157,14 @@ impl Walk {
         tag(self.request, (self.topic as u32 ^ self.partition as u32) | 1 << 31)
     }
 
-    fn partition(&mut self, role: Role, fields: &mut Fields, head: &Head, calls: &mut Calls) -> Result<(), Step> {
+    fn partition(
+        &mut self,
+        role: Role,
+        fields: &mut Fields,
+        head: &Head,
+        positions: &mut Positions,
+        calls: &mut Calls,
+    ) -> Result<(), Step> {
         self.partition = fields.number(4)?;
         let (request, send) = (self.request, self.send_tag());
         if role == Role::Client {
@@ -179,8 +198,10 @@ impl Walk {
         if request.key == FETCH {
             // Three offsets, the aborted transactions and a preferred replica.
             [0, 4, 5].into_iter().try_for_each(|version| fields.skip_since(version, 8))?;
-            if request.version >= 4 {
-                fields.skip_array(|aborted| aborted.take(16))?;
+            positions.aborted.clear();
+            for _ in 0..if request.version >= 4 { fields.count()? } else { 0 } {
+                positions.aborted.push((fields.number(8)?, fields.number(8)?));
+                fields.skip_tags()?;
             }
             fields.skip_since(11, 4)?;
             self.record_bytes = fields.count()?;
@@ -192,12 +213,12 @@ impl Walk {
     }
 
     /// A fetch may end in the middle of a batch, which the next then brings whole.
-    fn batch(&self, role: Role, head: &Head, positions: &Positions, calls: &mut Calls) -> Result<u64, Step> {
+    fn batch(&self, role: Role, head: &Head, positions: &mut Positions, calls: &mut Calls) -> Result<u64, Step> {
         if self.record_bytes < records::START_BYTES {
             return Ok(self.record_bytes);
         }
         let batch = Batch::read(head, self.record_bytes)?;
-        if batch.length > self.record_bytes || batch.is_control {
+        if batch.length > self.record_bytes || (role == Role::Server && positions.see(&batch)) || batch.is_control {
             return Ok(batch.length.min(self.record_bytes));
         }
         // A broker's agent has no use for what the records hold.
@@ -211,7 +232,7 @@ impl Walk {
         let mut records = records::records(&plain);
         let send = self.send_tag();
         let first = calls.open.back().filter(|call| call.tag == send).map(|call| call.for_server);
-        let position = positions.0.get(&(self.topic, self.partition)).copied().unwrap_or(0);
+        let position = positions.asked.get(&(self.topic, self.partition)).copied().unwrap_or(0);
         let is_crowded = role == Role::Client && calls.open.len() >= SENDS_MAX;
         let messages = if is_crowded { batch.messages.min(1) } else { batch.messages };
         for index in 0..messages {

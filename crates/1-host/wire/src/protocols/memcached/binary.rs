@@ -72,6 +72,7 @@ impl Binary {
                 self.0.ends_call = !is_quiet && (name != "stats" || length == HEADER_BYTES || status != 0);
                 calls.continue_answer().into_iter().for_each(|call| match status {
                     // Success, a miss, two unmet conditions, and a login's next step.
+                    0..=2 | 5 | 0x21 if call.error == Some(true) => {}
                     0..=2 | 5 | 0x21 => (call.status, call.error) = (status, Some(false)),
                     3 | 4 | 6 | 0x20 | 0x81 => call.fail(status, Outcome::Rejected),
                     _ => call.fail(status, Outcome::Error),

@@ -145,8 +145,9 @@ fn read_request(header: &Header, body: &[u8], calls: &mut Calls) -> bool {
 fn judge(call: &mut Call, reply: Value) {
     let of_write =
         || reply.get("writeErrors").and_then(|errors| errors.get("0")).or_else(|| reply.get("writeConcernError"));
-    let has_failed =
-        reply.get("ok").and_then(Value::number) == Some(0) || reply.get("nErrors").and_then(Value::number) > Some(0);
+    let has_failed = reply.get("ok").and_then(Value::number) == Some(0)
+        || reply.get("nErrors").and_then(Value::number) > Some(0)
+        || reply.get("$err").is_some();
     let Some(error) = has_failed.then_some(reply).or_else(of_write) else {
         // A read that fails gives no cursor. A write's errors follow its result.
         let has_found = reply.get("cursor").is_some() && !["bulkWrite", UNKNOWN].contains(&call.method.as_str());

@@ -219,7 +219,7 @@ impl Mysql {
             fail(call, status, payload);
             self.expect = Expect::Nothing;
         } else if kind != ERR {
-            call.error = Some(false);
+            call.succeed();
             let command = call.tag as u8;
             let is_row = matches!(self.expect, Expect::Columns | Expect::Rows)
                 && kind != EOF
@@ -286,7 +286,9 @@ impl Parser for Mysql {
     fn head(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Step {
         let length = little_endian(head.bytes, 0..3) as usize;
         let wanted = if role == Role::Client { sql::MESSAGE_HEAD_BYTES } else { 24 };
-        if head.bytes.len() < HEADER_BYTES + length.min(if head.cut { 3 } else { wanted }) {
+        // Its flags say whether more results follow.
+        let may_end_result = role == Role::Server && matches!(head.bytes.get(HEADER_BYTES), Some(&(OK | EOF)));
+        if head.bytes.len() < HEADER_BYTES + length.min(if head.cut && !may_end_result { 3 } else { wanted }) {
             return Step::NeedMore;
         }
         let payload = &head.bytes[HEADER_BYTES..head.bytes.len().min(HEADER_BYTES + length)];

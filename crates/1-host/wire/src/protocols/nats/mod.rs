@@ -86,7 +86,8 @@ impl Nats {
     fn operation(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Result<u64, Step> {
         let (line_bytes, message) = operation(role, head.bytes)?;
         let Some(Message { subject, reply_to, header_bytes, bytes }) = message else { return Ok(line_bytes) };
-        let content = &head.wait_for(line_bytes + bytes.min(header_bytes + KEYED_BYTES))?[line_bytes as usize..];
+        let read_bytes = bytes.min(header_bytes + KEYED_BYTES);
+        let content = &head.wait_for(line_bytes + read_bytes)?[line_bytes as usize..];
         let (headers, payload) = content.split_at(content.len().min(header_bytes as usize));
         let length = line_bytes + bytes + 2;
         // A message with a status, such as "no responders", is the server's own and nobody's work.
@@ -95,6 +96,7 @@ impl Nats {
             // That only asks for more time.
             if let Some(index) = calls.index_of(tag(subject, role)).filter(|_| payload != b"+WPI") {
                 judge(&mut calls.open[index], headers, payload);
+                calls.open[index].error.take_if(|failed| !*failed && (content.len() as u64) < read_bytes);
                 calls.open[index].add_bytes(Role::Server, length);
                 self.ending[role as usize] = Some(calls.open[index].tag);
             }
@@ -159,7 +161,8 @@ impl Parser for Nats {
         calls.finish_tagged(self.ending[role as usize].take());
     }
 
-    fn lose(&mut self, role: Role, _packet_seen: bool, calls: &mut Calls) {
+    fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
+        calls.lose_messages(packet_seen);
         self.ending[role as usize] = None;
         calls.abandon_from(0);
     }

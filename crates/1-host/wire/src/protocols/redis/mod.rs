@@ -200,12 +200,17 @@ impl Redis {
         }
     }
 
-    fn begin_reply(&mut self, head: &Head, calls: &mut Calls) -> Result<(u64, u64), Step> {
+    /// Nothing may change before all is in view that the queues will want.
+    fn first_value(&self, head: &Head) -> Result<(u64, u64), Step> {
         let unit = value(head)?;
-        // Nothing may change before all is in view that the queues will want.
         if self.queues.awaits_reply() && head.bytes[0] == b'$' {
             head.wait_for(unit.0.min(KEYED_BYTES + LINE_BYTES_MAX))?;
         }
+        Ok(unit)
+    }
+
+    fn begin_reply(&mut self, head: &Head, calls: &mut Calls) -> Result<(u64, u64), Step> {
+        let unit = self.first_value(head)?;
         self.queues.lose(Role::Server);
         if !self.has_replied && command(head.bytes).is_ok_and(|(_, word, _)| word == b"REPLCONF") {
             calls.take_back(|_| true);
@@ -233,13 +238,15 @@ impl Redis {
             call.tag = if is_of_channel { call.tag - 1 } else { 0 };
             self.results = if call.method.as_str() == "EXEC" { unit.1 } else { 0 };
             self.queues.begin_reply(calls);
+            self.queues.follow_transaction(head.bytes.starts_with(b"+QUEUED"), calls);
         }
         Ok(unit)
     }
 
     /// A queued command's error shows only here, in the reply to `EXEC`.
     fn begin_result(&mut self, head: &Head, calls: &mut Calls) -> Result<(u64, u64), Step> {
-        let unit = value(head)?;
+        let unit = self.first_value(head)?;
+        self.queues.begin_result(self.results);
         self.results -= 1;
         calls.answering().into_iter().for_each(|call| judge(call, head.bytes));
         Ok(unit)
@@ -302,7 +309,9 @@ impl Parser for Redis {
     }
 
     fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
-        self.remaining[role as usize] = 0;
+        if std::mem::take(&mut self.remaining[role as usize]) > 0 && self.queues.is_amid_messages(role) {
+            calls.lose_messages(packet_seen);
+        }
         self.queues.lose(role);
         if role == Role::Server {
             calls.lose_answers(packet_seen);

@@ -57,6 +57,8 @@ pub(super) struct Queues {
     command: Option<Passage>,
     /// The pops and reads that await their replies.
     asked: VecDeque<Passage>,
+    /// Those of a transaction, by their places in it, and how many commands it has.
+    queued: (VecDeque<(u64, Passage)>, u64),
     reply: Option<Passage>,
     /// Of the passing entry in a reply: how many strings are to come, and the start of those that have.
     fields: (u64, Vec<u8>),
@@ -127,14 +129,41 @@ impl Queues {
             (using, _) => {
                 let key = (using != Use::PopAny).then(|| text.into());
                 self.asked.extend(self.command.take().map(|it| Passage { key, ..it }));
-                self.asked.drain(..self.asked.len().saturating_sub(AWAITED_MAX));
+                calls.pass_over(self.asked.drain(..self.asked.len().saturating_sub(AWAITED_MAX)).len() as u64);
             }
         }
         Ok(false)
     }
 
     pub fn awaits_reply(&self) -> bool {
-        !self.asked.is_empty()
+        !self.asked.is_empty() || !self.queued.0.is_empty()
+    }
+
+    /// For each reply, once it has begun. A queued command's result comes with the reply to `EXEC`.
+    pub fn follow_transaction(&mut self, is_queued: bool, calls: &mut Calls) {
+        let (passages, count) = &mut self.queued;
+        if is_queued {
+            passages.extend(self.reply.take().map(|passage| (*count, passage)));
+            calls.pass_over(passages.drain(AWAITED_MAX.min(passages.len())..).len() as u64);
+            *count += 1;
+        } else if calls.open.front().is_none_or(|call| call.method.as_str() != "EXEC") {
+            self.queued = Default::default();
+        }
+    }
+
+    /// For a transaction's result, with how many are to come, itself included.
+    pub fn begin_result(&mut self, results: u64) {
+        let (passages, count) = &mut self.queued;
+        self.reply = passages.pop_front_if(|(place, _)| *place + results == *count).map(|(_, passage)| passage);
+        self.fields = Default::default();
+    }
+
+    /// Whether the rest of the passing command or reply may hold messages.
+    pub fn is_amid_messages(&self, role: Role) -> bool {
+        match role {
+            Role::Client => self.command.as_ref().is_some_and(|command| command.using == Use::Push),
+            Role::Server => self.reply.is_some(),
+        }
     }
 
     /// A server that pops without waiting, or from a list that is named for one request, is reading its own data.
@@ -187,7 +216,8 @@ impl Queues {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.asked.len() * (size_of::<Passage>() + KEYED_BYTES as usize) + self.fields.1.capacity()
+        (self.asked.len() + self.queued.0.len()) * (size_of::<Passage>() + KEYED_BYTES as usize)
+            + self.fields.1.capacity()
     }
 }
 
