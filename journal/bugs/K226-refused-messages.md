@@ -28,4 +28,8 @@ A return failed the oldest send of the same name, wrongly in 20 of 20. A Kafka f
 **A fault of this fix.** A node of `1cf00ac1` knows a one-sided send by its success. The first plan was to upgrade nodes before agents, but the manual allows any order, and a second tester (a model) got 200 of 200 traces incomplete.
 So an agent ships the old form until the cluster has finished its upgrade: `the_previous_release_gets_an_unconfirmed_send_in_the_form_that_it_knows`. That was first done as a batch was cut, and a third tester showed that the level is unknown before a run's first answer. It is now done as the batch leaves, at the cost of decoding each until the upgrade is finished.
 
-**Left.** An unconfirmed publish that is returned shows no failure. Nor do confirmed ones beyond 2,048 that are open.
+**Unconfirmed publishes, later.** Such a span waits in the agent for at least 10 ms after its end, and a return mostly comes sooner. So the return now fails the waiting span, which keeps its length.
+A channel that is closed over a publish fails its last one, which was either the cause or dropped after it. The span becomes `one_way`, since nodes of any release look for a failed `send` at its broker.
+Tests: `an_unconfirmed_publish_that_is_returned_fails` and the next.
+
+**Left.** There is no outcome if the refusal comes after the span's batch has left, or 256 publishes later. Nor for confirmed ones beyond 2,048 that are open, or a NATS publish that its user may not make.

@@ -4,7 +4,7 @@
 //! to a closed socket with a reset that acknowledges nothing (RFC 9293, 3.10.7.1, and RFC 1122, 4.2.2.13).
 //! In HTTP/2 the connection stays open, and the reset of the stream follows the answer once the path is back.
 
-use reqpath_records::{Breakdown, Exchange, Span, SpanId};
+use reqpath_records::{Breakdown, Exchange, Outcome, Span, SpanId};
 
 use crate::packet::Segment;
 
@@ -78,8 +78,21 @@ impl LateAnswer {
     }
 }
 
+/// Fails a send that awaited nothing. A failed `send` would be taken to have a span at its broker.
+pub(crate) fn refuse(id: SpanId, status: u16, ended: &mut [Span]) {
+    if let Some(span) = latest(id, ended) {
+        (span.status, span.error) = (status, Some(true));
+        (span.facts.outcome, span.facts.exchange) = (Some(Outcome::Rejected), Some(Exchange::OneWay));
+        span.facts.message_key = None;
+    }
+}
+
+fn latest(id: SpanId, ended: &mut [Span]) -> Option<&mut Span> {
+    ended.iter_mut().rev().take(LATEST_SPANS).find(|span| span.id == id)
+}
+
 fn take_answer(id: SpanId, stall: Stall, ended: &mut [Span]) -> Option<&Span> {
-    let span = ended.iter_mut().rev().take(LATEST_SPANS).find(|span| span.id == id)?;
+    let span = latest(id, ended)?;
     let status = if span.exchange() == Exchange::Connect { Breakdown::TimedOut.status() } else { 0 };
     let error = (stall == Stall::Unheard && !span.opaque).then_some(true);
     *span = Span { end_ns: span.end_ns, status, error, ..span.reopened() };

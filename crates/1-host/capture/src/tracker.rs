@@ -23,10 +23,10 @@ use crate::marks::Marks;
 use crate::observed::Observer;
 use crate::packet::{Packet, Segment, Skipped};
 use crate::recent::Recent;
-use crate::spans::{number_of, span_of};
+use crate::spans::{id_of, number_of, span_of};
 use crate::stranded::Stranded;
 use crate::unsent::{ATTEMPTS_MAX, Unsent};
-use crate::{Options, Report};
+use crate::{Options, Report, late_answer};
 
 /// For the connections and all that they hold: about 50,000 ordinary ones.
 const MEMORY_BYTES_MAX: usize = 40 << 20;
@@ -230,6 +230,9 @@ impl<I: Identity> Tracker<I> {
             if let Some(span) = connection.late_answer.see_reset(stream, &mut self.cutter.waiting) {
                 self.doubts.add([span.instance], span.start_ns, span.last_ns());
             }
+        }
+        for (number, status) in self.harvest.findings.late_refusals.drain(..) {
+            late_answer::refuse(id_of(number, Kind::Client, self.first_id), status, &mut self.cutter.waiting);
         }
         self.load.add(connection);
         if self.harvest.findings.losses.multiplexed_connections > multiplexed {

@@ -29,6 +29,8 @@ pub struct Findings {
     pub is_handshake_broken: bool,
     /// The streams that a client has reset after their end. The caller takes them.
     pub late_resets: Vec<u32>,
+    /// The numbers of sends that had ended when their broker refused them, each with its code. The caller takes them.
+    pub late_refusals: Vec<(u64, u16)>,
     /// When the connection carried a call that has no span. The caller takes it.
     pub unrecorded_ns: Option<i64>,
     /// Calls that began before this time may have been reported as open.

@@ -1,7 +1,8 @@
 //! Messages that their broker or consumer refuses.
 
 use crate::queues::{content, method, publish, settle, strings};
-use crate::recording::{CLIENT, SERVER, assert_calls_however_split, played};
+use crate::recording::{CLIENT, Recording, SERVER, assert_calls_however_split, played};
+use crate::tcp::idle;
 
 fn confirm() -> Vec<u8> {
     method(85, 10, &[1])
@@ -20,7 +21,7 @@ fn each_element_of_a_push_has_the_outcome_of_its_reply() {
 
 #[test]
 fn a_publish_whose_confirmation_is_not_awaited_is_no_success() {
-    let unconfirmed = played(&[(CLIENT, &publish("jobs", "a")), (SERVER, &returned(b"\0\x04jobs", "a"))]);
+    let unconfirmed = played(&[(CLIENT, &publish("jobs", "a"))]);
     assert_eq!(unconfirmed.calls(), ["send jobs 0 ended"]);
     let burst = [confirm(), publish("jobs", "a").repeat(3000)].concat();
     let calls = played(&[(CLIENT, &burst), (SERVER, &settle(120, 3000, true))]).calls();
@@ -72,8 +73,27 @@ fn a_subject_that_shares_an_id_with_an_inbox_is_no_reply() {
 }
 
 #[test]
+fn an_unconfirmed_publish_that_is_returned_fails() {
+    let sent = ["a", "b", "c"].map(|body| publish("jobs", body)).concat();
+    let found = played(&[(CLIENT, &sent), (SERVER, &returned(b"\0\x04jobs", "b"))]);
+    assert_eq!(found.calls(), ["send jobs 0 ended", "send jobs 312 failed", "send jobs 0 ended"]);
+    assert_eq!(found.select(|span| !span.is_one_sided()), []);
+}
+
+#[test]
+fn so_does_the_last_before_its_broker_closes_the_channel_over_a_publish() {
+    for (cause, last) in [([0, 60, 0, 40], "send jobs 404 failed"), ([0, 50, 0, 10], "send jobs 0 ended")] {
+        let close = method(20, 40, &[&b"\x01\x94\x02no"[..], &cause].concat());
+        let found = played(&[(CLIENT, &publish("jobs", "a").repeat(2)), (SERVER, &close)]);
+        assert_eq!(found.calls(), ["send jobs 0 ended", last]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the refusal is lost")]
-fn known_issue_an_unconfirmed_publish_that_is_returned_fails() {
-    let found = played(&[(CLIENT, &publish("jobs", "a")), (SERVER, &returned(b"\0\x04jobs", "a"))]);
+fn known_issue_an_unconfirmed_publish_that_is_returned_after_its_batch_has_left_fails() {
+    let mut recording = Recording::connected();
+    idle(recording.ask(publish("jobs", "a")), 10);
+    let found = recording.answer(returned(b"\0\x04jobs", "a")).read();
     assert_eq!(found.calls(), ["send jobs 312 failed"], "the refusal is lost");
 }

@@ -2,6 +2,7 @@
 //! acknowledgement. Where the channel uses none, they end with their last byte.
 
 mod frame;
+mod unconfirmed;
 
 use reqpath_records::{Outcome, Protocol};
 use rustc_hash::FxHashMap;
@@ -10,11 +11,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use self::frame::{
     BASIC, CHANNEL, CONFIRM, CONNECTION, CONTENT_BODY, CONTENT_HEADER, Frame, HEADER_BYTES, METHOD, Request,
 };
+use self::unconfirmed::Unconfirmed;
 use crate::calls::Calls;
 use crate::cursor::Cursor;
 use crate::parser::{Head, Match, Parser, Recognise, Sample, Step};
 use crate::queues::{AWAITED_MAX, KEYED_BYTES};
-use crate::{Position, Role};
+use crate::{Call, Position, Role};
 
 const PROTOCOL_HEADER: &[u8] = b"AMQP\0\0\x09\x01";
 const CHANNELS_MAX: usize = 4096;
@@ -102,6 +104,7 @@ pub(super) struct Amqp {
     channels: FxHashMap<u16, Channel>,
     /// By a hash of the channel and the consumer's tag.
     consumers: FxHashMap<u64, Consumer>,
+    unconfirmed: Unconfirmed,
     /// By role, what ends with the passing frame: a tag, and whether the lower numbers of its kind do too.
     ending: [Option<(u64, bool)>; 2],
 }
@@ -188,9 +191,20 @@ impl Amqp {
             }
             (_, CHANNEL, CLOSE_CHANNEL) | (_, CONNECTION, CLOSE_CONNECTION) => {
                 self.channels.remove(&number);
-                close(role, frame, arguments.number(2)? as u16, calls);
+                let code = arguments.number(2)? as u16;
+                close(role, frame, code, calls);
+                // It does not say over which publish, but it drops all that follow that one.
+                if role == Role::Server
+                    && arguments.counted(1).and_then(|_| arguments.number(4)) == Ok(BASIC << 16 | PUBLISH)
+                {
+                    self.unconfirmed.refuse(number, None, code, calls);
+                }
+                self.unconfirmed.forget(number);
             }
-            (Role::Client, CONFIRM, SELECT) => _ = channel.published.get_or_insert(0),
+            (Role::Client, CONFIRM, SELECT) => {
+                channel.published.get_or_insert(0);
+                self.unconfirmed.forget(number);
+            }
             (Role::Client, ..) => {
                 let Request { name, last_name, flags } = Request::read(class, method, arguments)?;
                 if let (BASIC, CONSUME | GET) = (class, method) {
@@ -259,6 +273,7 @@ impl Amqp {
             _ => (content.passed_bytes == 0).then_some(payload),
         };
         content.passed_bytes += if frame.kind == CONTENT_BODY { frame.payload_bytes } else { 0 };
+        let unawaited = tag(frame.channel, Awaits::Content, role as u64);
         match content.whose {
             Whose::Tagged(tag) => {
                 let index = calls.index_of(tag)?;
@@ -266,12 +281,20 @@ impl Amqp {
                 if let Some(start) = start {
                     calls.open[index].message_stamp = content.hash(start);
                     calls.read_message(index, content.route, start, content.bytes);
+                    if role == Role::Client && tag == unawaited {
+                        self.unconfirmed.add(frame.channel, calls.open[index].message_stamp, calls.open[index].number);
+                    }
                 }
             }
-            Whose::Returned(code) => fail_returned(frame.channel, content.hash(start?), code, calls),
+            Whose::Returned(code) => {
+                let hash = content.hash(start?);
+                match awaited_send(frame.channel, hash, calls) {
+                    Some(send) => send.fail(code, Outcome::Rejected),
+                    None => self.unconfirmed.refuse(frame.channel, Some(hash), code, calls),
+                }
+            }
         }
         let whole = slot.take_if(|content| content.passed_bytes >= content.bytes)?;
-        let unawaited = tag(frame.channel, Awaits::Content, role as u64);
         self.ending[role as usize] = (whole.whose == Whose::Tagged(unawaited)).then_some((unawaited, false));
         Some(())
     }
@@ -311,13 +334,11 @@ impl Amqp {
 }
 
 /// A broker confirms a message that it has returned, too.
-fn fail_returned(channel: u16, hash: u64, code: u16, calls: &mut Calls) {
+fn awaited_send<'a>(channel: u16, hash: u64, calls: &'a mut Calls) -> Option<&'a mut Call> {
     let sends = (tag(channel, Awaits::Confirmation, u64::MAX), true);
     let open = calls.open.iter_mut().filter(|call| covers(sends, call.tag) && call.error.is_none());
     let alike = open.filter(|call| call.message_stamp as u32 == hash as u32);
-    if let Some(send) = alike.min_by_key(|call| call.message_stamp != hash) {
-        send.fail(code, Outcome::Rejected);
-    }
+    alike.min_by_key(|call| call.message_stamp != hash)
 }
 
 /// Ends what is open on a channel, or on all if the connection closes. A broker says why, and a client just leaves.
@@ -373,12 +394,13 @@ impl Parser for Amqp {
 
     fn lose(&mut self, _role: Role, packet_seen: bool, calls: &mut Calls) {
         calls.lose_messages(packet_seen);
-        self.channels.clear();
+        (self.channels, self.unconfirmed) = Default::default();
         calls.abandon_from(0);
     }
 
     fn heap_bytes(&self) -> usize {
         self.channels.capacity() * size_of::<(u16, Channel)>()
             + self.consumers.capacity() * size_of::<(u64, Consumer)>()
+            + self.unconfirmed.heap_bytes()
     }
 }
