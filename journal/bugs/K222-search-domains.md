@@ -11,6 +11,9 @@ registered domain without the search domain, or one further right. `svc` counts 
 
 **Test.** `values_are_hidden_and_what_a_programmer_chose_stays`.
 
-**Cost.** In a cluster with a public domain of its own, a Service whose name is in no dictionary shows as `{id}`.
+**A fault of this fix.** In a cluster with a public domain of its own, three Services became one `{id}`, as a second tester (a model) showed. A live agent now takes the domain from its pods' `resolv.conf`:
+`a_service_keeps_its_name_under_its_own_clusters_domain_alone`. Counting from `svc` under any domain was not taken, since `alice.eu.svc.example.com` has that shape too.
+
+**Cost.** A capture file does not tell the domain, so there such a Service stays `{id}` unless its name is in the dictionary.
 
 **Left.** A registered domain may still be any word (WB27).

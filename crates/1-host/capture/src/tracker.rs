@@ -141,6 +141,11 @@ impl<I: Identity> Tracker<I> {
         Tracker { warnings_max: 0, ..self }
     }
 
+    #[cfg(target_os = "linux")]
+    pub fn names(&mut self) -> &mut Names {
+        &mut self.harvest.findings.names
+    }
+
     pub fn into_names(self) -> Names {
         self.harvest.findings.names
     }

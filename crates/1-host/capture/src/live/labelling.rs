@@ -29,6 +29,8 @@ pub(super) struct Labelling {
     of_host: Set,
     node: Option<OwnNode>,
     instances: HashMap<Instance, Origin>,
+    /// As the latest pod has it, until that is taken.
+    pub cluster_domain: Option<String>,
 }
 
 #[derive(Default)]
@@ -53,11 +55,17 @@ fn named<'a>(names: &mut Names, pairs: impl IntoIterator<Item = (&'a str, String
 impl Labelling {
     pub fn new(options: &Options) -> Self {
         let of_host = options.rules.labels.0.iter().chain(&options.labels.0).map(|(key, value)| (*key, *value));
-        Labelling { of_host: of_host.collect(), node: options.kubernetes.clone(), instances: HashMap::new() }
+        Labelling {
+            of_host: of_host.collect(),
+            node: options.kubernetes.clone(),
+            instances: HashMap::new(),
+            cluster_domain: None,
+        }
     }
 
     /// A restarted service takes its old instance again, perhaps in a new version.
     pub fn note(&mut self, instance: Instance, facts: &Facts, of_rule: Option<&Labels>, names: &mut Names) {
+        self.cluster_domain = facts.pod.as_ref().and_then(|pod| pod.domain.clone()).or(self.cluster_domain.take());
         let found = ATTRIBUTES.iter().filter_map(|(key, label)| Some((*label, attribute(&facts.attributes, key)?)));
         // Where the pod really is counts for more than what its process says.
         let place = facts.pod.iter().flat_map(|pod| [("pod", Some(&pod.name)), ("namespace", pod.namespace.as_ref())]);
@@ -125,7 +133,7 @@ mod tests {
     fn a_rule_wins_over_the_process_and_that_over_the_host() {
         let facts = with("service.version=1,team=shop,service.namespace=store");
         assert_eq!(labels(facts, "zone=a team=all", "version=2"), "namespace=store team=shop version=2 zone=a");
-        let pod = Some(Pod { uid: String::new(), name: "cart-1".into(), namespace: Some("prod".into()) });
+        let pod = Some(Pod { name: "cart-1".into(), namespace: Some("prod".into()), ..Pod::default() });
         assert_eq!(labels(Facts { pod, ..with("service.namespace=store") }, "", ""), "namespace=prod pod=cart-1");
     }
 }

@@ -295,6 +295,9 @@ impl Capture {
 
     fn report(&mut self, cut: fn(&mut Tracker<HostOwners>, i64) -> Report) -> Result<Report> {
         self.count_drops()?;
+        if let Some(domain) = self.tracker.identity.take_cluster_domain() {
+            self.tracker.names().set_cluster_domain(&domain);
+        }
         self.tracker.cutter.count("connections_with_guessed_owner", self.tracker.identity.take_guessed());
         self.tracker.cutter.count("programs_past_name_limit", self.tracker.identity.take_unnamed());
         match &mut self.sockets {

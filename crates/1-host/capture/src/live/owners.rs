@@ -197,6 +197,10 @@ impl HostOwners {
         Ok(())
     }
 
+    pub fn take_cluster_domain(&self) -> Option<String> {
+        self.state.lock().census.programs.labelling.cluster_domain.take()
+    }
+
     pub fn take_unnamed(&self) -> u64 {
         std::mem::take(&mut self.state.lock().census.programs.names.refused)
     }

@@ -59,7 +59,7 @@ pub(super) struct Programs {
     /// The first process of each numbered instance. A restarted service takes its old number again.
     slots: HashMap<Name, Vec<i32>>,
     pub names: Names,
-    labelling: Labelling,
+    pub labelling: Labelling,
     /// Instances whose processes run on, and may have another name now.
     pub renamed: Vec<Instance>,
 }

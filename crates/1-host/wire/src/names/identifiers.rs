@@ -27,6 +27,8 @@ pub(crate) enum Spelling {
     Key,
     /// Its registered domain may be, or its Service's name.
     Host,
+    /// It is under the domain of the agent's own Kubernetes cluster, so its Service's name may be.
+    ClusterHost,
     /// It is not made while a program runs, as a column's name is not, so each part may be.
     Code,
 }
@@ -39,7 +41,7 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, out: &mut String
     let free = match spelling {
         Spelling::Resource => 0..1 + text.iter().take_while(|byte| SEPARATORS.contains(byte)).count(),
         Spelling::Key => 0..0,
-        Spelling::Host => own_label(text),
+        Spelling::Host | Spelling::ClusterHost => own_label(text, spelling == Spelling::ClusterHost),
         Spelling::Code => 0..text.len(),
     };
     let (start, mut offset, mut follows_owner, mut follows_value) = (out.len(), 0, false, false);
@@ -48,7 +50,10 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, out: &mut String
         let is_scrap = follows_value && (part.len() <= SHORT_WORD_BYTES + 1 || part.iter().all(u8::is_ascii_hexdigit));
         let is_joined = offset > 0 && b"_-".contains(&text[offset - 1]);
         // `user.created` is an event and `user_profile` one name, but `user.page` may be a person.
-        let is_handle = follows_owner && spelling != Spelling::Host && !is_joined && !is_action(part);
+        let is_handle = follows_owner
+            && !matches!(spelling, Spelling::Host | Spelling::ClusterHost)
+            && !is_joined
+            && !is_action(part);
         let is_value = is_handle || (is_scrap && is_joined);
         let is_kept =
             !is_value && (is_word(part, free.contains(&offset), follows_owner) || is_numbered(part, spelling));
@@ -64,12 +69,13 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, out: &mut String
 }
 
 /// Where the label stands that says whose host it is.
-fn own_label(host: &[u8]) -> std::ops::Range<usize> {
+fn own_label(host: &[u8], is_in_cluster: bool) -> std::ops::Range<usize> {
     let labels: Vec<_> = host.split(|byte| *byte == b'.').collect();
     let last = |words| labels.iter().rposition(|label| listed(label, words).is_some());
     let index = match labels[..] {
         // A resolver puts any name before these, so a Service's is counted from the right.
         [.., b"svc" | b"local" | b"internal"] if let Some(at @ 2..) = last("svc") => at - 2,
+        _ if is_in_cluster && let Some(at @ 2..) = last("svc") => at - 2,
         [.., b"consul"] if let Some(at @ 1..) = last("service node connect virtual query") => at - 1,
         [.., _, b"co" | b"com" | b"org" | b"ac" | b"gov", [_, _]] => labels.len() - 3,
         _ => labels.len().saturating_sub(2),

@@ -67,6 +67,8 @@ pub struct Names {
     /// Names with a subject, by the hash of what they were made from.
     recent: FxHashMap<u64, Name>,
     text: String,
+    /// Such as `.svc.k8s.example.com`.
+    services_suffix: Option<String>,
 }
 
 impl Default for Names {
@@ -88,6 +90,7 @@ impl Names {
             statements,
             recent: FxHashMap::default(),
             text: String::new(),
+            services_suffix: None,
         }
     }
 
@@ -95,6 +98,14 @@ impl Names {
     pub fn frozen(mut self) -> Self {
         self.routes.trials.freeze();
         Names { routes: self.routes, ..Names::default() }
+    }
+
+    /// Under any other public domain, a host that is spelled like a Service's may be a person's.
+    pub fn set_cluster_domain(&mut self, domain: &str) {
+        let suffix = Some(format!(".svc.{}", domain.trim_end_matches('.').to_ascii_lowercase()));
+        if std::mem::replace(&mut self.services_suffix, suffix) != self.services_suffix {
+            self.recent.clear();
+        }
     }
 
     /// How many calls got a general name since the last time, because a budget was spent.
@@ -116,6 +127,9 @@ impl Names {
         let spelling = match kind {
             Subject::Table | Subject::Topic => Spelling::Resource,
             Subject::Key => Spelling::Key,
+            Subject::Host if self.services_suffix.as_ref().is_some_and(|it| subject.ends_with(it.as_bytes())) => {
+                Spelling::ClusterHost
+            }
             Subject::Host => Spelling::Host,
             Subject::GraphqlOperation => Spelling::Code,
         };
@@ -168,4 +182,27 @@ fn path_of(target: &[u8]) -> Option<&[u8]> {
     }
     let authority = &target[memchr::memmem::find(target, b"://")? + 3..];
     Some(memchr::memchr(b'/', authority).map_or(b"/", |slash| &authority[slash..]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_service_keeps_its_name_under_its_own_clusters_domain_alone() {
+        let mut names = Names::default();
+        let is_kept = |names: &mut Names, host: &str| {
+            names.of("DNS", Subject::Host, host.as_bytes()).as_str().starts_with(&host[..5])
+        };
+        assert!(!is_kept(&mut names, "marrowgate.prod.svc.k8s.example.com"));
+        names.set_cluster_domain("k8s.example.com.");
+        assert!(is_kept(&mut names, "marrowgate.prod.svc.k8s.example.com"));
+        for host in [
+            "alice.eu.svc.example.com",
+            "alice.example.com.svc.k8s.example.com",
+            "alice.example.com.prod.svc.k8s.example.com",
+        ] {
+            assert!(!is_kept(&mut names, host), "{host}");
+        }
+    }
 }

@@ -19,17 +19,20 @@ pub(in crate::live) struct Pod {
     pub uid: String,
     pub name: String,
     pub namespace: Option<String>,
+    /// Its cluster's, in DNS.
+    pub domain: Option<String>,
 }
 
 impl Pod {
     /// `root` is the process's root folder, and `logs` the node's `/var/log/pods`.
     pub fn find(cgroup: &str, hostname: Option<String>, root: &Path, logs: &Path) -> Option<Pod> {
         let uid = uid_in(cgroup).or_else(|| cgroup.contains("kubepods").then(String::new))?;
+        let (searched, domain) = first_search_domain(root).unzip();
         let (name, namespace) = match logged(&uid, logs) {
             Some((namespace, name)) => (name, Some(namespace)),
-            None => (hostname?, namespace_under(root)),
+            None => (hostname?, searched.or_else(|| mounted_namespace(root))),
         };
-        is_name(&name).then(|| Pod { uid, name, namespace: namespace.filter(|namespace| is_name(namespace)) })
+        is_name(&name).then(|| Pod { uid, name, namespace: namespace.filter(|namespace| is_name(namespace)), domain })
     }
 
     /// Names are unique only within a namespace, so they get it after a dot, as in the cluster's DNS.
@@ -84,14 +87,17 @@ fn logged(uid: &str, logs: &Path) -> Option<(String, String)> {
     })
 }
 
-/// From the first search domain, `NAMESPACE.svc.DOMAIN`, or else the service account's volume.
-fn namespace_under(root: &Path) -> Option<String> {
-    let searched = read_small(&root.join("etc/resolv.conf")).and_then(|text| {
-        let domain = text.lines().find_map(|line| line.strip_prefix("search"))?.split_whitespace().next()?;
-        Some(domain.split_once(".svc.")?.0.to_owned())
-    });
+/// The two ends of `NAMESPACE.svc.DOMAIN`.
+fn first_search_domain(root: &Path) -> Option<(String, String)> {
+    let text = read_small(&root.join("etc/resolv.conf"))?;
+    let first = text.lines().find_map(|line| line.strip_prefix("search"))?.split_whitespace().next()?;
+    first.split_once(".svc.").map(|(namespace, domain)| (namespace.to_owned(), domain.to_owned()))
+}
+
+/// From the service account's volume.
+fn mounted_namespace(root: &Path) -> Option<String> {
     let mounted = |run| read_small(&root.join(run).join("secrets/kubernetes.io/serviceaccount/namespace"));
     // Mostly `/var/run` is a link to `/run`, which would lead out of `root` to the agent's own.
     let run = if root.join("var/run").is_symlink() || !root.join("var/run").exists() { "run" } else { "var/run" };
-    searched.or_else(|| Some(mounted(run)?.trim().to_owned()))
+    Some(mounted(run)?.trim().to_owned())
 }

@@ -231,6 +231,13 @@ fn an_app_in_a_folder_that_says_nothing_is_named_by_its_manifest() {
 }
 
 #[test]
+fn a_pod_tells_its_clusters_domain() {
+    let root = folder_with(&[("etc/resolv.conf", "search prod.svc.k8s.example.com svc.k8s.example.com\n")]);
+    let pod = Pod::find("/kubepods/x", Some("db-0".into()), root.path(), root.path()).unwrap();
+    assert_eq!(pod.domain.unwrap(), "k8s.example.com");
+}
+
+#[test]
 fn a_pod_is_known_under_either_cgroup_driver_and_keeps_its_namespace() {
     let uid = "0a1b2c3d-1111-2222-3333-444455556666";
     let cgroups = [format!("/../../pod{uid}/abc"), format!("/kubepods-burstable-pod{}.slice/x", uid.replace('-', "_"))];
