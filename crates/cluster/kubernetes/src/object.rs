@@ -24,6 +24,14 @@ pub(crate) struct Metadata {
     pub namespace: String,
     pub resource_version: String,
     pub labels: BTreeMap<String, String>,
+    pub annotations: Annotations,
+}
+
+#[derive(Default, Deserialize)]
+pub(crate) struct Annotations {
+    /// The UID of the static pod that this one mirrors.
+    #[serde(rename = "kubernetes.io/config.mirror")]
+    pub mirrored: Option<String>,
 }
 
 #[derive(Default, Deserialize)]

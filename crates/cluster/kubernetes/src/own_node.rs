@@ -28,6 +28,8 @@ pub struct OwnNode {
 
 #[derive(Debug)]
 struct Pod {
+    /// A static pod runs under its kubelet's UID for it, and not the API server's.
+    static_uid: Option<String>,
     namespace: String,
     name: String,
     team: Option<String>,
@@ -103,6 +105,7 @@ fn pod(Object { metadata, spec, status, .. }: Object) -> Pod {
         version: metadata.label(&VERSIONS),
         revision: metadata.label(&REVISIONS),
         containers: spec.containers.into_iter().map(container).collect(),
+        static_uid: metadata.annotations.mirrored.map(|uid| uid.replace('-', "")),
         namespace: metadata.namespace,
         name: metadata.name,
     }
@@ -135,9 +138,10 @@ impl OwnNode {
         placement: &mut Placement,
     ) -> Option<Vec<(&'static str, String)>> {
         let pods = self.pods.borrow();
+        let pods = pods.as_ref()?;
         let pod = match uid {
-            "" => pods.as_ref()?.values().find(|pod| pod.namespace == namespace && pod.name == name)?,
-            _ => pods.as_ref()?.get(uid)?,
+            "" => pods.values().find(|pod| pod.namespace == namespace && pod.name == name)?,
+            _ => pods.get(uid).or_else(|| pods.values().find(|pod| pod.static_uid.as_deref() == Some(uid)))?,
         };
         let of_image = pod.container(placement).and_then(|own| own.tag.as_ref().or(pod.revision.as_ref()));
         let labels = [
@@ -185,6 +189,15 @@ mod tests {
         pod.container(&mut placement);
         placement.id = "logs".into();
         assert_eq!(pod.container(&mut placement).unwrap().name, "cart");
+    }
+
+    #[test]
+    fn a_static_pod_has_the_labels_of_its_mirror() {
+        let metadata = json!({"labels": {"team": "core"}, "annotations": {"kubernetes.io/config.mirror": "df7c"}});
+        let (node, mirror) = (OwnNode::default(), pod(serde_json::from_value(json!({"metadata": metadata})).unwrap()));
+        node.pods.send_replace(Some([("0a1b".to_owned(), mirror)].into_iter().collect()));
+        let team = |uid| node.labels(uid, ("", ""), &mut Placement::default())?.pop();
+        assert_eq!([team("df7c"), team("ffff")], [Some(("team", "core".into())), None]);
     }
 
     #[test]
