@@ -44,7 +44,10 @@ pub struct Backlog {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Holder {
     Agent,
-    Cluster,
+    /// They are stored, and wait for their linker.
+    Queue,
+    /// They are stored on nodes that cannot be read.
+    AbsentNodes,
 }
 
 #[derive(Clone)]
@@ -461,7 +464,7 @@ impl Coverage {
         let earlier = std::mem::take(&mut self.backlogs);
         let is_behind = |name| self.reported_ns(name) < self.horizon_ns.saturating_sub(WAIT_NS / 2);
         let lingers = |&(name, backlog): &(Name, Backlog)| {
-            matches!(backlog.held_by, Holder::Cluster)
+            backlog.held_by == Holder::Queue
                 && self.now_ns.saturating_sub(backlog.awaited_until_ns) < FINAL_WITHIN_NS + WAIT_NS / 2
                 && is_behind(name)
                 && self.host(name).is_some_and(|host| self.is_heard_lately(&host))
@@ -472,7 +475,8 @@ impl Coverage {
     /// Why a host has not reported something.
     pub fn blame(&self, name: Name) -> Gap {
         match self.backlogs.get(&name).map(|backlog| backlog.held_by) {
-            Some(Holder::Cluster) => Gap::OutOfReach(name),
+            Some(Holder::AbsentNodes) => Gap::OutOfReach(name),
+            Some(Holder::Queue) => Gap::Queued(name),
             Some(Holder::Agent) => Gap::AgentLate(name),
             None if self.host(name).is_some_and(|host| self.is_heard_lately(&host)) => Gap::AgentLate(name),
             None => Gap::AgentSilent(name),

@@ -188,8 +188,9 @@ impl<'a> LoneSpan<'a> {
         let behind = |peer, why| self.find_hole(peer, why, from_ns, began_by_ns.saturating_add(MARGIN_NS));
         if let Some(hole) = behind(self.peer, Why::Behind).or_else(|| behind(self.peer, Why::GivenUp)) {
             let had_passed = coverage.reached_ns(hole.host) > began_by_ns.saturating_add(WAIT_NS);
-            let is_at_fault =
-                !has_passed(hole.host) && !had_passed && !matches!(coverage.blame(hole.host), Gap::OutOfReach(_));
+            let is_at_fault = !has_passed(hole.host)
+                && !had_passed
+                && !matches!(coverage.blame(hole.host), Gap::OutOfReach(_) | Gap::Queued(_));
             return unless_it_comes(Gap::PeerUnproven(is_at_fault.then_some(hole.host)));
         }
         // Waiting is cheaper than a mark, so it takes less of a reason.

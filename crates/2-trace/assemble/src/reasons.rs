@@ -9,6 +9,8 @@ pub(crate) enum Gap {
     AgentDropped(Name),
     /// The cluster has the host's spans, and cannot read them.
     OutOfReach(Name),
+    /// The cluster has the host's spans, and is still linking older ones.
+    Queued(Name),
     /// It is unknown whether the peer has an agent. With a host that could be it, and has not reported that far.
     PeerUnproven(Option<Name>),
     /// With the host that should have recorded it, if there is only one.
@@ -36,8 +38,11 @@ pub(crate) enum Gap {
 impl Gap {
     /// A request whose caller's agent is behind says also that it is the caller that it lacks.
     pub fn lacking_caller(gap: Reason) -> Option<Reason> {
-        matches!(gap.code.as_str(), "agent_late" | "agent_silent" | "out_of_reach")
-            .then(|| Gap::CallerMissing(gap.subject).into())
+        match gap.code.as_str() {
+            "agent_late" | "agent_silent" | "out_of_reach" => Some(Gap::CallerMissing(gap.subject).into()),
+            "queued" => Some(Gap::CallerApart.into()),
+            _ => None,
+        }
     }
 }
 
@@ -48,6 +53,7 @@ impl From<Gap> for Reason {
             Gap::AgentSilent(host) => ("agent_silent", Some(host)),
             Gap::AgentDropped(host) => ("agent_dropped", Some(host)),
             Gap::OutOfReach(host) => ("out_of_reach", Some(host)),
+            Gap::Queued(host) => ("queued", Some(host)),
             Gap::PeerUnproven(host) => ("peer_unproven", host),
             Gap::CalleeMissing(host) => ("callee_missing", host),
             Gap::CallerMissing(host) => ("caller_missing", host),
@@ -86,6 +92,7 @@ pub fn explain_reason(reason: Reason) -> String {
         "agent_silent" => format!("The agent on {host} was silent."),
         "agent_dropped" => format!("The agent on {host} lost data during this request."),
         "out_of_reach" => format!("The cluster could not read the spans of {host}, since nodes were out of reach."),
+        "queued" => format!("The spans of {host} still waited behind a backlog of older ones at the deadline."),
         "peer_unproven" if reason.subject.is_none() => {
             "A call's other side was not found, and may have been on a host with an agent.".into()
         }
@@ -102,7 +109,7 @@ pub fn explain_reason(reason: Reason) -> String {
         "matcher_failed" => format!("Matching failed for a process on {host}, so its calls were left unlinked."),
         "end_not_seen" => format!("The agent on {host} never saw a request end."),
         "sealed_apart" => "Part of this call tree could not be joined in time, and is a trace of its own.".into(),
-        "caller_apart" => "This request came too late to be joined to its call, which may be in another trace.".into(),
+        "caller_apart" => "This request was not joined in time to its call, which may be in another trace.".into(),
         "ambiguous_join" => "Several calls looked alike, so their two sides were not joined.".into(),
         "never_claimed" => "The links above this request form a cycle, which was cut here.".into(),
         "late" => "The trace became final more than 10 s after its root ended, or may have during an outage.".into(),

@@ -242,7 +242,8 @@ impl Stage {
 fn backlogs(state: &State, slice: Option<Slice>, hosts: &HostsByKey, now_ns: i64) -> Vec<(Name, Backlog)> {
     let convert = |backlog: &reqpath_catalog::Backlog| {
         let held_by = match backlog.cause {
-            Cause::Cluster | Cause::FormerLateness => Holder::Cluster,
+            Cause::Cluster if !backlog.is_awaited => Holder::AbsentNodes,
+            Cause::Cluster | Cause::FormerLateness => Holder::Queue,
             Cause::Agent | Cause::Lateness => Holder::Agent,
             Cause::Silence => return None,
         };

@@ -59,7 +59,8 @@ fn a_backlog_is_waited_for_only_if_it_is_awaited_and_its_holder_is_named() {
     };
     assert_eq!(of_backlog(Holder::Agent, at_ns(6)), ["2 3", "4", "6 callee_missing:h2"]);
     assert_eq!(of_backlog(Holder::Agent, at_ns(4))[0], "2 agent_late:h2");
-    assert_eq!(of_backlog(Holder::Cluster, at_ns(4))[0], "2 out_of_reach:h2");
+    assert_eq!(of_backlog(Holder::Queue, at_ns(4))[0], "2 queued:h2");
+    assert_eq!(of_backlog(Holder::AbsentNodes, at_ns(4))[0], "2 out_of_reach:h2");
 }
 
 fn fragments(calls: impl IntoIterator<Item = [Span; 2]>) -> Vec<Fragment> {

@@ -105,6 +105,9 @@ impl Book {
             () => (Cause::Silence, true),
         };
         let is_awaited = is_awaited && (debt_ns < PATIENCE_NS || self.waited_ns() > BEHIND_NS);
+        // A backlog of the cluster's that is not awaited says that its blobs cannot be read.
+        let is_given_up = cause == Cause::Cluster && !is_awaited && !self.work.is_stuck(now);
+        let cause = if is_given_up { Cause::Lateness } else { cause };
         let is_silent = cause == Cause::Silence || cause == Cause::Agent && !self.is_live(now.read_at);
         (is_awaited || !is_silent).then_some(Backlog { cause, is_awaited, front_ns, hosts: Vec::new() })
     }

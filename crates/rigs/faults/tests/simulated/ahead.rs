@@ -12,7 +12,7 @@ use crate::present::marked;
 use crate::{WARM, lasting, list, survive_with};
 
 const AWAY: Duration = Duration::from_secs(120);
-const IN_PIECES: [&str; 5] = ["agent_late", "agent_silent", "out_of_reach", "sealed_apart", "caller_apart"];
+const IN_PIECES: [&str; 6] = ["agent_late", "agent_silent", "out_of_reach", "queued", "sealed_apart", "caller_apart"];
 
 /// The agents return one by one within `spread`, on links of six times their need. Returns when the last did.
 fn come_back(seed: u64, spread: Duration, then: impl AsyncFnOnce(&Rig) + Send) -> (History, i64) {

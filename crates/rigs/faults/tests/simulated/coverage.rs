@@ -6,7 +6,7 @@ use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike};
 use reqpath_node::operator::Order;
 use tokio::time::sleep;
 
-use crate::{WARM, prompt, survive, survive_with};
+use crate::{WARM, lasting, prompt, survive, survive_with};
 
 /// In two runs, so that each troubled agent has sound neighbours.
 fn trouble_each(scenario: &Scenario, trouble: impl AsyncFn(&Rig, usize) + Sync) -> [History; 2] {
@@ -55,6 +55,17 @@ fn an_agent_that_returns_with_a_backlog_is_blamed_for_it_and_not_the_nodes() {
         rig.cut_agent_for(agent, 14 * SECOND).await;
     });
     assert!(histories.iter().all(|history| has_reason(history, "agent_silent")));
+    assert!(!histories.iter().any(|history| has_reason(history, "out_of_reach")));
+}
+
+/// What it cut just before its return comes in time, and waits behind the rest.
+#[test]
+fn no_node_is_out_of_reach_when_agents_return_from_a_long_cut() {
+    let histories = trouble_each(&lasting(72 * SECOND, 67), async |rig, agent| {
+        if agent < 4 {
+            rig.cut_agent_for(agent, 45 * SECOND).await;
+        }
+    });
     assert!(!histories.iter().any(|history| has_reason(history, "out_of_reach")));
 }
 

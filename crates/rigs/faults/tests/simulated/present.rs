@@ -49,7 +49,8 @@ fn assert_in_time((history, back_ns): &(History, i64), from_s: i64) {
 }
 
 fn assert_whole((history, back_ns): &(History, i64), from_s: i64) {
-    let codes = ["agent_late", "agent_silent", "out_of_reach", "sealed_apart", "caller_apart", "matcher_failed"];
+    let codes =
+        ["agent_late", "agent_silent", "out_of_reach", "queued", "sealed_apart", "caller_apart", "matcher_failed"];
     let (pieces, _) = marked(history, *back_ns, from_s..45, &codes);
     assert!(pieces.is_empty(), "{} traces are in pieces: {}", pieces.len(), list(&pieces, *back_ns));
 }
