@@ -18,11 +18,12 @@ use crate::progress::Progress;
 use crate::shard::{Shard, letters_in};
 use crate::warm::{CHUNK, warm, warm_interned};
 use crate::wire::envelope::{
-    Envelope, FORMER_CLOCKS, HOST_RECORDS, LETTERS, LOST_CALLS, MISSING_CALLS, MalformedMessage, NEWS, PROGRESS, Part,
+    Envelope, FORGOTTEN_CALLS, FORMER_CLOCKS, HOST_RECORDS, LETTERS, LOST_CALLS, MISSING_CALLS, MalformedMessage, NEWS,
+    PROGRESS, Part,
 };
 use crate::wire::letters::Parcel;
 use crate::wire::{Entry, Glossaries};
-use crate::{Backlog, ClockReport, Origin};
+use crate::{Backlog, ClockReport, ForgottenCalls, Origin};
 
 /// Less work than this, in letters, takes one thread under 10 ms. Waking others costs more than it saves.
 const PARALLEL_WORK_MIN: usize = 40_000;
@@ -71,6 +72,7 @@ struct Stay {
     linked_ns: FxHashMap<Name, i64>,
     /// What the other seats have yet to hear.
     former_clocks: Vec<(Name, FormerClock)>,
+    forgotten_calls: ForgottenCalls,
     has_records_to_tell: bool,
     heartbeats: Heartbeats,
     /// For the next step to return.
@@ -102,6 +104,7 @@ impl Stay {
             other_progress,
             linked_ns: FxHashMap::default(),
             former_clocks: Vec::new(),
+            forgotten_calls: ForgottenCalls::default(),
             has_records_to_tell: false,
             heartbeats: Heartbeats::default(),
             done,
@@ -292,6 +295,12 @@ impl Assembler {
         }
     }
 
+    /// The sealed calls that cannot be [announced again](Self::announce_again). Every seat is told.
+    pub fn note_forgotten(&mut self, calls: &ForgottenCalls) {
+        self.fleet.forgotten_calls.merge(calls);
+        self.stay.forgotten_calls.merge(calls);
+    }
+
     /// Lets go of the fragments with these ordinals, which are in committed traces. Returns the hosts that have others.
     pub fn release(&mut self, sealed: Vec<(Name, Vec<u64>)>) -> Vec<Name> {
         let work = sealed.iter().map(|(_, ordinals)| ordinals.len()).sum::<usize>() / 8;
@@ -343,6 +352,11 @@ impl Assembler {
                 FORMER_CLOCKS => {
                     let clocks: Vec<_> = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
                     clocks.into_iter().for_each(|(host, former)| self.fleet.clocks.note_former(host, former));
+                }
+                FORGOTTEN_CALLS => {
+                    self.fleet
+                        .forgotten_calls
+                        .merge(&postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?);
                 }
                 HOST_RECORDS => {
                     let records: Vec<_> = postcard::from_bytes(bytes).map_err(MalformedMessage::undecodable)?;
@@ -455,6 +469,8 @@ impl Assembler {
         let lost_calls = encode_unless(lost_calls.is_empty(), &lost_calls);
         let former_clocks = std::mem::take(&mut self.stay.former_clocks);
         let former_clocks = encode_unless(former_clocks.is_empty(), &former_clocks);
+        let forgotten_calls = std::mem::take(&mut self.stay.forgotten_calls);
+        let forgotten_calls = encode_unless(forgotten_calls.is_empty(), &forgotten_calls);
         let tells_records = horizon_ns > i64::MIN && std::mem::take(&mut self.stay.has_records_to_tell);
         let records = if tells_records { self.fleet.coverage.records_to_tell(&self.fleet.roles) } else { Vec::new() };
         let (records, is_settled) = (encode_unless(records.is_empty(), &records), self.fleet.is_settled);
@@ -464,6 +480,7 @@ impl Assembler {
             Part::of(MISSING_CALLS, &missing_calls),
             Part::of(LOST_CALLS, &lost_calls),
             Part::of(FORMER_CLOCKS, &former_clocks),
+            Part::of(FORGOTTEN_CALLS, &forgotten_calls),
         ];
         let is_for_all = is_urgent || for_all.iter().any(|part| !part.bytes.is_empty());
         let has_news = |&seat: &Seat| {

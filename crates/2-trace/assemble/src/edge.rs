@@ -263,6 +263,7 @@ impl<'a> LoneSpan<'a> {
             _ if let Some(host) = self.renumbered_peer() => Gap::Renumbered(host),
             _ if self.may_have_led_to_agent() && self.would_be_alone_anyway() => apart(),
             _ if self.may_be_a_new_front() && self.would_be_alone_anyway() => Gap::PeerUnproven(None),
+            _ if !self.expects_agent() && self.may_be_of_a_forgotten_call() => Gap::PeerUnproven(None),
             _ if !self.expects_agent() => return Edge::Outside,
             _ if self.needs_no_callee() => return Edge::Elsewhere,
             _ if self.absent_claimant().is_some() && can_wait => return Edge::Pending(RECHECK_NS / 2),
@@ -476,6 +477,15 @@ impl<'a> LoneSpan<'a> {
         let began_ns = self.period_ns().0;
         self.span.kind == Kind::Server
             && began_ns < self.fleet.view_began_ns()[0].min(self.ended_ns().saturating_sub(SECOND_NS))
+    }
+
+    /// The two sides may name a call differently, so behind an address that has led to agents any method will do.
+    fn may_be_of_a_forgotten_call(&self) -> bool {
+        let (calls, method) =
+            (&self.fleet.forgotten_calls, || Some(self.span.method).filter(|_| !self.may_have_led_to_agent()));
+        !calls.is_empty()
+            && self.may_have_outlived_its_call()
+            && calls.may_have(method(), self.period_ns().0.saturating_sub(MARGIN_NS))
     }
 
     /// Its other side is probably forgotten. A peer that is as far behind has not had its side given up.

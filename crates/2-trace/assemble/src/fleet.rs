@@ -14,7 +14,7 @@ use crate::routes::{RouteKey, RouteLesson, Routes};
 use crate::services::Services;
 use crate::unreported::Unreported;
 use crate::warm::{Depth, warm_interned};
-use crate::{ClockSample, Clocks, WAIT_NS};
+use crate::{ClockSample, Clocks, ForgottenCalls, WAIT_NS};
 
 /// Added to the clocks' uncertainty wherever a time decides that something will not come. It covers a clock step
 /// that has not been noticed yet.
@@ -65,6 +65,7 @@ pub(crate) struct Fleet {
     pub roles: Roles,
     pub unreported: Unreported,
     pub lost_calls: LostCalls,
+    pub forgotten_calls: ForgottenCalls,
     pub renumbering: Renumbering,
     /// The horizon at which it will next forget what is out of use.
     pub tidy_ns: i64,
@@ -109,6 +110,7 @@ impl Fleet {
             roles,
             unreported,
             lost_calls,
+            forgotten_calls: ForgottenCalls::default(),
             renumbering: Renumbering::default(),
             tidy_ns: never,
         }
@@ -199,6 +201,7 @@ impl Fleet {
         self.routes.tidy(self.horizon_ns, is_silent);
         self.unreported.tidy(self.horizon_ns);
         self.lost_calls.tidy(self.horizon_ns);
+        self.forgotten_calls.tidy(self.horizon_ns);
     }
 
     /// The time and the horizon when the present view began. That horizon may have fallen back from an earlier seat's.

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::Result;
-use reqpath_assemble::{Assembler, Backlog, Holder, Origin};
+use reqpath_assemble::{Assembler, Backlog, ForgottenCalls, Holder, Origin};
 use reqpath_catalog::{Cause, Slice, State, Worker};
 use reqpath_records::{Announced, FINAL_WITHIN_NS, KnownHost, Linked, MILLISECOND_NS, Name, Seat, Span, Trace, View};
 use rustc_hash::FxHashMap;
@@ -43,6 +43,8 @@ pub(crate) enum Input {
         unfinished: Vec<Span>,
         sealed_calls: Vec<Span>,
     },
+    /// And what they cannot be told.
+    Forgotten(ForgottenCalls),
     /// All that this seat's hosts shipped up to then has come.
     Horizon(i64),
     /// From receipts.
@@ -61,6 +63,7 @@ struct Step {
     /// These came after all of those.
     announced: Vec<Announced>,
     again: Vec<(u64, Vec<Span>, Vec<Span>)>,
+    forgotten: ForgottenCalls,
     origins: Vec<Origin>,
     flushes: Vec<oneshot::Sender<()>>,
 }
@@ -143,6 +146,7 @@ impl Stage {
                 Input::Again { since_view, unfinished, sealed_calls } => {
                     step.again.push((since_view, unfinished, sealed_calls));
                 }
+                Input::Forgotten(calls) => step.forgotten.merge(&calls),
                 Input::Horizon(horizon_ns) => self.horizon_ns = horizon_ns,
                 Input::Sealed(sealed) => self.unreleased.extend(sealed),
                 Input::GatherAgain(origins) => step.origins.extend(origins),
@@ -153,7 +157,8 @@ impl Stage {
     }
 
     /// Returns whether the assembler has work left.
-    async fn step(&mut self, Step { view, linked, announced, again, origins, flushes }: Step) -> Result<bool> {
+    async fn step(&mut self, step: Step) -> Result<bool> {
+        let Step { view, linked, announced, again, forgotten, origins, flushes } = step;
         let (lane, began) = (self.lane.clone(), Instant::now());
         let (context, new_view) = (&lane.context, view.as_ref().map(|view| view.number));
         let mut received = Vec::new();
@@ -189,6 +194,7 @@ impl Stage {
             hosts.into_iter().for_each(|host| assembler.know(host));
             contacts.into_iter().for_each(|(host, contact_ns)| assembler.note_contact(host, contact_ns));
             again.iter().for_each(|(since_view, open, sealed)| assembler.announce_again(*since_view, open, sealed));
+            assembler.note_forgotten(&forgotten);
             assembler.accept(&Vec::from_iter(&linked));
             assembler.announce(&Vec::from_iter(&announced));
             let kept_hosts = sealed.map(|sealed| assembler.release(sealed));

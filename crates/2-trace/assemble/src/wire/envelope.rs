@@ -32,6 +32,8 @@ pub(crate) const LOST_CALLS: u64 = 4;
 pub(crate) const FORMER_CLOCKS: u64 = 5;
 /// [Records](crate::coverage::HostRecord) of those of its hosts that have no progress to tell.
 pub(crate) const HOST_RECORDS: u64 = 6;
+/// [Those](crate::ForgottenCalls) of its hosts.
+pub(crate) const FORGOTTEN_CALLS: u64 = 7;
 
 #[derive(Debug, thiserror::Error)]
 #[error("an assembler's message is malformed: {0}")]

@@ -1,8 +1,9 @@
 //! Spans that come long after their time, or to a seat that knows little.
 
-use reqpath_assemble::{Assembler, Backlog, Holder};
+use reqpath_assemble::{Assembler, Backlog, ForgottenCalls, Holder};
 use reqpath_records::{Endpoint, Fragment, SECOND_NS, SECTORS, Seat, Span, SpanId, Trace, View};
 
+use crate::cluster::Cluster;
 use crate::coverage::trace_of;
 use crate::scenes::{
     START_NS, assemble_inputs, batch, behind_nat, call, hold_up, host_name, lone, outline, request, shipped,
@@ -112,4 +113,25 @@ fn a_sealed_call_that_a_next_owner_announces_as_open_is_still_named_by_its_calle
         report(seat, 2, second, (second == 10).then(|| request(server, &[])));
     });
     assert_eq!((outline(&traces), traces[0].caused_by.map(|cause| cause.span)), (vec!["3".into()], Some(SpanId(2))));
+}
+
+/// Their host has forgotten such calls up to second 10, and a seat is added in second 20.
+#[test]
+fn a_long_request_whose_call_may_be_forgotten_does_not_pass_for_a_users() {
+    let long = |number, method: &str, from_ms| {
+        request(Span { method: method.into(), ..call(number, 250, 2, from_ms, 30_000)[1] }, &[])
+    };
+    let requests =
+        (1..20).map(|number| long(number, "GET /", 5000)).chain([long(20, "GET /", 12_000), long(21, "PUT /", 5000)]);
+    let (mut cluster, mut forgotten) = (Cluster::new(&[1, 1], 0), ForgottenCalls::default());
+    forgotten.note("GET /".into(), at_ns(10));
+    cluster.start(shipped(requests.collect(), |_| true));
+    cluster.run_until(at_ns(20));
+    cluster.grow();
+    cluster.run_until(at_ns(22));
+    cluster.members[0].assembler.note_forgotten(&forgotten);
+    cluster.finish();
+    for trace in &cluster.sealed {
+        assert_eq!(trace.is_complete(), trace.root().span.seq >= 20, "{:?}", outline(&cluster.sealed));
+    }
 }

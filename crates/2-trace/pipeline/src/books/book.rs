@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use reqpath_assemble::WAIT_NS;
+use reqpath_assemble::{ForgottenCalls, WAIT_NS};
 use reqpath_blobs::BlobId;
 use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS, Moment, Taken};
 use reqpath_link::Robbed;
@@ -61,6 +61,8 @@ pub(crate) struct Book {
     pub loans: Vec<Loan>,
     #[serde(with = "packed")]
     pub given_up: GivenUp,
+    #[serde(with = "packed", skip_serializing_if = "ForgottenCalls::is_empty")]
+    pub forgotten_calls: ForgottenCalls,
     pub models: Bytes,
     /// Of its last arrival, unless a checkpoint had that.
     #[serde(skip)]
@@ -466,7 +468,7 @@ impl Book {
     }
 
     pub fn forget_sealed(&mut self, horizon_ns: i64) {
-        self.given_up.forget_old(horizon_ns);
+        self.given_up.forget_old(horizon_ns, &mut self.forgotten_calls);
         self.sealed.shrink();
         self.forget_causes();
         let sealed = &self.sealed;

@@ -133,6 +133,18 @@ fn a_next_owner_tells_once_of_the_given_up_calls_that_were_sealed_and_keeps_them
 }
 
 #[test]
+fn a_next_owner_knows_until_when_calls_were_given_up_that_it_does_not_have() {
+    for (calls, age_s, is_forgotten) in [(2000, 119, false), (2001, 0, true), (1, 121, true), (1, 1801, false)] {
+        let mut book = Book::default();
+        step(&mut book, Output { given_up: (0..calls).map(call).collect(), ..Output::default() });
+        book.forget_sealed(START_NS + age_s * SECOND_NS);
+        let successor: Book = reqpath_platform::tagged::decode(&reqpath_platform::tagged::encode(&book)).unwrap();
+        let may_have = |time_ns| successor.forgotten_calls.may_have(Some(call(0).method), time_ns);
+        assert_eq!([START_NS, START_NS + SECOND_NS].map(may_have), [is_forgotten, false]);
+    }
+}
+
+#[test]
 fn a_call_that_was_left_in_the_middle_of_its_answer_is_kept_too() {
     let [mut left, failed] = [0, 1].map(|ordinal| Span { status: 200, resp_bytes: 42, ..call(ordinal) });
     left.facts.outcome = Some(reqpath_records::Outcome::GaveUp);

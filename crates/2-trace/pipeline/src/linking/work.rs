@@ -365,7 +365,8 @@ impl Book {
         let first_unlinked = self.unlinked.front().map_or(u64::MAX, |batch| batch.ordinals.start);
         self.work.redone = self.work.redone.split_off(&first_unlinked);
         self.write_off(lost);
-        let mut given_up = self.given_up.take(given_up, now.horizon_ns);
+        let arrived_ns = now.horizon_ns.max(self.work.heard_ns.unwrap_or(i64::MIN));
+        let mut given_up = self.given_up.take(given_up, arrived_ns, &mut self.forgotten_calls);
         given_up.retain(|call| self.sealed.contains(call.ordinal));
         (linked, given_up)
     }
@@ -390,6 +391,9 @@ impl Book {
         let sealed_calls: Vec<_> = self.given_up.iter().filter(|call| self.sealed.contains(call.ordinal)).collect();
         if !unfinished.is_empty() || !sealed_calls.is_empty() {
             lane.tell_assembler(Input::Again { since_view, unfinished, sealed_calls });
+        }
+        if !self.forgotten_calls.is_empty() {
+            lane.tell_assembler(Input::Forgotten(self.forgotten_calls.clone()));
         }
         true
     }
