@@ -12,4 +12,10 @@
 
 **Test.** `one_does_not_vouch_for_another_that_is_silent_until_that_is_back_or_long_gone`.
 
-**Left.** Only the linker knows of the missed agent. A new owner or an express lane that begins during the silence does not.
+**That fix had two gaps.** A second tester (a model) restarted a third agent of that name during the silence, and 106 traces were complete without a stored side: any later stream was taken for the missed agent.
+Now a later stream must have that agent's addresses, and bring the agents that run side by side back to their former number.
+And only the linker knew of the missed agent. Now the host's book has the roll of its agents, so a new owner or lane misses each until it has heard them take turns.
+
+**Their tests.** `a_third_that_restarts_or_is_new_does_not_stand_for_the_silent_one` and `a_next_linker_misses_one_that_was_silent_already_and_no_other`.
+
+**Cost.** A namesake that crashes and comes back with other addresses leaves its host a hole for 2 minutes.

@@ -50,6 +50,7 @@ impl Express {
             let (next, earlier) =
                 (books.hosts.entry(host).or_insert(book.for_express()), ended.hosts.get(&host).unwrap_or(book));
             (next.work, next.detached) = (earlier.work.successor(), earlier.detached.for_express());
+            next.namesakes.clone_from(&earlier.namesakes);
         }
     }
 
@@ -99,7 +100,7 @@ impl Book {
     pub(crate) fn for_express(&self) -> Book {
         let mut book = Book::default();
         (book.sealed, book.models, book.work) = (self.sealed.clone(), self.models.clone(), self.work.successor());
-        book.detached = self.detached.for_express();
+        (book.detached, book.namesakes) = (self.detached.for_express(), self.namesakes.clone());
         book
     }
 

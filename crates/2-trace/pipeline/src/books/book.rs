@@ -26,7 +26,7 @@ use super::long_requests::LongRequests;
 use super::losses::Losses;
 use super::saved::{in_runs, packed};
 use super::suspects::Suspects;
-use crate::linking::{Detached, Marks, Work};
+use crate::linking::{Detached, Marks, Roll, Work};
 use crate::ordinals::Ordinals;
 
 /// More than any packs hold that an owner had read since its checkpoint. An agent's counts can claim any number.
@@ -82,6 +82,9 @@ pub(crate) struct Book {
     pub robbed: Robbed,
     #[serde(skip_serializing_if = "Detached::is_empty")]
     pub detached: Detached,
+    /// While it has several, only its linker can tell how far all of its agents have come.
+    #[serde(skip_serializing_if = "Roll::is_empty")]
+    pub namesakes: Roll,
     pub losses: Losses,
     pub long_requests: LongRequests,
     /// The latest [parting](BatchArrival::is_parting), and its stream as its agent calls it.

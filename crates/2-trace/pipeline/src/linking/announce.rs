@@ -123,7 +123,11 @@ impl Book {
             false => due_ns < median_ns - WAIT_NS_MIN || work.pace.is_hot() && self.waited_ns() > 2 * WAIT_NS_MIN,
         };
         let has_failed = joined.failed.is_some_and(|at| now.instant - at < RETRY_AFTER);
-        if !is_wanted || work.has_namesakes || has_failed || joined.is_announcing || work.announced_view != joined.view
+        if !is_wanted
+            || !self.namesakes.is_empty()
+            || has_failed
+            || joined.is_announcing
+            || work.announced_view != joined.view
         {
             return None;
         }

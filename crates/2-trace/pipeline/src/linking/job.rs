@@ -167,14 +167,14 @@ pub(super) async fn run(context: &Arc<Context>, jobs: Vec<Job>) -> Vec<Done> {
 }
 
 impl Linker {
-    pub fn new(host: Name, finished: Ordinals) -> Box<Self> {
+    pub fn new(host: Name, book: &Book) -> Box<Self> {
         let matcher = HostLinker::new(host, Options::default());
         Box::new(Linker {
             matcher,
-            finished,
+            finished: book.spoken_for(),
             knows_open_spans: false,
             lacks_anchor: false,
-            namesakes: Namesakes::default(),
+            namesakes: Namesakes::after(book.namesakes.clone()),
             lookahead: Lookahead::default(),
             doubles: Doubles::default(),
             replay: None,

@@ -14,6 +14,7 @@ mod namesakes;
 mod pace;
 mod pin;
 mod replay;
+mod roll;
 #[cfg(test)]
 mod skip_tests;
 mod skips;
@@ -44,6 +45,7 @@ pub(crate) use self::detached::Detached;
 use self::job::{Done, Job};
 pub(crate) use self::lookahead::LOOKAHEAD_NS;
 use self::pace::Hurry;
+pub(crate) use self::roll::Roll;
 pub(crate) use self::spares::Spares;
 pub(crate) use self::work::{Marks, Work};
 use self::work::{Moment, announce_again};

@@ -4,16 +4,15 @@
 use std::collections::VecDeque;
 use std::mem::take;
 
-use reqpath_records::{Batch, Instance, Lapse, SECOND_NS, Span, StreamId, Uncovered};
+use reqpath_records::{Batch, Span, StreamId, Uncovered};
 
+use super::roll::{Roll, Run, machine};
 use super::work::SILENT_AFTER_NS;
 
 /// The linker marks the open requests of any more, as it does those of a silent one.
 const AGENTS_MAX: usize = 16;
 /// Over twice what an agent cuts before the slowest counts as silent.
 const WAITING_BATCHES_MAX: usize = 64;
-/// One that is silent this long is taken to be dead, as a host is.
-const MISSED_NS_MAX: i64 = 120 * SECOND_NS;
 
 /// A batch's stream, and when it was cut.
 pub(super) type Source = (StreamId, i64);
@@ -25,17 +24,12 @@ pub(super) struct Namesakes {
     /// One was heard again after another. A restarted agent's streams only follow each other.
     take_turns: bool,
     /// Those that took turns and fell behind with no farewell. The others cannot vouch for them.
-    missed: Vec<Agent>,
+    missed: Roll,
 }
 
 #[derive(Default)]
 struct Agent {
-    stream: StreamId,
-    /// When it cut its first and its latest batch, in cluster time.
-    cuts_ns: (i64, i64),
-    /// Its latest watermark.
-    heard_ns: i64,
-    has_stopped: bool,
+    run: Run,
     /// Of the last batch that was passed on.
     passed_ns: i64,
     open: Vec<Span>,
@@ -70,29 +64,30 @@ fn split_off_until(batch: &mut Batch, until_ns: i64) -> Batch {
 }
 
 impl Namesakes {
+    pub fn after(missed: Roll) -> Self {
+        Namesakes { missed, ..Namesakes::default() }
+    }
+
     /// For a host's next batches, each with its [source](Source). If it `flushes`, nothing is left waiting.
     pub fn merge_all(&mut self, sources: &[Source], batches: &mut Vec<Batch>, flushes: bool) {
         sources.iter().zip(&mut *batches).for_each(|(&source, batch)| self.merge(source, batch));
         batches.extend(flushes.then(|| self.flush()).flatten());
     }
 
-    pub fn are_several(&self) -> bool {
-        self.take_turns || !self.missed.is_empty()
+    /// For a next linker.
+    pub fn roll(&self) -> Roll {
+        let mut roll = self.missed.clone();
+        roll.add(self.agents.iter().filter(|_| self.take_turns).map(|agent| agent.run));
+        roll
     }
 
-    /// What the missed agents have left uncovered, up to this batch of the others.
     pub fn holes(&self, newest: &Batch) -> impl Iterator<Item = Uncovered> {
-        self.missed.iter().filter(|agent| agent.heard_ns < newest.watermark_ns).map(|agent| {
-            let period = Uncovered::declared(agent.heard_ns, newest.watermark_ns);
-            // No process that is heard has lost anything.
-            let instance = Some(Instance::named(newest.host.as_str(), "", ""));
-            Uncovered { anchor: newest.anchor, lapse: Lapse::Missing, instance, ..period }
-        })
+        self.missed.holes(newest)
     }
 
     fn merge(&mut self, source: Source, batch: &mut Batch) {
         let heard_ns = batch.watermark_ns;
-        let is_apart = |agent: &mut Agent| heard_ns.abs_diff(agent.heard_ns) >= SILENT_AFTER_NS as u64;
+        let is_apart = |agent: &mut Agent| heard_ns.abs_diff(agent.run.heard_ns) >= SILENT_AFTER_NS as u64;
         let mut gone = Vec::from_iter(self.agents.extract_if(.., is_apart));
         let (took_turns, mut agent) = (self.take_turns, self.take_out(source));
         if self.take_turns && !took_turns {
@@ -101,7 +96,8 @@ impl Namesakes {
         }
         gone.extend(self.agents.drain(..self.agents.len().saturating_sub(AGENTS_MAX - 1)));
         self.take_turns &= !self.agents.is_empty();
-        (agent.heard_ns, agent.has_stopped) = (heard_ns, batch.last);
+        (agent.run.heard_ns, agent.run.has_stopped) = (heard_ns, batch.last);
+        agent.run.machine = machine(&batch.addresses);
         if self.take_turns {
             let (spans, open, lossy) = (take(&mut batch.spans), take(&mut batch.open), take(&mut batch.lossy));
             agent.waiting.push_back(Batch { spans, open, lossy, ..Batch::empty(batch.host, heard_ns) });
@@ -114,35 +110,31 @@ impl Namesakes {
         }
         self.agents.push(agent);
         gone.iter_mut().for_each(|agent| agent.pass_on(i64::MAX, batch));
-        self.follow_missed(gone.into_iter().filter(|_| took_turns), heard_ns);
+        self.missed.add(gone.iter().map(|agent| agent.run).filter(|run| took_turns && run.heard_ns < heard_ns));
+        self.missed.forget_dead(heard_ns);
         if self.take_turns {
+            let heard = Vec::from_iter(self.agents.iter().map(|agent| agent.run));
+            self.missed.tick_off(&heard);
+            self.agents[heard.len() - 1].run.company = self.missed.company(&heard);
             self.speak_for_all(batch);
         }
     }
 
-    /// One is back once an agent that began later takes turns, since it may have restarted.
-    fn follow_missed(&mut self, gone: impl Iterator<Item = Agent>, heard_ns: i64) {
-        self.missed.extend(gone.filter(|agent| !agent.has_stopped && agent.heard_ns < heard_ns));
-        let is_back =
-            |missed: &Agent| self.take_turns && self.agents.iter().any(|agent| agent.cuts_ns.0 > missed.cuts_ns.1);
-        self.missed.retain(|agent| heard_ns.saturating_sub(agent.heard_ns) < MISSED_NS_MAX && !is_back(agent));
-        self.missed.truncate(AGENTS_MAX);
-    }
-
     fn take_out(&mut self, (stream, cut_ns): Source) -> Agent {
-        let Some(place) = self.agents.iter().position(|agent| agent.stream == stream) else {
-            return Agent { stream, cuts_ns: (cut_ns, cut_ns), ..Agent::default() };
+        let Some(place) = self.agents.iter().position(|agent| agent.run.stream == stream) else {
+            return Agent { run: Run { stream, cuts_ns: (cut_ns, cut_ns), ..Run::default() }, ..Agent::default() };
         };
         let mut agent = self.agents.remove(place);
-        agent.cuts_ns.1 = cut_ns;
+        agent.run.cuts_ns.1 = cut_ns;
         // A node that was paused can commit an ended stream's batch long after, but that is from before the others.
-        let overlaps = |other: &Agent| other.cuts_ns.0 <= cut_ns && agent.cuts_ns.0 <= other.cuts_ns.1;
+        let overlaps = |other: &Agent| other.run.cuts_ns.0 <= cut_ns && agent.run.cuts_ns.0 <= other.run.cuts_ns.1;
         self.take_turns |= self.agents[place..].iter().any(overlaps);
         agent
     }
 
     fn speak_for_all(&mut self, batch: &mut Batch) {
-        let slowest_ns = self.agents.iter().filter(|agent| !agent.has_stopped).map(|agent| agent.heard_ns).min();
+        let slowest_ns =
+            self.agents.iter().filter(|agent| !agent.run.has_stopped).map(|agent| agent.run.heard_ns).min();
         (batch.watermark_ns, batch.last) = (slowest_ns.unwrap_or(batch.watermark_ns), slowest_ns.is_none());
         for agent in &mut self.agents {
             agent.pass_on(slowest_ns.unwrap_or(i64::MAX), batch);
@@ -165,7 +157,8 @@ impl Namesakes {
 #[cfg(test)]
 mod tests {
     use reqpath_link::{HostLinker, Library, Options};
-    use reqpath_records::{Fragment, Kind, MILLISECOND_NS, SpanId};
+    use reqpath_platform::tagged;
+    use reqpath_records::{Fragment, Instance, Kind, MILLISECOND_NS, SpanId};
 
     use super::*;
     use crate::linking::tests::call;
@@ -278,6 +271,51 @@ mod tests {
             }
             with_hole.dedup();
             assert_eq!(with_hole, Vec::from_iter((46..=last_hole).map(|number| (number, batch(1, 19).watermark_ns))));
+        }
+    }
+
+    /// `streams` gives the stream of each agent that ships the batch of that number. The host gets a new linker at `moves_at`.
+    fn batches_with_a_hole(
+        moves_at: i64,
+        has_own_address: bool,
+        streams: impl Fn(i64) -> [Option<u64>; 3],
+    ) -> Vec<i64> {
+        let (mut namesakes, mut with_hole) = (Namesakes::default(), Vec::new());
+        for number in 0..140 {
+            if number == moves_at {
+                namesakes = Namesakes::after(tagged::decode(&tagged::encode(&namesakes.roll())).unwrap());
+            }
+            let mut has_hole = false;
+            for (agent, stream) in (0..).zip(streams(number)).filter_map(|(agent, stream)| Some((agent, stream?))) {
+                let addresses = vec![[192, 0, 2, agent as u8 * u8::from(has_own_address)].into()];
+                let mut batch = Batch { addresses, ..batch(agent, number) };
+                namesakes.merge((StreamId(stream), batch.watermark_ns), &mut batch);
+                has_hole = namesakes.holes(&batch).next().is_some();
+            }
+            with_hole.extend(has_hole.then_some(number));
+        }
+        with_hole
+    }
+
+    fn cut_off(number: i64) -> Option<u64> {
+        (!(20..100).contains(&number)).then_some(1)
+    }
+
+    #[test]
+    fn a_third_that_restarts_or_is_new_does_not_stand_for_the_silent_one() {
+        for has_own_address in [false, true] {
+            let restarted = |number| [Some(0), cut_off(number), Some(if number < 60 { 2 } else { 3 })];
+            assert_eq!(batches_with_a_hole(-1, has_own_address, restarted), Vec::from_iter(45..101));
+        }
+        let added = |number| [Some(0), cut_off(number), (number >= 60).then_some(2)];
+        assert_eq!(batches_with_a_hole(-1, true, added), Vec::from_iter(46..101));
+    }
+
+    #[test]
+    fn a_next_linker_misses_one_that_was_silent_already_and_no_other() {
+        for (moves_at, first) in [(10, 46), (22, 22), (60, 46)] {
+            let with_hole = batches_with_a_hole(moves_at, true, |number| [Some(0), cut_off(number), None]);
+            assert_eq!(Vec::from_iter(with_hole.into_iter().filter(|&number| number > 10)), Vec::from_iter(first..101));
         }
     }
 

@@ -7,6 +7,7 @@ use reqpath_link::{HostLinker, Library, Options};
 use reqpath_records::{Batch, Fragment, Lapse, Linked, SECOND_NS, Span, Uncovered};
 
 use super::job::{Job, Linker, link};
+use super::namesakes::Namesakes;
 use super::work::Moment;
 use crate::books::{Book, Books, Stored};
 
@@ -92,7 +93,7 @@ impl Seam {
     pub fn break_off(&mut self, Job { host, linker, untold, .. }: &mut Job) {
         if self.has_unread || self.early.is_some() {
             let matcher = std::mem::replace(&mut linker.matcher, HostLinker::new(*host, Options::default()));
-            (linker.matcher, linker.namesakes) = (matcher.without_spans(), Default::default());
+            (linker.matcher, linker.namesakes) = (matcher.without_spans(), Namesakes::after(linker.namesakes.roll()));
             self.left = std::mem::take(untold).to_vec();
         }
         if let Some(&Batch { watermark_ns, anchor: Some(anchor), .. }) = self.early.as_ref() {

@@ -96,8 +96,6 @@ pub(crate) struct Work {
     failing: Option<Instant>,
     pub(super) pace: Pace,
     pin: Pin,
-    /// Only its linker can then tell how far all of its agents have come.
-    pub(super) has_namesakes: bool,
     /// As of its last step, here or on an earlier owner.
     pub reports: Option<Vec<InstanceReport>>,
 }
@@ -221,7 +219,7 @@ impl Book {
         is_leaving: bool,
     ) -> Job {
         let (now, is_new) = (grant.now, self.work.linker.is_none());
-        let mut linker = self.work.linker.take().unwrap_or_else(|| Linker::new(host, self.spoken_for()));
+        let mut linker = self.work.linker.take().unwrap_or_else(|| Linker::new(host, self));
         let Stretch { within_ns, skipped } = self.stretch(skips_ns);
         // The last of them is read for its progress.
         let unread = skipped.saturating_sub(1);
@@ -319,7 +317,7 @@ impl Book {
             self.detached.note(causes, !now.is_express);
             self.detached.late_classes.extend(linker.matcher.late_classes());
         }
-        work.has_namesakes = work.linker.as_ref().is_some_and(|linker| linker.namesakes.are_several());
+        work.linker.iter().for_each(|linker| self.namesakes = linker.namesakes.roll());
         work.failing = None;
         work.pace.note(effort);
         if let Some(last) = batches.checked_sub(1) {

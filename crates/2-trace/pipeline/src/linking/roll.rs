@@ -1,0 +1,86 @@
+//! The agents that run under a host's name, while they are several. One that is heard cannot vouch for one that is missed,
+//! so the roll goes with the host's book to its next linker.
+
+use std::hash::BuildHasher;
+use std::net::IpAddr;
+
+use reqpath_records::{Batch, Instance, Lapse, SECOND_NS, StreamId, Uncovered};
+use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
+
+/// One that is silent this long is taken to be dead, as a host is.
+const MISSED_NS_MAX: i64 = 120 * SECOND_NS;
+const MISSED_MAX: usize = 32;
+
+/// One stream of one agent.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Run {
+    pub stream: StreamId,
+    /// When it cut its first and its latest batch, in cluster time.
+    pub cuts_ns: (i64, i64),
+    /// Its latest watermark.
+    pub heard_ns: i64,
+    pub has_stopped: bool,
+    /// A hash of its addresses, which outlast a restart.
+    pub machine: u64,
+    /// How many agents the host had when it was last heard.
+    pub company: usize,
+}
+
+/// The runs that are missed. A new linker misses all of them, until it has heard them take turns.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Roll(Vec<Run>);
+
+pub(super) fn machine(addresses: &[IpAddr]) -> u64 {
+    addresses.iter().fold(0, |sum, address| sum.wrapping_add(FxBuildHasher.hash_one(address)))
+}
+
+/// The most that ran at one time, and have not stopped. A restarted agent's runs only follow each other.
+fn side_by_side(runs: &[Run]) -> usize {
+    let running_at =
+        |ns| runs.iter().filter(|it| !it.has_stopped && (it.cuts_ns.0..=it.cuts_ns.1).contains(&ns)).count();
+    runs.iter().map(|run| running_at(run.cuts_ns.0)).max().unwrap_or(0)
+}
+
+impl Roll {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn add(&mut self, runs: impl Iterator<Item = Run>) {
+        for run in runs.filter(|run| !run.has_stopped) {
+            if self.0.len() < MISSED_MAX && self.0.iter().all(|missed| missed.stream != run.stream) {
+                self.0.push(run);
+            }
+        }
+    }
+
+    /// How many agents the host has, while these are heard.
+    pub(super) fn company(&self, heard: &[Run]) -> usize {
+        self.0.iter().map(|missed| missed.company).fold(side_by_side(heard), usize::max)
+    }
+
+    /// For runs that take turns. A later one stands for one that is missed only if it is on that machine, and makes the
+    /// number full again: machines may share their addresses.
+    pub(super) fn tick_off(&mut self, heard: &[Run]) {
+        self.0.retain(|missed| {
+            let goes_on = |run: &Run| run.stream == missed.stream && run.cuts_ns.1 > missed.cuts_ns.1;
+            let follows = |run: &Run| run.machine == missed.machine && run.cuts_ns.0 > missed.cuts_ns.1;
+            !(heard.iter().any(goes_on) || heard.iter().any(follows) && side_by_side(heard) >= missed.company)
+        });
+    }
+
+    pub(super) fn forget_dead(&mut self, watermark_ns: i64) {
+        self.0.retain(|missed| watermark_ns.saturating_sub(missed.heard_ns) < MISSED_NS_MAX);
+    }
+
+    /// What the missed agents have left uncovered, up to this batch of the others.
+    pub(super) fn holes(&self, newest: &Batch) -> impl Iterator<Item = Uncovered> {
+        self.0.iter().filter(|missed| missed.heard_ns < newest.watermark_ns).map(|missed| {
+            let period = Uncovered::declared(missed.heard_ns, newest.watermark_ns);
+            // No process that is heard has lost anything.
+            let instance = Some(Instance::named(newest.host.as_str(), "", ""));
+            Uncovered { anchor: newest.anchor, lapse: Lapse::Missing, instance, ..period }
+        })
+    }
+}
