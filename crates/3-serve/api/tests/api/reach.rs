@@ -262,3 +262,19 @@ async fn a_dead_consumer_shows_in_a_short_period_however_long_ago_it_died() {
         assert_eq!(finding["place"]["service"], "worker", "{finding}");
     }
 }
+
+#[tokio::test]
+async fn a_consumer_on_a_timer_is_named_only_once_it_misses_a_round() {
+    for (every, last, is_named) in
+        [(600, 9_410, false), (600, 9_700, false), (300, 9_710, false), (3_000, 8_800, false), (600, 8_600, true)]
+    {
+        let round = |tick: i64| if tick <= last && (last - tick) % every == 0 { every as usize } else { 0 };
+        let work = |tick| vec![hop("worker", "process labels", 5).exchange("process"); round(tick)];
+        let traces = play(700..1000, |tick| work(tick).into_iter().chain([web([send()])]));
+        let server = Server::with(&traces, Cluster::default()).await;
+        for since in ["15s", "2m"] {
+            let finding = &server.json(&format!("/api/v1/overview?since={since}"), 200).await["finding"];
+            assert_eq!(finding["mood"], if is_named { "failing" } else { "calm" }, "{every}, {last}: {finding}");
+        }
+    }
+}

@@ -13,6 +13,17 @@ use crate::{Case, Culprit, Doubt, Fault, Harm, Party, Symptom};
 /// Nobody waits for a message as for a page, so it is late only after this long.
 const LATE_NS: f64 = SECOND_NS as f64;
 
+/// If a queue is emptied only now and then, as on a timer: the most messages of one round. So many may wait for the next.
+fn round(sent: &[f64], taken: &[f64]) -> Option<f64> {
+    let steps = Vec::from_iter(sent.iter().copied().zip(taken.iter().copied()));
+    let is_idle = |&(sent, taken): &(f64, f64)| taken < TENTH * sent;
+    let keeps_pace = |&(sent, taken): &(f64, f64)| sent.max(taken) < NUDGED * sent.min(taken);
+    let has_rested = steps[..steps.iter().rposition(|it| it.1 > 0.0 && !is_idle(it))?].iter().any(is_idle);
+    let was_steady = steps.windows(FEW as usize).any(|it| it.iter().all(keeps_pace));
+    let rounds = steps.split(is_idle).map(|round| round.iter().map(|it| it.1).sum());
+    rounds.reduce(f64::max).filter(|_| has_rested && !was_steady)
+}
+
 impl Case<'_> {
     pub(super) fn backlogs(&self, service: Name, flow: &Flow) -> impl Iterator<Item = Harm> {
         flow.series.iter().filter_map(move |series| self.backlog(service, flow, series))
@@ -63,12 +74,18 @@ impl Case<'_> {
             done.change(spell).loss().min(consumers.per(|it| it.durations.count, &sent).change(spell).loss())
                 - series.unheard(spell, timeline)
         };
+        let taken = Vec::from_iter(consumers.steps().iter().map(|it| it.durations.count));
+        let round = round(&sent, &taken);
+        let is_overdue =
+            |it: Contrast| round.is_none_or(|round| it.hot.sum(&sent) - it.hot.sum(&taken) >= DOUBLED * round);
         // The newest may still be in hand.
         let seconds_min = MANY.max(FAR * series.quick_ns()? / 1e9);
         let fall = |share: f64| {
             let goes_on =
                 |it: Contrast| done.change(Contrast { hot: it.hot & timeline.period, ..it }).fell(share, HINT);
-            let has_fallen = |&it: &Contrast| done.change(it).fell(share, CLEAR) && waiting(it) >= MANY && goes_on(it);
+            let has_fallen = |&it: &Contrast| {
+                done.change(it).fell(share, CLEAR) && waiting(it) >= MANY && goes_on(it) && is_overdue(it)
+            };
             // It may have begun before the period.
             largest(
                 timeline.ends(timeline.recent().before(timeline.period.last()? + 1), 0.0).filter(has_fallen),
