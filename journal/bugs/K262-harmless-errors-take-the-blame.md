@@ -19,3 +19,17 @@ pushed that share down. Calls that the bug left out passed for an open breaker.
 **Not taken.** Only the calls' own time. A pause before a retry is the caller's own time, so the caller would be named for every back-off.
 
 **Left.** A cache that hides an outage until it runs out leaves the records of a later bug that fails every request. The callee is named, with a hedge.
+
+## Calls that are missing
+
+Drawn scenes then showed five more wrong culprits. In each a service failed or hung before it called, and something slight passed for a sign that the callee had broken.
+
+| Seed | The false sign | Now |
+| --- | --- | --- |
+| 2722 | Three of the callee's steady errors, taken to have opened a breaker | No breaker is open while calls go well step after step. Last errors that may be chance give only a hedge |
+| 1716 | Another caller had stopped calling too, for a fault of its own | It must have stopped at the same time, and not fail at another callee |
+| 3630 | Refusals that every request got past | They are no sign |
+| 3543 | Old, harmless errors. Requests that hang have added no time yet, so the errors' time seemed to be all of it | They explain none |
+| 2664 | Stalls that requests had borne for 35 s | A hedge, and no sign if the requests do not fail fast |
+
+**Tests.** Those seeds but the last, in `tests/api/drawn/mod.rs`.

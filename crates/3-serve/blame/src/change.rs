@@ -198,6 +198,11 @@ impl Contrast {
         Some(Contrast { hot, calm: usual.before(hot.first()?) | later })
     }
 
+    /// The last two calm steps before the hot ones.
+    pub fn last_calm(self) -> Steps {
+        self.calm.before(self.hot.first().unwrap_or(0)).iter().rev().take(2).collect()
+    }
+
     /// With the steps that led up to the hot ones, and the last calm one, since spans are filed by when their request began.
     pub fn since_onset(self) -> Contrast {
         let first = self.hot.first().unwrap_or(0);

@@ -4,11 +4,11 @@ use reqpath_records::{MILLISECOND_NS, Name, Trouble};
 
 use super::waiting::stall_ns;
 use super::{Complaint, Inquiry};
-use crate::change::{Contrast, largest};
+use crate::change::largest;
 use crate::evidence::Edge;
 use crate::flow::{FAILED, Track};
 use crate::scale::*;
-use crate::{Culprit, Fault, Steps};
+use crate::{Culprit, Fault};
 
 /// A sample of an unreadable connection's waits must have grown by this much.
 const SAMPLED_RISE_NS: f64 = 20.0 * MILLISECOND_NS as f64;
@@ -130,7 +130,8 @@ impl<'a> Inquiry<'a> {
             Complaint::Time(ns) => {
                 let share = lead.calls / now.spans;
                 let may_pause = !were_borne && (are_retried || lead.fault != Fault::Errors && !are_got_past);
-                let taken = (failed.ns + retries * now.served().1) / ns.max(1.0);
+                // Requests that hang have added no time yet, so any would seem to be all of it.
+                let taken = if ns > 0.0 { (failed.ns + retries * now.served().1) / ns } else { 0.0 };
                 let explained =
                     if may_pause { taken.max(self.share_of_slowed(edge.caller, lead.calls)) } else { taken };
                 ((are_retried || lead.fault != Fault::Errors) && share >= SLIGHT && lead.calls >= MANY)
@@ -141,8 +142,7 @@ impl<'a> Inquiry<'a> {
 
     /// Whether as many calls had been failing for a while when their caller was last well.
     pub(super) fn failures_were_borne(&self, calls: &Track) -> bool {
-        let (failed, Contrast { hot, calm }) = (calls.troubles(&FAILED), self.contrast);
-        let last: Steps = calm.before(hot.first().unwrap_or(0)).iter().rev().take(2).collect();
+        let (failed, hot, last) = (calls.troubles(&FAILED), self.contrast.hot, self.contrast.last_calm());
         last.len() == 2
             && failed.over(last).amount >= MANY
             && last.iter().all(|step| RISEN * failed.at(step).rate() >= failed.over(hot).rate())

@@ -6,7 +6,7 @@ use reqpath_records::{MILLISECOND_NS, Trouble};
 use super::leads::FAILING;
 use super::waiting::stall_ns;
 use super::{Complaint, Inquiry, Lead};
-use crate::change::Measure;
+use crate::change::{Change, Measure};
 use crate::evidence::Edge;
 use crate::flow::{FAILED, Flow, Series, Track};
 use crate::purpose::{is_handshake, is_probe};
@@ -24,7 +24,10 @@ impl<'a> Inquiry<'a> {
         let Complaint::Failures(failures) = complaint else {
             // Requests that wait for a connection have not ended, so the calls that they would make are missed by time.
             // However briefly the callee was down, they leave a queue behind.
-            let is_broken = |lead: &Lead| lead.fault != Fault::Hangs && self.since_onset().extra(calls, &FAILED) >= FEW;
+            let is_broken = |lead: &Lead| {
+                let is_harmless = lead.fault == Fault::Errors && self.failures_were_borne(calls);
+                lead.fault != Fault::Hangs && self.since_onset().extra(calls, &FAILED) >= FEW && !is_harmless
+            };
             let last_calls = || self.way_of_failing(edge).filter(|lead| is_broken(lead) && self.has_stopped(edge));
             let lead = self.shut_connections(edge).or_else(last_calls)?;
             let is_confirmed = self.refused_calls(edge) >= FEW && self.refusals_at(edge) > 0.0;
@@ -44,7 +47,13 @@ impl<'a> Inquiry<'a> {
                 .shut_connections(edge)
                 .filter(|_| is_unknown && (self.contrast.calm.is_empty() || edge.is_unreadable()));
         };
-        let tripped = || self.shut_connections(edge).or_else(|| self.tripped(edge, series, &load));
+        // Requests that got past its last refusals fail of something else.
+        let kinds = [Trouble::Refused, Trouble::Unreachable];
+        let marked = self.contrast.since_onset().hot.filter(|step| calls.steps()[step].troubled(&kinds).spans > 0.0);
+        let refused = calls.over(marked.iter().rev().take(2).collect()).troubled(&kinds);
+        let are_got_past = refused.spans >= FEW && refused.passed >= MOST * refused.spans;
+        let tripped =
+            || self.shut_connections(edge).filter(|_| !are_got_past).or_else(|| self.tripped(edge, series, &load));
         let lead = tripped().map(|it| (it, FAILING)).or_else(|| Some((self.vanished(accused, edge)?, MOST)));
         lead.map(|(lead, weight)| lead.explaining(missing / failures, weight))
     }
@@ -98,15 +107,33 @@ impl<'a> Inquiry<'a> {
         // No breaker fails requests over a callee that they do without, or opens long after its calls began to fail.
         let is_harmless =
             series.are_got_past(self.contrast.hot) && (failed_share >= MOST || self.failures_were_borne(series));
+        // One that is open lets no calls through step after step, and would close if they went well.
+        let hot = self.contrast.hot;
+        let later = hot.after(hot.first()?);
+        let go_on = !later.is_empty() && later.iter().all(|step| series.steps()[step].well() > 0.0);
+        let may_be_open = left <= SOME && !(go_on && later.has_neighbours());
         if let Some(lead) = self.way_of_failing(edge).filter(is_telling)
             && !is_harmless
-            && (left <= SOME || failed_share >= TRIPPING_SHARE)
+            && (may_be_open || failed_share >= TRIPPING_SHARE)
         {
-            return Some(Lead { is_ambiguous: left > SOME && failed_share < MOST, ..lead });
+            // Of errors that it always had, a few more may come by chance.
+            let last = edge.flow.troubles(&FAILED).rise(self.contrast.since_onset());
+            let is_sign = lead.fault != Fault::Errors || last.rose(RISEN, LIKELY);
+            let is_open = left <= SOME && (failed_share >= TRIPPING_SHARE || is_sign && !go_on);
+            return Some(Lead { is_ambiguous: !is_open && failed_share < MOST, ..lead });
         }
         let time = series.durations().rise(self.contrast.since_onset());
         let has_stalled = stall_ns(&time).is_some_and(|each_ns| each_ns >= TRIPPING_NS.max(FAR * time.usual.rate()));
-        (left <= HALF && has_stalled).then(|| Lead { method: Some(series.method), ..Lead::new(edge, Fault::Slow) })
+        // Stalls that requests had borne for a while may not have opened it, and surely have not if they do not fail fast.
+        let before = Change { now: series.durations().over(self.contrast.since_onset().last_calm()), ..time };
+        let were_borne = before.factor() >= RISEN && before.factor() - 1.0 >= SOME * (time.factor() - 1.0);
+        let failed = self.evidence.served.get(&edge.caller).map(|it| it.over(hot).troubled(&FAILED));
+        let fail_slowly = failed.is_some_and(|it| Some(it.ns) > stall_ns(&time).map(|ns| FAR * ns * it.spans));
+        (left <= HALF && has_stalled && !(were_borne && fail_slowly)).then(|| Lead {
+            method: Some(series.method),
+            is_ambiguous: were_borne,
+            ..Lead::new(edge, Fault::Slow)
+        })
     }
 
     /// A callee whose name no longer resolves refuses nothing. But its health checks or its other callers stop too, or the
@@ -121,10 +148,18 @@ impl<'a> Inquiry<'a> {
         let has_lost = |other: &Edge| other.flow.missing(self.contrast, &self.load_of(other.caller)).is_some();
         let was_probed =
             self.evidence.served_by(edge.callee).is_some_and(|it| probes(it) >= FEW) && probes(&edge.flow) == 0.0;
-        let is_confirmed = was_probed || self.evidence.other_callers(edge).any(has_lost);
+        let is_confirmed = was_probed || self.evidence.other_callers(edge).any(|it| self.stopped_with(it, edge));
         let is_alone = self.evidence.siblings(edge).map(has_lost).reduce(|a, b| a || b) == Some(false);
         (is_confirmed || is_alone && accused.has(Doubt::UnseenUpstream))
             .then(|| Lead { is_ambiguous: !is_confirmed, ..Lead::new(edge, Fault::Gone) })
+    }
+
+    /// Whether another caller's calls stopped at the same time, and not because its requests fail at another callee first.
+    fn stopped_with(&self, other: &Edge, edge: &Edge) -> bool {
+        let elsewhere: f64 = self.evidence.siblings(other).map(|it| self.extra(&it.flow, &FAILED)).sum();
+        let lost = other.flow.missing(self.contrast, &self.load_of(other.caller));
+        let [last, others_last] = [edge, other].map(|it| it.flow.steps().iter().rposition(|it| it.spans > 0.0));
+        lost.is_some_and(|(_, lost)| elsewhere < HALF * lost) && others_last.map(|step| step + 1) >= last
     }
 
     /// Whether, by the end, the edge has no more calls and its callee no more requests from anyone.
