@@ -19,3 +19,19 @@ An instance against its own past alone: a new heavy route slows all instances al
 
 **Cost.** An overview that would be calm also reads the instances' roll-ups. Seven recorded healthy runs of the shop, four with pauses of
 `web`, were calm in 84 of 84 overviews.
+
+## What the last test still missed
+
+In 2,000 drawn scenes, 71 overviews were calm during harm.
+
+| Cause | Now |
+| --- | --- |
+| The tail had only doublings. A route of 80 ms that took 230 ms was not twice as slow at 131 ms, and never reached 262 | Each bucket from twice the route's usual time is tried too |
+| A step that lay mostly outside the period was not judged | The last test judges it, and the period's own traces or failures must show the harm |
+| A bout was diluted by the well time after it | Its end is tried too, against a higher bar |
+| Pauses were counted only within the period, and a long request hid the short ones beside it | They are counted since the onset, the shortest first |
+| A young cluster's past was too short to prove a large share new | One of 5% or more that was never there needs only a hint |
+
+**A wrong guess.** The steps after a bout seemed fit to say how many requests are usually open. They held the rest of the fault, and requests of 25 s passed for usual.
+
+**Left.** On a route with two requests a second, 15 failures in two minutes are within chance of a past of 40 s that had any (seed 2695).

@@ -15,4 +15,20 @@ at which the busiest harmed entry changed (`dating.rs`). [The decision](../incid
 **Cost.** Up to 48 figures in the catalog for each incident that goes on. The previous release skips them. An incident that it declared gets its
 figures at the next look that accuses its service. With few requests, the end takes longer: 30 requests after an outage, and 600 after 5% of failures.
 
-**Left.** A backlog has no such figures. Nor has a fault that is older than all stored traces.
+A backlog has no such figures.
+
+## Ends that were still wrong
+
+Of 1,866 drawn incidents, 7 ended early and 35 over 100 s late.
+
+| Cause | Now |
+| --- | --- |
+| Failures were named before their onset was clear, so the incident had no figures | It takes the likeliest onset. With none, they must fall to the share that is not named |
+| A mean was back by luck, and spoke for the share of slow requests | It does not. The culprit has such a share of its own too |
+| A later fault of a callee excused its caller's own slowness | Only if the callee is the cause of the incident's first seconds in hindsight |
+| A faint rest was held against the peak | A share that goes on far lower replaces the peak |
+| Another service's fault, too faint to be accused, kept an entry harmed | It prolongs nothing once the culprit's own figures, which had shown the harm, are back |
+| Few requests needed five minutes to show a tenth of the harm | One minute will do if half of it would have shown |
+| An incident with no figures waited a minute for an all-clear that another culprit took away | It gives way after 22 s, as documented |
+
+**Left.** If another fault leaves the culprit uncalled, nothing shows that it is well, and its incident takes five minutes to end.

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use reqpath_records::{Kind, MILLISECOND_NS, Name, SECOND_NS, Trouble};
-use reqpath_store::figures::{Beyond, Figures, Site, TAIL_FROM_NS};
+use reqpath_store::figures::{Beyond, CLASS_BUCKETS, Figures, Site, bucket_from_ns};
 
 use crate::change::{Change, Contrast, Measure, Sample, largest, quantile};
 use crate::open::Open;
@@ -64,7 +64,7 @@ pub(crate) struct Delay {
 }
 
 pub(crate) fn tail_from_ns(class: usize) -> f64 {
-    TAIL_FROM_NS * (class as f64).exp2()
+    bucket_from_ns(CLASS_BUCKETS * class)
 }
 
 impl Deref for Series {
@@ -140,12 +140,12 @@ impl Track {
         self.ratio(|it| it.in_tail(class), |it| it.spans)
     }
 
-    /// Those that a slight shift could add to them: all of half that time, or a few times as many if most take far less.
-    pub fn near_stalls(&self, class: usize) -> Measure {
+    /// Those that a slight shift could bring to a bucket: all of half its time, or a few times as many if most take far less.
+    pub fn near(&self, bucket: usize) -> Measure {
         let near = |it: &Figures| {
-            let wider = class.checked_sub(1).map_or(it.spans, |class| it.in_tail(class));
-            let is_far = DOUBLED * it.durations.mean_ns() <= tail_from_ns(class);
-            if is_far { wider.min(FAR * it.in_tail(class)) } else { wider }
+            let wider = bucket.checked_sub(CLASS_BUCKETS).map_or(it.spans, |bucket| it.reaching(bucket));
+            let is_far = DOUBLED * it.durations.mean_ns() <= bucket_from_ns(bucket);
+            if is_far { wider.min(FAR * it.reaching(bucket)) } else { wider }
         };
         self.ratio(near, |it| it.spans)
     }

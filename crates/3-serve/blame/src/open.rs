@@ -67,14 +67,16 @@ impl Series {
         let test = ShareTest { timeline, judged: timeline.recent(), chances: 1, burst_share_min: 0.0 };
         let stalls = self.stalls(overdue_class());
         let rise = test.rise(&stalls).filter(|&it| stalls.change(it).factor() >= DOUBLED);
-        rise.map_or(timeline.all(), |it| it.calm).filter(|step| self.steps()[step].served().0 > 0.0)
+        let earlier = rise.and_then(|it| Some(it.calm.before(it.hot.first()?)));
+        let sound = earlier.map_or(timeline.all(), |it| it - stalls.high(it, it, DOUBLED));
+        sound.filter(|step| self.steps()[step].served().0 > 0.0)
     }
 
     /// At most how long its spans were overdue, for each second. That is how many were at once.
     fn overdue_seconds(&self, timeline: &Timeline) -> Measure {
         let seconds = |it: &Figures| {
-            let classes = overdue_class()..it.tail.len();
-            classes.map(|class| it.tail[class] * tail_from_ns(class)).sum::<f64>() / SECOND_NS as f64
+            let classes = overdue_class()..it.tail_classes();
+            classes.map(|class| it.in_tail(class) * tail_from_ns(class)).sum::<f64>() / SECOND_NS as f64
         };
         self.per(seconds, &Vec::from_iter(timeline.seconds.iter().map(|it| it.max(1.0))))
     }

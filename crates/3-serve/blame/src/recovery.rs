@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 
 use reqpath_catalog::{Harmed, Ill, Indicator, Subject};
 use reqpath_records::{Name, Stuck, Trouble};
-use reqpath_store::figures::Figures;
+use reqpath_store::figures::{CLASS_BUCKETS, Figures};
 
-use crate::change::{Change, Measure, Sample};
+use crate::change::{Change, Contrast, Measure, Sample, largest};
 use crate::evidence::add_to;
 use crate::flow::{FAILED, Flow, MILD_NS, NOTICED_NS, Series, Track};
 use crate::harm::is_awaited;
@@ -23,7 +23,9 @@ const TURNED_DOWN: [Trouble; 2] = [Trouble::Throttled, Trouble::Rejected];
 pub enum Recovery {
     /// It is as usual, in so many requests that a tenth of the harm would have shown.
     Back,
-    /// The same in too few, or in none.
+    /// The same in so many that half of it would have.
+    Ceased,
+    /// The same in fewer, or in none.
     Quiet,
     /// It is higher than usual, which may be chance.
     Raised,
@@ -37,6 +39,8 @@ pub struct Reading {
     pub hot: Steps,
     /// Its failures began neither at the culprit nor on the way to it.
     pub is_anothers: bool,
+    /// The share at which it goes on, if that is far lower than it was.
+    pub rest: Option<f64>,
 }
 
 /// An indicator by step, and what the requests that are overdue now add to it.
@@ -68,18 +72,35 @@ fn has_risen(ill: Ill, change: &Change, deviations: f64) -> bool {
 
 impl Evidence {
     /// The figures that rose with a harm: its culprit's, and then those of the entries that reach it, the busiest first.
-    pub fn harmed_by(&self, Harm { culprit, symptom, spell, .. }: &Harm) -> Vec<Harmed> {
-        let Some(spell) = spell else { return Vec::new() };
+    pub fn harmed_by(&self, harm: &Harm) -> Vec<Harmed> {
+        let (timeline, failures) =
+            (&self.timeline, Measure::of(&self.failures_begun_at(harm.culprit.party), &self.requests));
+        // Many failures are named before their onset is clear, and even if they have none.
+        let onset = || largest(timeline.ends(timeline.recent(), 0.0), |&it| failures.change(it).deviations());
+        let risen = harm.spell.or_else(onset).map(|spell| self.risen_with(harm, spell));
+        let steady = || self.risen_with(harm, Contrast { hot: timeline.period, calm: Steps::default() });
+        risen.filter(|it| !it.is_empty()).unwrap_or_else(steady)
+    }
+
+    fn risen_with(&self, Harm { culprit, symptom, .. }: &Harm, spell: Contrast) -> Vec<Harmed> {
         let risen = |subject: &Subject, ill| {
             let indicator = Indicator { subject: subject.clone(), ill };
             let (gauge, onset) = (self.gauge(&indicator)?, spell.since_onset());
+            let now = gauge.over(spell.hot);
             let usual = match (subject, ill) {
+                // What was never better must come down to the share that is not named.
+                (Subject::Culprit(..), Ill::Failed) if spell.calm.is_empty() => {
+                    Sample::count(RARE * spell.hot.sum(&self.requests), now.exposure)
+                }
                 (&Subject::Entry(service, method), Ill::Stalled(class)) => {
-                    self.series(service, method)?.near_stalls(class).rise(onset).usual
+                    self.series(service, method)?.near(CLASS_BUCKETS * class).rise(onset).usual
+                }
+                (&Subject::Culprit(_, method), Ill::Stalled(class)) => {
+                    let series = self.series_of(culprit.party, ill).filter(|it| Some(it.method) == method);
+                    Track::sum(series.map(|it| &**it)).near(CLASS_BUCKETS * class).rise(onset).usual
                 }
                 _ => gauge.measure.rise(onset).usual,
             };
-            let now = gauge.over(spell.hot);
             (now.amount >= FEW && has_risen(ill, &Change { now, usual }, LIKELY)).then(|| Harmed {
                 indicator,
                 usual: usual.rate(),
@@ -87,6 +108,8 @@ impl Evidence {
                 risen_to: now.rate(),
             })
         };
+        let classes = self.served.values().map(|it| it.over(spell.hot).tail_classes()).max().unwrap_or(0);
+        let stalled = |subject: &Subject| (0..classes).find_map(|class| risen(subject, Ill::Stalled(class)));
         let own = |method| Subject::Culprit(culprit.party.to_string(), method);
         let shown = match symptom {
             Symptom::FailedCalls => return Vec::from_iter(risen(&own(None), Ill::FailedCalls)),
@@ -99,7 +122,9 @@ impl Evidence {
         let methods = BTreeSet::from_iter(self.series_of(culprit.party, shown).map(|it| it.method.as_str()));
         let mut harmed = Vec::new();
         for subject in [None].into_iter().chain(methods.into_iter().map(|it| Some(it.into()))).map(own) {
-            harmed.extend(ills.into_iter().filter_map(|ill| risen(&subject, ill)));
+            let own = Vec::from_iter(ills.into_iter().filter_map(|ill| risen(&subject, ill)));
+            let stalled = own.iter().any(|it| it.indicator.ill == Ill::Slow).then(|| stalled(&subject)).flatten();
+            harmed.extend(own.into_iter().chain(stalled));
         }
         // An entry's other ills may be another culprit's.
         let ills = ills.into_iter().filter(|&ill| ill == shown || harmed.iter().any(|it| it.indicator.ill == ill));
@@ -108,8 +133,7 @@ impl Evidence {
         for (service, series) in entries {
             let entry = Subject::Entry(service, series.method);
             harmed.extend(ills.iter().filter_map(|&ill| risen(&entry, ill)));
-            let mut classes = (0..series.over(spell.hot).tail.len()).filter(|_| ills.contains(&Ill::Slow));
-            harmed.extend(classes.find_map(|class| risen(&entry, Ill::Stalled(class))));
+            harmed.extend(ills.contains(&Ill::Slow).then(|| stalled(&entry)).flatten());
         }
         harmed
     }
@@ -118,21 +142,25 @@ impl Evidence {
     pub fn read(&self, harmed: &Harmed, culprit: &str) -> Reading {
         let (period, ill, limit) = (self.timeline.period, harmed.indicator.ill, limit(harmed));
         let Some(gauge) = self.gauge(&harmed.indicator) else {
-            return Reading { recovery: Recovery::Quiet, hot: Steps::default(), is_anothers: false };
+            return Reading { recovery: Recovery::Quiet, hot: Steps::default(), is_anothers: false, rest: None };
         };
         let (now, usual) =
             (gauge.over(period), Sample::count(harmed.usual * harmed.usual_requests, harmed.usual_requests));
         let is_above = |deviations| {
             has_risen(ill, &Change { now, usual }, deviations) && (ill != Ill::Slow || now.rate() >= limit)
         };
-        let is_clearly_below = match ill {
-            Ill::Slow => now.exposure >= FEW / TENTH && now.rate() < limit,
-            _ => now.amount + HINT * now.amount.sqrt() + FEW < limit * now.exposure,
+        let is_clearly_below = |level: f64| match ill {
+            Ill::Slow => now.exposure >= FEW / TENTH,
+            _ => now.amount + HINT * now.amount.sqrt() + FEW < level * now.exposure,
         };
         let recovery = match () {
             () if now.amount >= FEW && is_above(LIKELY) => Recovery::Harmed,
             () if is_above(HINT) => Recovery::Raised,
-            () if is_clearly_below => Recovery::Back,
+            () if now.rate() >= limit => Recovery::Quiet,
+            () if is_clearly_below(limit) => Recovery::Back,
+            () if is_clearly_below(HALF * (harmed.usual + harmed.risen_to)) && now.exposure >= PLENTY => {
+                Recovery::Ceased
+            }
             () => Recovery::Quiet,
         };
         let from = limit.min(HALF * (harmed.usual + now.rate()));
@@ -148,7 +176,14 @@ impl Evidence {
                 let own: f64 = parties.map(|it| period.sum(&self.failures_begun_at(it))).sum();
                 own + gauge.open.amount < SOME * Change { now, usual }.excess()
             });
-        Reading { recovery, hot: period.filter(|step| recovery == Recovery::Harmed && is_hot(step)), is_anothers }
+        let hot = period.filter(|step| recovery == Recovery::Harmed && is_hot(step));
+        // A lone step may hold only the last moment of the full harm.
+        let rest = hot.iter().map(|step| gauge.measure.at(step).rate()).fold(now.rate(), f64::max);
+        let has_eased = ill != Ill::Slow
+            && hot.len() > 1
+            && gauge.open.amount == 0.0
+            && rest < HALF * (harmed.usual + harmed.risen_to);
+        Reading { recovery, hot, is_anothers, rest: has_eased.then_some(rest) }
     }
 
     fn party_named(&self, name: &str) -> Option<Party> {
@@ -244,7 +279,13 @@ impl Evidence {
                 track.steps().iter().map(own).collect()
             }
             Ill::Slow => track.durations(),
-            Ill::Stalled(_) => return None,
+            // Each slow call may have held one of its requests up.
+            Ill::Stalled(class) => {
+                let calls = Track::sum(self.edges_of(party).iter().map(|it| &*it.flow)).stalls(class);
+                let own =
+                    |(step, it): (usize, &Figures)| Sample::count(it.in_tail(class) - calls.at(step).amount, it.spans);
+                track.steps().iter().enumerate().map(own).collect()
+            }
         })
     }
 }

@@ -21,6 +21,11 @@ pub(crate) struct ShareTest<'a> {
     pub burst_share_min: f64,
 }
 
+/// What the largest of so many chances reaches as seldom as one reaches these deviations.
+fn among(deviations: f64, chances: f64) -> f64 {
+    (deviations.powi(2) + 2.0 * chances.max(1.0).ln()).sqrt()
+}
+
 impl Change {
     /// The same for the rest of the exposure.
     fn rest(&self) -> Change {
@@ -56,6 +61,17 @@ impl Measure {
         quantile(changes.map(|it| it.share_deviations()), 2.0 / 3.0).unwrap_or(0.0)
     }
 
+    /// The run of steps that has most beyond the share of them all.
+    fn bout(&self, steps: Steps) -> Steps {
+        let (share, mut run) = (self.over(steps).rate(), (Steps::default(), 0.0));
+        let runs = steps.iter().map(|step| {
+            let (steps, sum) = if run.1 > 0.0 { run } else { Default::default() };
+            run = (steps | Steps::from_iter([step]), sum + self.at(step).amount - share * self.at(step).exposure);
+            run
+        });
+        largest(runs, |it| it.1).unwrap_or_default().0
+    }
+
     fn without_burst(&self, steps: Steps) -> Steps {
         let bursts = steps.iter().map(|first| steps.before(first + BURST_STEPS) - steps.before(first));
         steps - largest(bursts, |&burst| self.over(burst).amount).unwrap_or_default()
@@ -76,28 +92,39 @@ impl ShareTest<'_> {
         let steps = self.timeline.recent().before(self.judged.last()? + 1).filter(|it| share.at(it).exposure > 0.0);
         // What began high and came down was warming up.
         let warm = steps - steps.before((steps - usual.high(steps, steps, DOUBLED)).first().unwrap_or(0));
-        let onsets = warm.iter().skip(2).map(|onset| (warm - warm.before(onset), warm.before(onset), 1.0 + TENTH));
+        let onsets = warm.iter().skip(2).map(|onset| (warm - warm.before(onset), warm.before(onset), 1.0 + TENTH, 1));
         // Hours ago the load was another.
-        let candidates = onsets.chain(self.timeline.distant_samples().map(|calm| (steps, calm, DOUBLED)));
-        let by_chance = (LIKELY.powi(2) + 2.0 * (self.chances.max(1) as f64).ln()).sqrt();
+        let distant = self.timeline.distant_samples().map(|calm| (steps, calm, DOUBLED, 1));
+        // The time after a bout would dilute it, and shows what is usual instead. Every step had its chance to be the end.
+        let bout = share.bout(warm);
+        let earlier = warm.before(bout.first().unwrap_or(0));
+        let is_new = Change { now: share.over(bout), usual: usual.over(earlier) }.odds_rose(DOUBLED, HINT);
+        let ended = (is_new && earlier.len() >= 2).then_some((bout, warm - bout, DOUBLED, warm.len()));
         let unrest = share.unrest(warm).max(1.0);
-        let risen = candidates.filter_map(|(since, calm, factor)| {
+        let risen = onsets.chain(distant).chain(ended).filter_map(|(since, calm, factor, ends)| {
+            let by_chance = among(LIKELY, (self.chances * ends) as f64);
             let (hot, before) = (since & self.judged, usual.over(calm));
             let change = |steps| Change { now: share.over(steps), usual: before };
             // A short baseline may be steady by luck. But the unrest of a far larger share is the trouble's own.
             let is_far = change(since).odds_rose(FAR, 0.0);
             let deviations = by_chance * usual.spread(calm).max(if is_far { 1.0 } else { unrest });
+            // A large share is not usual merely because all that is stored is too short to prove it new. Few shares are large.
+            let never_was = self.timeline.distant.is_empty() && usual.over(calm | (steps - warm)).amount == 0.0;
             let is_beyond_chance = |steps| {
                 let is_large = change(steps).now.rate() >= self.burst_share_min;
                 let change = change(if is_large { steps } else { share.without_burst(steps) });
+                let is_unheard_of = never_was && is_large && change.now.rate() >= SLIGHT;
+                let deviations = if is_unheard_of { among(HINT, TENTH * self.chances as f64) } else { deviations };
                 change.now.amount >= SEVERAL && change.odds_rose(factor, deviations)
             };
             // What comes and goes is held against its own earlier bouts.
             let lead_up = since - self.judged;
-            let has_lasted = || {
-                lead_up.filter(|it| change(Steps::from_iter([it])).odds_rose(factor, 0.0)).len()
-                    >= (MOST * lead_up.len() as f64) as usize
+            let goes_on = |step| {
+                let lull = Change { now: share.at(step), usual: share.over(since) };
+                change(Steps::from_iter([step])).odds_rose(factor, 0.0)
+                    || is_far && lull.expected() >= 1.0 && !lull.fell(0.0, LIKELY)
             };
+            let has_lasted = || lead_up.filter(goes_on).len() >= (MOST * lead_up.len() as f64) as usize;
             (change(hot).odds_rose(factor, HINT) && [hot, since].into_iter().any(is_beyond_chance) && has_lasted())
                 .then(|| (Contrast { hot, calm }, change(since).deviations()))
         });

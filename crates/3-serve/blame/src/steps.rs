@@ -15,6 +15,8 @@ pub struct Timeline {
     pub seconds: Vec<f64>,
     /// Those that were asked about.
     pub period: Steps,
+    /// Those beside them of which a small part was asked about.
+    pub fringe: Steps,
     /// Samples from long before, which come first.
     pub distant: Steps,
     /// From the oldest stored trace to the newest.

@@ -75,7 +75,8 @@ impl Case<'_> {
         let mut ranking = self.rank(&harms, is_finding).into_iter();
         let (headline, besides) = (ranking.next(), ranking.collect());
         let new_entry = new_entry.map(|entry| Unusual { entry: Some(entry), sign: Sign::NewAndHeavy });
-        let unusual = headline.is_none().then(|| self.requests.unusual().or(new_entry)).flatten();
+        let failed = accusations.iter().map(|it| it.requests).sum();
+        let unusual = headline.is_none().then(|| self.requests.unusual(failed).or(new_entry)).flatten();
         Verdict {
             stalls: if headline.is_none() && unusual.is_none() { self.requests.stalls() } else { Vec::new() },
             slight: largest(slow(), |it| it.amount)

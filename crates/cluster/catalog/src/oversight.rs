@@ -106,7 +106,7 @@ pub struct Harmed {
     /// Before the incident, for each of so many requests.
     pub usual: f64,
     pub usual_requests: f64,
-    /// When it was first seen to have risen.
+    /// When it was first seen to have risen, or to go on far lower.
     pub risen_to: f64,
 }
 

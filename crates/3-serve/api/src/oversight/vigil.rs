@@ -28,22 +28,53 @@ pub(super) struct Check {
     pub recovery: Recovery,
     pub last_hot: Option<Period>,
     pub is_anothers: bool,
+    pub rest: Option<f64>,
 }
 
+type Figure<'a> = (&'a Harmed, &'a Check);
+
 pub(super) enum Turn {
-    /// It has become sure, graver or narrowed to some of the culprit's instances, or has harmed more.
+    /// It has become sure, graver or narrowed to some of the culprit's instances, or has harmed more or eased.
     Revised(Box<Charge>),
     Ended(Ending),
 }
 
-fn is_of_time(harmed: &Harmed) -> bool {
-    matches!(harmed.indicator.ill, Ill::Slow | Ill::Stalled(_))
+fn is_of_time(indicator: &Indicator) -> bool {
+    matches!(indicator.ill, Ill::Slow | Ill::Stalled(_))
+}
+
+fn is_at_entry(harmed: &Harmed) -> bool {
+    matches!(harmed.indicator.subject, Subject::Entry(..))
+}
+
+/// Those with many requests speak for the rest. But a mean is soon back by luck if few requests were slow.
+fn have_reached(level: Recovery, figures: &[Figure]) -> bool {
+    let speaks_for = |one: &Indicator, other: &Indicator| {
+        is_of_time(one) == is_of_time(other) && (one.ill != Ill::Slow || other.ill == Ill::Slow)
+    };
+    figures.iter().all(|(harmed, check)| {
+        let mut proven = figures.iter().filter(|(_, check)| check.recovery <= level);
+        check.recovery < Recovery::Raised && proven.any(|(it, _)| speaks_for(&it.indicator, &harmed.indicator))
+    })
+}
+
+/// Whether the entries' harm showed in the culprit's own figures, and it has since served many requests well.
+fn is_mended(figures: &[Figure]) -> bool {
+    let (entries, own): (Vec<Figure>, Vec<_>) = figures.iter().partition(|it| is_at_entry(it.0));
+    let accounts_for = |own: &Harmed, entry: &Harmed| {
+        own.indicator.ill == entry.indicator.ill && 2.0 * (own.risen_to - own.usual) >= entry.risen_to - entry.usual
+    };
+    own.iter().any(|own| entries.iter().any(|entry| accounts_for(own.0, entry.0)))
+        && have_reached(Recovery::Ceased, &own)
 }
 
 impl Accused {
     fn explains(&self, indicator: &Indicator) -> bool {
         match &indicator.subject {
-            Subject::Entry(..) => self.charge.harmed.iter().any(|it| it.indicator == *indicator),
+            Subject::Entry(..) => self.charge.harmed.iter().any(|Harmed { indicator: own, .. }| {
+                own.subject == indicator.subject
+                    && (own.ill == indicator.ill || is_of_time(own) && is_of_time(indicator))
+            }),
             // A callee can fill its pool, but failures that began in it are its own.
             Subject::Culprit(service, _) => {
                 indicator.ill != Ill::Failed && self.is_clear && self.through.contains(service)
@@ -68,12 +99,15 @@ impl Vigil {
         // Errors that it has always had are not this incident's.
         let is_own = |it: &&Accused| it.charge.service == declared.service;
         let own = look.accused.iter().find(is_own).filter(|it| it.last_hot.is_some() || declared.harmed.is_empty());
-        let is_anothers = |(harmed, check): &(&Harmed, &Check)| {
+        let all = Vec::from_iter(declared.harmed.iter().zip(checks));
+        let is_mended = is_mended(&all);
+        let is_anothers = |(harmed, check): &Figure| {
             check.is_anothers
+                || check.recovery >= Recovery::Raised && is_mended
                 || check.recovery != Recovery::Back
                     && look.accused.iter().any(|it| !is_own(&it) && it.explains(&harmed.indicator))
         };
-        let (anothers, figures): (Vec<_>, Vec<_>) = declared.harmed.iter().zip(checks).partition(is_anothers);
+        let (anothers, figures): (Vec<_>, Vec<_>) = all.into_iter().partition(is_anothers);
         let worst = figures.iter().map(|(_, check)| check.recovery).max();
         if own.is_some() || worst == Some(Recovery::Harmed) {
             let hot = figures.iter().filter_map(|(_, check)| check.last_hot).map(|step| step.until_ms).max();
@@ -81,21 +115,25 @@ impl Vigil {
             [self.harmed_until_ms, self.clear_since_ms] =
                 [hot.or(accused), hot.max(accused)].map(|it| it.unwrap_or(now_ms).min(now_ms));
             self.seen_ms = now_ms;
-            return revised(declared, own?, look.accused.first().is_some_and(|it| is_own(&it)))
-                .map(Box::new)
-                .map(Turn::Revised);
+            let mut charge = declared.clone();
+            for harmed in &mut charge.harmed {
+                let rest = figures.iter().find(|it| it.0 == harmed).and_then(|(_, check)| check.rest);
+                harmed.risen_to = rest.unwrap_or(harmed.risen_to);
+            }
+            let is_first = look.accused.first().is_some_and(|it| is_own(&it));
+            let charge = own.and_then(|own| revised(&charge, own, is_first)).unwrap_or(charge);
+            return (charge != *declared).then(|| Turn::Revised(Box::new(charge)));
         }
-        // Those with many requests speak for the rest.
-        let is_proven = |(harmed, _): &(&Harmed, _)| {
-            figures.iter().any(|(it, check)| is_of_time(it) == is_of_time(harmed) && check.recovery == Recovery::Back)
-        };
-        let is_back = worst < Some(Recovery::Raised) && figures.iter().all(is_proven);
+        let has_rival = !look.is_blind && look.accused.iter().any(|it| it.is_clear);
         let (after_ms, reason) = match () {
-            // A backlog has no such figures, and nor has what was never better.
+            // A backlog has no such figures, and nor has what was never better. Another's trouble takes their all-clear away.
+            () if declared.harmed.is_empty() && has_rival => (GIVES_WAY_AFTER_MS, EndReason::NoLongerSeen),
             () if declared.harmed.is_empty() && !look.is_all_clear => {
                 (UNSEEN_FOR_MS[usize::from(look.requests < MANY_REQUESTS)], EndReason::NoLongerSeen)
             }
-            () if !is_back || look.is_blind => (UNSEEN_FOR_MS[usize::from(!is_back)], EndReason::NoLongerSeen),
+            () if !have_reached(Recovery::Back, &figures) || look.is_blind => {
+                (UNSEEN_FOR_MS[usize::from(!have_reached(Recovery::Ceased, &figures))], EndReason::NoLongerSeen)
+            }
             () if !anothers.is_empty() => (GIVES_WAY_AFTER_MS, EndReason::NoLongerSeen),
             () => (CLEAR_FOR_MS, EndReason::AllClear),
         };
@@ -138,9 +176,12 @@ mod tests {
     }
 
     #[test]
-    fn an_incident_outlasts_pauses_and_doubts_and_no_other_service_ends_or_prolongs_it() {
-        assert_eq!(ended_at(&"A....a????????BBBB".repeat(5)), None);
+    fn an_incident_outlasts_pauses_and_doubts_and_gives_way_once_no_look_holds_it() {
+        assert_eq!(ended_at(&"A....a????????????ABBBB".repeat(5)), None);
         assert_eq!(ended_at("AA......"), Some((6, true)));
-        assert_eq!(["?", "B", "b"].map(|letter| ended_at(&letter.repeat(40))), [Some((30, false)); 3]);
+        assert_eq!(
+            ["?", "B", "b"].map(|letter| ended_at(&letter.repeat(40))),
+            [30, 11, 30].map(|it| Some((it, false)))
+        );
     }
 }

@@ -211,6 +211,7 @@ impl Watch {
                     recovery: it.recovery,
                     last_hot: inquest.last_of(it.hot),
                     is_anothers: it.is_anothers,
+                    rest: it.rest,
                 })
                 .collect(),
         ))
@@ -247,7 +248,7 @@ impl Watch {
                 self.company.insert((charge.service, charge.is_failing));
                 continue;
             }
-            let since_ms = self.beginning_ms(&charge, onset, past).await?.unwrap_or(seen.since_ms).min(now_ms - 1);
+            let since_ms = self.beginning_ms(&charge, onset, seen, past).await?.min(now_ms - 1);
             let (id, slow) = (now_ms.max(after.map_or(0, |id| id + 1)), self.slow_traces(since_ms, now_ms).await?);
             tracing::info!(id, "an incident: {}", charge.headline);
             let incident = Box::new(Incident { id, since_ms, end: None, charge, slow, told: Default::default() });
@@ -256,12 +257,20 @@ impl Watch {
         Ok(None)
     }
 
-    async fn beginning_ms(&self, charge: &Charge, onset: Option<Period>, past: &Past) -> Result<Option<i64>, Problem> {
-        let Some(onset) = onset else { return Ok(None) };
+    async fn beginning_ms(
+        &self,
+        charge: &Charge,
+        onset: Option<Period>,
+        seen: Period,
+        past: &Past,
+    ) -> Result<i64, Problem> {
+        let Some(onset) = onset else {
+            return Ok(dating::beginning_ms(&self.sources, &charge.harmed, seen).await?.unwrap_or(seen.since_ms));
+        };
         let first_hot_ms = onset.until_ms - GRAIN_MS;
         let earliest_ms = past.ends_ms.get(&charge.service).map_or(0, |&end_ms| end_ms.min(first_hot_ms));
         let within = Period { since_ms: onset.since_ms.max(earliest_ms), until_ms: onset.until_ms + GRAIN_MS };
-        Ok(dating::beginning_ms(&self.sources, &charge.harmed, within).await?.or(Some(first_hot_ms)))
+        Ok(dating::beginning_ms(&self.sources, &charge.harmed, within).await?.unwrap_or(first_hot_ms))
     }
 
     /// Whether this harm was there when one of the incidents was declared, and may be its echo. The traces tell, so a next leader agrees.
@@ -281,7 +290,15 @@ impl Watch {
         Incident { id, since_ms, charge, slow, .. }: Incident,
         now_ms: i64,
     ) -> Result<Option<OversightCommand>, Problem> {
-        let (look, checks) = self.look_at(&charge, self.vigils[&id].period(now_ms), Some(since_ms)).await?;
+        let (mut look, checks) = self.look_at(&charge, self.vigils[&id].period(now_ms), Some(since_ms)).await?;
+        // A callee excuses the culprit only if, in hindsight, it was the cause from the start.
+        if look.accused.iter().any(|it| it.through.contains(&charge.service)) {
+            let first = self.look(Period { since_ms, until_ms: id.min(since_ms + GRAIN_MS) }, None).await?.accused;
+            let was_accused = |service: &String| first.iter().any(|it| it.charge.service == *service);
+            for Accused { charge: other, through, .. } in &mut look.accused {
+                through.retain(|_| was_accused(&other.service) && !was_accused(&charge.service));
+            }
+        }
         Ok(match self.vigils.get_mut(&id).and_then(|vigil| vigil.weigh(&charge, &look, &checks)) {
             None => None,
             Some(Turn::Revised(charge)) => Some(OversightCommand::Revise { id, charge, slow, end: None }),

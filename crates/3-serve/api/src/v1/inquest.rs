@@ -131,9 +131,11 @@ fn timeline(steps: &[Period], distant: usize, period: Period, stored: Period) ->
     let touched = (distant..steps.len()).filter(|&step| length_ms(step, period) > 0);
     let inside = touched.clone().filter(|&step| 2 * length_ms(step, period) >= length_ms(step, stored));
     let suffices = 3 * inside.clone().map(|step| length_ms(step, period)).sum::<i64>() >= 2 * period.length_ms();
+    let judged = if suffices { inside.collect() } else { touched.clone().collect() };
     Timeline {
         seconds: (0..steps.len()).map(|step| length_ms(step, stored) as f64 / 1e3).collect(),
-        period: if suffices { inside.collect() } else { touched.collect() },
+        period: judged,
+        fringe: Steps::from_iter(touched) - judged,
         distant: (0..distant).collect(),
         stored_seconds: stored.length_ms() as f64 / 1e3,
         restarts: 0,

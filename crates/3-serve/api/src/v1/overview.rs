@@ -155,7 +155,7 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
     let before = before.filter(|before| before.requests.steps[0].requests.count > 0);
     let case = inquest.case();
     let mut verdict = case.decide(&now.requests.failures, now.requests.steps[0].requests.count as f64);
-    verdict.unusual = verdict.unusual.or(recurring(sources, &scope, &inquest, &verdict.stalls).await?);
+    verdict.unusual = verdict.unusual.or(recurring(sources, &scope, &inquest, watched, &verdict.stalls).await?);
     if scope.unread.cause().is_some() {
         let named = verdict.headline.iter_mut().map(|harm| &mut harm.culprit);
         let listed = verdict.blames.iter_mut().flatten().map(|part| &mut part.culprit);

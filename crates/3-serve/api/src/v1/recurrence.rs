@@ -14,25 +14,32 @@ const TRACES_MAX: usize = 500;
 /// One pause may hit every route, and the busiest show best whether it came again.
 const CANDIDATES_MAX: usize = 12;
 
-/// The first of these that recur.
+/// The first of these that recur, and that the period has its part of.
 pub(super) async fn recurring(
     sources: &Sources,
     scope: &Scope,
     inquest: &Inquest,
+    period: Period,
     all: &[Stalls],
 ) -> Result<Option<Unusual>, Problem> {
     let mut candidates = Vec::from_iter(all);
     candidates.sort_by(|a, b| b.requests.total_cmp(&a.requests).then(b.from_ns.total_cmp(&a.from_ns)));
     candidates.truncate(CANDIDATES_MAX);
-    let recur = try_join_all(candidates.iter().map(|stalls| recur(sources, scope, inquest, stalls))).await?;
-    Ok(candidates.into_iter().zip(recur).find(|&(_, recur)| recur).map(|(stalls, _)| stalls.unusual()))
+    let found = try_join_all(candidates.iter().map(|stalls| recur(sources, scope, inquest, period, stalls))).await?;
+    Ok(found.into_iter().flatten().next())
 }
 
-async fn recur(sources: &Sources, scope: &Scope, inquest: &Inquest, stalls: &Stalls) -> Result<bool, Problem> {
+async fn recur(
+    sources: &Sources,
+    scope: &Scope,
+    inquest: &Inquest,
+    asked: Period,
+    stalls: &Stalls,
+) -> Result<Option<Unusual>, Problem> {
     let (Some(first), Some(last)) = (inquest.each_of(stalls.steps).next(), inquest.last_of(stalls.steps)) else {
-        return Ok(false);
+        return Ok(None);
     };
-    let period = Period { since_ms: first.since_ms, ..last };
+    let period = Period { since_ms: first.since_ms, until_ms: last.until_ms.min(asked.until_ms) };
     let (service, method) = (Some(stalls.service.to_string()), Some(stalls.method.to_string()));
     let (entry_service, entry_method) = (scope.entry_service.clone(), scope.entry_method.clone());
     // A search goes by the root's duration, and a slow job may call the same route.
@@ -45,5 +52,8 @@ async fn recur(sources: &Sources, scope: &Scope, inquest: &Inquest, stalls: &Sta
     let found = sources.traces.search(&Search { filter, limit: TRACES_MAX, after: None }).await?.noting(&scope.unread);
     let times_ns =
         found.traces.iter().filter_map(|it| Some([it.start_ns, it.start_ns.saturating_add(it.duration_ns?)]));
-    Ok(found.next.is_some() || stalls.recur(times_ns.collect()))
+    let within = found.traces.iter().filter(|it| it.start_ns >= asked.since_ns()).count();
+    let requests = if within == TRACES_MAX { stalls.requests } else { within as f64 };
+    let recur = found.next.is_some() || stalls.recur(times_ns.collect());
+    Ok((recur && within > 1).then(|| Stalls { requests, ..*stalls }.unusual()))
 }

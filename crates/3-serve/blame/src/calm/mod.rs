@@ -97,8 +97,8 @@ struct Comparison<'a> {
 }
 
 impl Evidence {
-    /// The first sign that something is not as usual.
-    pub(crate) fn unusual(&self) -> Option<Unusual> {
+    /// The first sign that something is not as usual. So many of the period's requests failed, to the second.
+    pub(crate) fn unusual(&self, failed: f64) -> Option<Unusual> {
         let comparisons = self.comparisons();
         let of_routes = self.routes().filter_map(|(service, flow, series)| {
             let is_entry = self.is_entry(service, series);
@@ -114,7 +114,9 @@ impl Evidence {
             let unread = self.unread_services();
             let of_traffic = |it: &Comparison| it.fewer(&self.requests).map(Sign::Fewer).or_else(|| it.background());
             let of_unread = comparisons.iter().find_map(|it| it.behind_unread(&unread));
-            of_unread.or_else(|| comparisons.iter().find_map(of_traffic).map(general)).or_else(|| self.risen_share())
+            of_unread
+                .or_else(|| comparisons.iter().find_map(of_traffic).map(general))
+                .or_else(|| self.risen_share(failed))
         })
     }
 

@@ -13,14 +13,18 @@ use crate::flow::{MILD_NS, Series};
 use crate::purpose::is_probe;
 use crate::scale::*;
 use crate::share::ShareTest;
-use crate::{Evidence, Party};
+use crate::{Evidence, Party, Steps};
 
 impl Evidence {
-    pub(super) fn risen_share(&self) -> Option<Unusual> {
+    pub(super) fn risen_share(&self, failed: f64) -> Option<Unusual> {
         let entries = Vec::from_iter(self.entries().filter(|it| !is_probe(it.2.method)));
         let test = self.share_test(entries.len());
+        let (period, all) = (self.timeline.period, self.all_failures());
+        let in_fringe = failed - all.over(period).amount;
+        let fringe =
+            self.timeline.fringe.filter(|_| in_fringe >= SEVERAL.max(SLIGHT * all.over(self.timeline.fringe).amount));
         let mut of_entries = entries.iter().filter_map(|&(service, _, series)| {
-            let sign = self.more_failures(series, test)?;
+            let sign = self.more_failures(series, fringe, test)?;
             Some(Unusual { entry: Some((service, series.method)), sign })
         });
         of_entries.next().or_else(|| {
@@ -33,9 +37,10 @@ impl Evidence {
         ShareTest { timeline: &self.timeline, judged: self.timeline.period, chances, burst_share_min: f64::INFINITY }
     }
 
-    fn more_failures(&self, series: &Series, test: ShareTest) -> Option<Sign> {
+    fn more_failures(&self, series: &Series, fringe: Steps, test: ShareTest) -> Option<Sign> {
         let failures = series.failures();
-        let test = ShareTest { judged: series.failing_in_period(&self.timeline), burst_share_min: RARE, ..test };
+        let test =
+            ShareTest { judged: series.failing_in_period(&self.timeline) | fringe, burst_share_min: RARE, ..test };
         let change = failures.change(test.rise(&failures)?);
         Some(Sign::FailingMore { share: change.now.rate(), usual_share: change.usual.rate() })
     }

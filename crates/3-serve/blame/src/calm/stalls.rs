@@ -1,11 +1,13 @@
 //! Whether a few of a route's answers have begun to take far longer, which barely moves a mean.
 
 use reqpath_records::{Name, SECOND_NS};
+use reqpath_store::figures::{CLASS_BUCKETS, bucket_from_ns};
 
 use super::{Comparison, Sign, Unusual};
 use crate::change::{Change, Contrast, largest};
-use crate::flow::{Track, tail_from_ns};
+use crate::flow::{Series, Track, tail_from_ns};
 use crate::harm::is_awaited;
+use crate::purpose::sounds_patient;
 use crate::scale::*;
 use crate::share::ShareTest;
 use crate::{Evidence, Steps};
@@ -13,7 +15,7 @@ use crate::{Evidence, Steps};
 /// Less evidence will do from these shares of the answers if they take a quarter of a second, a half, and a whole one or more.
 const SHARES_MIN: [f64; 3] = [0.05, 0.015, 0.002];
 
-/// A route's answers that took at least the time of one class of the tail, and are more than chance explains.
+/// A route's answers that took at least the time of one bucket of the tail, and are more than chance explains.
 #[derive(Clone, Copy, Debug)]
 pub struct Stalls {
     pub service: Name,
@@ -22,7 +24,7 @@ pub struct Stalls {
     pub is_behind: bool,
     pub from_ns: f64,
     pub requests: f64,
-    /// Those that they lie in.
+    /// Those that they lie in since their onset, which may be before the period.
     pub steps: Steps,
 }
 
@@ -35,18 +37,21 @@ impl Stalls {
     /// Whether requests with these starts and ends met more than one pause of a process and the queue that it leaves.
     /// Any machine has short pauses, so of those it takes more.
     pub fn recur(&self, mut times_ns: Vec<[i64; 2]>) -> bool {
-        times_ns.sort_unstable();
-        let (mut pauses, mut busy_until_ns) = (0, i64::MIN);
+        // A long request must not hide the short pauses that came and went while it was open.
+        times_ns.sort_unstable_by_key(|&[start_ns, end_ns]| end_ns.saturating_add(end_ns - start_ns));
+        let (mut pauses, mut busy_until_ns, mut length_ns) = (0, i64::MIN, 0);
         for [start_ns, end_ns] in times_ns {
-            pauses += usize::from(start_ns > busy_until_ns);
-            // The first request of a pause ends with it, and the queue then takes about as long again.
-            busy_until_ns =
-                if start_ns > busy_until_ns { end_ns.saturating_add(end_ns - start_ns) } else { busy_until_ns };
+            // The first request of a pause ends with it. The queue then takes about as long again, and its waits shorten.
+            let is_as_long = (MOST..1.0 / MOST).contains(&((end_ns - start_ns) as f64 / length_ns as f64));
+            if start_ns > busy_until_ns || end_ns > busy_until_ns && is_as_long {
+                (pauses, length_ns) = (pauses + 1, end_ns - start_ns);
+                busy_until_ns = end_ns.saturating_add(length_ns);
+            }
         }
         pauses
             >= match self.from_ns {
                 ns if ns >= SECOND_NS as f64 => 2,
-                ns if ns > tail_from_ns(0) => 3,
+                ns if ns >= tail_from_ns(1) => 3,
                 _ => 8,
             }
     }
@@ -55,36 +60,47 @@ impl Stalls {
 impl Evidence {
     pub(crate) fn stalls(&self) -> Vec<Stalls> {
         let (comparisons, mut stalls) = (self.comparisons(), Vec::new());
-        let test = ShareTest { burst_share_min: 0.0, ..self.share_test(self.routes().count()) };
+        let judged = self.timeline.period | self.timeline.fringe;
+        let test = ShareTest { judged, burst_share_min: 0.0, ..self.share_test(self.routes().count()) };
         for (service, flow, series) in self.routes() {
-            let tail = series.over(self.timeline.period).tail;
-            for class in (0..tail.len()).filter(|&class| tail[class] > 1.0) {
-                let own = series.stalls(class);
-                let many = comparisons.iter().filter(|_| class > 0).filter_map(|it| {
-                    Some((
-                        it.stalls(it.with_forerunners(flow, series).as_ref().unwrap_or(series), class)?,
-                        it.contrast.hot,
-                    ))
+            let (now, is_poll) = (series.over(judged), series.is_patient && sounds_patient(series.method));
+            for class in (0..now.tail_classes()).filter(|&class| now.in_tail(class) > 1.0) {
+                let many = comparisons.iter().filter(|_| class > 0 && !is_poll).filter_map(|it| {
+                    it.has_stalls(it.with_forerunners(flow, series).as_ref().unwrap_or(series), class)
+                        .then_some((CLASS_BUCKETS * class, it.contrast.hot))
                 });
-                let more = is_awaited(series).then(|| test.rise_over(&own, &series.near_stalls(class))).flatten();
-                let risen = many.chain(more.map(|it| (own.over(it.hot).amount, it.hot)));
-                stalls.extend(largest(risen, |it| it.0).map(|(requests, steps)| Stalls {
+                let more = is_awaited(series).then(|| more_stalls(series, class, test)).flatten();
+                let found = many.chain(more).map(|(bucket, steps)| Stalls {
                     service,
                     method: series.method,
                     is_behind: !self.is_entry(service, series),
-                    from_ns: tail_from_ns(class),
-                    requests,
-                    steps: steps.filter(|step| own.at(step).amount > 0.0),
-                }));
+                    from_ns: bucket_from_ns(bucket),
+                    requests: series.over(steps & judged).reaching(bucket),
+                    steps: steps.filter(|step| series.steps()[step].reaching(bucket) > 0.0),
+                });
+                stalls.extend(largest(found, |it| it.requests));
             }
         }
         stalls
     }
 }
 
+/// The bucket of a class from which their share has risen, and in which steps. Twice a route's usual time may lie within the class.
+fn more_stalls(series: &Series, class: usize, test: ShareTest) -> Option<(usize, Steps)> {
+    let (first, twice_ns) = (CLASS_BUCKETS * class, DOUBLED * series.quick_ns()?);
+    let inner =
+        (first + 1..first + CLASS_BUCKETS).filter(|&it| (twice_ns..DOUBLED * twice_ns).contains(&bucket_from_ns(it)));
+    [first].into_iter().chain(inner).find_map(|bucket| {
+        let own = series.ratio(|it| it.reaching(bucket), |it| it.spans);
+        let Contrast { hot, calm } = test.rise_over(&own, &series.near(bucket))?;
+        let steps = test.timeline.recent().before(test.judged.last()? + 1);
+        Some((bucket, steps.after(calm.before(hot.first()?).last()?)))
+    })
+}
+
 impl Comparison<'_> {
     /// Stalls are held against the earlier answers of half that time. If there were none, a hint will do for long ones.
-    fn stalls(&self, track: &Track, class: usize) -> Option<f64> {
+    fn has_stalls(&self, track: &Track, class: usize) -> bool {
         let Contrast { hot, calm } = self.contrast;
         let tail = |class, steps| track.stalls(class).over(steps);
         let change = Change { now: tail(class, hot), usual: tail(class - 1, calm) };
@@ -93,7 +109,6 @@ impl Comparison<'_> {
             (0.0, 3..) => HINT,
             _ => CLEAR,
         };
-        (change.rose(DOUBLED, deviations) && change.now.rate() >= SHARES_MIN[class.min(SHARES_MIN.len()) - 1])
-            .then_some(change.now.amount)
+        change.rose(DOUBLED, deviations) && change.now.rate() >= SHARES_MIN[class.min(SHARES_MIN.len()) - 1]
     }
 }

@@ -17,6 +17,8 @@ const SIZE_GRAIN_BYTES: u32 = 8;
 const SIZE_CLASS_MAX: u32 = 240;
 /// About an eighth of a second, at the edge of a histogram's bucket.
 pub const TAIL_FROM_NS: f64 = 131_072_000.0;
+/// A histogram's buckets in each class of the tail, which is a doubling.
+pub const CLASS_BUCKETS: usize = 4;
 
 /// Where spans ran. As in a span, `service` is the side that recorded them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,7 +52,7 @@ pub struct Figures {
     pub troubles: Vec<(Trouble, Troubled)>,
     /// Calls and roots whose outcome is hidden, by the [`size_class`] of their answers.
     pub hidden: Vec<f64>,
-    /// How many took [`TAIL_FROM_NS`] or longer, twice that or longer, and so on.
+    /// For each bucket from [`TAIL_FROM_NS`] on, how many took that long or longer.
     pub tail: Vec<f64>,
     /// Those that went to users, by their [`Answer`]. Older roll-ups have none.
     pub answers: [f64; Answer::SORTS],
@@ -114,6 +116,13 @@ pub struct Sheet {
 pub fn size_class(bytes: u32) -> u8 {
     let beyond = bytes.saturating_sub(EXACT_BYTES_MAX).div_ceil(SIZE_GRAIN_BYTES);
     (bytes.min(EXACT_BYTES_MAX) + beyond).min(SIZE_CLASS_MAX) as u8
+}
+
+/// Where a bucket of the tail begins.
+pub fn bucket_from_ns(bucket: usize) -> f64 {
+    TAIL_FROM_NS
+        * ((bucket / CLASS_BUCKETS) as f64).exp2()
+        * (1.0 + (bucket % CLASS_BUCKETS) as f64 / CLASS_BUCKETS as f64)
 }
 
 impl Site {
@@ -220,13 +229,22 @@ impl Figures {
     }
 
     pub fn add_to_tail(&mut self, duration_ns: f64, spans: f64) {
-        let classes = ((duration_ns / TAIL_FROM_NS).log2() + 1.0) as usize;
-        self.tail.resize(self.tail.len().max(classes), 0.0);
-        self.tail[..classes].iter_mut().for_each(|count| *count += spans);
+        let buckets = (0..).take_while(|&bucket| bucket_from_ns(bucket) <= duration_ns).count();
+        self.tail.resize(self.tail.len().max(buckets), 0.0);
+        self.tail[..buckets].iter_mut().for_each(|count| *count += spans);
+    }
+
+    pub fn tail_classes(&self) -> usize {
+        self.tail.len().div_ceil(CLASS_BUCKETS)
     }
 
     pub fn in_tail(&self, class: usize) -> f64 {
-        self.tail.get(class).copied().unwrap_or(0.0)
+        self.reaching(CLASS_BUCKETS * class)
+    }
+
+    /// Those in this bucket of the tail or beyond it.
+    pub fn reaching(&self, bucket: usize) -> f64 {
+        self.tail.get(bucket).copied().unwrap_or(0.0)
     }
 
     pub fn add_trouble(&mut self, kind: Trouble, more: Troubled) {

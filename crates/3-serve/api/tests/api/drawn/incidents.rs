@@ -138,11 +138,9 @@ async fn a_few_requests_that_never_end_keep_it_going_for_minutes() {
 
 /// It is far under a tenth of the harm, and sooner or later half a minute has hardly any of it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it ended early")]
-async fn known_issue_a_faint_rest_of_a_fault_keeps_it_going() {
+async fn a_faint_rest_of_a_fault_keeps_it_going() {
     let faults = [fault("orders", Effect::Errors, [(60..80, 0.5), (80..EVER, 0.012)])];
     let ended_at = Replay::of(&Mesh { seconds: 300, ..shop(1, 30.0, faults) }).await.incidents[0].1;
-    assert!(ended_at.is_none_or(|second| second > 120), "the first steps after the harm were left out");
     assert_eq!(ended_at, None, "it ended early");
 }
 

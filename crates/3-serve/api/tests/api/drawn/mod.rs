@@ -19,6 +19,8 @@ const CLEAR_HARM: (usize, f64) = (15, 0.05);
 const KNOWN_AFTER_S: i64 = 4;
 /// An incident must end within this time after its last harm.
 const LINGERS_S: f64 = 100.0;
+/// Beginnings and ends within this time are counted, so that caution shows its price.
+const PROMPT_S: i64 = 40;
 
 #[derive(Debug, Default)]
 struct Score {
@@ -81,6 +83,9 @@ impl Score {
             self.count("overviews during harm that are sure", is_harmed && service.is_some());
             self.count("healthy overviews", mesh.faults.is_empty());
             self.count("healthy overviews that are calm", mesh.faults.is_empty() && is_calm);
+            let is_spared = !mesh.faults.is_empty() && replay.harm(u8::MAX, period).0 == 0;
+            self.count("other overviews with no harm", is_spared);
+            self.count("other overviews with no harm that are calm", is_spared && is_calm);
         }
     }
 
@@ -92,6 +97,8 @@ impl Score {
             self.forbid("wrong incidents", is_wrong, mesh, format_args!("at {declared_at}, {}", charge.headline));
             self.count("incidents", true);
             let Some(at) = mesh.faults.iter().position(|it| it.service == charge.service) else { continue };
+            let is_prompt = charge.is_sure && declared_at - mesh.faults[at].bouts[0].0.start <= PROMPT_S / 2;
+            self.count("incidents that are sure and prompt", is_prompt);
             let goes_on = |second| mesh.faults[at].share_at(second) > 0.0;
             let is_early = ended_at
                 .is_some_and(|end| goes_on(end) && replay.harm(1 << at, [end - 30, end + 30]).0 >= CLEAR_HARM.0);
@@ -104,6 +111,9 @@ impl Score {
             let harmed = replay.requests.iter().filter(|it| it.harmed_by & 1 << at != 0).map(|it| it.times[1]);
             let well_for_s = mesh.seconds as f64 - harmed.fold(mesh.faults[at].bouts[0].0.end as f64, f64::max);
             let lingers = ended_at.is_none() && !goes_on(mesh.seconds) && well_for_s > LINGERS_S;
+            let after_s = ended_at.map(|end| well_for_s - (mesh.seconds - end) as f64);
+            self.count("prompt ends", after_s.is_some_and(|it| (0.0..=PROMPT_S as f64).contains(&it)));
+            self.count("ends before the last harm", after_s.is_some_and(|it| it < 0.0));
             self.forbid("late ends", lingers, mesh, format_args!("{}", charge.service));
         }
     }
@@ -119,36 +129,84 @@ async fn no_scene_has_a_sure_wrong_culprit_an_all_clear_during_harm_or_an_early_
     assert!(10 * score.counts["healthy overviews that are calm"] >= 9 * score.counts["healthy overviews"]);
 }
 
-async fn assert_none(breach: &str, seed: u64) {
-    assert_eq!(Score::of([seed]).await.counts[breach], 0, "{breach}");
+async fn assert_none(breach: &str, seeds: &[u64]) {
+    let score = Score::of(seeds.iter().copied()).await;
+    assert_eq!(score.counts[breach], 0, "{breach}: {}", score.breaches.join("\n"));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "calm during harm")]
-async fn known_issue_a_slowdown_of_150_ms_withholds_the_all_clear_in_its_first_seconds() {
-    assert_none("calm during harm", 1109).await;
+async fn a_service_that_fails_before_it_calls_never_gets_its_callee_named() {
+    assert_none("sure and wrong", &[2722]).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "early ends")]
-async fn known_issue_a_milder_slowdown_keeps_its_incident_beside_anothers_timeouts() {
-    assert_none("early ends", 1856).await;
+async fn a_callees_harmless_trouble_explains_no_calls_that_its_caller_fails_to_make() {
+    assert_none("sure and wrong", &[3543, 3630]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_callee_that_two_faults_leave_uncalled_gets_no_incident() {
+    assert_none("wrong incidents", &[1716]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_that_take_twice_as_long_withhold_the_all_clear_whatever_they_took() {
+    assert_none("calm during harm", &[1109, 2007]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_harm_in_a_periods_first_seconds() {
+    assert_none("calm during harm", &[1171, 1802, 3334]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_harm_that_has_long_been_over() {
+    assert_none("calm during harm", &[1867, 2138]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_lasting_harm_that_looks_like_one_pause() {
+    assert_none("calm during harm", &[1139, 2407, 4756]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn and_harm_that_a_short_past_never_had() {
+    assert_none("calm during harm", &[2505, 2642]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_milder_slowdown_keeps_its_incident_beside_anothers_timeouts() {
+    assert_none("early ends", &[1856]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_incident_that_begins_before_its_onset_is_clear_knows_its_harm() {
+    assert_none("early ends", &[1211, 2507]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_slow_requests_keep_an_incident_though_the_mean_is_back() {
+    assert_none("early ends", &[1504, 3200]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_incident_of_few_failures_ends_soon_after_them() {
+    assert_none("late ends", &[1064]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn anothers_faint_fault_on_the_same_route_prolongs_no_incident() {
+    assert_none("late ends", &[1392, 1843, 2887]).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "late ends")]
-async fn known_issue_an_incident_of_few_failures_ends_soon_after_them() {
-    assert_none("late ends", 1064).await;
+async fn known_issue_an_incident_ends_soon_though_another_fault_leaves_its_culprit_uncalled() {
+    assert_none("late ends", &[1049]).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "wrong incidents")]
-async fn known_issue_a_callee_that_two_faults_leave_uncalled_gets_no_incident() {
-    assert_none("wrong incidents", 1716).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "sure and wrong")]
-async fn known_issue_a_service_that_fails_before_it_calls_never_gets_its_callee_named() {
-    assert_none("sure and wrong", 2722).await;
+#[should_panic(expected = "calm during harm")]
+async fn known_issue_a_rare_routes_failures_withhold_the_all_clear_though_chance_explains_them() {
+    assert_none("calm during harm", &[2695]).await;
 }
