@@ -140,7 +140,10 @@ async fn ingest(
         return Err((StatusCode::UNSUPPORTED_MEDIA_TYPE, format!("expected {}", Shipment::CONTENT_TYPE)));
     }
     match ingest.receive(body).await {
-        Ok(ack) => Ok(([(Shipment::LEVEL_HEADER, ack.level.to_string())], ack.encode())),
+        Ok(ack) => {
+            let headers = [(Shipment::LEVEL_HEADER, ack.level.into()), (Shipment::CLUSTER_HEADER, ack.cluster)];
+            Ok((headers, ack.encode()))
+        }
         Err(error @ IngestError::Unreadable(_)) => Err((StatusCode::BAD_REQUEST, error.to_string())),
         Err(error) => Err(unavailable(error)),
     }

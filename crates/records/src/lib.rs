@@ -51,8 +51,8 @@ pub use name::{Instance, NAME_BYTES_MAX, Name};
 pub use record::{Record, Recorder};
 pub use served::{Served, ServedByService};
 pub use shipment::{
-    AGENT_CRASHED, Ack, BatchId, CaptureGap, EncodedBatch, Overtaken, Parting, Position, SHIPMENT_BYTES_MAX, Shipment,
-    StreamId, StreamReport, Unsent,
+    AGENT_CRASHED, Ack, BatchId, CaptureGap, EncodedBatch, Finished, Overtaken, Parting, Position, SHIPMENT_BYTES_MAX,
+    Shipment, StreamId, StreamReport, Unsent,
 };
 pub use span::{Endpoint, Kind, Span, SpanId};
 pub use stuck::Stuck;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Name, TIME_NS_MAX};
+use crate::{Batch, Name, SECOND_NS, TIME_NS_MAX};
 
 pub const SHIPMENT_BYTES_MAX: usize = 8 << 20;
 /// Why spans were dropped that a crash caught on their way to the spool.
@@ -17,18 +17,21 @@ impl Shipment {
     pub const CONTENT_TYPE: &str = "application/x-reqpath-shipment";
     /// The header of an answer that has [`Ack::level`]. Agents of earlier releases would refuse it in the body.
     pub const LEVEL_HEADER: &str = "reqpath-level";
+    /// The same for [`Ack::cluster`].
+    pub const CLUSTER_HEADER: &str = "reqpath-cluster";
     /// The least feature level at which a cluster reads the tagged sections of shipments and batches.
     pub const LEVEL_WITH_SECTIONS: u32 = 3;
     /// The least at which it takes a present ahead of a backlog that lies in several streams.
     pub const LEVEL_WITH_PARTINGS: u32 = 4;
 
     pub fn new(host: Name, stream: StreamId, report: StreamReport, batches: Vec<EncodedBatch>) -> Self {
-        Shipment { host, stream, report, batches, position: None }
+        Shipment { host, stream, report, batches, position: None, finished: Vec::new() }
     }
 
     /// As much of it as any cluster reads.
     pub fn remove_sections(&mut self) {
         self.position = None;
+        self.finished.clear();
         for batch in &mut self.batches {
             batch.cut_offset_ns = 0;
             Batch::take_sections(&mut batch.body);
@@ -50,6 +53,26 @@ pub struct Shipment {
     pub batches: Vec<EncodedBatch>,
     /// `None` unless the agent knows that its cluster reads sections.
     pub position: Option<Position>,
+    /// Only with a position, and only after a break in which the cluster may have been restored.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub finished: Vec<Finished>,
+}
+
+/// The last report of an earlier stream of the same spool.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finished {
+    pub stream: StreamId,
+    pub report: StreamReport,
+    /// The cluster that answered it, and when that received it.
+    pub cluster: u64,
+    pub received_ns: i64,
+}
+
+impl Finished {
+    /// How many an agent keeps.
+    pub const STREAMS_MAX: usize = 256;
+    /// A cluster forgets no host sooner, so a younger report that it does not know is one that it has lost.
+    pub const KEPT_NS: i64 = 30 * 24 * 3600 * SECOND_NS;
 }
 
 /// Who sends a shipment, and what it follows on from.
@@ -172,4 +195,6 @@ pub struct Ack {
     pub owner_url: Option<String>,
     /// The cluster's feature level. Zero from a node that does not tell it.
     pub level: u32,
+    /// The cluster's id, which a restore keeps. Zero from a node that does not tell it.
+    pub cluster: u64,
 }

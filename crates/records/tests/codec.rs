@@ -113,7 +113,8 @@ prop_compose! {
         });
         let captured = captured.into();
         let report = StreamReport { captured, acknowledged: 3, in_flight: 4, dropped, unseen, gaps, ended };
-        Shipment { host: "h1".into(), stream: StreamId(stream), report, batches: batches.collect(), position }
+        let finished = position.filter(|_| ended).map(|it| reqpath_records::Finished { stream: it.run, report: report.clone(), cluster: stream, received_ns: cut_offset_ns });
+        Shipment { host: "h1".into(), stream: StreamId(stream), report, batches: batches.collect(), position, finished: Vec::from_iter(finished) }
     }
 }
 
@@ -214,7 +215,7 @@ proptest! {
 
     #[test]
     fn an_ack_survives(next_number in any::<u64>(), times in (time(), time()), owner_url in option::of(".*")) {
-        let ack = Ack { next_number, received_ns: times.0, replied_ns: times.1, owner_url, level: 0 };
+        let ack = Ack { next_number, received_ns: times.0, replied_ns: times.1, owner_url, level: 0, cluster: 0 };
         prop_assert_eq!(Ack::decode(&ack.encode()), Ok(ack));
     }
 }

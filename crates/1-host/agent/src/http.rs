@@ -119,8 +119,9 @@ impl Transport for HttpTransport {
             return Err(format!("{}: {}", response.status(), String::from_utf8_lossy(&answer).trim().escape_debug()));
         }
         let ack = Ack::decode(&answer).map_err(|cause| format!("the answer is not an acknowledgement: {cause}"))?;
-        let level = response.headers().get(Shipment::LEVEL_HEADER).and_then(|level| level.to_str().ok()?.parse().ok());
-        Ok(Ack { level: level.unwrap_or(ack.level), ..ack })
+        let header = |name| response.headers().get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
+        let (level, cluster) = (header(Shipment::LEVEL_HEADER).parse(), header(Shipment::CLUSTER_HEADER).parse());
+        Ok(Ack { level: level.unwrap_or(0), cluster: cluster.unwrap_or(0), ..ack })
     }
 }
 

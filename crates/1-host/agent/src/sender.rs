@@ -10,7 +10,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use reqpath_records::{Ack, Batch, EncodedBatch, Exchange, Shipment, Span, StreamReport};
+use reqpath_records::{Ack, Batch, EncodedBatch, Exchange, SECOND_NS, Shipment, Span, StreamReport};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Urls;
@@ -18,13 +18,15 @@ use crate::clock::{ClusterTime, add_anchor};
 use crate::nodes::{Nodes, Place};
 use crate::request_size::RequestSize;
 use crate::shipper::{Shared, State};
-use crate::spool::Preparation;
+use crate::spool::{FinishedStreams, Preparation};
 
 /// After push-back, or when every node has failed.
 const PAUSE: Duration = Duration::from_millis(400);
 /// How long news of acknowledgements waits for a batch to travel with.
 const REPORT_DELAY: Duration = Duration::from_millis(500);
 const WARNING_GAP: Duration = Duration::from_secs(30);
+/// No cluster is restored between two answers that are closer than this.
+const BREAK_NS_MIN: u64 = SECOND_NS as u64;
 
 #[async_trait]
 pub trait Transport: Send + Sync + 'static {
@@ -38,6 +40,7 @@ struct Request {
     numbers: Option<Range<u64>>,
     /// The stream's own, which differs from the shipment's under an alias.
     report: StreamReport,
+    has_finished: bool,
     sent: Instant,
 }
 
@@ -50,13 +53,23 @@ pub(crate) struct Sender {
     /// The present's while a backlog has its turn, and the other way round. Either may be pushed back alone.
     other_size: RequestSize,
     answered_ns: Option<i64>,
+    finished: FinishedStreams,
+    /// The cluster may have forgotten those.
+    owes_finished: bool,
 }
 
 impl Sender {
-    pub fn new(shared: Arc<Shared>, transport: Arc<dyn Transport>, urls: &Urls, mut random: SmallRng) -> Self {
+    pub fn new(
+        shared: Arc<Shared>,
+        transport: Arc<dyn Transport>,
+        urls: &Urls,
+        mut random: SmallRng,
+        finished: FinishedStreams,
+    ) -> Self {
         let nodes = Nodes::new(urls, &mut random);
         let size = if shared.state.lock().spool.has_backlog() { RequestSize::least() } else { RequestSize::new() };
-        Sender { shared, transport, nodes, random, size, other_size: RequestSize::new(), answered_ns: None }
+        let other_size = RequestSize::new();
+        Sender { shared, transport, nodes, random, size, other_size, answered_ns: None, finished, owes_finished: true }
     }
 
     pub async fn run(mut self) {
@@ -109,7 +122,8 @@ impl Sender {
         let (transport, url, limit) =
             (self.transport.clone(), self.nodes.url(node).to_owned(), self.nodes.time_limit(bytes));
         async move {
-            let request = Request { node, numbers, report, sent: Instant::now() };
+            let has_finished = !shipment.finished.is_empty();
+            let request = Request { node, numbers, report, has_finished, sent: Instant::now() };
             let answer = timeout(limit, transport.send(&url, &shipment)).await;
             (request, answer.unwrap_or_else(|_| Err("no answer in time".into())))
         }
@@ -154,6 +168,9 @@ impl Sender {
             }
             anchor.into_iter().for_each(|anchor| add_anchor(batch, anchor));
         }
+        if self.owes_finished {
+            shipment.finished.clone_from(&self.finished.reports);
+        }
         let level = self.shared.state.lock().spool.level;
         if level < Shipment::LEVEL_WITH_PARTINGS {
             shipment.batches.iter_mut().for_each(show_unanswered_as_successes);
@@ -164,9 +181,11 @@ impl Sender {
         (shipment, report)
     }
 
-    async fn handle_ack(&mut self, Request { node, numbers, report, sent }: Request, ack: &Ack) {
+    async fn handle_ack(&mut self, Request { node, numbers, report, has_finished, sent }: Request, ack: &Ack) {
         let took = sent.elapsed();
         self.nodes.answered(node, took, ack.owner_url.as_deref());
+        let follows_break = self.answered_ns.is_none_or(|last_ns| last_ns.abs_diff(ack.replied_ns) > BREAK_NS_MIN);
+        self.owes_finished = !has_finished && (self.owes_finished || follows_break);
         self.answered_ns = Some(ack.replied_ns);
         let sample = ClusterTime::from_round_trip(took, (self.shared.boot.uptime_ns)(), ack);
         let stream_is_done = report.ended && numbers.is_none() && {
@@ -195,7 +214,7 @@ impl Sender {
             }
         }
         if stream_is_done {
-            self.retire_stream(order).await;
+            self.retire_stream(order, ack).await;
         }
         self.shared.acknowledged.notify_waiters();
 
@@ -207,7 +226,9 @@ impl Sender {
         }
     }
 
-    async fn retire_stream(&self, order: u64) {
+    async fn retire_stream(&mut self, order: u64, ack: &Ack) {
+        let (last, _) = self.shared.state.lock().spool.due().shipment(0);
+        self.finished.add(last, ack, self.shared.log.as_ref()).await;
         let segments = self.shared.state.lock().spool.due().segments.drain(..).map(|(segment, _)| segment).collect();
         if let Some(log) = &self.shared.log {
             log.remove_stream(order, segments).await;
@@ -221,6 +242,7 @@ impl Sender {
         let (error, took) = (format!("{}: {cause}", self.nodes.url(request.node)), request.sent.elapsed());
         tracing::debug!(error, ?took, "a shipment failed");
         self.nodes.failed(request.node, took);
+        self.owes_finished = true;
         self.size.fall();
         if self.nodes.all_are_failing() && warning_is_due() {
             tracing::warn!(error, "no node takes shipments; still trying");

@@ -23,8 +23,8 @@ use crate::coverage::Declarer;
 use crate::sender::Sender;
 use crate::split::{self, Piece};
 use crate::spool::{
-    CatchUp, Entry, Frame, Log, Place, Queued, Spool, Stream, Tally, WRITE_ERRORS, WRITE_LIMIT, Written, add_counts,
-    no_answer, recover, since,
+    CatchUp, Entry, FinishedStreams, Frame, Log, Place, Queued, Spool, Stream, Tally, WRITE_ERRORS, WRITE_LIMIT,
+    Written, add_counts, no_answer, recover, since,
 };
 use crate::{Transport, Urls};
 
@@ -165,6 +165,7 @@ impl Shipper {
             Some(log) => recover(log).await?,
             None => Default::default(),
         };
+        let finished = FinishedStreams::load(log.as_ref(), host).await;
         let entry = tally.as_ref().map_or_else(Entry::default, |tally| earlier.latest_tally(tally.entry(), boot.id));
         let lossy = earlier.lost_in_crash(entry) > 0;
         if let Some(log) = &log {
@@ -199,7 +200,7 @@ impl Shipper {
         let shared = Arc::new(Shared { state, log, clock, boot, spooled: Notify::new(), acknowledged: Notify::new() });
 
         let mut sender = JoinSet::new();
-        sender.spawn(reqpath_platform::owned(Sender::new(shared.clone(), transport, &urls, random).run()));
+        sender.spawn(reqpath_platform::owned(Sender::new(shared.clone(), transport, &urls, random, finished).run()));
         let (counts, tail) = (Mutex::default(), Tail { blind_since_ns, lossy, declarer, ..Tail::default() }.into());
         let shipper = Shipper { shared, host, spool_bytes_max, tally, counts, tail, _sender: sender };
         let mut accounted = 0;

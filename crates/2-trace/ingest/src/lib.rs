@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use reqpath_blobs::{Blobs, NewBlob};
 use reqpath_catalog::{Catalog, Command, Fingerprints, ProposeError, Rejection, State};
 use reqpath_platform::Platform;
-use reqpath_records::{Ack, Batch, DecodeError, EncodedBatch, Name, Shipment, StreamId};
+use reqpath_records::{Ack, Batch, DecodeError, EncodedBatch, Finished, Name, Shipment, StreamId};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
@@ -105,7 +105,8 @@ impl Ingest {
 
     async fn answer(&self, request: Bytes) -> Result<Ack, IngestError> {
         let (received, received_ns) = (Instant::now(), self.catalog.now_ns());
-        let shipment = Shipment::decode(&request)?;
+        let (mut shipment, cluster) = (Shipment::decode(&request)?, self.catalog.cluster_id());
+        shipment.finished.retain(|it| it.cluster == cluster && received_ns - Finished::KEPT_NS < it.received_ns);
         shipment.batches.iter().try_for_each(|batch| Batch::check_version(&batch.body))?;
         let host = shipment.host;
         let newest = shipment.batches.last().cloned();
@@ -121,7 +122,7 @@ impl Ingest {
         newest.into_iter().for_each(|batch| self.learn_time(host, &batch, received));
         let owner_url = self.catalog.read(|state| owner_url(state, host));
         let (replied_ns, level) = (self.catalog.now_ns(), self.catalog.level());
-        Ok(Ack { next_number, received_ns, replied_ns, owner_url, level })
+        Ok(Ack { next_number, received_ns, replied_ns, owner_url, level, cluster })
     }
 
     /// An agent that ran through an unmeasured outage has carried cluster time on its own monotonic clock. If its

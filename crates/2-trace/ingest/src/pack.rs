@@ -219,13 +219,11 @@ fn arrival(
     let (taken, left) = shipment.batches.split_at(batches.len());
     let last_before_more = taken.last().filter(|_| *sent_spans < shipment.report.in_flight);
     let backlog_since_ns = left.first().or(last_before_more).map(EncodedBatch::cluster_cut_ns);
-    let Shipment { host, stream, ref report, position, .. } = *shipment;
+    let Shipment { host, stream, position, .. } = *shipment;
+    let (report, finished) = (shipment.report.clone(), shipment.finished.clone());
     let left_out = Some(sent_spans - shipment.batches.iter().map(|batch| u64::from(batch.spans)).sum::<u64>());
     let recalled = is_tagged.then(|| recalled.clone());
-    (
-        Arrival { host, stream, report: report.clone(), batches, backlog_since_ns, position, left_out, recalled },
-        sightings,
-    )
+    (Arrival { host, stream, report, batches, backlog_since_ns, position, left_out, recalled, finished }, sightings)
 }
 
 /// A batch is read in full before it is taken, so that no later stage meets one that it cannot read.

@@ -2,6 +2,7 @@
 
 mod branches;
 mod fingerprints;
+mod unread;
 mod unverified;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -53,8 +54,10 @@ pub struct StreamMemo {
     branches: Branches,
     unverified: Unverified,
     folded: VecDeque<StreamId>,
+    /// When the latest of all folded streams was last heard.
+    folded_ns: Option<i64>,
     missed: Vec<Missed>,
-    /// Last reports that only the catalog has, since their packs were lost. They count, and decide no batch's fate.
+    /// Last reports that were lost, and that the catalog or the agent has told again. They count, and decide no batch's fate.
     unread: Vec<Stream>,
     /// Spans that several branches report as captured, beyond the first time.
     copies: u64,
@@ -171,27 +174,10 @@ impl Account {
     /// For a host whose books are lost, from the last reports that the catalog has. All their spans count as missing.
     pub fn after_loss(&self) -> Account {
         let missed = |stream: &Stream| Missed { stream: stream.id, taken: stream.taken, at_ns: stream.heard_ns };
-        let memo = StreamMemo { missed: self.streams.iter().map(missed).collect(), ..StreamMemo::default() };
+        let heard_ns = self.streams.iter().map(|stream| stream.heard_ns);
+        let folded_ns = heard_ns.max().filter(|_| self.streams.len() >= STREAMS_MAX);
+        let memo = StreamMemo { missed: self.streams.iter().map(missed).collect(), folded_ns, ..StreamMemo::default() };
         Account { memo, ..self.clone() }
-    }
-
-    /// After a pack is lost, with the catalog's account: no agent sends the last report of an ended stream again.
-    pub fn note_unread(&mut self, known: &Account) {
-        let is_unread = |it: &&Stream| {
-            let is_ahead =
-                self.stream(it.id).is_none_or(|own| own.report.captured < it.report.captured || !own.is_done());
-            it.report.ended && is_ahead && !self.memo.folded.contains(&it.id) && !self.memo.branches.has_any(it.id)
-        };
-        let unread = Vec::from_iter(known.streams.iter().filter(is_unread).cloned());
-        self.memo.unread.retain(|old| unread.iter().all(|new| new.id != old.id));
-        self.memo.unread.extend(unread);
-    }
-
-    /// A stream as it counts.
-    fn with_last_report(&self, stream: &Stream) -> Stream {
-        let last =
-            self.memo.unread.iter().find(|it| it.id == stream.id && it.report.captured >= stream.report.captured);
-        Stream { report: last.unwrap_or(stream).report.clone(), ..*stream }
     }
 
     /// Whether a batch that came then, after so many spans of its stream, repeats spans that were counted as missing.
@@ -215,6 +201,11 @@ impl Account {
         let claim = |stream: &Stream| (Some(stream.id) == self.memo.running, !stream.is_done(), stream.heard_ns);
         let Some(oldest) = (0..self.streams.len()).min_by_key(|&index| claim(&self.streams[index])) else { return };
         let stream = self.streams.remove(oldest);
+        self.memo.folded_ns = self.memo.folded_ns.max(Some(stream.heard_ns));
+        self.fold(stream);
+    }
+
+    fn fold(&mut self, stream: Stream) {
         self.with_last_report(&stream).add_to(&mut self.folded, Some("spool_lost"));
         self.memo.unread.retain(|unread| unread.id != stream.id);
         self.memo.branches.fold(&stream);

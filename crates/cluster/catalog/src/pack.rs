@@ -5,7 +5,8 @@ use std::ops::Range;
 
 use reqpath_platform::tagged::{self, Unreadable};
 use reqpath_records::{
-    BatchId, ClockAnchor, Name, Overtaken, Position, SECOND_NS, ServedByService, StreamId, StreamReport, TIME_NS_MAX,
+    BatchId, ClockAnchor, Finished, Name, Overtaken, Position, SECOND_NS, ServedByService, StreamId, StreamReport,
+    TIME_NS_MAX,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,8 @@ pub struct Arrival {
     /// What was taken under these numbers longer ago than the host's book remembers. `None` while the previous release
     /// may read the pack: that knows no fingerprints, and every reader must take the same batches.
     pub recalled: Option<Vec<Fingerprints>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub finished: Vec<Finished>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -121,6 +124,7 @@ impl Arrival {
             position: None,
             left_out: None,
             recalled: None,
+            finished: Vec::new(),
         }
     }
 

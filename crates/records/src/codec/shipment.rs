@@ -12,8 +12,8 @@ use super::batch::checked_time;
 use super::wire::{Reader, Writer};
 use super::{DecodeError, check_limit};
 use crate::{
-    Ack, BatchId, CaptureGap, EncodedBatch, Name, Overtaken, Parting, Position, SHIPMENT_BYTES_MAX, Shipment, StreamId,
-    StreamReport, Unsent,
+    Ack, BatchId, CaptureGap, EncodedBatch, Finished, Name, Overtaken, Parting, Position, SHIPMENT_BYTES_MAX, Shipment,
+    StreamId, StreamReport, Unsent,
 };
 
 const VERSION: u8 = 1;
@@ -28,6 +28,7 @@ const PARTING: usize = 5;
 /// These two add to the sections that they follow.
 const UNSENT_BY_DISK: usize = 6;
 const OVERTAKEN_PARTING: usize = 7;
+const FINISHED: usize = 8;
 
 pub const SHIPMENT_BATCHES_MAX: usize = 1024;
 /// Applies to each of a report's lists: drop reasons, unseen reasons and gaps.
@@ -88,6 +89,9 @@ impl Shipment {
                 out.number(parting.first_unsent);
             });
         }
+        if !self.finished.is_empty() {
+            out.section(FINISHED, |out| out.list(&self.finished, write_finished));
+        }
         out.end_sections();
     }
 
@@ -98,18 +102,20 @@ impl Shipment {
         let host = Allowance::NewHost.name(input.text()?)?;
         let stream = StreamId(input.fixed(8)?);
         let report = read_report(&mut input, host)?;
-        let mut batches: Vec<_> = input.list(SHIPMENT_BATCHES_MAX, "batches in a shipment", |input| {
+        let batches = input.list(SHIPMENT_BATCHES_MAX, "batches in a shipment", |input| {
             let (number, spans, cut_ns) = (read_count(input)?, input.narrow()?, checked_time(input.signed()?)?);
             let length = input.narrow()?;
             Ok(EncodedBatch { number, spans, cut_ns, cut_offset_ns: 0, body: bytes.slice_ref(input.take(length)?) })
         })?;
-        let position =
-            (bytes[0] == VERSION_WITH_SECTIONS).then(|| read_sections(&mut input, &mut batches)).transpose()?;
+        let mut shipment = Shipment::new(host, stream, report, batches);
+        if bytes[0] == VERSION_WITH_SECTIONS {
+            shipment.position = Some(read_sections(&mut input, &mut shipment)?);
+        }
         input.finish()?;
-        if !batches.is_sorted_by(|earlier, later| earlier.number + 1 == later.number) {
+        if !shipment.batches.is_sorted_by(|earlier, later| earlier.number + 1 == later.number) {
             return Err(DecodeError::Malformed("batch numbers are not consecutive"));
         }
-        Ok(Shipment { host, stream, report, batches, position })
+        Ok(shipment)
     }
 }
 
@@ -122,7 +128,22 @@ fn read_id(input: &mut Reader) -> Result<BatchId, DecodeError> {
     Ok(BatchId { number: read_count(input)?, cut_ns: checked_time(input.signed()?)? })
 }
 
-fn read_sections(input: &mut Reader, batches: &mut [EncodedBatch]) -> Result<Position, DecodeError> {
+fn write_finished(finished: &Finished, out: &mut Writer) {
+    out.fixed(finished.stream.0, 8);
+    out.fixed(finished.cluster, 8);
+    out.signed(finished.received_ns);
+    write_report(&finished.report, out);
+}
+
+fn read_finished(input: &mut Reader, host: Name) -> Result<Finished, DecodeError> {
+    let (stream, cluster, received_ns) = (StreamId(input.fixed(8)?), input.fixed(8)?, checked_time(input.signed()?)?);
+    Ok(Finished { stream, report: read_report(input, host)?, cluster, received_ns })
+}
+
+fn read_sections(
+    input: &mut Reader,
+    Shipment { host, batches, finished, .. }: &mut Shipment,
+) -> Result<Position, DecodeError> {
     let time = |input: &mut Reader| checked_time(input.signed()?);
     let mut position = Position::default();
     while let Some((tag, section)) = &mut input.section()? {
@@ -148,6 +169,9 @@ fn read_sections(input: &mut Reader, batches: &mut [EncodedBatch]) -> Result<Pos
                 let (cut_ns, since_ns, first_unsent) = (time(section)?, time(section)?, read_count(section)?);
                 overtaken.parting = Some(Parting { cut_ns, since_ns, first_unsent });
             }
+            FINISHED => {
+                *finished = section.list(Finished::STREAMS_MAX, "finished streams", |it| read_finished(it, *host))?;
+            }
             _ => {}
         }
     }
@@ -155,7 +179,7 @@ fn read_sections(input: &mut Reader, batches: &mut [EncodedBatch]) -> Result<Pos
 }
 
 impl Ack {
-    /// The level travels apart, in [`Shipment::LEVEL_HEADER`].
+    /// The level and the cluster travel apart, in headers.
     pub fn encode(&self) -> Bytes {
         seal(VERSION, 0, |out| {
             out.number(self.next_number);
@@ -173,7 +197,7 @@ impl Ack {
         let [has_owner] = input.flags()?;
         let owner_url = has_owner.then(|| input.text().map(str::to_owned)).transpose()?;
         input.finish()?;
-        Ok(Ack { next_number, received_ns, replied_ns, owner_url, level: 0 })
+        Ok(Ack { next_number, received_ns, replied_ns, owner_url, level: 0, cluster: 0 })
     }
 }
 

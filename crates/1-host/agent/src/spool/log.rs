@@ -20,6 +20,8 @@ pub(super) const VERSION: &str = "v1";
 const COUNTS: &str = "counts";
 pub(super) const ALIAS: &str = "alias";
 pub(super) const UNSENT: &str = "unsent";
+/// It is beside the folder, as it outlasts every stream.
+pub(super) const FINISHED: &str = "finished.v1";
 
 const READ_ATTEMPTS: usize = 5;
 const READ_PAUSE: Duration = Duration::from_millis(200);
@@ -110,6 +112,10 @@ impl Log {
     pub async fn write_counts(&self, order: u64, frame: &Frame) -> io::Result<()> {
         let bytes = frame.encode();
         self.change(|disk| async move { disk.write(&path(order, COUNTS), vec![bytes]).await }).await
+    }
+
+    pub(super) async fn write_finished(&self, bytes: Bytes) -> io::Result<()> {
+        self.change(|disk| async move { disk.write(FINISHED, vec![bytes]).await }).await
     }
 
     /// Says whether it is durable. A full disk can still remove the last one, though a power loss may undo that.

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod errand;
+mod finished;
 mod frame;
 mod log;
 mod recover;
@@ -16,6 +17,7 @@ use reqpath_records::{BatchId, Overtaken, Parting, Position, SECOND_NS, Shipment
 use crate::clock::ClusterTime;
 
 pub(crate) use catch_up::{CatchUp, Written};
+pub(crate) use finished::FinishedStreams;
 pub(crate) use frame::Frame;
 pub(crate) use log::{Log, Place, WRITE_ERRORS, WRITE_LIMIT, no_answer};
 pub(crate) use recover::recover;

@@ -50,7 +50,13 @@ pub struct Stream {
 impl Ingest {
     /// Returns the stream's next number.
     pub fn take(&mut self, shipment: Shipment) -> u64 {
-        let Shipment { stream: id, report, batches, position, .. } = shipment;
+        let Shipment { stream: id, report, batches, position, finished, .. } = shipment;
+        for last in finished {
+            let known = &mut self.streams.entry(last.stream).or_default().report;
+            if known.captured == 0 {
+                (self.missing, *known) = (self.missing + last.report.acknowledged, last.report);
+            }
+        }
         let has_sections = position.is_some() || batches.iter().any(|batch| Batch::has_sections(&batch.body));
         assert!(!(self.is_older && has_sections), "the cluster cannot read this");
         assert_eq!(report.captured, report.acknowledged + report.in_flight + report.dropped.values().sum::<u64>());
@@ -154,7 +160,7 @@ impl Transport for Cluster {
             Err("connection reset".into())
         } else {
             let level = self.ingest.lock().level();
-            Ok(Ack { next_number, received_ns, replied_ns, owner_url, level })
+            Ok(Ack { next_number, received_ns, replied_ns, owner_url, level, cluster: 1 })
         }
     }
 }

@@ -370,8 +370,7 @@ fn a_kill_while_the_present_goes_ahead_of_a_backlog_loses_and_doubles_nothing() 
 }
 
 #[test]
-#[should_panic(expected = "spans are in no count")]
-fn known_issue_a_restored_cluster_is_not_told_of_a_stream_that_ended_after_its_backup() {
+fn a_restored_cluster_is_told_of_a_stream_that_ended_after_its_backup() {
     run(1, |world| async move {
         let rig = Rig::new(world);
         let shipper = rig.boot(ROOMY).await;

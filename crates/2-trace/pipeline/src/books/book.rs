@@ -163,6 +163,7 @@ impl Book {
     pub(super) fn hear(&mut self, mut arrival: Arrival, mut entered: Entered) {
         entered.horizon_ns = entered.horizon_ns.min(self.former_horizon_ns.unwrap_or(i64::MAX));
         self.give_up_silent_backlog(entered.at, entered.horizon_ns);
+        arrival.finished.drain(..).for_each(|finished| self.account.note_finished(finished));
         let (origin, ends_backlog) =
             (Origin::of(&arrival), self.ahead.as_ref().is_some_and(|it| it.is_reached_by(&arrival)));
         if self.account.follow_branches(&mut arrival, entered.at.time_ns) {

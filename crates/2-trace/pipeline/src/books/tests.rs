@@ -1,3 +1,4 @@
+mod last_reports;
 mod overtaking;
 mod periods;
 mod snapshots;
@@ -30,6 +31,7 @@ fn arrival(host: &str, stream: u64, numbers: Range<u64>) -> Arrival {
         left_out: None,
         recalled: Some(Vec::new()),
         backlog_since_ns: None,
+        finished: Vec::new(),
     }
 }
 

@@ -275,6 +275,20 @@ impl Account {
         trails.iter().filter(|trail| trail.origin == branch.origin).filter(was_there).map(|trail| trail.id).collect()
     }
 
+    /// Puts a last report that comes with no batch in the terms of the branch that was heard last. `None` if some branch
+    /// has ended with it.
+    pub(super) fn place_last_report(&self, origin: StreamId, report: StreamReport) -> Option<(StreamId, StreamReport)> {
+        let trails = self.memo.branches.trails.iter().filter(|trail| trail.origin == origin);
+        let members = Vec::from_iter(trails.filter_map(|trail| Some((trail, self.stream(trail.id)?))));
+        if members.iter().any(|(trail, stream)| stream.is_done() && trail.spans_taken(stream) == report.acknowledged) {
+            return None;
+        }
+        Some(match members.into_iter().max_by_key(|(_, stream)| stream.heard_ns) {
+            Some((Trail { id, base: Some(base), .. }, _)) => (*id, since(&report, base)),
+            _ => (origin, report),
+        })
+    }
+
     /// To be called before an arrival is heard. Puts it in the terms of the branch that it belongs to, and returns false
     /// if it has nothing to tell.
     pub fn follow_branches(&mut self, arrival: &mut Arrival, now_ns: i64) -> bool {

@@ -42,6 +42,7 @@ impl Spool {
             position: None,
             left_out: None,
             recalled: None,
+            finished: Vec::new(),
         };
         if account.follow_branches(&mut arrival, now_ns) {
             account.hear(arrival.stream, arrival.report, now_ns);
