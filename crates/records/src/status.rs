@@ -87,6 +87,8 @@ pub struct Ledger {
 impl Ledger {
     /// In `unseen`: spans that another copy of their machine may have shipped too.
     pub const POSSIBLE_COPIES: &str = "possible_copies";
+    /// In a host's `unseen`: spans of which it is not known whether they are stored or dropped. The total is exact.
+    pub const UNCERTAIN: &str = "stored_or_dropped";
 
     pub fn adds_up(&self) -> bool {
         self.captured == self.stored + self.in_flight + self.dropped + self.refused

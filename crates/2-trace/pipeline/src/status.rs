@@ -46,6 +46,7 @@ impl Accounts {
             is_closed: book.account.is_closed(),
             retired: book.account.retired,
             ledger: book.ledger(),
+            unproven: book.account.unproven(),
             gaps: book.account.gaps(),
             losses: book.loss_periods(),
             long_requests: book.long_requests.0.clone(),

@@ -55,10 +55,14 @@ pub struct StreamMemo {
     unverified: Unverified,
     folded: VecDeque<StreamId>,
     /// When the latest of all folded streams was last heard.
+    #[serde(skip_serializing_if = "Option::is_none")]
     folded_ns: Option<i64>,
     missed: Vec<Missed>,
     /// Last reports that were lost, and that the catalog or the agent has told again. They count, and decide no batch's fate.
     unread: Vec<Stream>,
+    /// Of the missing spans, those of which only a lost checkpoint knew. Most are in traces.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unproven: Option<u64>,
     /// Spans that several branches report as captured, beyond the first time.
     copies: u64,
     /// Only an old copy of the disk has said that the running stream ended, as a machine from its image does.
@@ -178,6 +182,15 @@ impl Account {
         let folded_ns = heard_ns.max().filter(|_| self.streams.len() >= STREAMS_MAX);
         let memo = StreamMemo { missed: self.streams.iter().map(missed).collect(), folded_ns, ..StreamMemo::default() };
         Account { memo, ..self.clone() }
+    }
+
+    /// For such an account, once it has heard what is left of the feed.
+    pub fn note_rebuilt(&mut self) {
+        self.memo.unproven = self.ledger(0).dropped_by_reason.get(&MISSING.into()).copied();
+    }
+
+    pub fn unproven(&self) -> Option<u64> {
+        self.memo.unproven
     }
 
     /// Whether a batch that came then, after so many spans of its stream, repeats spans that were counted as missing.

@@ -30,6 +30,9 @@ pub struct HostAccount {
     #[serde(default)]
     pub retired: bool,
     pub ledger: Ledger,
+    /// The spans that its ledger calls missing only because a checkpoint was lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unproven: Option<u64>,
     pub gaps: Vec<CaptureGap>,
     pub losses: Vec<CaptureGap>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -82,7 +85,7 @@ pub struct DraftStatus {
 
 impl DraftStatus {
     /// The totals come from the owners, the seals and the segments, so that their sums are a real check.
-    pub fn finish(self, intake: Intake) -> Status {
+    pub fn finish(self, mut intake: Intake) -> Status {
         let (mut total, mut hosts_by_node) = (self.status.ledger.clone(), BTreeMap::new());
         add_intake(&mut total, &intake.forgotten);
         intake.hosts.iter().for_each(|host| add_intake(&mut total, &host.ledger));
@@ -91,7 +94,7 @@ impl DraftStatus {
         let is_in_doubt = may_be_written_off || !intake.unknown.is_empty();
         let stored = if is_in_doubt { self.sealed + intake.were_pending } else { 0 };
         total.pending = total.stored.max(stored).saturating_sub(self.sealed) + self.withheld;
-        self.written_off.restore_sealed(&mut total, stored);
+        self.written_off.restore_sealed(&mut total, &mut intake.hosts, stored);
         let mut unaccounted_hosts = self.expired.keys().copied().collect::<Vec<_>>();
         unaccounted_hosts.retain(|&host| intake.unknown.contains(&Group::of(host)));
         unaccounted_hosts.sort_unstable();
@@ -120,6 +123,7 @@ impl DraftStatus {
             gaps,
             mut losses,
             mut long_requests,
+            ..
         } = account;
         let state = if is_closed {
             AgentState::Stopped

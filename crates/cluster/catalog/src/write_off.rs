@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::{MISSING, WRITTEN_OFF, add_count, take_count};
 use crate::migration::Released;
-use crate::{Rejection, Start, State};
+use crate::{HostAccount, Rejection, Start, State};
 
 /// A checkpoint with no copy left keeps its hosts waiting and the whole feed on the disks. Packs and traces can nearly
 /// replace it, so it is waited for only this long, in case a node that was taken for dead brings it back.
@@ -38,16 +38,36 @@ impl WrittenOff {
 
     /// An owner gives up all that it cannot tell is sealed. The catalog knows how much is, and so how much is `stored`.
     /// Any more than the owners have counted is of accounts that were lost, and takes nothing off the lost traces.
-    pub fn restore_sealed(self, total: &mut Ledger, stored: u64) {
+    pub fn restore_sealed(self, total: &mut Ledger, hosts: &mut [HostAccount], stored: u64) {
         let mut unexplained = stored.saturating_sub(total.stored);
-        total.stored += unexplained;
-        for reason in [WRITTEN_OFF, MISSING] {
-            let sealed = take_count(&mut total.dropped_by_reason, reason.into(), unexplained);
-            (total.dropped, unexplained) = (total.dropped - sealed, unexplained - sealed);
+        let unproven = hosts.iter().filter_map(|host| host.unproven).sum();
+        hosts.iter_mut().for_each(|host| restore_to_host(host, unproven, unexplained));
+        for (reason, most) in [(MISSING, unproven), (WRITTEN_OFF, u64::MAX), (MISSING, u64::MAX)] {
+            unexplained -= move_to_stored(total, reason, most.min(unexplained));
         }
+        total.stored += unexplained;
         *total = self.move_to_dropped(std::mem::take(total));
         total.captured += unexplained;
     }
+}
+
+/// Of all that the hosts count as lost, `sealed` spans are not. Whose those are shows only if they are all or none of
+/// the `unproven` ones, or one host has these.
+fn restore_to_host(HostAccount { ledger, unproven: own, .. }: &mut HostAccount, unproven: u64, sealed: u64) {
+    let (own, sealed_besides) = (own.unwrap_or(0), sealed.saturating_sub(unproven));
+    let restored = move_to_stored(ledger, MISSING, own.min(sealed));
+    ledger.in_traces += restored;
+    let surely_sealed = sealed.saturating_sub(unproven - own);
+    let missing = ledger.dropped_by_reason.get(&MISSING.into()).copied().unwrap_or(0);
+    let uncertain = restored.saturating_sub(surely_sealed) + missing.min(sealed_besides);
+    add_count(&mut ledger.unseen, Ledger::UNCERTAIN.into(), uncertain);
+}
+
+/// Returns how many there were to move.
+fn move_to_stored(ledger: &mut Ledger, reason: &str, spans: u64) -> u64 {
+    let moved = take_count(&mut ledger.dropped_by_reason, reason.into(), spans);
+    (ledger.stored, ledger.dropped) = (ledger.stored + moved, ledger.dropped - moved);
+    moved
 }
 
 impl State {

@@ -54,7 +54,10 @@ pub(crate) async fn load(context: &Context, resume: &Resume, groups: &[(Group, u
     let first_ns = entries.first().map_or(context.catalog.now_ns(), |first| first.at.time_ns);
     let unknown_until_ns = lost_pack_ns.unwrap_or(first_ns);
     books.do_without(context, unusable, REPEATED_WITHIN_NS, Some(unknown_until_ns), |_| true).await?;
-    books.hosts.values_mut().for_each(|book| book.suspects.forgotten_before_ns = Some(first_ns - REPEATED_WITHIN_NS));
+    for book in books.hosts.values_mut() {
+        book.suspects.forgotten_before_ns = Some(first_ns - REPEATED_WITHIN_NS);
+        book.account.note_rebuilt();
+    }
     if resume.packs_position > resume.first_position() {
         // Lenders may yet seal what they have of the earlier batches, so the traces cannot tell.
         for book in books.hosts.values_mut() {
@@ -71,6 +74,9 @@ pub(crate) async fn load_accounts(context: &Context, resume: &Resume, groups: &[
     let (entries, end) = context.catalog.read(|state| (state.feed.since(books.packs_position), state.feed.end()));
     let packs = read_packs(context, &entries.context("the feed has moved on")?, &resume.readers).await?;
     books.take_packs_with(context, packs, end, context.catalog.read(|state| state.roster.linked_ns()));
+    if matches!(resume.start, Start::Loss { .. }) {
+        books.hosts.values_mut().for_each(|book| book.account.note_rebuilt());
+    }
     Ok(books)
 }
 

@@ -289,6 +289,7 @@ fn expiry_frees_the_disks_and_is_counted_for_each_host() {
             let stored = 2 * sealed.len() as u64;
             let (ledger, gaps) = (Ledger { stored, in_traces: stored, ..Ledger::default() }, Vec::new());
             let host = HostAccount {
+                unproven: None,
                 present_ns: None,
                 host: "host".into(),
                 heard_ns: 0,

@@ -119,6 +119,10 @@ fn lose_no_span_with(seeds: std::ops::Range<u64>, choose: fn(&State) -> Option<B
         println!("{ledger:?}\n{verdict}");
         assert_eq!((ledger.in_traces, counted_as_lost(&ledger)), (verdict.acknowledged_spans, 0));
         assert!(verdict.is_clean());
+        for agent in history.statuses().pop().unwrap().agents {
+            let is_exact = counted_as_lost(&agent.ledger) == 0 && agent.ledger.unseen.is_empty();
+            assert!(is_exact, "sealed spans count as dropped: {agent:?}");
+        }
     }
 }
 

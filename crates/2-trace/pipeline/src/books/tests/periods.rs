@@ -73,14 +73,3 @@ fn known_issue_spans_that_are_missing_before_a_hosts_first_known_batch_have_no_p
     assert_eq!(books.ledger("h").dropped, 50);
     assert!(!books.book("h").loss_periods().is_empty(), "the loss has no period");
 }
-
-#[test]
-#[should_panic(expected = "sealed spans count as dropped")]
-fn known_issue_a_lost_checkpoint_counts_a_hosts_sealed_spans_as_dropped() {
-    let mut books = Books::of_all();
-    books.ship(dated(0));
-    books.seal("h", 0..10);
-    *books.book("h") = Book::after_loss(reqpath_catalog::Account::default().after_loss(), 1 << 40);
-    books.ship(dated(1));
-    assert_eq!(books.ledger("h").dropped, 0, "sealed spans count as dropped");
-}
