@@ -13,11 +13,12 @@ use bytes::Bytes;
 use reqpath_access::TRANSFER_PATH;
 use reqpath_blobs::{BlobCommand, BlobError, BlobId, Blobs, LeaseStep};
 use reqpath_catalog::{Catalog, Command, State as Cluster};
-use reqpath_consensus::{Applied, NotFounded, read_snapshot};
+use reqpath_consensus::{Applied, NotFounded, founders_of_restore, read_snapshot};
 use reqpath_platform::Class;
 use reqpath_platform::tagged::{self, Unreadable};
 use serde::{Deserialize, Serialize};
 
+use crate::Config;
 use crate::http::unavailable;
 use crate::operator::Refusal;
 
@@ -83,15 +84,16 @@ impl Snapshot {
     /// The first state of a cluster that is restored from it.
     pub fn restored(&self) -> Result<Cluster, Unreadable> {
         let (_, mut state) = self.open()?;
-        state.begin_restore(self.cluster_id);
+        state.begin_restore(self.cluster_id, Vec::new());
         Ok(state)
     }
 }
 
-pub(crate) struct Transfers {
-    pub catalog: Catalog,
-    pub blobs: OnceLock<Blobs>,
-    pub founders: Vec<String>,
+pub struct Transfers {
+    catalog: Catalog,
+    /// A restore needs them before the rest of the node may start.
+    pub(crate) blobs: OnceLock<Blobs>,
+    config: Config,
 }
 
 fn conflict(cause: impl ToString) -> Refusal {
@@ -99,7 +101,11 @@ fn conflict(cause: impl ToString) -> Refusal {
 }
 
 impl Transfers {
-    pub fn routes(self: Arc<Self>) -> Router {
+    pub fn new(catalog: Catalog, config: &Config) -> Self {
+        Transfers { catalog, blobs: OnceLock::new(), config: config.clone() }
+    }
+
+    pub(crate) fn routes(self: Arc<Self>) -> Router {
         let handle = async |State(transfers): State<Arc<Self>>, body: Bytes| {
             transfers.answer(tagged::take(&body).map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))?.0).await
         };
@@ -107,7 +113,7 @@ impl Transfers {
         Router::new().route(TRANSFER_PATH, post(handle).layer(DefaultBodyLimit::disable())).with_state(self)
     }
 
-    async fn answer(&self, request: Request) -> Result<Vec<u8>, Refusal> {
+    pub async fn answer(&self, request: Request) -> Result<Vec<u8>, Refusal> {
         Ok(match request {
             Request::BeginBackup { lease } => tagged::encode(&self.begin_backup(lease).await?),
             Request::RenewLease(lease) => tagged::encode(&self.renew(lease).await?),
@@ -164,7 +170,7 @@ impl Transfers {
     }
 
     async fn begin_restore(&self, snapshot: Snapshot) -> Result<(), Refusal> {
-        let begin = |state: &mut Cluster| state.begin_restore(snapshot.cluster_id);
+        let begin = |state: &mut Cluster, members| state.begin_restore(snapshot.cluster_id, members);
         match self.catalog.restore(snapshot.catalog.clone(), begin).await {
             Ok(()) => Ok(()),
             Err(NotFounded::NotYet(cause)) => Err(unavailable(cause)),
@@ -192,7 +198,9 @@ impl Transfers {
             let has_started = |address: &&String| {
                 members.iter().any(|member| member.address == **address && state.blobs.has_writer(member.id))
             };
-            match self.founders.iter().find(|founder| !has_started(founder)) {
+            let (Config { founders, peer_address, .. }, restoring) = (&self.config, state.restoring.as_ref());
+            let founders = restoring.map(|it| founders_of_restore(founders, peer_address, &it.addresses));
+            match founders.iter().flatten().find(|founder| !has_started(founder)) {
                 Some(founder) => Err(unavailable(format!("the restore waits for the node at {founder}"))),
                 None => Ok(state.blobs.lost(from).take(LACKING_BLOBS_MAX).collect()),
             }

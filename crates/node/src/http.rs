@@ -58,8 +58,7 @@ pub async fn serve(
     let server = Server::bind(&config.listen, keys).await?;
     let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: Arc::new(disk) };
     let catalog = Node::open_catalog(&platform, &config);
-    let transfers =
-        Arc::new(Transfers { catalog: catalog.clone(), blobs: OnceLock::new(), founders: config.founders.clone() });
+    let transfers = Arc::new(Transfers::new(catalog.clone(), &config));
     let front = Arc::new(Front { catalog: catalog.clone(), transfers: transfers.clone(), started: OnceLock::new() });
     let routes = Router::new().route(READY_PATH, get(ready)).fallback(once_started).with_state(front.clone());
     let routes = routes.merge(operator::routes(catalog.clone())).merge(transfers.routes());
@@ -98,7 +97,7 @@ async fn work(
     kubernetes: Option<Api>,
     front: &Front,
 ) -> Result<Infallible> {
-    let (node, mut tasks) = Node::start_sharing_blobs(platform, catalog, config, &front.transfers.blobs).await?;
+    let (node, mut tasks) = Node::start_sharing_blobs(platform, catalog, config, &front.transfers).await?;
     let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
     let routes = reqpath_api::router(node.traces.clone(), node.health.clone()).route(Shipment::PATH, ingest);
     tasks.spawn(reqpath_api::oversee(node.traces.clone(), node.health.clone()).map(|never| match never {}));

@@ -1,6 +1,6 @@
 //! Starts a node's stages, in the order in which they depend on each other.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use reqpath_api::Health;
@@ -13,6 +13,7 @@ use reqpath_platform::{Class, Platform, Service, owned};
 use reqpath_store::{Codec, Traces};
 use tokio::task::JoinSet;
 
+use crate::backup::Transfers;
 use crate::health::{NodeHealth, Reporter};
 use crate::{Config, membership};
 
@@ -39,15 +40,15 @@ impl Node {
 
     /// Waits for the catalog. The node works while the returned tasks run, and none of them ends unless by a panic.
     pub async fn start(platform: Platform, catalog: Catalog, config: &Config) -> Result<(Node, JoinSet<()>)> {
-        Self::start_sharing_blobs(platform, catalog, config, &OnceLock::new()).await
+        Self::start_sharing_blobs(platform, catalog.clone(), config, &Transfers::new(catalog, config)).await
     }
 
-    /// A restore needs the blobs before the rest may start.
-    pub(crate) async fn start_sharing_blobs(
+    /// The same for a node that takes part in backups and restores.
+    pub async fn start_sharing_blobs(
         platform: Platform,
         catalog: Catalog,
         config: &Config,
-        shared: &OnceLock<Blobs>,
+        transfers: &Transfers,
     ) -> Result<(Node, JoinSet<()>)> {
         catalog.ready().await;
         catalog.await_first_level().await;
@@ -69,7 +70,7 @@ impl Node {
             tasks.spawn(owned(catalog.clone().keep_warning_of_unused_store()));
         }
         tasks.spawn(owned(membership::keep_forgetting_departed_nodes(catalog.clone())));
-        shared.get_or_init(|| blobs.clone());
+        transfers.blobs.get_or_init(|| blobs.clone());
         let mut applied = catalog.applied();
         while catalog.check_restored().is_err() {
             applied.changed().await?;

@@ -29,20 +29,24 @@ fn a_working_node_is_not_let_in_with_a_bucket_that_does_not_exist() {
 }
 
 #[test]
-#[should_panic(expected = "waits to hear from")]
-fn known_issue_a_restore_waits_for_a_founder_that_was_removed() {
+fn a_restore_does_not_wait_for_a_founder_that_was_removed_even_if_that_was_the_first() {
     let mut cluster = Cluster::new(3);
     cluster.start();
-    let url = format!(":{}", cluster.port + 2);
-    let nodes = cluster.until(|status| status.nodes.iter().filter(|node| node.voter).count() == 3).nodes;
-    cluster.kill_node(3);
-    let id = nodes.iter().find(|node| node.url.ends_with(&url)).unwrap().id;
-    cluster.ask(&format!("cluster remove {id}")).unwrap();
+    cluster.until(|status| status.nodes.iter().filter(|node| node.voter).count() == 3);
+    eventually(|| cluster.ask("cluster drain 1"));
+    cluster.kill_node(1);
+    eventually(|| {
+        drop(cluster.ask("cluster remove 1"));
+        (cluster.until(|_| true).nodes.len() == 2).then_some(()).ok_or("it is still a member".into())
+    });
     cluster.ask("cluster backup backups").unwrap();
     cluster.stop();
-    std::fs::remove_dir_all(cluster.dir().join("node-1")).unwrap();
-    let _node = start_node(cluster.dir(), 1);
+    let _nodes = [2, 3].map(|number| {
+        std::fs::remove_dir_all(cluster.dir().join(format!("node-{number}"))).unwrap();
+        start_node(cluster.dir(), number)
+    });
     cluster.ask("cluster restore backups").unwrap();
+    cluster.until(|status| status.nodes.len() == 2);
 }
 
 /// The first node's file, after `init` was run as the chart does for each of these lists of hosts.

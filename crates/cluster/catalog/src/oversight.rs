@@ -356,7 +356,7 @@ mod tests {
         for command in [notify, declare(None, 1), end(1), declare(Some(1), 2)] {
             state.oversight.apply(command).unwrap();
         }
-        state.begin_restore(7);
+        state.begin_restore(7, Vec::new());
         assert!(state.oversight.incidents.iter().all(|it| it.end.is_some() && it.told.get(&1) == Some(&Stage::Ended)));
         assert!(state.oversight.apply(declare(Some(2), 3)).is_ok());
     }

@@ -11,14 +11,17 @@ pub struct Restoring {
     pub backup: (u64, i64),
     /// How much of one copy of the traces the old cluster's budget allowed.
     kept_bytes: u64,
+    /// Of the old cluster's members.
+    #[serde(default)]
+    pub addresses: Vec<String>,
 }
 
 impl State {
-    pub fn begin_restore(&mut self, cluster_id: u64) {
+    pub fn begin_restore(&mut self, cluster_id: u64, addresses: Vec<String>) {
         let member = |&id| Member { id, address: String::new(), voter: false };
         let members = Vec::from_iter(self.known_nodes().iter().map(member));
         let kept_bytes = self.budget_of_one_copy(&members).min(self.segments.totals().bytes);
-        self.restoring = Some(Restoring { backup: (cluster_id, self.now.time_ns), kept_bytes });
+        self.restoring = Some(Restoring { backup: (cluster_id, self.now.time_ns), kept_bytes, addresses });
         self.inherited_id = Some(cluster_id);
         self.decide(Decision { unseated: self.roster.seated().map(|(seat, _)| seat).collect(), ..Decision::default() });
         members.iter().for_each(|member| self.forget_node(member.id));

@@ -41,8 +41,13 @@ impl Node {
         }
     }
 
+    /// Only a backup tells which founders its restore must wait for.
+    pub fn check_restoring(&self) -> Result<(), NotFounded> {
+        self.check_founding().or_else(|it| if matches!(it, NotFounded::Exists(_)) { Err(it) } else { Ok(()) })
+    }
+
     pub async fn order_founding(&self, backup: Option<Image>) -> Result<(), NotFounded> {
-        self.check_founding()?;
+        if backup.is_some() { self.check_restoring() } else { self.check_founding() }?;
         let (done, outcome) = oneshot::channel();
         *self.founding.lock() = Some(Founding { backup, done });
         let outcome = timeout(ORDER_LIMIT, outcome).await.ok().and_then(Result::ok);
@@ -51,11 +56,17 @@ impl Node {
 
     /// Founds the cluster if that has been ordered, and otherwise says what the node waits for.
     pub async fn found_if_ordered(self: &Arc<Self>, seat: &Seat, survey: &Survey) -> Result<Identity, String> {
-        let check = self.check_all_are_new(survey);
-        self.founding_check.lock().clone_from(&check);
+        *self.founding_check.lock() = self.check_all_are_new(&self.config.founders, survey);
         let order = self.founding.lock().take().filter(|order| !order.done.is_closed());
-        match (order, check) {
+        let mut former = order.as_ref().and_then(|order| order.backup.as_ref()).map(addresses).unwrap_or_default();
+        if former.contains(&self.config.address) {
+            // One that had left and runs again may take itself for the first.
+            former.extend(self.config.founders.iter().filter(|it| survey.answers.contains_key(*it)).cloned());
+        }
+        let founders = founders_of_restore(&self.config.founders, &self.config.address, &former);
+        match (order, self.check_all_are_new(&founders, survey)) {
             (Some(Founding { backup, done }), Ok(())) => {
+                *self.founders.lock() = founders;
                 let identity = self.found(seat, backup).await;
                 let _ = done.send(Ok(()));
                 Ok(identity)
@@ -72,14 +83,15 @@ impl Node {
     }
 
     /// Guards against an order that is given by mistake.
-    fn check_all_are_new(&self, survey: &Survey) -> Result<(), NotFounded> {
+    fn check_all_are_new(&self, founders: &[String], survey: &Survey) -> Result<(), NotFounded> {
         if let Some((address, _)) = survey.answers.iter().find(|(_, standing)| !standing.is_new) {
             return Err(NotFounded::Exists(address.clone()));
         }
-        let founders = &self.config.founders;
         let silent = Vec::from_iter(founders.iter().filter_map(|founder| survey.silence(founder))).join(", ");
         Err(NotFounded::NotYet(match founders.first() {
-            _ if !silent.is_empty() => format!("it has no data, and waits to hear from {silent}"),
+            _ if !silent.is_empty() => format!(
+                "it has no data, and waits to hear from {silent}. Take any that is gone for good out of `founders`"
+            ),
             Some(first) if *first == self.config.address => return Ok(()),
             Some(first) => format!("{AWAITS_ORDER}, which {first} carries out"),
             None => "its configuration names no founder".into(),
@@ -96,8 +108,11 @@ impl Node {
         self.machine.reset(identity.ticket).await;
         let first = match backup {
             None => Record::Entry(entry),
-            Some(Image { books: Books { applied, ids_used, .. }, state }) => {
-                let mut image = Image { books: Books { applied, ids_used, ..Books::default() }, state };
+            Some(Image { books: Books { applied, ids_used, voters_most, .. }, state }) => {
+                // The last node of a larger cluster must not take itself for one whose founders are yet to join.
+                let is_last = self.founders.lock().len() == 1 && self.config.founders.len() > 1;
+                let voters_most = if is_last { voters_most } else { 0 };
+                let mut image = Image { books: Books { applied, ids_used, voters_most, ..Books::default() }, state };
                 image.apply(&entry).expect("a membership holds no command");
                 self.machine.begin_with(image).await;
                 Record::Purge(entry.log_id)
@@ -105,6 +120,20 @@ impl Node {
         };
         self.log.write([Record::Identity(identity), first]).await;
         identity
+    }
+}
+
+pub(crate) fn addresses(backup: &Image) -> Vec<String> {
+    backup.books.membership.nodes().map(|(_, seat)| seat.address.clone()).collect()
+}
+
+/// The nodes that a restore waits for, of which the first founds the cluster. `former` are the backup's members. Where
+/// it is restored on those, the founders that had left are not coming back.
+pub fn founders_of_restore(founders: &[String], own: &String, former: &[String]) -> Vec<String> {
+    match Vec::from_iter(founders.iter().filter(|founder| former.contains(founder)).cloned()) {
+        _ if !former.contains(own) => founders.to_vec(),
+        remaining if remaining.is_empty() => former.to_vec(),
+        remaining => remaining,
     }
 }
 

@@ -49,7 +49,7 @@ impl Node {
     /// The call alone tells an empty node there that the cluster exists, and where.
     pub fn call_absent_founders(self: &Arc<Self>, membership: &Membership) {
         let is_absent = |founder: &&String| membership.nodes().all(|(_, seat)| seat.address != **founder);
-        for founder in self.config.founders.iter().filter(is_absent) {
+        for founder in self.founders.lock().iter().filter(is_absent) {
             let (node, founder, request) = (self.clone(), founder.clone(), Request::Standing { with_history: false });
             self.spawn(async move { drop(node.ask::<Standing>(&founder, None, request, ADMIT_LIMIT).await) });
         }

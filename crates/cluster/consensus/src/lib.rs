@@ -30,7 +30,7 @@ mod transport;
 mod types;
 mod voters;
 
-pub use founding::NotFounded;
+pub use founding::{NotFounded, founders_of_restore};
 pub use replica::{Config, Member, Replica, Unavailable};
 pub use state::{Applied, State, read_snapshot};
 pub use takeover::NotOverridden;

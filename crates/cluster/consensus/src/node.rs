@@ -58,6 +58,8 @@ pub(crate) struct Node {
     /// An order that waits to be carried out, and what the last survey said of one.
     pub founding: Mutex<Option<Founding>>,
     pub founding_check: Mutex<Result<(), NotFounded>>,
+    /// Those of its configuration, unless it has founded the cluster with others.
+    pub founders: Mutex<Vec<String>>,
     /// An override took this node for dead.
     pub is_abandoned: watch::Sender<bool>,
     /// An override that waits to be carried out.
@@ -71,6 +73,7 @@ impl Node {
         let node = Arc::new(Self {
             machine: Machine::new(platform.clone(), kind),
             platform,
+            founders: config.founders.clone().into(),
             config,
             started: Instant::now(),
             log: Log::default(),

@@ -162,7 +162,8 @@ impl Node {
         let needed =
             membership.nodes().filter(|(id, _)| is_growing || membership.voter_ids().any(|voter| voter == **id));
         let unheard = needed.filter(|(id, _)| survey.of(**id).is_none()).map(|(_, seat)| &seat.address);
-        let founders = self.config.founders.iter().filter(|_| is_founding);
+        let founders = self.founders.lock().clone();
+        let founders = founders.iter().filter(|_| is_founding);
         let silent = std::collections::BTreeSet::from_iter(unheard.chain(founders).filter_map(|at| survey.silence(at)));
         if silent.is_empty() {
             return Ok(Floor { vote: survey.highest_vote(), log: floor.log });

@@ -11,7 +11,7 @@ use reqpath_platform::{NodeId, Platform, tagged};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::founding::NotFounded;
+use crate::founding::{NotFounded, addresses};
 use crate::messages::Request;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::proposals::ANSWER_LIMIT;
@@ -100,12 +100,13 @@ impl<S: State> Replica<S> {
         self.node.order_founding(None).await
     }
 
-    /// The same, from a [`snapshot`](Self::snapshot) of a cluster that is gone.
-    pub async fn restore(&self, snapshot: Bytes, adapt: impl FnOnce(&mut S)) -> Result<(), NotFounded> {
-        self.node.check_founding()?;
+    /// The same, from a [`snapshot`](Self::snapshot) of a cluster that is gone. `adapt` also gets its members' addresses.
+    pub async fn restore(&self, snapshot: Bytes, adapt: impl FnOnce(&mut S, Vec<String>)) -> Result<(), NotFounded> {
+        self.node.check_restoring()?;
         let image = self.node.machine.decode(snapshot).await;
         let mut image = image.map_err(|cause| NotFounded::NotYet(cause.to_string()))?;
-        adapt((&mut *image.state as &mut dyn Any).downcast_mut().expect("it was made as an S"));
+        let members = addresses(&image);
+        adapt((&mut *image.state as &mut dyn Any).downcast_mut().expect("it was made as an S"), members);
         self.node.order_founding(Some(image)).await
     }
 

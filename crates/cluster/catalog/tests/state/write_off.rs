@@ -88,7 +88,7 @@ fn a_restore_gives_up_no_blob_however_long_it_takes() {
     rig.run(2000, &[1, 2], |_| {});
     let pack = rig.pack(Vec::new());
     rig.apply(pack).unwrap();
-    rig.state.begin_restore(1);
+    rig.state.begin_restore(1, Vec::new());
     let lacking = |rig: &Rig| Vec::from_iter(rig.state.blobs.lost(BlobId::default()));
     let in_backup = lacking(&rig);
     for generation in 1..=4 * 3600 {
@@ -109,7 +109,7 @@ fn known_issue_a_trace_that_was_not_yet_shown_at_a_backup_is_restored_with_a_lat
         let (segments, receipt) = (vec![(rig.blob(), SegmentSummary::default())], rig.blob());
         rig.apply(Command::Seal(Seal { seat, epoch, number: 0, segments, spans: 0, receipt, head: 0..1 })).unwrap();
         if is_restored {
-            rig.state.begin_restore(1);
+            rig.state.begin_restore(1, Vec::new());
             rig.at.time_ns += 3600 * SECOND_NS;
             rig.apply(Command::FinishRestore).unwrap();
         }

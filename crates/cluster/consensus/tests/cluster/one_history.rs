@@ -70,7 +70,7 @@ fn a_snapshot_founds_a_cluster_in_which_no_old_disk_takes_part() {
         rig.checker.forget_after(kept.len() as u64);
         (0..3).for_each(|node| rig.restart_with(node, DiskImage::default()));
         sleep(3 * SECOND).await;
-        rig.replicas[&0].restore(snapshot, |_| ()).await.unwrap();
+        rig.replicas[&0].restore(snapshot, |_, _| ()).await.unwrap();
         rig.stop(0);
         rig.start(0);
         rig.settle().await;

@@ -1,0 +1,15 @@
+# K208: founders were fixed for good
+
+**Found by** independent testers (models).
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A restore waited for a founder that had been removed | An empty node has only its file, which `init` never shortens | On the backup's own members, it waits only for the founders among them. The first of those founds the cluster |
+| A second installation of the chart with fewer nodes waited for the first's | The founders were in the Secrets | The chart tells `init` that its hosts are all there are |
+| An upgrade of a failed installation never founded | The Job was rendered only at an installation, since founding at each upgrade would hide a loss of all volumes | The first `init` leaves an order in a Secret. An upgrade's Job founds only while that is unspent |
+
+**Not chosen.** Waiting only for the nodes in `--from`: a port-forward names one. Waiting for a majority: the first nodes would get every copy, and a disk budget would refuse the restore.
+
+**Tests.** `second_tries.rs` and `chart.rs` in `crates/cli/tests/cluster`.
+
+**Left.** A member that is dead and was never removed is still waited for, since it may be running as the old cluster. The message now says what to do.
