@@ -14,6 +14,7 @@ use reqpath_platform::NodeId;
 use reqwest::StatusCode;
 
 use crate::backup::{self, Nodes, StoreArgs};
+use crate::kubernetes_secrets::FoundingOrder;
 use crate::local_cluster::{DEFAULT_PORT, LocalCluster, interrupted};
 use crate::remote::Remote;
 
@@ -21,6 +22,7 @@ const ORDER_LIMIT: Duration = Duration::from_secs(30);
 const SERVICE_WAIT: Duration = Duration::from_secs(10);
 const ORDER_ROUNDS: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const FOUNDED_ALREADY: &str = "The cluster had been founded already.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -54,6 +56,12 @@ enum Action {
         /// Go on trying for this long while they do not, such as 10m
         #[arg(long, value_name = "TIME", value_parser = reqpath_platform::duration::parse)]
         wait: Option<Duration>,
+        /// In a pod: note in the Secret PREFIX-founding that the cluster has been founded
+        #[arg(long, value_name = "PREFIX")]
+        kubernetes_secrets: Option<String>,
+        /// Do nothing if it has ever been, even where every node is empty
+        #[arg(long, requires = "kubernetes_secrets")]
+        only_once: bool,
         #[command(flatten)]
         remote: Remote,
     },
@@ -195,7 +203,7 @@ fn parse_budget(text: &str) -> Result<Budget, String> {
 
 #[tokio::main]
 pub async fn run(args: Args) -> Result<()> {
-    let mut patience = Duration::ZERO;
+    let (mut patience, mut founding) = (Duration::ZERO, None);
     let (remote, order) = match args.action {
         Action::Up { nodes, dir, port, restore, backup, store } => {
             let archive = restore.map(|place| store.open(&place)).transpose()?;
@@ -209,7 +217,14 @@ pub async fn run(args: Args) -> Result<()> {
             backup::restore(&nodes, &store.open(&place)?, backup.as_deref(), accept_data_loss).await?;
             return await_service(&remote).await;
         }
-        Action::Found { wait, remote } => {
+        Action::Found { wait, kubernetes_secrets, only_once, remote } => {
+            founding = kubernetes_secrets.as_deref().map(FoundingOrder::new).transpose()?;
+            if let Some(founding) = founding.as_ref().filter(|_| only_once)
+                && founding.is_spent().await?
+            {
+                println!("{FOUNDED_ALREADY}");
+                return Ok(());
+            }
             patience = wait.unwrap_or_default();
             (remote, Order::Found)
         }
@@ -240,6 +255,9 @@ pub async fn run(args: Args) -> Result<()> {
         Order::AbandonMissing => override_if_none_refuses(&remote).await?,
         _ => give(&remote, &order, patience).await?,
     };
+    if let Some(founding) = founding {
+        founding.spend().await?;
+    }
     if let (Outcome::Draining { .. }, Order::Drain { node } | Order::Remove { node, .. }) = (&outcome, &order) {
         eprintln!("Draining. The drain goes on even if you stop waiting.");
         let finish = Order::FinishDrain { node: *node, then_remove: matches!(order, Order::Remove { .. }) };
@@ -263,7 +281,7 @@ pub async fn run(args: Args) -> Result<()> {
             ranges.iter().for_each(|range| println!("{range}"));
             return Ok(());
         }
-        Outcome::Exists => println!("The cluster had been founded already."),
+        Outcome::Exists => println!("{FOUNDED_ALREADY}"),
         Outcome::Done if matches!(order, Order::Found) => await_service(&remote).await?,
         Outcome::Done | Outcome::Draining { .. } => {}
     }

@@ -33,6 +33,9 @@ pub struct Args {
     /// Further names for every node's certificate, such as a load balancer's
     #[arg(long = "alias", value_name = "NAMES", value_delimiter = ',')]
     aliases: Vec<String>,
+    /// These hosts are all that the cluster has now, so no node waits for an earlier one
+    #[arg(long, env = "REQPATH_ONLY_THESE_HOSTS")]
+    only: bool,
     #[command(flatten)]
     secrets: crate::kubernetes_secrets::Secrets,
 }
@@ -157,8 +160,12 @@ fn write_files(args: &Args) -> Result<()> {
             rezoned.push(number);
         }
     }
-    let has_new_witness = add_witnesses(dir, &nodes[authority.founders..])?;
+    let has_new_founders = args.only && set_founders(args, &nodes, authority.founders)?;
+    let has_new_witness = !args.only && add_witnesses(dir, &nodes[authority.founders..])?;
     explain(dir, &nodes, known)?;
+    if has_new_founders {
+        print_line("\nThe `founders` have changed. Copy each of these hosts' node-N.toml to its machine.")?;
+    }
     if !is_new && !new_aliases.is_empty() {
         print_line("Each node-N.credentials has the new aliases. Copy it to its node, which needs no restart.")?;
     }
@@ -178,8 +185,7 @@ fn write_files(args: &Args) -> Result<()> {
 /// file changed.
 fn add_witnesses(dir: &Path, later: &[Address]) -> Result<bool> {
     edit(&node_file(dir, 1, "toml"), |config| {
-        let founders =
-            config.get_mut("founders").and_then(|it| it.as_array_mut()).context("`founders` is not a list")?;
+        let founders = founders_in(config)?;
         for address in later.iter().map(|node| node.with_port_offset(PEER_PORT_OFFSET)) {
             if founders.iter().all(|known| known.as_str() != Some(&address)) {
                 founders.push(address);
@@ -187,6 +193,30 @@ fn add_witnesses(dir: &Path, later: &[Address]) -> Result<bool> {
         }
         Ok(())
     })
+}
+
+/// Keeps the first nodes that are among the given hosts, or takes all of these if none is. Says if any file changed.
+fn set_founders(args: &Args, nodes: &[Address], first_nodes: usize) -> Result<bool> {
+    let given = Vec::from_iter((1..).zip(nodes).filter(|(_, node)| args.hosts.iter().any(|(host, _)| host == *node)));
+    let remaining = given.iter().filter(|&&(number, _)| usize::from(number) <= first_nodes).count();
+    let mut has_changed = false;
+    for (index, &(number, _)) in given.iter().enumerate() {
+        // The first has the later nodes as its witnesses.
+        let founders = if index == 0 || remaining == 0 { &given } else { &given[..remaining] };
+        let founders = Vec::from_iter(founders.iter().map(|(_, node)| node.with_port_offset(PEER_PORT_OFFSET)));
+        has_changed |= edit(&node_file(&args.dir, number, "toml"), |config| {
+            let known = founders_in(config)?;
+            if !known.iter().filter_map(|it| it.as_str()).eq(&founders) {
+                *known = founders.iter().collect();
+            }
+            Ok(())
+        })?;
+    }
+    Ok(has_changed)
+}
+
+fn founders_in(config: &mut toml_edit::DocumentMut) -> Result<&mut toml_edit::Array> {
+    config.get_mut("founders").and_then(|it| it.as_array_mut()).context("`founders` is not a list")
 }
 
 /// A node works only with the cluster's store.
@@ -212,10 +242,10 @@ fn set_zone(path: &Path, zone: Name) -> Result<bool> {
 /// Keeps the file's comments and order. Says if it changed.
 fn edit(path: &Path, change: impl FnOnce(&mut toml_edit::DocumentMut) -> Result<()>) -> Result<bool> {
     let edit = || -> Result<bool> {
-        let text = std::fs::read_to_string(path)?;
-        let mut config: toml_edit::DocumentMut = text.parse()?;
+        let mut config: toml_edit::DocumentMut = std::fs::read_to_string(path)?.parse()?;
+        let before = config.to_string();
         change(&mut config)?;
-        if config.to_string() == text {
+        if config.to_string() == before {
             return Ok(false);
         }
         // A node may be reading it.

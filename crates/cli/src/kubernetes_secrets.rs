@@ -6,8 +6,11 @@ use anyhow::{Context, Result, ensure};
 use reqpath_access::{ClientCredentials, Role};
 use reqpath_kubernetes::{Api, Files};
 
+use crate::init::AUTHORITY_FILE;
+
 /// The authority is written first. If the command is broken off, it can then issue the rest again.
 const HOLDERS: [&str; 5] = ["authority", "node", "agent", "reader", "operator"];
+const ORDER: &str = "order";
 
 #[derive(clap::Args)]
 pub struct Secrets {
@@ -29,11 +32,39 @@ impl Secrets {
                 std::fs::write(dir.join(name), text)?;
             }
         }
+        let is_new = !dir.join(AUTHORITY_FILE).exists();
         change()?;
+        if is_new {
+            runtime.block_on(FoundingOrder::new(prefix)?.set(Files::from([(ORDER.into(), "unspent".into())])))?;
+        }
         for holder in HOLDERS {
             runtime.block_on(api.write_secret(&format!("{prefix}-{holder}"), &files_of(holder, dir)?))?;
         }
         Ok(())
+    }
+}
+
+/// Says that the cluster of these Secrets has never been founded. Empty nodes cannot tell that from the loss of their volumes.
+pub struct FoundingOrder {
+    api: Api,
+    secret: String,
+}
+
+impl FoundingOrder {
+    pub fn new(prefix: &str) -> Result<Self> {
+        Ok(FoundingOrder { api: Api::in_pod().context("--kubernetes-secrets")?, secret: format!("{prefix}-founding") })
+    }
+
+    pub async fn is_spent(&self) -> Result<bool> {
+        Ok(!self.api.read_secret(&self.secret).await?.contains_key(ORDER))
+    }
+
+    pub async fn spend(&self) -> Result<()> {
+        if self.is_spent().await? { Ok(()) } else { self.set(Files::new()).await }
+    }
+
+    async fn set(&self, files: Files) -> Result<()> {
+        self.api.write_secret(&self.secret, &files).await
     }
 }
 

@@ -9,6 +9,7 @@ nodes:
   # To lower it, first run `reqpath cluster remove` for the last pods.
   replicas: 3
   # Found a new cluster at installation. With false the nodes wait for `reqpath cluster restore`.
+  # To a tool that applies `helm template`, every change is an installation: set it to false once the cluster runs.
   found: true
   storage:
     # With false, a pod's data goes with it. That is only for a trial.

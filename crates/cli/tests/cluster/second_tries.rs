@@ -52,15 +52,24 @@ fn a_restore_does_not_wait_for_a_founder_that_was_removed_even_if_that_was_the_f
 /// The first node's file, after `init` was run as the chart does for each of these lists of hosts.
 fn first_file(tries: &[&str]) -> String {
     let folder = tempfile::tempdir().unwrap();
-    tries.iter().for_each(|hosts| drop(run(folder.path(), &format!("init {hosts} --dir files")).unwrap()));
+    tries.iter().for_each(|hosts| drop(run(folder.path(), &format!("init {hosts} --only --dir files")).unwrap()));
     std::fs::read_to_string(folder.path().join("files/node-1.toml")).unwrap()
 }
 
 #[test]
-#[should_panic(expected = "it waits for a founder that never ran")]
-fn known_issue_a_second_installation_with_fewer_nodes_keeps_the_firsts_founders() {
-    let file = first_file(&["a.invalid,b.invalid,c.invalid", "a.invalid"]);
-    assert!(!file.contains("b.invalid"), "it waits for a founder that never ran");
+fn the_founders_follow_the_hosts_that_are_said_to_be_all() {
+    let [three, one] = ["a.invalid,b.invalid,c.invalid", "a.invalid"];
+    assert!(!first_file(&[three, one]).contains("b.invalid"), "it waits for a founder that never ran");
+    assert!(first_file(&[three, one, three]).contains(r#""b.invalid:7750", "c.invalid:7750""#));
+}
+
+#[test]
+fn a_file_with_other_line_ends_is_not_said_to_have_changed() {
+    let (folder, init) = (tempfile::tempdir().unwrap(), "init a.invalid --dir .");
+    run(folder.path(), init).unwrap();
+    let file = folder.path().join("node-1.toml");
+    std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replace('\n', "\r\n")).unwrap();
+    assert!(!run(folder.path(), init).unwrap().contains("changed"));
 }
 
 #[test]

@@ -52,7 +52,6 @@ subjects: [{ kind: ServiceAccount, name: {{ $name }}, namespace: {{ $.Release.Na
 {{- define "reqpath.orders" -}}
 {{- $ := first . }}{{ $orders := last . }}
 restartPolicy: OnFailure
-automountServiceAccountToken: false
 imagePullSecrets: {{ toJson $.Values.imagePullSecrets }}
 nodeSelector: {{ toJson $.Values.nodes.nodeSelector }}
 tolerations: {{ toJson $.Values.nodes.tolerations }}

@@ -14,7 +14,7 @@ metadata: { name: {{ $name }}-credentials, annotations: {{ $hook }} }
 rules:
   - apiGroups: [""]
     resources: [secrets]
-    resourceNames: [{{ range list "authority" "node" "agent" "reader" "operator" }}{{ $name }}-{{ . }}, {{ end }}]
+    resourceNames: [{{ range list "authority" "node" "agent" "reader" "operator" "founding" }}{{ $name }}-{{ . }}, {{ end }}]
     verbs: [get, create, patch]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
@@ -46,6 +46,8 @@ spec:
             - --data=/data/reqpath
             - --dir=/files/cluster
             - --kubernetes-secrets={{ $name }}
+          # As `--only` it would stop an upgrade back to an earlier image.
+          env: [{ name: REQPATH_ONLY_THESE_HOSTS, value: "true" }]
           securityContext: {{ include "reqpath.unprivileged" . }}
           volumeMounts: [{ name: files, mountPath: /files }]
       volumes: [{ name: files, emptyDir: { medium: Memory } }]

@@ -1,18 +1,38 @@
 {{- $name := include "reqpath.name" . }}
-{{- if and .Release.IsInstall .Values.nodes.found }}
+{{- if .Values.nodes.found }}
+{{- $found := list "found" "--wait=30m" (printf "--kubernetes-secrets=%s" $name) }}
+{{- if not .Release.IsInstall }}{{ $found = append $found "--only-once" }}{{ end }}
+{{- $pod := include "reqpath.orders" (list . (list $found)) }}
+apiVersion: v1
+kind: ServiceAccount
+metadata: { name: {{ $name }}-found }
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: { name: {{ $name }}-found }
+rules: [{ apiGroups: [""], resources: [secrets], resourceNames: [{{ $name }}-founding], verbs: [get, patch] }]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: { name: {{ $name }}-found }
+roleRef: { apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}-found }
+subjects: [{ kind: ServiceAccount, name: {{ $name }}-found, namespace: {{ quote .Release.Namespace }} }]
+---
 # This is no hook, since `--wait` runs those only once the nodes are ready, which they become by this.
+# An upgrade has it too, in case the installation failed. A Job cannot be changed, so each gets a name of its own.
 apiVersion: batch/v1
 kind: Job
-metadata: { name: {{ $name }}-found }
+metadata: { name: {{ $name }}-found-{{ print $pod .Release.Revision | sha256sum | trunc 5 }} }
 spec:
   template:
     spec:
-      {{- include "reqpath.orders" (list . (list (list "found" "--wait=30m"))) | indent 6 }}
+      serviceAccountName: {{ $name }}-found
+      {{- $pod | indent 6 }}
 {{- end }}
 
 {{- $retention := list }}
 {{- range $option, $value := dict "all" .Values.retention.all "failed" .Values.retention.failed "disk-budget" .Values.retention.diskBudget }}
-{{- if $value }}{{ $retention = append $retention (printf "--%s=%s" $option $value) }}{{ end }}
+{{- if $value }}{{ $retention = append $retention (printf "--%s=%s" $option (toJson $value | trimAll `"`)) }}{{ end }}
 {{- end }}
 {{- $notify := list }}
 {{- range .Values.notify.alertmanagers }}{{ $notify = append $notify (printf "--alertmanager=%s" .) }}{{ end }}
@@ -32,5 +52,6 @@ metadata:
 spec:
   template:
     spec:
+      automountServiceAccountToken: false
       {{- include "reqpath.orders" (list . $orders) | indent 6 }}
 {{- end }}
