@@ -97,9 +97,9 @@ impl Address {
     fn listen(&self, offset: u16) -> String {
         let host = match self.ip() {
             Some(ip) if ip.is_loopback() => &self.host,
-            Some(IpAddr::V6(_)) => "[::]",
+            Some(IpAddr::V4(_)) => "0.0.0.0",
             _ if self.host == "localhost" => "localhost",
-            _ => "0.0.0.0",
+            _ => "[::]",
         };
         format!("{host}:{}", self.port + offset)
     }

@@ -73,7 +73,6 @@ fn a_file_with_other_line_ends_is_not_said_to_have_changed() {
 }
 
 #[test]
-#[should_panic(expected = "it listens only on IPv4")]
-fn known_issue_a_node_with_a_name_is_out_of_reach_over_ipv6() {
-    assert!(!first_file(&["a.invalid"]).contains("0.0.0.0"), "it listens only on IPv4");
+fn a_node_with_a_name_listens_in_both_families() {
+    assert_eq!(first_file(&["a.invalid"]).matches("[::]:").count(), 2, "it listens only on IPv4");
 }

@@ -1,13 +1,14 @@
 use std::collections::HashMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::net::TcpListener;
+use socket2::SockRef;
+use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
@@ -20,6 +21,8 @@ use super::traffic::TRAFFIC;
 use super::wire::Channel;
 use crate::network::check_size;
 use crate::{Class, Handler, LocalMachine, Machine, NetError, Network, Service};
+
+const BACKLOG: u32 = 1024;
 
 /// One TCP connection for each peer, service and class, shared by all calls to it and reopened on demand.
 pub struct TcpNetwork {
@@ -75,9 +78,21 @@ pub async fn listen(address: &str, is_secured: bool) -> io::Result<TcpListener> 
             let reason = "off loopback a node needs TLS and credentials, which `reqpath init` creates";
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, reason));
         }
-        TcpListener::bind(&addresses[..]).await
+        match addresses[..] {
+            [SocketAddr::V6(any)] if any.ip().is_unspecified() => listen_on_all(any.port()).await,
+            _ => TcpListener::bind(&addresses[..]).await,
+        }
     };
     listener.await.map_err(|cause| io::Error::new(cause.kind(), format!("cannot listen on {address}: {cause}")))
+}
+
+/// In both families whatever the system's default is, and in IPv4 on a kernel that has no other.
+async fn listen_on_all(port: u16) -> io::Result<TcpListener> {
+    let Ok(socket) = TcpSocket::new_v6() else { return TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)).await };
+    SockRef::from(&socket).set_only_v6(false)?;
+    socket.set_reuseaddr(true)?;
+    socket.bind((Ipv6Addr::UNSPECIFIED, port).into())?;
+    socket.listen(BACKLOG)
 }
 
 pub(super) fn runtime_for(service: Service, usual: &Handle) -> Handle {
