@@ -56,6 +56,7 @@ impl StoreArgs {
             prefix: prefix.into(),
             access_key_id: key("AWS_ACCESS_KEY_ID")?,
             secret_access_key: key("AWS_SECRET_ACCESS_KEY")?,
+            session_token: key("AWS_SESSION_TOKEN").ok().filter(|token| !token.is_empty()),
             region: self.s3_region.clone(),
             ca_file: self.s3_ca_file.clone(),
             allow_http: self.s3_allow_http,

@@ -1,20 +1,37 @@
 //! The documented steps after a mistake, or after the cluster has changed.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
+use std::sync::mpsc;
 
-use crate::support::{Cluster, eventually, run, start_node};
+use crate::support::{Cluster, eventually, reqpath, run, start_node};
 
-#[test]
-fn a_working_node_is_not_let_in_with_a_bucket_that_does_not_exist() {
-    let store = TcpListener::bind("127.0.0.1:0").unwrap();
+/// A store that has nothing, and the lines of the heads that it is sent.
+fn empty_store() -> (SocketAddr, mpsc::Receiver<String>) {
+    let (store, (tell, lines)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
     let address = store.local_addr().unwrap();
     std::thread::spawn(move || {
         for mut socket in store.incoming().flatten() {
-            BufReader::new(&socket).lines().map_while(Result::ok).find(String::is_empty);
+            let head = BufReader::new(&socket).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+            head.for_each(|line| drop(tell.send(line)));
             let _ = socket.write_all(b"HTTP/1.1 404 Not Found\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
         }
     });
+    (address, lines)
+}
+
+#[test]
+fn temporary_keys_are_sent_with_their_token() {
+    let ((address, lines), folder) = (empty_store(), tempfile::tempdir().unwrap());
+    let restore = format!("cluster restore s3://b --s3-endpoint http://{address} --from http://{address}");
+    let keys = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"].map(|name| (name, name));
+    reqpath(folder.path(), &restore).envs(keys).output().unwrap();
+    assert!(lines.try_iter().any(|line| line == "x-amz-security-token: AWS_SESSION_TOKEN"));
+}
+
+#[test]
+fn a_working_node_is_not_let_in_with_a_bucket_that_does_not_exist() {
+    let (address, _) = empty_store();
     let mut cluster = Cluster::new(1);
     cluster.start();
     cluster.stop();

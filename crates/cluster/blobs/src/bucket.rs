@@ -38,6 +38,9 @@ pub struct S3Config {
     pub bucket: String,
     pub access_key_id: String,
     pub secret_access_key: String,
+    /// Of temporary keys, which only a backup's command can use: a node outlives them.
+    #[serde(skip)]
+    pub session_token: Option<String>,
     /// `us-east-1` if not given.
     pub region: Option<String>,
     #[serde(default)]
@@ -104,6 +107,7 @@ impl S3Config {
             "http" | "https" if !is_plain(&self.access_key_id) || self.secret_access_key.is_empty() => {
                 "both keys must be given, without spaces"
             }
+            "http" | "https" if !self.session_token.as_deref().is_none_or(is_plain) => "the session token has a space",
             "http" | "https" => return Ok(url),
             _ => "the endpoint must start with https:// or http://",
         };
@@ -144,7 +148,10 @@ impl Bucket {
     /// Sends nothing, so a node can start while the store is down.
     pub fn open(config: &S3Config) -> Result<Self, String> {
         let endpoint = config.check()?;
-        let store = AmazonS3Builder::new()
+        let store = config
+            .session_token
+            .iter()
+            .fold(AmazonS3Builder::new(), AmazonS3Builder::with_token)
             .with_endpoint(endpoint.as_str())
             .with_bucket_name(&config.bucket)
             .with_region(config.region.as_deref().unwrap_or("us-east-1"))
