@@ -33,12 +33,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if std::process::id() == 1 {
         tokio::spawn(async { interrupted().await.map(|()| std::process::exit(0)) });
     }
-    let (program, mut config) = (std::env::current_exe(), Config::load(&args.config)?);
+    let (program, config) = (std::env::current_exe(), Config::load(&args.config)?);
     let kubernetes = args.kubernetes_node.as_ref().map(|_| Api::in_pod()).transpose().context("--kubernetes-node")?;
-    if let Some((api, name)) = kubernetes.as_ref().zip(args.kubernetes_node).filter(|_| config.zone.is_none()) {
-        // Without its zone, a node might hold copies that should be in another.
-        config.zone = api.zone_of(&name).await.context("cannot learn this node's zone")?.as_deref().map(Into::into);
-    }
     // After a broken invariant the other nodes should take over, and they do so only when this one is gone.
     // A reader's question would go to each of them in turn, so it fails alone.
     let report = std::panic::take_hook();
@@ -58,7 +54,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if args.for_restore {
         founding.withhold_order(&config);
     }
-    match reqpath_node::serve(config, founding, kubernetes, crate::allocator::tune()).await? {
+    match reqpath_node::serve(config, founding, kubernetes.zip(args.kubernetes_node), crate::allocator::tune()).await? {
         Restart::Abandoned => tracing::warn!("an override has left this node out, so it starts again as a new one"),
         Restart::ToFreeNames => tracing::info!("starting again, to free the names of departed pods"),
     }

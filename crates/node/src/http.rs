@@ -23,7 +23,7 @@ use reqpath_records::{FINAL_WITHIN_NS, SHIPMENT_BYTES_MAX, Shipment};
 use tower::ServiceExt;
 
 use crate::backup::Transfers;
-use crate::kubernetes::keep_naming_addresses;
+use crate::kubernetes::{keep_naming_addresses, remember_zone};
 use crate::renewal::await_renewal;
 use crate::{Config, Founding, Node, operator};
 
@@ -43,15 +43,19 @@ pub enum Restart {
 }
 
 /// Returns only with the reason why the node cannot go on.
-/// `on_backlog` is told whenever the cluster begins or ends catching up.
+/// `kubernetes` has the name of the pod's machine. `on_backlog` is told whenever the cluster begins or ends catching up.
 pub async fn serve(
     mut config: Config,
     founding: Founding,
-    kubernetes: Option<Api>,
+    kubernetes: Option<(Api, String)>,
     on_backlog: impl FnMut(bool),
 ) -> Result<Restart> {
     config.origin = config.origin.or(founding.recorded_origin());
     let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
+    if let Some((api, machine)) = kubernetes.as_ref().filter(|_| config.zone.is_none()) {
+        config.zone = remember_zone(&disk, machine, api.zone_of(machine).await).await?.as_deref().map(Into::into);
+    }
+    let kubernetes = kubernetes.map(|(api, _)| api);
     let keys = config.credentials.as_deref().map(|file| Keys::follow(file, &config.peer_address)).transpose()?;
     let network = TcpNetwork::bind_with(&config.peer_listen, keys.as_ref().map(|keys| keys.peers())).await?;
     let hash_keys = HashKeys::new(keys.as_ref().map_or_else(|| vec![machine_hash_key()], |keys| keys.hash_keys()));
