@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reqpath_catalog::{Catalog, Fingerprints, Recall, State};
+use reqpath_catalog::{Catalog, Fingerprints, Recall};
 use reqpath_platform::{Network, Service};
-use reqpath_records::{Name, SECOND_NS, Shipment, StreamId};
+use reqpath_records::{EncodedBatch, Name, SECOND_NS, Shipment, StreamId};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -36,15 +36,28 @@ impl Recaller {
         shipment: &Shipment,
     ) -> Option<Vec<Fingerprints>> {
         let Shipment { host, stream, ref batches, .. } = *shipment;
-        let first = batches.first().filter(|first| first.cluster_cut_ns() < catalog.now_ns() - REMEMBERED_NS)?.number;
+        let is_old = |batch: &&EncodedBatch| batch.cluster_cut_ns() < catalog.now_ns() - REMEMBERED_NS;
+        let first = batches.first().filter(is_old)?.number;
         if self.is_empty(host, stream, first) {
             return None;
         }
-        let owner = |state: &State| Some(state.roster.worker(state.groups.of_host(host).owner)?.address.clone());
-        let address = catalog.read(|state| owner(state).filter(|_| state.settings.has_third_level()))?;
-        let recall = Recall::OfStream { host, stream, numbers: first..first.saturating_add(batches.len() as u64) };
-        let answer = network.ask::<_, Vec<_>>(&address, Service::Fingerprints, &recall, ANSWER_LIMIT).await;
-        let found = answer.ok().filter(|found| !found.is_empty());
+        let [owner, own] = catalog.has_third_level().then(|| {
+            catalog.read(|state| {
+                let owner = state.roster.worker(state.groups.of_host(host).owner).map(|it| it.address.clone());
+                [owner, state.roster.nodes().get(&catalog.id()).map(|it| it.address.clone())]
+            })
+        })?;
+        let is_suspect = batches.iter().all(|it| is_old(&it))
+            && batches.iter().map(|it| u64::from(it.spans)).sum::<u64>() == shipment.report.in_flight;
+        let numbers = first..first.saturating_add(batches.len() as u64);
+        let recall = Recall::OfStream { host, stream, numbers, is_suspect };
+        let mut answer = None;
+        for address in [owner, own.filter(|_| is_suspect)].into_iter().flatten() {
+            if answer.is_none() {
+                answer = network.ask::<_, Vec<_>>(&address, Service::Fingerprints, &recall, ANSWER_LIMIT).await.ok();
+            }
+        }
+        let found = answer.filter(|found| !found.is_empty());
         if found.is_none() {
             self.empty.lock().1.insert((host, stream), first);
         }

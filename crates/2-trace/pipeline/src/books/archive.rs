@@ -1,7 +1,7 @@
-//! The fingerprints of the batches that this node has taken as an owner, on its own disk.
+//! The fingerprints of the batches that this node has taken as an owner, on its own disk and on one other node's.
 //!
-//! A snapshot can be weeks old, which is more than a checkpoint can remember. These files have no copies and are never
-//! synced: without one, its batches are merely counted as unverified. The books never read them, as they must be a function
+//! A snapshot can be weeks old, which is more than a checkpoint can remember. These files are never
+//! synced: without both, their batches are merely counted as unverified. The books never read them, as they must be a function
 //! of the feed. The node that takes a shipment asks for them, and puts them in its pack.
 
 use std::collections::BTreeMap;
@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::join_all;
-use reqpath_catalog::{Fingerprints, Recall};
+use futures::future::{join, join_all};
+use reqpath_catalog::{Fingerprints, Group, Recall};
 use reqpath_platform::{Disk, Handler, Service, tagged};
 use reqpath_records::{Name, SECOND_NS, StreamId};
 
@@ -31,6 +31,9 @@ const DISK_PARTS: u64 = 100;
 const FILE_BYTES_MIN: u64 = 64 << 10;
 /// An agent's acknowledgement waits for this.
 const ANSWER_LIMIT: Duration = Duration::from_millis(600);
+const COPYING_LIMIT: Duration = Duration::from_secs(10);
+/// A file that has had nothing added for so long is left for a new one.
+const OPEN_FOR_NS: i64 = 5 * FILING_PAUSE.as_nanos() as i64;
 
 struct File {
     opened_s: u64,
@@ -54,21 +57,22 @@ impl File {
     }
 }
 
-/// The files that this process has appended to without a failure. Any other may end in a torn record.
+/// The files that this process has appended to without a failure, and when. Any other may end in a torn record.
 #[derive(Default)]
-struct Filing(BTreeMap<StreamId, File>);
+struct Filing(BTreeMap<StreamId, (File, i64)>);
 
 impl Filing {
     async fn add(&mut self, disk: &dyn Disk, all: Vec<Fingerprints>, now_ns: i64) {
-        let mut open = std::mem::take(&mut self.0);
+        self.0.retain(|_, (_, added_ns)| now_ns - *added_ns < OPEN_FOR_NS);
         for prints in all {
             let (branch, numbers, opened_s) = (prints.branch, prints.numbers(), (now_ns / SECOND_NS) as u64);
-            let file = open.remove(&branch).filter(|it| it.first_number <= numbers.start && numbers.end <= it.end());
+            let open = self.0.remove(&branch).map(|(file, _)| file);
+            let file = open.filter(|it| it.first_number <= numbers.start && numbers.end <= it.end());
             let file = file.unwrap_or(File { opened_s, branch, first_number: numbers.start });
             let body = postcard::to_stdvec(&prints).expect("fingerprints serialize");
             let record = postcard::to_stdvec(&(crc32fast::hash(&body), body)).expect("bytes serialize");
             match disk.append(&file.path(), record.into()).await {
-                Ok(()) => _ = self.0.insert(branch, file),
+                Ok(()) => _ = self.0.insert(branch, (file, now_ns)),
                 Err(cause) => tracing::debug!(%cause, "cannot file fingerprints"),
             }
         }
@@ -109,14 +113,15 @@ async fn prune(disk: &dyn Disk, bytes_max: u64, now_ns: i64) -> io::Result<()> {
 }
 
 pub(crate) async fn run(context: Arc<Context>) {
-    context.platform.network.serve(Service::Fingerprints, Arc::new(Recaller(Arc::downgrade(&context))));
+    let recaller = Recaller { context: Arc::downgrade(&context), copies: Default::default() };
+    context.platform.network.serve(Service::Fingerprints, Arc::new(recaller));
     let (disk, mut filing) = (&*context.platform.disk, Filing::default());
     loop {
         for _ in 0..FILINGS_PER_PRUNING {
             tokio::time::sleep(FILING_PAUSE).await;
             let Some(main) = context.main_lane() else { continue };
-            let unfiled = main.books.lock().hosts.values_mut().flat_map(|book| book.account.take_unfiled()).collect();
-            filing.add(disk, unfiled, context.catalog.now_ns()).await;
+            let unfiled = Vec::from_iter(main.books.lock().hosts.values_mut().flat_map(|it| it.account.take_unfiled()));
+            join(filing.add(disk, unfiled.clone(), context.catalog.now_ns()), send_copies(&context, unfiled)).await;
         }
         let bytes_max = disk.space().await.map_or(BYTES_MAX, |(_, total)| BYTES_MAX.min(total / DISK_PARTS));
         if let Err(cause) = prune(disk, bytes_max, context.catalog.now_ns()).await {
@@ -125,25 +130,60 @@ pub(crate) async fn run(context: Arc<Context>) {
     }
 }
 
-struct Recaller(Weak<Context>);
+/// To the next node that takes them, in another zone if there is one.
+async fn send_copies(context: &Context, prints: Vec<Fingerprints>) {
+    let own = context.catalog.id();
+    let others = context.catalog.read(|state| {
+        let rank = |id| (state.settings.zone(id) == state.settings.zone(own), id < own, id);
+        let others = state.roster.nodes().iter().filter(|&(&id, _)| id != own && !prints.is_empty());
+        BTreeMap::from_iter(others.map(|(&id, node)| (rank(id), node.address.clone())))
+    });
+    let (network, copies) = (&context.platform.network, Recall::Copies(prints));
+    for address in others.values() {
+        if network.ask::<_, Vec<Fingerprints>>(address, Service::Fingerprints, &copies, COPYING_LIMIT).await.is_ok() {
+            return;
+        }
+    }
+}
+
+struct Recaller {
+    context: Weak<Context>,
+    copies: tokio::sync::Mutex<Filing>,
+}
 
 #[async_trait]
 impl Handler for Recaller {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
-        let context = self.0.upgrade().ok_or("it is stopping")?;
+        let context = self.context.upgrade().ok_or("it is stopping")?;
         let found = match tagged::decode(&request).map_err(|cause| cause.to_string())? {
-            Recall::OfStream { host, stream, numbers } => gather(&context, host, stream, numbers).await,
+            Recall::OfStream { host, stream, numbers, is_suspect } => {
+                gather(&context, host, stream, numbers, is_suspect).await
+            }
             Recall::Filed { branches, numbers } => {
                 find(&*context.platform.disk, &branches, numbers).await.map_err(|cause| cause.to_string())?
+            }
+            Recall::Copies(prints) => {
+                self.copies.lock().await.add(&*context.platform.disk, prints, context.catalog.now_ns()).await;
+                Vec::new()
             }
         };
         Ok(tagged::encode(&found).into())
     }
 }
 
-async fn gather(context: &Context, host: Name, stream: StreamId, numbers: Range<u64>) -> Vec<Fingerprints> {
+async fn gather(
+    context: &Context,
+    host: Name,
+    stream: StreamId,
+    numbers: Range<u64>,
+    is_suspect: bool,
+) -> Vec<Fingerprints> {
     let own = context.main_lane().and_then(|main| {
         let books = main.books.lock();
+        if !books.groups.contains_key(&Group::of(host)) {
+            // Only the book knows of branches.
+            return is_suspect.then(|| (Vec::new(), vec![stream]));
+        }
         let account = &books.hosts.get(&host)?.account;
         let branches = Some(account.forgetful(stream, &numbers)).filter(|branches| !branches.is_empty())?;
         Some((account.unfiled(&branches, &numbers), branches))
@@ -192,7 +232,7 @@ mod tests {
             let (disk, mut filing) = (&*world.host("node").disk.clone(), Filing::default());
             add(&mut filing, disk, 0..5, 0).await;
             add(&mut filing, disk, 5..9, 60).await;
-            let path = filing.0[&BRANCH].path();
+            let path = filing.0[&BRANCH].0.path();
             let whole = disk.read(&path).await.unwrap();
             assert_eq!(records(&whole).count(), 2);
             for index in 0..whole.len() {

@@ -24,9 +24,18 @@ pub struct Fingerprints {
 #[derive(Serialize, Deserialize)]
 pub enum Recall {
     /// To the host's owner, which knows what it has forgotten.
-    OfStream { host: Name, stream: StreamId, numbers: Range<u64> },
+    OfStream {
+        host: Name,
+        stream: StreamId,
+        numbers: Range<u64>,
+        /// Its agent has nothing newer, so this is no usual backlog. A node that lacks the book then asks all the same.
+        #[serde(default)]
+        is_suspect: bool,
+    },
     /// From there to every node, since any may have owned the host.
     Filed { branches: Vec<StreamId>, numbers: Range<u64> },
+    /// Gives a node copies of another's to file, so that it can answer in that one's absence.
+    Copies(Vec<Fingerprints>),
 }
 
 fn fingerprint(cut_ns: i64) -> u32 {

@@ -462,8 +462,11 @@ fn a_repeat_doubles_nothing_though_its_agent_was_away_for_two_write_offs() {
 }
 
 #[test]
-#[should_panic(expected = "new spans pass for repeats")]
-fn known_issue_a_reverted_agents_spans_are_stored_while_the_node_with_its_fingerprints_is_down() {
+fn a_reverted_agents_spans_are_stored_while_the_node_with_its_fingerprints_is_down() {
+    [0, 1, 2, 10].into_iter().for_each(revert_after_the_owners_loss);
+}
+
+fn revert_after_the_owners_loss(seconds: u32) {
     let scenario = Scenario::calm(22);
     let script = async |cluster: &Cluster| {
         sleep(20 * SECOND).await;
@@ -473,9 +476,9 @@ fn known_issue_a_reverted_agents_spans_are_stored_while_the_node_with_its_finger
         let owner = cluster.any().status().await?.agents[0].node;
         let is_owner = |server: &&Server| server.catalog().map(|catalog| catalog.id().0) == owner;
         cluster.servers.iter().filter(is_owner).for_each(Server::kill);
-        sleep(10 * SECOND).await;
+        sleep(seconds * SECOND).await;
         agent.run(cluster, 8, &mut made).await?;
-        sleep(SECOND).await;
+        sleep(5 * SECOND).await;
         Ok(made - cluster.leader().unwrap().status().await?.ledger.stored)
     };
     assert!(scenario.run_bare(script).unwrap() == 0, "new spans pass for repeats");
