@@ -190,8 +190,9 @@ impl Books {
         let between_ns = (first.at.time_ns - earlier_ns, last.at.time_ns);
         let gone_until_ns = self.recount(context, between_ns).await?;
         for (_, book) in self.hosts.iter_mut().filter(|(host, _)| concerns(**host)) {
-            if gone_until_ns.is_some() {
-                book.write_off_before(last.position);
+            if let Some(gone_ns) = gone_until_ns {
+                // What came after the last of those traces was stamped is in none of them.
+                book.write_off_before(entries.iter().find(|it| it.at.time_ns > gone_ns).unwrap_or(last).position);
             }
             unknown_until_ns.into_iter().for_each(|ns| book.suspect_repeats(ns, between_ns, gone_until_ns));
         }

@@ -11,6 +11,7 @@ use reqpath_node::operator::Order;
 use reqpath_platform::Disk;
 use reqpath_records::status::Ledger;
 use reqpath_records::{Name, SECOND_NS, Shipment};
+use reqpath_sim::Workload;
 use tokio::time::sleep;
 
 use crate::{WARM, closing_ledger, lasting, prompt, survive_with};
@@ -410,6 +411,26 @@ fn newest_segment(rig: &Rig) -> Result<(String, u64)> {
     let catalog = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
     let segment = catalog.read(|state| state.segments.visible().last()).context("no segment")?;
     Ok((format!("blobs/{}.v1", segment.blob), segment.summary.spans))
+}
+
+#[test]
+fn a_checkpoint_and_an_older_segment_that_are_lost_together_cost_only_that_segment() {
+    let mut gone = 0;
+    let script = async |rig: &Rig| {
+        sleep(30 * SECOND).await;
+        let checkpoint = path_of_a_checkpoint(rig).await?;
+        let catalog = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
+        let oldest = catalog.read(|state| state.segments.visible().next()).context("no segment")?;
+        gone = oldest.summary.spans;
+        lose_all(rig, &[checkpoint, format!("blobs/{}.v1", oldest.blob)]).await?;
+        rig.cluster.order(Order::WriteOff).await
+    };
+    // A checkpoint holds the spans of long requests itself.
+    let mut scenario = lasting(35 * SECOND, 68);
+    scenario.workload = Workload::parse(&scenario.workload.text().replace("11000", "110"), "test".as_ref()).unwrap();
+    let (verdict, history) = scenario.run_with(script).unwrap();
+    assert!(verdict.breaches.0.keys().all(|(_, fault)| *fault != "a span is stored twice"), "{verdict}");
+    assert_eq!(counted_as_lost(&closing_ledger(&history)), gone);
 }
 
 /// Nothing then tells which of the pending spans the lost traces held.
