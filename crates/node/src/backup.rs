@@ -4,12 +4,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::Router;
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
 use axum::routing::post;
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join;
 use reqpath_access::TRANSFER_PATH;
 use reqpath_blobs::{BlobCommand, BlobError, BlobId, Blobs, LeaseStep};
 use reqpath_catalog::{Catalog, Command, State as Cluster};
@@ -17,12 +20,16 @@ use reqpath_consensus::{Applied, NotFounded, founders_of_restore, read_snapshot}
 use reqpath_platform::Class;
 use reqpath_platform::tagged::{self, Unreadable};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use crate::Config;
 use crate::http::unavailable;
 use crate::operator::Refusal;
 
 const LACKING_BLOBS_MAX: usize = 10_000;
+/// Longer than any trace is withheld. A cluster that publishes nothing is backed up all the same.
+const SHOWN_WITHIN: Duration = Duration::from_secs(12);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// It is posted to [`TRANSFER_PATH`]. Requests and answers are [`tagged`].
 #[derive(Serialize, Deserialize)]
@@ -54,6 +61,9 @@ pub struct Snapshot {
     /// The backups that were finished in its place before it began. They are known to be older even once damaged.
     #[serde(default)]
     pub follows: BTreeSet<String>,
+    /// Of the segments that were published while it was taken, in order.
+    #[serde(default)]
+    stamps_ns: Vec<(BlobId, i64)>,
 }
 
 /// Where in a cluster's history a snapshot was taken.
@@ -84,8 +94,13 @@ impl Snapshot {
     /// The first state of a cluster that is restored from it.
     pub fn restored(&self) -> Result<Cluster, Unreadable> {
         let (_, mut state) = self.open()?;
-        state.begin_restore(self.cluster_id, Vec::new());
+        self.adapt(&mut state, Vec::new());
         Ok(state)
+    }
+
+    fn adapt(&self, state: &mut Cluster, members: Vec<String>) {
+        state.publish_as_before(&self.stamps_ns);
+        state.begin_restore(self.cluster_id, members);
     }
 }
 
@@ -136,9 +151,30 @@ impl Transfers {
         self.catalog.read(|state| state.blobs.cluster_name()).ok_or_else(|| unavailable("the cluster is starting"))?;
         self.step(lease, LeaseStep::Begin).await?;
         let taken_ns = self.catalog.applied().borrow().wall_ns();
-        let catalog = self.catalog.snapshot().await.map_err(unavailable)?;
+        let (catalog, stamps_ns) = self.snapshot_with_stamps().await?;
         self.renew(lease).await?;
-        Ok(Snapshot { cluster_id: self.catalog.cluster_id(), taken_ns, catalog, follows: BTreeSet::new() })
+        Ok(Snapshot { cluster_id: self.catalog.cluster_id(), taken_ns, catalog, follows: BTreeSet::new(), stamps_ns })
+    }
+
+    /// A trace gets its stamp just after its commit, and that is as much a part of it as its spans.
+    async fn snapshot_with_stamps(&self) -> Result<(Bytes, Vec<(BlobId, i64)>), Refusal> {
+        let (mut next, mut stamps_ns) = (self.catalog.read(|state| state.segments.next_sequence()), Vec::new());
+        let taken = OnceLock::new();
+        let take = self.catalog.snapshot().inspect(|_| _ = taken.set((Instant::now(), self.catalog.now_ns())));
+        // They are noted at once, since a merge hides them.
+        let mut note_all = |state: &Cluster| {
+            let shown = state.segments.covering_from(next, |_| true);
+            stamps_ns.extend(shown.filter_map(|segment| Some((segment.blob, segment.stamp_ns()?))));
+            next = state.segments.next_sequence();
+            taken.get().is_some_and(|(at, time_ns)| state.has_shown_all_before(*time_ns) || at.elapsed() > SHOWN_WITHIN)
+        };
+        let watch = async {
+            while !self.catalog.read(&mut note_all) {
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        let (catalog, ()) = join(take, watch).await;
+        Ok((catalog.map_err(unavailable)?, stamps_ns))
     }
 
     /// New spans matter more than a backup, which can be taken again.
@@ -170,7 +206,7 @@ impl Transfers {
     }
 
     async fn begin_restore(&self, snapshot: Snapshot) -> Result<(), Refusal> {
-        let begin = |state: &mut Cluster, members| state.begin_restore(snapshot.cluster_id, members);
+        let begin = |state: &mut Cluster, members| snapshot.adapt(state, members);
         match self.catalog.restore(snapshot.catalog.clone(), begin).await {
             Ok(()) => Ok(()),
             Err(NotFounded::NotYet(cause)) => Err(unavailable(cause)),

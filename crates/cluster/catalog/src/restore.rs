@@ -1,5 +1,6 @@
 //! A backup's state as the first of a new cluster. No node works until every blob has its copies again.
 
+use reqpath_blobs::BlobId;
 use reqpath_consensus::Member;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,14 @@ impl State {
         members.iter().for_each(|member| self.forget_node(member.id));
         self.blobs.forget_copies();
         self.oversight.disown_incidents(self.now.time_ns);
+    }
+
+    /// Gives the segments that a backup holds unpublished the stamps that its cluster went on to give them, in that order.
+    pub fn publish_as_before(&mut self, stamps_ns: &[(BlobId, i64)]) {
+        for &(blob, stamp_ns) in stamps_ns {
+            self.segments.publish_one(blob, stamp_ns);
+            self.withheld.publish_one(&mut self.segments, blob, stamp_ns);
+        }
     }
 
     pub fn is_restored(&self) -> bool {

@@ -31,6 +31,10 @@ impl Withheld {
         }
     }
 
+    pub fn publish_one(&mut self, table: &mut SegmentTable, blob: BlobId, stamp_ns: i64) {
+        self.0.extract_if(.., |it| it.blob == blob).for_each(|it| table.add_published(blob, it.summary, stamp_ns));
+    }
+
     pub fn spans(&self) -> u64 {
         self.0.iter().map(|segment| segment.summary.spans).sum()
     }

@@ -194,6 +194,13 @@ impl SegmentTable {
         self.visible.push(segment);
     }
 
+    /// Publishes one segment ahead of its turn, if it is unpublished.
+    pub fn publish_one(&mut self, blob: BlobId, stamp_ns: i64) {
+        for (_, blob, summary) in Vec::from_iter(self.unpublished.extract_if(.., |it| it.1 == blob)) {
+            self.show(blob, summary, Bounds::at(stamp_ns));
+        }
+    }
+
     /// The table forgets them.
     pub fn take_unpublished(&mut self) -> Vec<(BlobId, SegmentSummary)> {
         self.unpublished.iter().for_each(|(.., summary)| self.totals.remove(summary));
