@@ -29,3 +29,6 @@ If more than one backup leads to no other, the restore lists those and asks. `cl
 **Cost.** A restore without `--backup` reads all catalogs. After a restore and a backup to the same place it always asks.
 
 **Left.** Two clusters that run from copies of the same data folders have one history's name. They are told apart only while the later backup has the fewer commands.
+
+**Later.** Two clusters that ran from copies of the same data folders still passed for one history, if the second had come further. Each start of a node begins a leg of the history by which cursors are placed,
+so a backup now leads to another only if that has its last leg. The test is `two_copies_of_one_table_do_not_lead_to_each_other`.

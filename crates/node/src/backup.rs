@@ -19,6 +19,7 @@ use reqpath_catalog::{Catalog, Command, State as Cluster};
 use reqpath_consensus::{Applied, NotFounded, founders_of_restore, read_snapshot};
 use reqpath_platform::Class;
 use reqpath_platform::tagged::{self, Unreadable};
+use reqpath_segments::Past;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -67,28 +68,31 @@ pub struct Snapshot {
 }
 
 /// Where in a cluster's history a snapshot was taken.
-#[derive(Clone, Copy)]
 pub struct Position {
     /// Each founding and each restore draws its own.
     history: Option<u64>,
     applied: Applied,
+    /// Tells apart clusters that run from copies of the same data folders.
+    past: Past,
     pub is_restored: bool,
 }
 
 impl Position {
     /// Neither the count of commands nor cluster time goes back, whatever clocks do. If only one of them has, the
     /// history has forked, as when copies of the data folders are put back.
-    pub fn leads_to(self, later: Position) -> bool {
+    pub fn leads_to(&self, later: &Position) -> bool {
         self.history == later.history
             && self.applied.index <= later.applied.index
             && self.applied.time_ns <= later.applied.time_ns
+            && self.past.may_lead_to(&later.past)
     }
 }
 
 impl Snapshot {
     pub fn open(&self) -> Result<(Position, Cluster), Unreadable> {
         let (applied, state): (_, Cluster) = read_snapshot(&self.catalog)?;
-        Ok((Position { history: state.blobs.cluster_name(), applied, is_restored: state.is_restored() }, state))
+        let (history, past) = (state.blobs.cluster_name(), state.segments.past());
+        Ok((Position { history, applied, past, is_restored: state.is_restored() }, state))
     }
 
     /// The first state of a cluster that is restored from it.

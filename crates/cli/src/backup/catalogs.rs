@@ -52,9 +52,9 @@ async fn newest(archive: &Archive, names: &[String]) -> Result<String> {
     let (mut last, mut unreadable) = (Vec::<Backup>::new(), Vec::new());
     for name in names {
         match describe(archive, name).await {
-            Ok(backup) if last.iter().any(|other| backup.position.leads_to(other.position)) => {}
+            Ok(backup) if last.iter().any(|other| backup.position.leads_to(&other.position)) => {}
             Ok(backup) => {
-                last.retain(|other| !other.position.leads_to(backup.position));
+                last.retain(|other| !other.position.leads_to(&backup.position));
                 last.push(backup);
             }
             Err(cause) => unreadable.push((name, cause)),
@@ -67,8 +67,8 @@ async fn newest(archive: &Archive, names: &[String]) -> Result<String> {
         ([newest], None) => Ok(newest.name.to_owned()),
         (_, Some((_, cause))) => bail!("{cause:#}. It may be the newest. Choose another with --backup NAME: {choices}"),
         (_, None) => bail!(
-            "that place holds {} histories of the cluster, since each restore begins a new one. Choose with --backup \
-             NAME. The newest of each are {choices}",
+            "that place holds {} histories of the cluster, since each restore or copy begins a new one. Choose with \
+             --backup NAME. The newest of each are {choices}",
             last.len()
         ),
     }

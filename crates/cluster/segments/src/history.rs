@@ -94,6 +94,23 @@ impl History {
     }
 }
 
+/// All that has led to a table's present.
+pub struct Past {
+    pub(crate) history: History,
+    pub(crate) present: Leg,
+}
+
+impl Past {
+    /// False if the two have parted, so that `later` lacks a commit or a restart of this one.
+    pub fn may_lead_to(&self, later: &Past) -> bool {
+        let Some(last) = self.history.0.back() else { return true };
+        match later.history.with_ends(&later.present).find(|(leg, _)| *leg == last) {
+            Some((_, end)) => self.present.next_sequence <= end.next_sequence,
+            None => later.history.0.len() == KEPT_MAX && later.history.0[0].began_ns > last.began_ns,
+        }
+    }
+}
+
 impl Trail {
     pub fn fields(&self) -> impl Iterator<Item = String> {
         self.0.iter().flatten().map(|told| format!("{:x}-{:x}", told.name, told.end_sequence))
@@ -182,6 +199,19 @@ mod tests {
             table
         });
         assert_eq!(second.credited_and_shared(&first), (3, 3));
+    }
+
+    #[test]
+    fn two_copies_of_one_table_do_not_lead_to_each_other() {
+        let (mut random, mut common) = (SmallRng::seed_from_u64(5), Table::default());
+        common.run(5, &mut random);
+        let [common, one, other] = [0, 1, 2].map(|runs| {
+            let mut copy = common.clone();
+            (0..runs).for_each(|_| copy.run(3, &mut random));
+            Past { present: copy.present(0), history: copy.0 }
+        });
+        assert!(common.may_lead_to(&one) && common.may_lead_to(&other) && one.may_lead_to(&one));
+        assert!(!one.may_lead_to(&other) && !other.may_lead_to(&one));
     }
 
     #[test]

@@ -18,6 +18,7 @@ mod table;
 pub use codec::{EncodedSegment, SegmentCodec};
 pub use corrupt::Corrupt;
 pub use cursor::ExportCursor;
+pub use history::Past;
 pub use retention_clock::RetentionClock;
 pub use runs::{RUN_SEQUENCES, Run};
 pub use slow_traces::SlowTraces;

@@ -11,7 +11,7 @@ use reqpath_records::{Name, SECOND_NS, Trace, TraceId};
 use serde::{Deserialize, Serialize};
 
 use crate::cursor::Giver;
-use crate::history::{History, Leg};
+use crate::history::{History, Leg, Past};
 use crate::runs::{Run, Runs};
 use crate::{Bounds, Coverage, ExportCursor, RetentionClock, SegmentSummary};
 
@@ -173,6 +173,10 @@ impl SegmentTable {
     fn present(&self) -> Leg {
         let began_ns = self.clock.cluster_ns().unwrap_or(0);
         Leg { began_ns, next_sequence: self.next_sequence(), spans_expired: self.totals.spans_expired }
+    }
+
+    pub fn past(&self) -> Past {
+        Past { history: self.history.clone(), present: self.present() }
     }
 
     pub fn clock(&self) -> &RetentionClock {
