@@ -18,3 +18,6 @@ If no frame is left, the stream is made again from its id. The cluster takes off
 **Cost.** `tally.v1` has 20 more bytes, which earlier releases pass over.
 
 **Left.** The tally is not synced. After a power loss together with such damage, it may be older than the lost frames.
+
+**Later.** After a power loss the tally could be 30 s old, so damage to that much of the spool's end was still in no count. It is now synced with each batch while over two wait, unless the disk is slow.
+A prompt agent pays nothing, since its nodes have its counts. The test is `the_tally_of_a_backlog_is_synced_and_that_of_a_prompt_agent_is_not`; no real machine lost power.

@@ -35,6 +35,8 @@ pub const UNWRITTEN_BYTES_MAX: u64 = 48 << 20;
 /// A smaller backlog is shipped in a few round trips.
 const OVERTAKEN_BYTES_MIN: u64 = 512 << 10;
 const SEGMENT_BYTES_MAX: u64 = 4 << 20;
+/// A disk that syncs a batch in this time can sync the tally too before the next.
+const QUICK_WRITE: Duration = Duration::from_millis(60);
 /// How often a stream that has ended looks whether a slow disk is ready for the rest.
 const LAST_WRITES_PAUSE: Duration = Duration::from_millis(50);
 
@@ -475,6 +477,7 @@ impl Shipper {
         };
         frame.cut_uptime_ns = cut_uptime_ns;
         frame.begun = self.tally.as_ref().map(|it| it.entry()).filter(|it| it.order == order).map(|it| it.made);
+        let began = tokio::time::Instant::now();
         let (mut safe_spans, mut synced) = (counts.captured, Some((frame.shipment.stream, counts.captured)));
         if let Some(log) = &self.shared.log
             && !self.write(tail, log, order, &frame).await
@@ -490,7 +493,8 @@ impl Shipper {
                     (entry.accounted, entry.synced) = (entry.accounted.max(safe_spans), synced.unwrap_or(entry.synced));
                 }
             });
-            if counts.ended {
+            let has_backlog = frame.next_number - frame.first_number > 2 && counts.captured != tally.durable_spans();
+            if counts.ended || has_backlog && synced.is_some() && began.elapsed() < QUICK_WRITE {
                 tally.sync();
             }
         }

@@ -1,13 +1,15 @@
 //! How many spans a source has made, so that those which a crash catches on their way to the spool are counted.
 //!
 //! It is one small record, overwritten in place and not synced. That is cheap enough to do for every few packets, and
-//! the kernel keeps it however the process ends. After a power loss it is merely old.
+//! the kernel keeps it however the process ends. After a power loss it is merely old. While batches wait it is synced with
+//! each, since nothing else could tell of them if the spool's end were damaged too.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
@@ -39,6 +41,7 @@ pub struct Tally {
     file: Arc<File>,
     errands: Mutex<Errands>,
     entry: Mutex<Entry>,
+    durable_spans: AtomicU64,
 }
 
 impl Tally {
@@ -59,7 +62,8 @@ impl Tally {
             (Err(_), Some(spare)) => write(&spare)?,
             (file, spare) => file.inspect(|_| drop(spare.map(std::fs::remove_file)))?,
         };
-        Ok(Tally { file: file.into(), errands: Errands::start(WRITE_LIMIT)?.into(), entry: entry.into() })
+        let errands = Errands::start(WRITE_LIMIT)?.into();
+        Ok(Tally { file: file.into(), errands, entry: entry.into(), durable_spans: 0.into() })
     }
 
     /// Counts spans as they begin, once the shipper has started. One that turns out to be no call is taken off again.
@@ -82,8 +86,14 @@ impl Tally {
         }
     }
 
-    /// Before a stream's files are removed, so that no power loss leaves an old entry with nothing to correct it.
+    /// The spooled spans of its stream as of its last sync.
+    pub fn durable_spans(&self) -> u64 {
+        self.durable_spans.load(Relaxed)
+    }
+
+    /// Also before a stream's files are removed, so that no power loss leaves an old entry with nothing to correct it.
     pub(crate) fn sync(&self) {
+        self.durable_spans.store(self.entry().synced.1, Relaxed);
         let file = self.file.clone();
         self.errands.lock().run(move || drop(file.sync_data()));
     }

@@ -385,3 +385,18 @@ fn a_restored_cluster_is_told_of_a_stream_that_ended_after_its_backup() {
         assert_eq!(rig.ingest().ledger().captured, 200, "spans are in no count");
     });
 }
+
+#[test]
+fn the_tally_of_a_backlog_is_synced_and_that_of_a_prompt_agent_is_not() {
+    run(1, |world| async move {
+        let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+        let (shipper, tally) = boot(&rig, &folder).await;
+        for first in (0..1000).step_by(100) {
+            rig.ingest().pushing_back = first >= 500;
+            tally.add(100);
+            shipper.ship(batch(first..first + 100)).await;
+            assert_eq!(tally.durable_spans(), if first < 700 { 0 } else { first + 100 });
+            wait_ms(250).await;
+        }
+    });
+}
