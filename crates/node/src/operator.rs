@@ -1,5 +1,6 @@
 //! What an operator can tell a running cluster to do.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -7,6 +8,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use ipnet::IpNet;
+use reqpath_access::Vault;
 use reqpath_catalog::{
     Catalog, Command, OversightCommand, ProposeError, RaiseError, Receiver, Rejection, Reply, RetentionOrder,
     SettingsCommand, State as Cluster,
@@ -105,9 +107,17 @@ pub enum Outcome {
 pub type Refusal = (StatusCode, String);
 
 /// Served before the node has started too, since that is when an override is needed.
-pub(crate) fn routes(catalog: Catalog) -> Router {
-    let handle = async |State(catalog), Json(order)| obey(&catalog, order).await.map(Json);
-    Router::new().route(PATH, post(handle)).with_state(catalog)
+pub(crate) fn routes(catalog: Catalog, vault: Option<Arc<Vault>>) -> Router {
+    let handle = async |State((catalog, vault)): State<(Catalog, Option<Arc<Vault>>)>, Json(mut order)| {
+        if let (Order::Notify { receivers, .. }, Some(vault)) = (&mut order, vault) {
+            catalog.barrier().await.map_err(unavailable)?;
+            if catalog.has_fourth_level() {
+                receivers.iter_mut().for_each(|it| *it = it.with_url(vault.encrypt(it.url())));
+            }
+        }
+        obey(&catalog, order).await.map(Json)
+    };
+    Router::new().route(PATH, post(handle)).with_state((catalog, vault))
 }
 
 pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {

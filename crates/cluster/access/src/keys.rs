@@ -66,6 +66,11 @@ impl Keys {
         self.current.read().file.hash_keys()
     }
 
+    /// `None` for a file from before there was a key that outlasts changes of credentials.
+    pub fn vault(&self) -> Option<crate::Vault> {
+        self.current.read().file.hash_key.map(crate::Vault::new)
+    }
+
     pub(crate) fn https(&self) -> TlsAcceptor {
         self.current.read().https.clone()
     }

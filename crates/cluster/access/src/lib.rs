@@ -12,6 +12,7 @@ mod keys;
 mod limits;
 mod refusal;
 mod server;
+mod vault;
 
 pub use authority::{Authority, Rotation, is_host};
 pub use files::{ClientCredentials, NodeCredentials, Role, line_of};
@@ -19,3 +20,4 @@ pub use gate::{Gate, READY_PATH, REFUSED_REQUESTS, TRANSFER_PATH};
 pub use hash_keys::machine_hash_key;
 pub use keys::{Keys, install_crypto};
 pub use server::Server;
+pub use vault::Vault;

@@ -213,6 +213,13 @@ impl Receiver {
         let (Receiver::Alertmanager(url) | Receiver::Webhook(url)) = self;
         url
     }
+
+    pub fn with_url(&self, url: String) -> Receiver {
+        match self {
+            Receiver::Alertmanager(_) => Receiver::Alertmanager(url),
+            Receiver::Webhook(_) => Receiver::Webhook(url),
+        }
+    }
 }
 
 /// Without the rest of its address, which may hold a password or a token.

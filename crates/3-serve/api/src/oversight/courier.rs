@@ -1,8 +1,10 @@
 //! How a notice reaches its receiver.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use reqpath_access::Vault;
 use reqwest::{Client, Response, Url};
 use serde_json::Value;
 
@@ -20,12 +22,22 @@ pub struct Letter {
 pub trait Courier: Send + Sync + 'static {
     /// An error says nothing of whether it arrived, and never holds the address, which may have a token.
     async fn deliver(&self, letter: Letter) -> Result<(), String>;
+
+    /// The address that the catalog has in this form.
+    fn address(&self, stored: &str) -> Result<String, String> {
+        Ok(stored.into())
+    }
 }
 
-pub(super) struct HttpCourier;
+pub(super) struct HttpCourier(pub Option<Arc<Vault>>);
 
 #[async_trait]
 impl Courier for HttpCourier {
+    fn address(&self, stored: &str) -> Result<String, String> {
+        let other_key = "its address was given under other credentials. Run `reqpath cluster notify` again";
+        Vault::decrypt(self.0.as_deref(), stored).ok_or_else(|| other_key.into())
+    }
+
     async fn deliver(&self, letter: Letter) -> Result<(), String> {
         let answer = post(letter).await.map_err(|cause| format!("{:#}", anyhow::Error::from(cause.without_url())))?;
         match answer.status() {

@@ -104,7 +104,7 @@ async fn tell(
         cluster: catalog.cluster_id(),
         now_ms: catalog.now_ns() / MILLISECOND_NS,
     };
-    courier.deliver(notice.letter(receiver)).await?;
+    courier.deliver(notice.letter(&receiver.with_url(courier.address(receiver.url())?))).await?;
     if incident.told.get(&route.1) < Some(&stage) {
         let told = OversightCommand::Told { id: incident.id, receiver: route.1, stage };
         catalog.propose(Command::Oversight(told)).await.map_err(|cause| cause.to_string())?;
