@@ -102,6 +102,9 @@ fn write_nodes(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
     for zone in BTreeSet::from_iter(voters().filter_map(|node| node.zone.as_deref()).filter(is_vital)) {
         writeln!(out, "Losing zone {} would stop the cluster. Use three zones of equal size.", zone.escape_debug())?;
     }
+    for node in status.nodes.iter().filter(|node| node.needs_upgrade) {
+        writeln!(out, "Node {} runs a release that is too old for this cluster. Upgrade it.", node.id)?;
+    }
     if status.nodes.iter().all(|node| node.level > Some(status.level)) {
         writeln!(
             out,

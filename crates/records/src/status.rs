@@ -103,6 +103,9 @@ pub struct NodeStatus {
     pub zone: Option<String>,
     /// The feature level of its release.
     pub level: Option<u32>,
+    /// It runs a release that is too old for the cluster's level.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_upgrade: bool,
     pub state: NodeState,
     pub leader: bool,
     pub voter: bool,

@@ -89,7 +89,9 @@ impl Catalog {
             self.replica.barrier().await?;
         }
         let (members, leader, ahead_ns) = (self.members(), self.leader(), self.ahead_ns());
-        Ok(self.read(|state| state.draft_status(&members, leader, ahead_ns)))
+        let mut draft = self.read(|state| state.draft_status(&members, leader, ahead_ns));
+        draft.status.nodes.iter_mut().for_each(|node| node.needs_upgrade = self.is_left_behind(NodeId(node.id)));
+        Ok(draft)
     }
 }
 

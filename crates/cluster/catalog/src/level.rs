@@ -38,6 +38,11 @@ impl Catalog {
         self.read(|state| state.settings.has_fourth_level())
     }
 
+    /// Whether a member runs a release that can no longer follow. Those before the fourth level do not tell theirs.
+    pub(crate) fn is_left_behind(&self, node: NodeId) -> bool {
+        self.has_fourth_level() && self.told_level(node).is_some_and(|level| level < self.level())
+    }
+
     /// A new cluster starts at its first leader's level. Every node waits for this before its first command.
     pub async fn await_first_level(&self) {
         while self.read(State::is_new) {

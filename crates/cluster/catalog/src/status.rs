@@ -215,6 +215,7 @@ impl State {
             url: node.map(|node| node.url.clone()).unwrap_or_default(),
             zone: self.settings.zone(member.id).map(|zone| zone.to_string()),
             level: self.settings.profile(member.id).map(|profile| profile.level),
+            needs_upgrade: false,
             state,
             leader: leader == Some(member.id),
             voter: member.voter,

@@ -144,6 +144,9 @@ pub(crate) struct Standing {
     /// How many overrides its log has been through.
     #[serde(default)]
     pub overrides: u64,
+    /// Its [`State::LEVEL`](crate::State::LEVEL). Zero from a release that does not tell it.
+    #[serde(default)]
+    pub level: u32,
 }
 
 /// How well a node could serve as the leader, going by its last survey.

@@ -52,6 +52,8 @@ pub(crate) struct Node {
     pub round_trips: Mutex<BTreeMap<NodeId, Duration>>,
     /// As members last gave them.
     pub zones: Mutex<BTreeMap<NodeId, String>>,
+    pub levels: Mutex<BTreeMap<NodeId, u32>>,
+    pub level: u32,
     /// When the last few leaders took over.
     pub successions: Mutex<VecDeque<Instant>>,
     pub detour: Mutex<Option<Detour>>,
@@ -86,6 +88,8 @@ impl Node {
             addresses: Mutex::default(),
             round_trips: Mutex::default(),
             zones: Mutex::default(),
+            levels: Mutex::default(),
+            level: kind.level,
             successions: Mutex::default(),
             detour: Mutex::default(),
             founding: Mutex::default(),

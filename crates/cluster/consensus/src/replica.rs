@@ -153,6 +153,11 @@ impl<S: State> Replica<S> {
         self.node.identity().map_or(0, |identity| identity.cluster)
     }
 
+    /// A member's [`State::LEVEL`], as of its last answer to this node.
+    pub fn told_level(&self, member: NodeId) -> Option<u32> {
+        self.node.levels.lock().get(&member).copied()
+    }
+
     /// See [`Config::origin`].
     pub fn origin(&self) -> u32 {
         Config::origin_of(self.cluster())

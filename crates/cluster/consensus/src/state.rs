@@ -22,6 +22,8 @@ const MILLISECOND_NS: i64 = 1_000_000;
 pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Send;
     type Reply: Serialize + DeserializeOwned + Send;
+    /// What this release can follow. Nodes tell it to each other even while they cannot follow the log.
+    const LEVEL: u32 = 0;
 
     fn apply(&mut self, at: Applied, command: Self::Command) -> Self::Reply;
 
@@ -116,13 +118,14 @@ pub fn read_snapshot<S: State>(snapshot: &[u8]) -> Result<(Applied, S), Unreadab
 /// The constructors of one type of [`State`].
 #[derive(Clone, Copy)]
 pub(crate) struct Kind {
+    pub level: u32,
     new: fn() -> Box<dyn Opaque>,
     decode: fn(&[u8]) -> Result<Image, Unreadable>,
 }
 
 impl Kind {
     pub fn of<S: State>() -> Self {
-        Self { new: || Box::new(S::default()), decode: decode::<S> }
+        Self { level: S::LEVEL, new: || Box::new(S::default()), decode: decode::<S> }
     }
 
     pub fn empty(self) -> Image {

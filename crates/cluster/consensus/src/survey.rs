@@ -110,6 +110,7 @@ impl Node {
                     if let Some(member) = standing.identity.filter(|identity| Some(identity.cluster) == cluster) {
                         self.note_address(member, &address);
                         self.note_zone(member.id, standing.zone.clone());
+                        self.levels.lock().insert(member.id, standing.level);
                         survey.round_trips.insert(member.id, round_trip.end - round_trip.start);
                         self.machine.clock().sample(member.id, standing.wall_ns, standing.median_ns, round_trip);
                         if let Some(floor_ns) =
@@ -179,6 +180,7 @@ impl Node {
             unreached_leader,
             reached_leader: self.reached_leader(),
             overrides: self.overrides(),
+            level: self.level,
         }
     }
 

@@ -13,6 +13,7 @@ use crate::{Command, Rejection, Reply, State};
 impl reqpath_consensus::State for State {
     type Command = Command;
     type Reply = Result<Reply, Rejection>;
+    const LEVEL: u32 = crate::LEVEL;
 
     fn apply(&mut self, at: Applied, command: Command) -> Self::Reply {
         if !self.has_moved_on {
