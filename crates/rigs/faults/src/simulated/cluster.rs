@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use reqpath_agent::Urls;
 use reqpath_api::oversee_on;
 use reqpath_catalog::Catalog;
+use reqpath_node::backup::Transfers;
 use reqpath_node::operator::{Order, Outcome, obey};
 use reqpath_node::{Config, Node};
 use reqpath_platform::owned;
@@ -53,6 +54,7 @@ pub struct Server {
 #[derive(Clone, Default)]
 pub(super) struct Running {
     pub catalog: Option<Catalog>,
+    pub transfers: Option<Arc<Transfers>>,
     pub node: Option<Arc<Node>>,
 }
 
@@ -221,7 +223,7 @@ impl Server {
             if self.was_removed.load(Relaxed) {
                 return Ok(());
             }
-            let Running { catalog, node } = self.running.lock().clone();
+            let Running { catalog, node, .. } = self.running.lock().clone();
             let catalog = catalog.context("the node is down")?;
             catalog.readiness().map_err(anyhow::Error::msg)?;
             node.context("the node is starting")?.readiness().map_err(anyhow::Error::msg)
@@ -272,7 +274,9 @@ fn run_program(
     let (process, platform) = host.boot();
     let platform = hardware::wrap(platform, dials.clone());
     let catalog = process.enter(|| Node::open_catalog(&platform, &config));
-    let earlier = std::mem::replace(&mut *running.lock(), Running { catalog: Some(catalog.clone()), node: None });
+    let transfers = Arc::new(Transfers::new(catalog.clone(), &config));
+    let starting = Running { catalog: Some(catalog.clone()), transfers: Some(transfers.clone()), node: None };
+    let earlier = std::mem::replace(&mut *running.lock(), starting);
     drop(earlier);
     let (ask_for_restart, restart_asked) = tokio::sync::oneshot::channel();
     // Outside the process, which a restart ends.
@@ -283,7 +287,7 @@ fn run_program(
         let work = async {
             // A real node exits if it cannot open its blobs, and its service manager starts it again.
             let (node, mut tasks) = loop {
-                match Node::start(platform.clone(), catalog.clone(), &config).await {
+                match Node::start_sharing_blobs(platform.clone(), catalog.clone(), &config, &transfers).await {
                     Ok(started) => break started,
                     Err(_) => tokio::time::sleep(SECOND).await,
                 }

@@ -87,6 +87,13 @@ pub enum Fault {
 
     /// Every node can link only three to seven tenths of its traffic.
     StarvedLinkers,
+
+    /// Blobs are written off while agents ship their present ahead of a backlog.
+    BacklogThenWriteOff,
+    /// An agent's disk goes back to an old copy meanwhile.
+    BacklogThenRevert,
+    /// A running cluster is backed up, and the restore takes eleven minutes.
+    LongRestore,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -106,6 +113,8 @@ pub(super) enum Sort {
     Strain,
     /// Seeds from [`Scenario::OVERLOADED_FROM`](super::Scenario::OVERLOADED_FROM) have it while their other faults strike.
     Backdrop,
+    /// Each seed from [`Scenario::RECOVERIES_FROM`](super::Scenario::RECOVERIES_FROM) has one.
+    Recovery,
 }
 
 impl Fault {
@@ -121,7 +130,8 @@ impl Fault {
             _ if self < Fault::GrowthThenOverride => Sort::OfAgents,
             _ if self < Fault::StallAtALoss => Sort::Ordeal,
             _ if self < Fault::StarvedLinkers => Sort::Strain,
-            _ => Sort::Backdrop,
+            _ if self < Fault::BacklogThenWriteOff => Sort::Backdrop,
+            _ => Sort::Recovery,
         }
     }
 }
@@ -246,6 +256,9 @@ impl Rig {
             Fault::GrowthThenOverride => self.grow_and_override(lasting).await?,
             Fault::GrowthThenRestore => self.grow_and_restore(lasting).await?,
             Fault::WriteOffThenResend => self.write_off_and_resend(lasting).await?,
+            Fault::BacklogThenWriteOff => self.write_off_amid_a_backlog(lasting).await?,
+            Fault::BacklogThenRevert => self.revert_amid_a_backlog(before.agent, lasting).await?,
+            Fault::LongRestore => self.restore_slowly(before.agent, lasting / 2).await?,
             Fault::NewMembers => self.change_members(lasting).await?,
             Fault::StallAtALoss => self.stall_at_a_loss(target, lasting).await,
             Fault::SlowAcrossZones => self.slow_down_across_zones(target, lasting).await,

@@ -9,6 +9,7 @@ mod hardware;
 mod operator;
 mod ordeals;
 mod pager;
+mod recoveries;
 mod scenario;
 mod seeds;
 mod strains;

@@ -241,7 +241,7 @@ impl Rig {
         Ok(lost.into_inner().into_values().collect())
     }
 
-    fn go_on_after_loss(&self, kept_until_ns: i64, written_off: Option<WrittenOff>) {
+    pub(super) fn go_on_after_loss(&self, kept_until_ns: i64, written_off: Option<WrittenOff>) {
         self.history.accept_loss(kept_until_ns, written_off);
         self.reads_begin_again.notify_one();
     }

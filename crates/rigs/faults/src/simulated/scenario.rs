@@ -47,6 +47,8 @@ impl Scenario {
     pub const STRAINED_FROM: u64 = 20_000_000;
     /// Seeds from here on draw as troubled ones do, and strike during an overload.
     pub const OVERLOADED_FROM: u64 = 30_000_000;
+    /// Seeds from here on draw a write-off or a revert amid a backlog, or a long restore.
+    pub const RECOVERIES_FROM: u64 = 90_000_000;
 
     /// Three nodes, default settings and no fault.
     pub fn calm(seed: u64) -> Self {
@@ -70,6 +72,9 @@ impl Scenario {
     /// at a follower, both mid-commit and not. Up to four more overlap with it.
     pub fn drawn(seed: u64) -> Self {
         let random = &mut SmallRng::seed_from_u64(seed);
+        if seed >= Self::RECOVERIES_FROM {
+            return Scenario::draw_recovery(seed, random);
+        }
         if seed >= Self::OVERLOADED_FROM {
             return Scenario { seed, ..Scenario::drawn(Self::TROUBLED_FROM + seed % Self::TROUBLED_FROM).overloaded() };
         }
@@ -120,6 +125,18 @@ impl Scenario {
         if fault == NewMembers {
             scenario.retention.disk_budget = ["210 kB", "400 kB", "100 MB"].choose(random).unwrap().parse().ok();
         }
+        scenario
+    }
+
+    fn draw_recovery(seed: u64, random: &mut SmallRng) -> Self {
+        let (all, at) = (of_sort(Recovery), random.random_range(8 * SECOND..=14 * SECOND));
+        let lasting = random.random_range(14 * SECOND..=30 * SECOND);
+        let strikes = vec![Strike { at, lasting, ..draw_strike(all[seed as usize % all.len()], at, random) }];
+        let mut scenario = Scenario { nodes: *[2, 3, 3, 4].choose(random).unwrap(), strikes, ..Scenario::calm(seed) };
+        // What counts as a large backlog goes by this.
+        scenario.spool_bytes_max = 1 << 20;
+        scenario.options.prompt_agents = true;
+        scenario.options.seconds = Some((at + lasting + 25 * SECOND).as_secs() as f64);
         scenario
     }
 

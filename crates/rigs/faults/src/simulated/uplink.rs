@@ -39,6 +39,11 @@ impl Uplink {
         _ = if is_cut { hosts.insert(host) } else { hosts.remove(&host) };
     }
 
+    /// Whether any of the latest shipments went ahead of a backlog.
+    pub fn has_carried_a_present(&self) -> bool {
+        self.0.latest.lock().iter().any(|(_, shipment)| shipment.position.is_some_and(|it| it.overtaken.is_some()))
+    }
+
     /// Delivers the latest shipments again, in order, even during a cut. Returns how many were answered.
     pub async fn repeat_latest(&self) -> usize {
         self.repeat_latest_if(|_| true).await

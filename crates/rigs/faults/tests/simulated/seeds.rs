@@ -33,6 +33,11 @@ fn every_promise_holds_when_faults_strike_in_an_overload() {
 }
 
 #[test]
+fn recoveries_amid_a_backlog_and_long_restores_lose_only_what_was_given_up() {
+    survive_all((Scenario::RECOVERIES_FROM..).take(9));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in [2, 25] {
         let [one, other] = [(); 2].map(|()| Scenario::drawn(seed).run().unwrap().1);
