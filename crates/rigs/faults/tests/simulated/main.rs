@@ -6,6 +6,7 @@ mod fleet_cut;
 mod full_disks;
 mod lag;
 mod local_trouble;
+mod lost_disks;
 mod membership;
 mod metrics;
 mod notices;

@@ -368,6 +368,18 @@ fn the_ledger_says_how_many_it_may_count_twice_once_their_first_traces_have_expi
     scenario.run_bare(script).unwrap();
 }
 
+#[test]
+#[should_panic(expected = "copies are counted twice")]
+fn known_issue_copies_are_counted_once_though_their_first_traces_have_expired() {
+    let mut scenario = Scenario::calm(16);
+    (scenario.retention.all, scenario.retention.failed) = (12 * SECOND, 12 * SECOND);
+    let script = async |cluster: &Cluster| {
+        let all = revert_twice(&scenario, cluster, 400).await?;
+        Ok(cluster.any().status().await?.ledger.captured - all)
+    };
+    assert!(scenario.run_bare(script).unwrap() == 0, "copies are counted twice");
+}
+
 fn packs_since(cluster: &Cluster, position: u64) -> Vec<String> {
     let entries = cluster.any().catalog().unwrap().read(|state| state.feed.since(position)).unwrap();
     entries

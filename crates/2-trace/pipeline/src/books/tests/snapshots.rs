@@ -139,6 +139,17 @@ fn a_restored_cluster_counts_what_a_reverted_agent_knows_of() {
 }
 
 #[test]
+#[should_panic(expected = "the original's last spans are in no count")]
+fn known_issue_a_restored_cluster_counts_what_a_reverted_agent_has_forgotten() {
+    let mut books = Books::of_all();
+    books.ship(cut_from(0, arrival("h", 1, 0..2)));
+    let mut restored = books.through_checkpoint();
+    books.ship(cut_from(2, arrival("h", 1, 2..8)));
+    [&mut books, &mut restored].into_iter().for_each(|books| books.ship(cut_from(100, arrival("h", 1, 4..6))));
+    assert!(restored.ledger("h").captured == books.ledger("h").captured, "the original's last spans are in no count");
+}
+
+#[test]
 fn a_machine_can_go_back_to_one_snapshot_any_number_of_times() {
     let mut books = Books::of_all();
     books.ship(cut_from(0, arrival("h", 1, 0..8)));

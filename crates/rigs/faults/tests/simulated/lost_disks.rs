@@ -1,0 +1,56 @@
+//! How many disks can forget at once.
+
+use reqpath_faults::simulated::{Aim, Fault, Rig, SECOND, Scenario, Strike};
+use reqpath_node::operator::Order;
+use tokio::time::sleep;
+
+use crate::{WARM, closing_ledger, lasting, survive_with};
+
+#[test]
+fn one_of_two_disks_can_be_lost_or_go_back() {
+    for (seed, fault) in (80..).zip([Fault::EmptyDisk, Fault::OldDisk, Fault::CorruptBlobs, Fault::Lost]) {
+        for aim in [Aim::Leader, Aim::Follower] {
+            let strikes = vec![Strike { aim, ..Strike::at_worst(fault, 10 * SECOND, SECOND) }];
+            survive_with(&Scenario { nodes: 2, strikes, ..lasting(WARM, seed) }, async |rig| {
+                sleep(20 * SECOND).await;
+                match fault {
+                    Fault::EmptyDisk | Fault::Lost => rig.cluster.order(Order::AbandonMissing).await,
+                    _ => Ok(()),
+                }
+            });
+        }
+    }
+}
+
+/// Every disk goes back by so many seconds, and no order says so. Returns the acknowledged spans that are in no count.
+fn uncounted_after_all_go_back(seconds: u32) -> u64 {
+    let script = async |rig: &Rig| {
+        let servers = &rig.cluster.servers;
+        sleep(5 * SECOND).await;
+        let copies = Vec::from_iter(servers.iter().map(|server| server.host.disk.image()));
+        futures::join!(rig.restart_agent_often(0, 2 * SECOND), sleep(seconds * SECOND));
+        servers.iter().for_each(|server| server.lose_power());
+        for (server, copy) in servers.iter().zip(copies) {
+            server.host.disk.restore(copy);
+            server.release();
+        }
+        Ok(())
+    };
+    let (verdict, history) = lasting(20 * SECOND, 84).run_with(script).unwrap();
+    let ledger = closing_ledger(&history);
+    assert!(ledger.in_traces < verdict.acknowledged_spans);
+    let missing = ledger.dropped_by_reason.get(&"missing_after_acknowledgement".into()).unwrap_or(&0);
+    verdict.acknowledged_spans - ledger.in_traces - missing
+}
+
+#[test]
+fn lost_catalog_entries_are_counted_by_the_agents_that_run_on() {
+    assert_eq!(uncounted_after_all_go_back(7), 0);
+}
+
+/// No machine then remembers that they ran for longer.
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn known_issue_lost_catalog_entries_are_counted_though_their_agents_have_ended() {
+    assert!(uncounted_after_all_go_back(60) == 0, "the loss goes unnoticed");
+}
