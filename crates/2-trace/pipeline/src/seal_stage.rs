@@ -16,8 +16,9 @@ use rayon::prelude::*;
 use reqpath_assemble::Origin;
 use reqpath_blobs::NewBlob;
 use reqpath_catalog::{Command, ProposeError, Rejection, Seal, State};
-use reqpath_records::{Seats, Trace, TraceId};
+use reqpath_records::{MILLISECOND_NS, Seats, SpanId, Trace, TraceId};
 use reqpath_segments::{EncodedSegment, SegmentCodec};
+use rustc_hash::FxHashSet;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -82,7 +83,8 @@ impl Queued {
 }
 
 impl SealQueue {
-    pub fn push(&self, traces: Vec<Trace>, origins: Vec<Origin>, horizon_ns: i64) {
+    pub fn push(&self, mut traces: Vec<Trace>, origins: Vec<Origin>, horizon_ns: i64) {
+        make_distinct(traces.iter_mut().map(|trace| &mut trace.id));
         let (mut queued, spans) = (self.0.lock(), traces.iter().map(|trace| trace.spans.len()).sum::<usize>());
         if !traces.is_empty() {
             queued.spans += spans;
@@ -200,6 +202,16 @@ impl Lot {
         let segments = traces.par_chunks(traces_per_task).flat_map_iter(|traces| codec.encode(traces)).collect();
         let receipt = Receipt::of(traces);
         EncodedLot { lot: self, segments, receipt }
+    }
+}
+
+/// Roots share an id if a file is replayed twice, or a machine is copied. The later is then dated a millisecond on.
+fn make_distinct<'a>(ids: impl Iterator<Item = &'a mut TraceId>) {
+    let mut given = FxHashSet::default();
+    for id in ids {
+        while !given.insert(*id) {
+            *id = TraceId::new(id.assembled_ns() + MILLISECOND_NS, id.assembler(), SpanId(id.0 as u64));
+        }
     }
 }
 

@@ -380,6 +380,22 @@ fn known_issue_copies_are_counted_once_though_their_first_traces_have_expired() 
     assert!(scenario.run_bare(script).unwrap() == 0, "copies are counted twice");
 }
 
+#[test]
+fn roots_that_share_an_id_get_traces_with_ids_of_their_own() {
+    let scenario = Scenario::calm(23);
+    let script = async |cluster: &Cluster| {
+        sleep(20 * SECOND).await;
+        let (mut agent, mut made) = (Agent::of_server(&scenario, cluster), 0);
+        (0..3).for_each(|_| agent.begin(1000, 0));
+        agent.run(cluster, 4, &mut made).await?;
+        sleep(90 * SECOND).await;
+        let traces = cluster.any().export(ExportCursor::default()).await?.traces;
+        assert_eq!(BTreeSet::from_iter(traces.iter().map(|trace| trace.id)).len(), 3 + 4);
+        Ok(())
+    };
+    scenario.run_bare(script).unwrap();
+}
+
 fn packs_since(cluster: &Cluster, position: u64) -> Vec<String> {
     let entries = cluster.any().catalog().unwrap().read(|state| state.feed.since(position)).unwrap();
     entries
