@@ -452,9 +452,6 @@ impl<'a> LoneSpan<'a> {
     /// Its other side may have been given up at its deadline, and forgotten since.
     fn may_be_forgotten(&self) -> bool {
         let (fleet, ended_ns, deadline_ns) = (self.fleet, self.ended_ns(), self.others_deadline_ns());
-        // Nothing waits for a host before its first contact, and what is let go as outside is soon forgotten.
-        let contact_ns = fleet.coverage.first_contact_ns(self.span.instance.host());
-        let was_unknown = Some(ended_ns.saturating_add(MARGIN_NS)) < contact_ns;
         // Its sector may have moved, or it may have been linked again after it had met that side.
         let [view_ns, _] = fleet.view_began_ns();
         // A long request that comes late was never announced, so its other sides were given up soon after they began.
@@ -462,7 +459,13 @@ impl<'a> LoneSpan<'a> {
         let given_up_ns = self.period_ns().0.min(self.fragment_end_ns).saturating_add(WAIT_NS);
         deadline_ns < view_ns
             || is_late && given_up_ns < fleet.horizon_ns.saturating_sub(GAP_KEPT_NS)
-            || was_unknown && (ended_ns < view_ns || deadline_ns < fleet.horizon_ns)
+            || self.was_unknown() && (ended_ns < view_ns || deadline_ns < fleet.horizon_ns)
+    }
+
+    /// Nothing waits for a host before its first contact, and what is let go as outside is soon forgotten.
+    fn was_unknown(&self) -> bool {
+        let contact_ns = self.fleet.coverage.first_contact_ns(self.span.instance.host());
+        Some(self.ended_ns().saturating_add(MARGIN_NS)) < contact_ns
     }
 
     /// A call to an address that has led to no agent is let go at once, and is forgotten by its deadline.
@@ -496,7 +499,7 @@ impl<'a> LoneSpan<'a> {
 
     /// That it met nobody says nothing of its peer.
     fn would_be_alone_anyway(&self) -> bool {
-        self.is_too_late() && !self.is_of_outage()
+        self.is_too_late() && (self.was_unknown() || !self.is_of_outage())
     }
 
     /// It is of the backlog that an outage of the cluster left, whose traces are late and not broken.
