@@ -189,7 +189,7 @@ impl State {
         DraftStatus {
             status,
             position: self.feed.end(),
-            workers: self.roster.workers().map(|(_, worker)| worker.clone()).collect(),
+            workers: self.shown_as_working(),
             time_ns: self.now.time_ns,
             sealed: self.sealed,
             withheld: self.withheld.spans(),
@@ -197,6 +197,16 @@ impl State {
             owners: self.groups.iter().map(|(_, it)| Some(self.roster.worker(it.owner)?.node)).collect(),
             expired: self.hosts.iter().map(|(name, host)| (name, host.expired)).collect(),
         }
+    }
+
+    /// Each is asked for its accounts, since only an answer proves that it still runs.
+    fn shown_as_working(&self) -> Vec<Worker> {
+        let idle = self.of_idle_release().into_iter().filter_map(|node| {
+            let known = &self.roster.nodes()[&node];
+            let worker = Worker { node, incarnation: known.incarnation, address: known.address.clone() };
+            self.roster.seat_of(node, known.incarnation).is_none().then_some(worker)
+        });
+        self.roster.workers().map(|(_, worker)| worker.clone()).chain(idle).collect()
     }
 
     fn node_status(&self, member: &Member, leader: Option<NodeId>, blob_bytes: &BTreeMap<NodeId, u64>) -> NodeStatus {

@@ -51,3 +51,12 @@ fn a_node_that_goes_back_gets_no_seat_by_the_profile_of_its_last_run() {
     while rig.decide().is_some() {}
     assert_eq!(rig.workers(), [2, 3, 4]);
 }
+
+#[test]
+fn a_status_asks_the_idle_releases_nodes_too_whether_they_run() {
+    let mut rig = of_earlier_release();
+    set_level(&mut rig, 1, LEVEL);
+    rig.run(1000, &NODES, |_| ());
+    let asked = rig.state.draft_status(&[], None, 0).workers;
+    assert_eq!(Vec::from_iter(asked.iter().map(|worker| worker.node.0)), [2, 3, 4, 1]);
+}
