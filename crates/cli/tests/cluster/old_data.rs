@@ -1,7 +1,7 @@
 //! Data folders that earlier builds wrote, by `data/write-cluster.sh`. They are never written again.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use reqpath_catalog::Retention;
@@ -39,6 +39,14 @@ fn the_fourth_release_keeps_its_traces_and_its_cursors_and_links_its_pending_spa
     check_cursor(&check("tests/data/cluster-5"), include_str!("../data/cluster-5/cursor"));
 }
 
+/// The earlier ones had no such command. It was taken as the folders are, by `cluster backup` in place of the kill.
+#[test]
+fn the_fourth_releases_backup_gives_back_its_traces_and_its_pending_spans() {
+    let (mut cluster, fixture) = unpack("tests/data/backup-1");
+    cluster.start_with(&["--restore", "backups"]);
+    check_whole(&cluster, &fixture, 50);
+}
+
 fn check_cursor(cluster: &Cluster, cursor: &str) {
     let page_after = |cursor: &str| cluster.export_page(&format!("limit=100&after={cursor}")).1;
     let same_place = cluster.export_page("limit=100").0["reqpath-next"].to_str().unwrap().to_owned();
@@ -48,18 +56,27 @@ fn check_cursor(cluster: &Cluster, cursor: &str) {
     assert!(page == page_after(&Vec::from_iter(cursor.split('.').take(3)).join(".")));
 }
 
-fn check(fixture: &str) -> Cluster {
+fn unpack(fixture: &str) -> (Cluster, PathBuf) {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture);
-    let read = |name| std::io::read_to_string(files::open(&fixture.join(name)).unwrap()).unwrap();
-    let mut cluster = Cluster::new(1);
+    let cluster = Cluster::new(1);
     let mut tar = Command::new("tar");
     assert!(tar.arg("-xzf").arg(fixture.join("data.tar.gz")).current_dir(cluster.dir()).status().unwrap().success());
+    (cluster, fixture)
+}
+
+fn check(fixture: &str) -> Cluster {
+    let (mut cluster, fixture) = unpack(fixture);
     let peer = format!("127.0.0.1:{}", cluster.port + 50);
     let mut config = Config::local("node-1".into(), cluster.port, peer.clone(), vec![peer]);
     config.retention = Some(Retention { all: CENTURY, failed: CENTURY, disk_budget: None });
     config.save(&cluster.dir().join("node-1.toml")).unwrap();
     cluster.start();
+    check_whole(&cluster, &fixture, 100);
+    cluster
+}
 
+fn check_whole(cluster: &Cluster, fixture: &Path, traces_min: usize) {
+    let read = |name| std::io::read_to_string(files::open(&fixture.join(name)).unwrap()).unwrap();
     let then: Ledger = serde_json::from_str(&read("ledger.json")).unwrap();
     let now = cluster.until(|status| status.ledger.pending == 0).ledger;
     assert_eq!((now.captured, now.in_traces), (then.captured, then.stored));
@@ -67,8 +84,7 @@ fn check(fixture: &str) -> Cluster {
     cluster.export(now.in_traces);
     let (old, new) = (read("traces.jsonl.zst"), cluster.text("traces.jsonl"));
     let new: BTreeSet<&str> = new.lines().collect();
-    assert!(old.lines().count() > 100 && new.len() > old.lines().count());
+    assert!(old.lines().count() > traces_min && new.len() > old.lines().count());
     old.lines().for_each(|trace| assert!(new.contains(trace), "{trace} has changed or is gone"));
     assert!(cluster.ask("search --since 1000000000 --service billing").unwrap().contains("web"));
-    cluster
 }
