@@ -455,6 +455,14 @@ fn known_issue_the_services_counters_go_on_past_a_lost_segment() {
     let mut counted = Vec::new();
     let script = async |rig: &Rig| {
         sleep(10 * SECOND).await;
+        let leader = rig.cluster.leader().and_then(|leader| leader.catalog()).context("no leader")?;
+        let uncounted = |it: &State| it.segments.next_sequence() - it.oversight.counted.next_sequence.unwrap_or(0);
+        // Just after one count, the next is seconds away.
+        for has_uncounted in [true, false, true] {
+            while (leader.read(uncounted) > 0) != has_uncounted {
+                sleep(SECOND / 100).await;
+            }
+        }
         lose(rig, &newest_segment(rig)?.0).await?;
         let catalog = rig.cluster.any().catalog().context("it is down")?;
         sleep(40 * SECOND).await;
