@@ -43,7 +43,7 @@ impl Accounts {
             heard_ns: book.heard.time_ns,
             watermark_ns: book.reported_ns(),
             present_ns: book.present_ns(),
-            is_closed: book.account.is_closed(),
+            is_closed: book.account.has_stopped(),
             retired: book.account.retired,
             ledger: book.ledger(),
             unproven: book.account.unproven(),

@@ -291,7 +291,7 @@ impl Account {
     }
 
     pub fn has_retired_backlog(&self) -> bool {
-        self.retired && self.streams.iter().any(|stream| stream.in_flight() > 0)
+        self.retired && self.streams.iter().any(|stream| self.with_last_report(stream).in_flight() > 0)
     }
 
     /// Records a stream's report, unless a newer one overtook it.
@@ -367,10 +367,19 @@ impl Account {
 
     /// The agent said that it was stopping, and has shipped everything.
     pub fn is_closed(&self) -> bool {
+        self.is_closed_by(Stream::is_done)
+    }
+
+    /// The same as it is shown, which also goes by the last reports that were lost.
+    pub fn has_stopped(&self) -> bool {
+        self.is_closed_by(|stream| self.with_last_report(stream).is_done())
+    }
+
+    fn is_closed_by(&self, is_done: impl Fn(&Stream) -> bool) -> bool {
         // A slow node can commit an earlier start's greeting after the present one's.
         let present = [self.memo.running, self.memo.branches.newest()].into_iter().filter_map(|id| self.stream(id?));
         let may_run_on = self.memo.running.is_some() && self.memo.running == self.memo.ended_by_copy;
-        self.retired || !may_run_on && present.chain(self.streams.last()).map(Stream::is_done).min() == Some(true)
+        self.retired || !may_run_on && present.chain(self.streams.last()).map(is_done).min() == Some(true)
     }
 
     pub fn gaps(&self) -> Vec<CaptureGap> {

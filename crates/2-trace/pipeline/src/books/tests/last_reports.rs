@@ -28,6 +28,8 @@ fn what_a_backup_lacks_of_finished_streams_is_counted_once() {
     for _ in 0..2 {
         assert_eq!(tell_again(&mut books, [(1, 50), (2, 7)].into_iter()), [57, 30, 27]);
     }
+    books.ship(Arrival { report: last_report(0), ..arrival("h", 9999, 0..0) });
+    assert!(books.book("h").account.has_stopped());
 }
 
 #[test]
