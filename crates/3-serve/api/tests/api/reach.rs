@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
+use reqpath_records::{Breakdown, Kind, SECOND_NS, Stuck, Trace};
 
 use crate::blame::{ONSET, cart, database, finding_in, incident, outline, verdict, web};
 use crate::scene::{Hop, address_of, hop, play};
@@ -276,5 +276,14 @@ async fn a_consumer_on_a_timer_is_named_only_once_it_misses_a_round() {
             let finding = &server.json(&format!("/api/v1/overview?since={since}"), 200).await["finding"];
             assert_eq!(finding["mood"], if is_named { "failing" } else { "calm" }, "{every}, {last}: {finding}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_few_failed_calls_do_not_explain_those_that_an_impatient_caller_gave_up() {
+    for (status, every) in [(Breakdown::Closed.status(), 400), (Breakdown::Closed.status(), 12), (500, 50)] {
+        let cut = |tick| cart(50).status(if tick % every == 7 { status } else { 0 });
+        let scene = |broken, tick| [web([if broken { cut(tick) } else { cart(100 + tick % 20) }]).failing_if(broken)];
+        assert_eq!(verdict(scene).await, "web impatient", "{status}, {every}");
     }
 }

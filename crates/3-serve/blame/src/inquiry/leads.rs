@@ -103,7 +103,9 @@ impl<'a> Inquiry<'a> {
         let counted = ways.map(|(kind, fault, weight)| (kind, fault, weight * onset.extra(calls, &[kind])));
         let (kind, fault, _) = largest(counted, |it| it.2).filter(|it| it.2 > 0.0)?;
         let method = calls.worst_method(&[kind], onset.contrast.hot);
-        Some(Lead { method, calls: self.extra(calls, &FAILED), ..Lead::new(edge, fault) })
+        // Those that an impatient caller gave up are not the callee's.
+        let kinds = Vec::from_iter(ways.iter().filter(|it| it.2 > 0.0).map(|it| it.0));
+        Some(Lead { method, calls: self.extra(calls, &kinds), ..Lead::new(edge, fault) })
     }
 
     pub(super) fn failed_calls(&self, edge: &'a Edge, complaint: Complaint) -> Option<Lead<'a>> {
