@@ -17,6 +17,8 @@ pub(super) const GRAIN_MS: i64 = 10_000;
 const GOES_ON_PARTS: i64 = 3;
 /// Whatever makes an incident must be seen twice, this far apart.
 const CONFIRMED_AFTER_MS: i64 = 1_500;
+/// Nobody is woken for harm that has not shown for this long.
+const OVER_AFTER_MS: i64 = 60_000;
 /// Two rivals may be accused by turns.
 const LOOKS_MISSED_MAX: u32 = 2;
 
@@ -99,7 +101,8 @@ impl Suspicion {
         let is_proven = charge.is_failing && charge.is_sure && has_failed_requests
             || felt_after_ms >= Some(first.until_ms + self.reach_ms / GOES_ON_PARTS);
         let proven_ms = lasted_ms(&mut self.proven, is_proven.then_some(&charge.service), period.until_ms);
-        let has_lasted = period.until_ms - first.until_ms > self.reach_ms + GRAIN_MS;
+        let is_over = accused.last_hot.is_some_and(|step| period.until_ms - step.until_ms > OVER_AFTER_MS);
+        let has_lasted = period.until_ms - first.until_ms > self.reach_ms + GRAIN_MS && !is_over;
         (proven_ms >= Some(CONFIRMED_AFTER_MS) || has_lasted).then_some(accused)
     }
 }
@@ -143,6 +146,18 @@ pub(super) mod tests {
     fn hiccups_of_one_service_after_another_are_no_incident_but_two_rivals_by_turns_are() {
         assert_eq!(declared_at(&["a", "b", "c"].map(|letter| letter.repeat(11)).concat().repeat(3)), None);
         assert_eq!(declared_at(&"ab".repeat(10)), Some(12));
+    }
+
+    #[test]
+    fn harm_that_is_long_over_is_not_declared_for_staying_in_view() {
+        for (until_ms, is_declared) in [(20_000, false), (100_000, true)] {
+            let mut suspicion = Suspicion::new(REACHES_MS[1]);
+            let declared = looks(&"S".repeat(70)).find_map(|mut look| {
+                look.accused[0].last_hot = Some(Period { since_ms: until_ms - GRAIN_MS, until_ms });
+                suspicion.weigh(look)
+            });
+            assert_eq!(declared.is_some(), is_declared);
+        }
     }
 
     #[test]

@@ -245,7 +245,7 @@ impl Grounds<'_> {
                     if sure { "is" } else { "may be" },
                     counted(harm.amount as u64, "message") + " are"
                 ),
-                Some("Their wait in the queue has grown, since their consumer does not keep up.".into()),
+                Some("Their wait in the queue grew, since their consumer did not keep up.".into()),
             ),
             Symptom::FailedCalls => (
                 format!(

@@ -287,3 +287,27 @@ async fn a_few_failed_calls_do_not_explain_those_that_an_impatient_caller_gave_u
         assert_eq!(verdict(scene).await, "web impatient", "{status}, {every}");
     }
 }
+
+#[tokio::test]
+async fn long_steps_do_not_make_a_consumer_on_a_timer_look_steady() {
+    for every in [300, 450, 600] {
+        let round = |tick: i64| if tick % every == 50 { every as usize / 10 } else { 0 };
+        let work = |tick| vec![hop("worker", "process labels", 5).exchange("process"); round(tick)];
+        let traces = play(0..1000, |tick| work(tick).into_iter().chain((tick % 10 == 0).then(|| web([send()]))));
+        assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), "Calm", "{every}");
+    }
+}
+
+#[tokio::test]
+async fn a_consumers_outage_is_named_after_it_has_caught_up() {
+    let taken = |tick| match tick {
+        9_100..9_800 => 0,
+        9_800 => 701,
+        _ => 1,
+    };
+    let work = |tick| vec![hop("worker", "process labels", 5).exchange("process"); taken(tick)];
+    let traces = play(860..1000, |tick| work(tick).into_iter().chain([web([send()])]));
+    let finding = finding_in(&traces, Cluster::default()).await;
+    assert_eq!(outline(&finding), "worker hangs");
+    assert!(finding.headline.contains("700 messages are late"), "{}", finding.headline);
+}

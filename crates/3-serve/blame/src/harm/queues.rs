@@ -8,19 +8,24 @@ use crate::flow::{Flow, Series, Track};
 use crate::inquiry::Complaint;
 use crate::purpose::topic;
 use crate::scale::*;
-use crate::{Case, Culprit, Doubt, Fault, Harm, Party, Symptom};
+use crate::{Case, Culprit, Doubt, Fault, Harm, Party, Symptom, Timeline};
 
 /// Nobody waits for a message as for a page, so it is late only after this long.
 const LATE_NS: f64 = SECOND_NS as f64;
+const SHORT_STEP_SECONDS: f64 = 20.0;
 
 /// If a queue is emptied only now and then, as on a timer: the most messages of one round. So many may wait for the next.
-fn round(sent: &[f64], taken: &[f64]) -> Option<f64> {
-    let steps = Vec::from_iter(sent.iter().copied().zip(taken.iter().copied()));
-    let is_idle = |&(sent, taken): &(f64, f64)| taken < TENTH * sent;
-    let keeps_pace = |&(sent, taken): &(f64, f64)| sent.max(taken) < NUDGED * sent.min(taken);
-    let has_rested = steps[..steps.iter().rposition(|it| it.1 > 0.0 && !is_idle(it))?].iter().any(is_idle);
-    let was_steady = steps.windows(FEW as usize).any(|it| it.iter().all(keeps_pace));
-    let rounds = steps.split(is_idle).map(|round| round.iter().map(|it| it.1).sum());
+fn round(timeline: &Timeline, sent: &[f64], taken: &[f64]) -> Option<f64> {
+    // Long steps hide its rests, so the samples from long before may show them better.
+    let short =
+        timeline.all().before(timeline.all().last()?).filter(|step| timeline.seconds[step] <= SHORT_STEP_SECONDS);
+    let seen = if (short & timeline.distant).sum(taken) > 0.0 { short } else { timeline.all() };
+    let idle = timeline.all().filter(|step| taken[step] < TENTH * sent[step]);
+    let has_rested = !idle.before((timeline.all() - idle).filter(|step| taken[step] > 0.0).last()?).is_empty();
+    let was_steady =
+        seen.filter(|step| sent[step].max(taken[step]) < NUDGED * sent[step].min(taken[step])).has_neighbours();
+    let steps = Vec::from_iter(timeline.all().iter());
+    let rounds = steps.split(|&step| idle.holds(step)).map(|round| round.iter().map(|&step| taken[step]).sum());
     rounds.reduce(f64::max).filter(|_| has_rested && !was_steady)
 }
 
@@ -75,7 +80,7 @@ impl Case<'_> {
                 - series.unheard(spell, timeline)
         };
         let taken = Vec::from_iter(consumers.steps().iter().map(|it| it.durations.count));
-        let round = round(&sent, &taken);
+        let round = (!sent.is_empty()).then(|| round(timeline, &sent, &taken)).flatten();
         let is_overdue =
             |it: Contrast| round.is_none_or(|round| it.hot.sum(&sent) - it.hot.sum(&taken) >= DOUBLED * round);
         // The newest may still be in hand.
@@ -86,12 +91,14 @@ impl Case<'_> {
             let has_fallen = |&it: &Contrast| {
                 done.change(it).fell(share, CLEAR) && waiting(it) >= MANY && goes_on(it) && is_overdue(it)
             };
-            // It may have begun before the period.
-            largest(
-                timeline.ends(timeline.recent().before(timeline.period.last()? + 1), 0.0).filter(has_fallen),
-                |&it| -done.change(it).deviations(),
-            )
-            .filter(|it| timeline.length(it.hot) >= seconds_min)
+            // It may have begun before the period, and have been made up for since.
+            let low = timeline.period.filter(|step| {
+                done.at(step).exposure > 0.0 && done.at(step).rate() < (1.0 - share) * done.over(timeline.all()).rate()
+            });
+            let lasts = timeline.period.last().into_iter().chain(low.last());
+            let spells = lasts.flat_map(|last| timeline.ends(timeline.recent().before(last + 1), 0.0));
+            largest(spells.filter(has_fallen), |&it| -done.change(it).deviations())
+                .filter(|it| timeline.length(it.hot) >= seconds_min)
         };
         let durations = series.durations();
         let slower = durations.spell(timeline, FAR).filter(|it| durations.over(it.hot).rate() >= LATE_NS);
@@ -103,7 +110,9 @@ impl Case<'_> {
                 let broker = self.fleet.edges.iter().find(|edge| edge.flow.series.iter().any(is_send))?.callee;
                 accused.doubt(Doubt::OtherEnd(broker));
             }
-            return Some(self.harm(Symptom::Backlog, waiting(spell), spell, accused, Complaint::Time(0.0)));
+            let is_made_up = timeline.period.after(spell.hot.last()?).sum(&taken) >= waiting(spell);
+            let symptom = if is_made_up { Symptom::Lag } else { Symptom::Backlog };
+            return Some(self.harm(symptom, waiting(spell), spell, accused, Complaint::Time(0.0)));
         }
         // Messages wait at the broker, and are missing here, or in the consumer's own buffer, and take longer.
         let behind = fall(SOME).map(|spell| (spell, waiting(spell)));
