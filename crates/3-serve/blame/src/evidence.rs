@@ -3,12 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use reqpath_records::{Endpoint, Kind, Name, Stuck};
+use reqpath_records::{Endpoint, Exchange, Kind, Name, Stuck};
 use reqpath_store::Rollup;
 use reqpath_store::figures::{Beyond, Sheet, Site};
 
 use crate::flow::{Flow, Series, Track};
-use crate::purpose::{is_connect, is_probe, is_web};
+use crate::purpose::{is_connect, is_probe, is_web, topic};
 use crate::scale::*;
 use crate::{Directory, Party, Present, Timeline};
 
@@ -165,6 +165,11 @@ impl Evidence {
     /// The methods that users call from outside, whoever else calls them too.
     pub(crate) fn entries(&self) -> impl Iterator<Item = (Name, &Flow, &Series)> {
         self.methods().filter(|&(service, _, series)| self.is_entry(service, series))
+    }
+
+    /// The methods that process messages.
+    pub(crate) fn consumers(&self) -> impl Iterator<Item = (Name, &Flow, &Series)> {
+        self.methods().filter(|it| topic(it.2.method, Exchange::Process).is_some())
     }
 
     pub(crate) fn is_entry(&self, service: Name, series: &Series) -> bool {

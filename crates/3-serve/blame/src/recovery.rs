@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 
 use reqpath_catalog::{Harmed, Ill, Indicator, Subject};
-use reqpath_records::{Name, Stuck, Trouble};
+use reqpath_records::{Exchange, Name, Stuck, Trouble};
 use reqpath_store::figures::{CLASS_BUCKETS, Figures};
 
 use crate::change::{Change, Contrast, Measure, Sample, largest};
 use crate::evidence::add_to;
 use crate::flow::{FAILED, Flow, MILD_NS, NOTICED_NS, Series, Track};
 use crate::harm::is_awaited;
-use crate::purpose::is_connect;
+use crate::purpose::{is_connect, topic};
 use crate::scale::*;
 use crate::{Evidence, Harm, Party, Steps, Symptom};
 
@@ -113,6 +113,11 @@ impl Evidence {
         let own = |method| Subject::Culprit(culprit.party.to_string(), method);
         let shown = match symptom {
             Symptom::FailedCalls => return Vec::from_iter(risen(&own(None), Ill::FailedCalls)),
+            Symptom::FailedMessages => {
+                let consumers = self.consumers().filter(|it| culprit.has_passed(Party::Service(it.0)));
+                let work = consumers.map(|(service, _, series)| Subject::Entry(service, series.method));
+                return work.filter_map(|it| risen(&it, Ill::Failed)).collect();
+            }
             Symptom::Backlog | Symptom::Lag => return Vec::new(),
             Symptom::Failures | Symptom::Hanging | Symptom::Outage => Ill::Failed,
             Symptom::Rejections => Ill::TurnedDown,
@@ -169,7 +174,7 @@ impl Evidence {
             gauge.open.amount > 0.0
                 || now.rate() > from && (harmed.usual == 0.0 || has_risen(ill, &Change { now, usual }, HINT))
         };
-        let is_anothers = matches!(harmed.indicator, Indicator { subject: Subject::Entry(..), ill: Ill::Failed })
+        let is_anothers = matches!(harmed.indicator, Indicator { subject: Subject::Entry(_, method), ill: Ill::Failed } if topic(method, Exchange::Process).is_none())
             && recovery >= Recovery::Raised
             && self.party_named(culprit).is_some_and(|party| {
                 let parties = self.callers_of(party).into_iter().map(Party::Service).chain([party]);

@@ -80,7 +80,7 @@ pub struct Indicator {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Subject {
-    /// A service, and its method that users call.
+    /// A service, and its method that users call or that processes messages.
     Entry(Name, Name),
     /// A service, or the address of a peer with no agent. Its methods are kept apart, so that a shift between them is no harm.
     Culprit(String, Option<Name>),

@@ -231,6 +231,10 @@ impl Grounds<'_> {
                 format!("{} {requests} open", if sure { "holds" } else { "may hold" }),
                 Some(format!("Most wait for {}. They are in no trace until they end.", place.method)),
             ),
+            Symptom::FailedMessages => (
+                format!("{} why {} failed", if sure { "is" } else { "may be" }, counted(harm.amount as u64, "message")),
+                None,
+            ),
             Symptom::Backlog => (
                 format!(
                     "{} why about {} not been processed",

@@ -311,3 +311,19 @@ async fn a_consumers_outage_is_named_after_it_has_caught_up() {
     assert_eq!(outline(&finding), "worker hangs");
     assert!(finding.headline.contains("700 messages are late"), "{}", finding.headline);
 }
+
+#[tokio::test]
+async fn a_consumer_that_fails_its_messages_is_named_or_else_the_callee_that_fails_them() {
+    let scene = |every: i64, is_own: bool, usual: i64| {
+        move |broken: bool, tick: i64| {
+            let fails = tick % if broken { every } else { usual } == 0;
+            let work = hop("worker", "process labels", 5).exchange("process");
+            [work.calling([database(1).failing_if(fails && !is_own)]).failing_if(fails), web([send()])]
+        }
+    };
+    assert_eq!(verdict(scene(1, true, i64::MAX)).await, "worker errors");
+    assert_eq!(verdict(scene(5, false, i64::MAX)).await, "database errors");
+    assert_eq!(verdict(scene(40, true, i64::MAX)).await, "Unknown");
+    assert_eq!(verdict(scene(1, true, 1)).await, "Unknown");
+    assert_eq!(verdict(scene(20, true, 20)).await, "Calm");
+}

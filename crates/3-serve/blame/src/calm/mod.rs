@@ -149,9 +149,13 @@ impl Evidence {
 
     /// What is never usual, however long it has lasted.
     fn plain_sign(&self, series: &Series) -> Option<Sign> {
+        let open = || series.held_up(&self.timeline).filter(|&open| open >= SEVERAL).map(Sign::Open);
+        self.mostly_failing(series).or_else(open)
+    }
+
+    fn mostly_failing(&self, series: &Series) -> Option<Sign> {
         let errors = series.troubles(&[Trouble::Error]).over(self.timeline.period);
-        let failing = (errors.amount >= SEVERAL && errors.rate() >= HALF).then(|| Sign::Failing(errors.rate()));
-        failing.or_else(|| series.held_up(&self.timeline).filter(|&open| open >= SEVERAL).map(Sign::Open))
+        (errors.amount >= SEVERAL && errors.rate() >= HALF).then(|| Sign::Failing(errors.rate()))
     }
 }
 

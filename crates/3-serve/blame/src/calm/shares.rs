@@ -17,14 +17,14 @@ use crate::{Evidence, Party, Steps};
 
 impl Evidence {
     pub(super) fn risen_share(&self, failed: f64) -> Option<Unusual> {
-        let entries = Vec::from_iter(self.entries().filter(|it| !is_probe(it.2.method)));
+        let entries = Vec::from_iter(self.entries().filter(|it| !is_probe(it.2.method)).chain(self.consumers()));
         let test = self.share_test(entries.len());
         let (period, all) = (self.timeline.period, self.all_failures());
         let in_fringe = failed - all.over(period).amount;
         let fringe =
             self.timeline.fringe.filter(|_| in_fringe >= SEVERAL.max(SLIGHT * all.over(self.timeline.fringe).amount));
         let mut of_entries = entries.iter().filter_map(|&(service, _, series)| {
-            let sign = self.more_failures(series, fringe, test)?;
+            let sign = self.more_failures(series, fringe, test).or_else(|| self.mostly_failing(series))?;
             Some(Unusual { entry: Some((service, series.method)), sign })
         });
         of_entries.next().or_else(|| {

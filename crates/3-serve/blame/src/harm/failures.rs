@@ -10,7 +10,7 @@ use crate::evidence::add_to;
 use crate::flow::Track;
 use crate::inquiry::Inquiry;
 use crate::scale::*;
-use crate::{Case, Culprit, Doubt, Evidence, Fault, Harm, Party, Steps, Symptom};
+use crate::{Case, Culprit, Doubt, Evidence, Fault, Harm, Party, Steps, Symptom, Timeline};
 
 /// One culprit's part of the requests that name one first failure.
 #[derive(Clone)]
@@ -20,6 +20,16 @@ pub struct Part {
     pub steps: Vec<f64>,
     pub share: f64,
     pub earlier_share: f64,
+}
+
+impl Measure {
+    /// When they rose, and were enough to accuse somebody.
+    pub(super) fn spell_of_failures(&self, timeline: &Timeline) -> Option<Contrast> {
+        self.spell(timeline, DOUBLED).filter(|spell| {
+            let now = self.over(spell.hot);
+            now.amount >= MANY || now.amount >= SEVERAL && now.rate() >= HALF
+        })
+    }
 }
 
 impl Evidence {
@@ -151,10 +161,7 @@ impl Case<'_> {
             }
             let (most, ..) = largest(parts, |it| it.2).expect("it has a part");
             let measure = self.requests.per_request(&counts, &most.site);
-            let spell = measure.spell(&self.fleet.timeline, DOUBLED).filter(|spell| {
-                let now = measure.over(spell.hot);
-                now.amount >= MANY || now.amount >= SEVERAL && now.rate() >= HALF
-            });
+            let spell = measure.spell_of_failures(&self.fleet.timeline);
             if spell.is_some() || are_many && amount >= TENTH * failed {
                 harms.extend(parts.iter().map(|&(_, part, amount)| {
                     let mut culprit = part.culprit.clone();

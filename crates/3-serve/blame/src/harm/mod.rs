@@ -27,6 +27,8 @@ pub enum Symptom {
     Hanging,
     /// Users cannot connect, so their requests are never seen.
     Outage,
+    /// Messages whose processing fails.
+    FailedMessages,
     /// Messages that are sent to a queue, and no longer processed.
     Backlog,
     /// Messages that are processed ever later, since their consumer cannot keep up.
@@ -65,7 +67,7 @@ impl Harm {
             * match self.symptom {
                 Symptom::Failures | Symptom::Hanging | Symptom::Outage => 1.0,
                 Symptom::Slowness => 1.0 / FAILURE_NS,
-                Symptom::Backlog | Symptom::Lag | Symptom::Rejections => TENTH,
+                Symptom::FailedMessages | Symptom::Backlog | Symptom::Lag | Symptom::Rejections => TENTH,
                 Symptom::FailedCalls => RARE * RARE,
             }
     }

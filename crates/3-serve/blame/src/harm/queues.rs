@@ -30,8 +30,19 @@ fn round(timeline: &Timeline, sent: &[f64], taken: &[f64]) -> Option<f64> {
 }
 
 impl Case<'_> {
-    pub(super) fn backlogs(&self, service: Name, flow: &Flow) -> impl Iterator<Item = Harm> {
-        flow.series.iter().filter_map(move |series| self.backlog(service, flow, series))
+    pub(super) fn of_consumer(&self, service: Name, flow: &Flow) -> impl Iterator<Item = Harm> {
+        let harms = move |series| [self.backlog(service, flow, series), self.failed_messages(service, series)];
+        flow.series.iter().flat_map(harms).flatten()
+    }
+
+    /// No call leads to a consumer, and its work is no request, so only its own spans show these.
+    fn failed_messages(&self, service: Name, series: &Series) -> Option<Harm> {
+        let failures = topic(series.method, Exchange::Process).map(|_| series.failures())?;
+        let spell = failures.spell_of_failures(&self.fleet.timeline)?;
+        let accused = Culprit::new(Party::Service(service), Fault::Errors, series.method);
+        let (failed, complaint) =
+            (failures.over(spell.hot).amount, Complaint::Failures(failures.change(spell).excess()));
+        Some(self.harm(Symptom::FailedMessages, failed, spell, accused, complaint))
     }
 
     /// Those that confirm nothing, so that only agents' marks show them.

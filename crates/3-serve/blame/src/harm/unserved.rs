@@ -17,7 +17,7 @@ impl Case<'_> {
         let mut harms = Vec::new();
         for (&service, flow) in &self.requests.served {
             let found = [self.hanging(service, flow), self.outage(service, flow), self.turned_down(service, flow)];
-            harms.extend(found.into_iter().flatten().chain(self.backlogs(service, flow)));
+            harms.extend(found.into_iter().flatten().chain(self.of_consumer(service, flow)));
         }
         harms.extend(self.stalled_brokers());
         let callees = BTreeSet::from_iter(self.requests.edges.iter().map(|edge| edge.callee));

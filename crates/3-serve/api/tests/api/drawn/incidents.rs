@@ -152,3 +152,21 @@ async fn a_shift_to_its_culprits_slower_route_does_not_prolong_it() {
     });
     assert_eq!(watched(&traces, false).await.incidents[0].end.map(|end| second_of(end.until_ms)), Some(90));
 }
+
+#[tokio::test(start_paused = true)]
+async fn that_of_a_consumer_lasts_while_some_of_its_messages_fail() {
+    for (every, goes_on) in [(15, true), (i64::MAX, false)] {
+        let fails = |tick| tick >= 500 && (tick < 800 || tick % every == 0);
+        let traces =
+            play(0..200, |tick| [hop("worker", "process labels", 5).exchange("process").failing_if(fails(tick))]);
+        let incidents = watched(&traces, false).await.incidents;
+        assert_eq!(Vec::from_iter(incidents.iter().map(|it| it.end.is_none())), [goes_on]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slowdown_that_turns_into_failures_says_so() {
+    let faults = [fault("pay", Effect::Slow(400), [(40..90, 1.0)]), fault("pay", Effect::Errors, [(90..EVER, 1.0)])];
+    let incidents = Replay::of(&shop(1, 10.0, faults)).await.incidents;
+    assert_eq!(Vec::from_iter(incidents.iter().map(|(it, end)| (it.charge.is_failing, *end))), [(true, None)]);
+}
