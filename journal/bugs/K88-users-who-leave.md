@@ -6,4 +6,4 @@
 - **Fix:** If the entries' abandoned requests were shorter than those that were served, their timeouts accuse nobody.
 - **Test:** `users_who_go_away_accuse_nobody` in `crates/3-serve/api/tests/api/culprits.rs`.
 - **Cost:** None measured.
-- **Still open:** they still count as failed, so the mood is `unknown`, and each trace still names a `timeout`.
+- **Still open:** they count as failed, though [the mood is calm](A68-heavier-mix-and-users-who-leave.md), and each trace still names a `timeout`.

@@ -6,4 +6,4 @@
 - **Fix:** Time is not added if the new mix of entries accounts for it, and the entries take as long as ever.
 - **Test:** `a_shift_between_entries_does_not_make_their_database_slow` in `crates/3-serve/api/tests/api/culprits.rs`.
 - **Cost:** None measured.
-- **Still open:** a changed mix under one entry, such as `POST /graphql`.
+- **Still open:** a changed mix under one entry, such as `POST /graphql`, names it [with a hedge](A68-heavier-mix-and-users-who-leave.md).

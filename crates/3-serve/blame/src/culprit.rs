@@ -61,6 +61,8 @@ pub enum Doubt {
     InCompany,
     /// It fails as large a share of its calls as it did before the trouble.
     Unchanged,
+    /// Its slow requests take no longer than some always did, and the rest are still quick.
+    HeavierMix,
     /// Only a few seconds show what is usual.
     ShortHistory,
     /// Traces that it was judged against could not be read.

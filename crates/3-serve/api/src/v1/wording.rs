@@ -37,6 +37,7 @@ pub(super) fn doubt(doubt: Doubt) -> String {
         Doubt::Shared(other) => format!("others have much of the trouble too, above all {other}"),
         Doubt::InCompany => "most other services are slower too, as on a machine that is short of CPU".into(),
         Doubt::Unchanged => "it fails no more of its calls than it did before".into(),
+        Doubt::HeavierMix => "it may only be asked for more of the heavy work that it has always done".into(),
         Doubt::ShortHistory => "only a few seconds show what is usual".into(),
         Doubt::OutOfReach => "some traces that might point elsewhere are out of reach".into(),
     }

@@ -162,7 +162,8 @@ async fn a_breaker_that_opens_in_the_middle_of_a_step_leads_to_the_slower_callee
 #[tokio::test]
 async fn users_who_go_away_accuse_nobody() {
     let scene = |_, tick| [if tick % 20 == 0 { web([cart(20).timed_out()]).status(0) } else { web([cart(60)]) }];
-    assert_eq!(verdict(scene).await, "Unknown");
+    assert_eq!(verdict(scene).await, "Calm");
+    assert_eq!(verdict(|broken, tick| scene(broken, if broken { tick } else { 1 })).await, "Unknown");
 }
 
 #[tokio::test]

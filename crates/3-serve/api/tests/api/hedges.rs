@@ -2,7 +2,7 @@
 
 use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
 
-use crate::blame::{cart, finding_in, outline, verdict, web};
+use crate::blame::{cart, database, finding_in, outline, verdict, web};
 use crate::scene::{hop, play};
 use crate::support::Cluster;
 
@@ -152,4 +152,23 @@ async fn a_quick_fall_back_does_not_make_the_recovery_slow() {
         _ => [hop("web", "GET /", 40).calling([cart(5)])],
     });
     assert_eq!(finding_in(&traces, Cluster::default()).await.place, None);
+}
+
+#[tokio::test]
+async fn users_who_leave_as_often_as_ever_keep_the_all_clear() {
+    let page = |leaves| if leaves { hop("web", "GET /", 20).status(0) } else { hop("web", "GET /", 60) };
+    assert_eq!(verdict(|_, tick| [page(tick % 25 == 0)]).await, "Calm");
+}
+
+#[tokio::test]
+async fn more_of_the_heavy_work_that_it_always_had_makes_a_culprit_unsure() {
+    let scene = |heavy_ms, light_ms| {
+        move |shifted: bool, tick: i64| {
+            let [heavy, heavy_ms, light_ms] = if shifted { [10, heavy_ms, light_ms] } else { [1, 80, 2] };
+            [hop("web", "POST /query", 2).calling([database(if tick % 20 < heavy { heavy_ms } else { light_ms })])]
+        }
+    };
+    assert_eq!(verdict(scene(80, 2)).await, "database slow?");
+    assert_eq!(verdict(scene(900, 2)).await, "database slow");
+    assert_eq!(verdict(scene(80, 60)).await, "database slow");
 }

@@ -24,23 +24,6 @@ async fn known_issue_packet_loss_at_a_caller_with_one_callee_names_the_caller() 
     assert!(named.starts_with("web"), "{named} is named");
 }
 
-/// Like a database that has become slow for some statements.
-#[tokio::test]
-#[should_panic(expected = "database slow is named")]
-async fn known_issue_a_heavier_mix_under_one_entry_accuses_nobody() {
-    let query = |is_heavy| hop("web", "POST /query", 2).calling([database(if is_heavy { 80 } else { 2 })]);
-    let named = verdict(|shifted, tick| [query(tick % 20 < if shifted { 10 } else { 1 })]).await;
-    assert!(!named.contains(' '), "{named} is named");
-}
-
-/// Like a timeout that has been lowered.
-#[tokio::test]
-#[should_panic(expected = "they count as failed")]
-async fn known_issue_users_who_leave_at_once_keep_the_all_clear() {
-    let page = |leaves| if leaves { hop("web", "GET /", 20).status(0) } else { hop("web", "GET /", 60) };
-    assert_eq!(verdict(|_, tick| [page(tick % 25 == 0)]).await, "Calm", "they count as failed");
-}
-
 #[tokio::test]
 #[should_panic(expected = "only the culprit's releases count")]
 async fn known_issue_a_callers_release_that_slows_its_callee_is_told() {

@@ -124,11 +124,14 @@ impl Evidence {
     pub(crate) fn has_late_failures(&self) -> bool {
         let steps = self.entries().map(|(.., series)| series.failing_in_period(&self.timeline));
         let (failures, period) = (self.all_failures(), steps.fold(self.timeline.period, |all, more| all | more));
+        // Users who leave count only if they have become more.
+        let stayed = 1.0 - self.left_early(period) / failures.over(period).amount.max(1.0);
         period.iter().any(|onset| {
             let change = failures
                 .change(Contrast { hot: period - period.before(onset), calm: self.timeline.recent().before(onset) });
             let share = change.now.rate();
-            change.now.amount >= SEVERAL && (share >= RARE || share >= SOME * RARE && change.rose(DOUBLED, LIKELY))
+            change.now.amount >= SEVERAL
+                && (stayed * share >= RARE || share >= SOME * RARE && change.rose(DOUBLED, LIKELY))
         })
     }
 

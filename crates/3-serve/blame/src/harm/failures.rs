@@ -53,6 +53,18 @@ impl Evidence {
         counts
     }
 
+    /// The requests that their users gave up sooner than others were served, if nearly all that were given up are.
+    pub(crate) fn left_early(&self, steps: Steps) -> f64 {
+        let (mut early, mut all) = (0.0, 0.0);
+        for (.., series) in self.entries() {
+            let figures = series.over(steps);
+            let (gave_up, (served, served_ns)) = (figures.troubled(&[Trouble::GaveUp]), figures.served());
+            all += gave_up.spans;
+            early += if served > gave_up.spans && gave_up.ns < gave_up.spans * served_ns { gave_up.spans } else { 0.0 };
+        }
+        if early >= MOST * all { early } else { 0.0 }
+    }
+
     fn failures_at(&self, site: &Site, reason: Name) -> Vec<f64> {
         self.failures.get(&(*site, reason)).cloned().unwrap_or_else(|| vec![0.0; self.requests.len()])
     }
@@ -72,7 +84,7 @@ impl Evidence {
 impl Case<'_> {
     /// For each accusation its parts, the largest first.
     pub fn blame(&self, accusations: &[Accusation]) -> Vec<Vec<Part>> {
-        let (incident, left) = (self.incident(), self.left_early());
+        let (incident, left) = (self.incident(), self.requests.left_early(self.requests.timeline.period));
         let parts = |it: &Accusation| {
             let mut parts = self.parts(&it.site, it.reason, incident);
             if left >= MOST * it.requests && self.was_given_up(it) {
@@ -181,18 +193,6 @@ impl Case<'_> {
         let errors =
             series.filter(|_| culprit.fault == Fault::Errors).map(|it| it.troubles(&[Trouble::Error]).change(spell));
         errors.is_some_and(|errors| errors.usual.amount >= MANY && errors.factor() < NUDGED)
-    }
-
-    /// The period's requests that their users gave up sooner than others were served, if nearly all that were given up are.
-    fn left_early(&self) -> f64 {
-        let (mut early, mut all) = (0.0, 0.0);
-        for (.., series) in self.requests.entries() {
-            let figures = series.over(self.requests.timeline.period);
-            let (gave_up, (served, served_ns)) = (figures.troubled(&[Trouble::GaveUp]), figures.served());
-            all += gave_up.spans;
-            early += if served > gave_up.spans && gave_up.ns < gave_up.spans * served_ns { gave_up.spans } else { 0.0 };
-        }
-        if early >= MOST * all { early } else { 0.0 }
     }
 
     /// Whether the accused spans were given up, and little later than such spans usually end. Users more often leave long ones.

@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::time::{Expenses, is_awaited};
 use crate::Case;
-use crate::change::{Contrast, largest};
+use crate::change::{Change, Contrast, largest};
 use crate::flow::{Series, Track};
 use crate::purpose::is_same_route;
 use crate::scale::*;
@@ -20,6 +20,14 @@ struct Mix {
     /// That of the entries which are new and come on top of the others, as a nightly job's does, and the heaviest of those.
     new_ns: f64,
     heaviest: Option<(Name, Name)>,
+}
+
+/// Whether spans have only shifted to a slow sort that there always was. Within one entry, nothing shows what was asked for.
+pub(super) fn may_be_heavier(Change { now, usual }: &Change) -> bool {
+    // The length of the spans in which most of the time is spent.
+    let [heavy_ns, usual_heavy_ns] = [now, usual].map(|it| it.spans.squares / it.spans.ns);
+    let had_two_sorts = usual_heavy_ns >= FAR * usual.spans.mean_ns() && usual.spans.ns >= MANY * usual_heavy_ns;
+    had_two_sorts && heavy_ns <= DOUBLED * usual_heavy_ns && now.spans.mean_ns() >= RISEN * now.spans.typical_ns()
 }
 
 impl Case<'_> {

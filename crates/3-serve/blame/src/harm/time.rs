@@ -3,6 +3,7 @@
 use reqpath_records::{Kind, Name};
 use reqpath_store::OPERATION_GRAIN_NS;
 
+use super::mix::may_be_heavier;
 use crate::change::{Change, Contrast, Measure, largest};
 use crate::evidence::Edge;
 use crate::flow::{Series, Track};
@@ -158,6 +159,12 @@ impl Case<'_> {
     ) -> Slowdown {
         if self.requests.timeline.length(spell.calm) * 1e9 < HALF * OPERATION_GRAIN_NS as f64 {
             culprit.doubt(Doubt::ShortHistory);
+        }
+        if culprit.fault == Fault::Slow
+            && culprit.method == series.method
+            && may_be_heavier(&series.durations().change(spell))
+        {
+            culprit.doubt(Doubt::HeavierMix);
         }
         let Change { now, usual } = measure.change(spell);
         let steps = spell.since_onset().hot.filter(|step| measure.at(step).rate() >= RISEN * usual.rate()).len();
