@@ -209,7 +209,7 @@ impl<'a> Layout<'a> {
         let confidence = Some(take_confidence(&mut spans, &reasons, &mut shared));
         // The doubt of a lone call is its trace's, since it has no link.
         spans[0].inference.take_if(|_| !has_cause);
-        let first_failure = walker.first_failure(&spans, &shared);
+        let first_failure = walker.first_failure(&spans, &shared, &reasons);
         Trace { id, sealed_ns: None, confidence, reasons, caused_by, first_failure, spans }
     }
 }

@@ -3,7 +3,7 @@
 //! The walk follows failed calls down from the root. At each request it asks which failed call the request did not
 //! get past. A span whose outcome is hidden is taken to have failed if a failure below it was not got past.
 
-use reqpath_records::{Exchange, FirstFailure, Kind, MILLISECOND_NS, Name, PlacedSpan, Span, SpanId, Trouble};
+use reqpath_records::{Exchange, FirstFailure, Kind, MILLISECOND_NS, Name, PlacedSpan, Reason, Span, SpanId, Trouble};
 
 use crate::Awaited;
 use crate::custom::Custom;
@@ -30,6 +30,9 @@ pub fn explain_first_failure(reason: Name, kind: Kind) -> &'static str {
             "This request failed straight after a call that it shared with others, as in a batch."
         }
         "hidden_outcome" => "This request failed after a call whose answer cannot be read, and may have been an error.",
+        "unrecorded_call" => {
+            "This request failed while calls from its host went unrecorded, and one may have failed it."
+        }
         "bad_gateway" => "This request says that an upstream failed it, but none of its calls was seen to fail.",
         "odd_answer" => {
             "The request failed straight after this call, whose answer is no error but has an unusual size."
@@ -49,15 +52,36 @@ pub fn explain_first_failure(reason: Name, kind: Kind) -> &'static str {
     }
 }
 
+pub fn may_lack_calls_from(host: Name, gaps: &[Reason]) -> bool {
+    gaps.iter().any(|it| it.subject == Some(host) && matches!(it.code.as_str(), "calls_missing" | "agent_dropped"))
+}
+
+/// An error is not known to be a request's own if calls of its may be missing.
+fn allow_for_gaps(failure: FirstFailure, spans: &[PlacedSpan], gaps: &[Reason]) -> FirstFailure {
+    let host = spans[failure.span as usize].span.instance.host();
+    match failure.reason.as_str() == "own_error" && may_lack_calls_from(host, gaps) {
+        true => {
+            FirstFailure { reason: "unrecorded_call".into(), confidence: failure.confidence * AFTER_HIDDEN, ..failure }
+        }
+        false => failure,
+    }
+}
+
 impl Walker {
-    /// `spans` is in depth-first order. `awaited` holds the requests that waited for a call of another trace.
+    /// `spans` is in depth-first order. `awaited` holds the requests that waited for a call of another trace, and
+    /// `gaps` the reasons why the trace is incomplete.
     #[inline]
-    pub fn first_failure(&mut self, spans: &[PlacedSpan], awaited: &[(SpanId, Awaited)]) -> Option<FirstFailure> {
+    pub fn first_failure(
+        &mut self,
+        spans: &[PlacedSpan],
+        awaited: &[(SpanId, Awaited)],
+        gaps: &[Reason],
+    ) -> Option<FirstFailure> {
         self.traces += 1;
         if spans.iter().any(|placed| Trouble::of(&placed.span).is_some()) {
             self.experience.rejections.learn(spans, self.traces);
             if spans.iter().any(|placed| is_bad(&placed.span)) {
-                return self.walk(spans, awaited);
+                return self.walk(spans, awaited).map(|it| allow_for_gaps(it, spans, gaps));
             }
         }
         self.experience.custom.sample(spans);

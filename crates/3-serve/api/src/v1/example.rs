@@ -3,7 +3,8 @@
 use std::cmp::Reverse;
 
 use reqpath_blame::{Expense, Party, Slowdown, Verdict};
-use reqpath_records::{Trace, TraceId};
+use reqpath_failure::may_lack_calls_from;
+use reqpath_records::{Kind, Trace, TraceId};
 use reqpath_store::{Filter, Search, critical_path_ns};
 
 use super::inquest::{Inquest, Scope};
@@ -15,6 +16,12 @@ use crate::sources::Sources;
 const CANDIDATES: usize = 24;
 const STEPS_TRIED: usize = 3;
 
+pub(super) struct Example {
+    pub id: TraceId,
+    /// Whether most such requests may lack calls of that place, whose time would then pass for its own.
+    pub may_lack_calls: bool,
+}
+
 /// Of the slowest requests of the slow steps, the one that spent most time in the place where most was added.
 pub(super) async fn slow_example(
     sources: &Sources,
@@ -23,7 +30,7 @@ pub(super) async fn slow_example(
     inquest: &Inquest,
     verdict: &Verdict,
     culprit: Party,
-) -> Result<Option<TraceId>, Problem> {
+) -> Result<Option<Example>, Problem> {
     let slowed = verdict.expenses.iter().filter_map(|expense| Some((expense, expense.slowdown.as_ref()?)));
     let largest =
         slowed.filter(|(_, it)| it.culprit.party == culprit).max_by(|a, b| a.0.added_ns.total_cmp(&b.0.added_ns));
@@ -47,10 +54,16 @@ pub(super) async fn slow_example(
         let traces = sources.traces.traces(&ids).await.unwrap_or_default();
         let best = traces.iter().map(|trace| (spent_ns(trace, expense), Reverse(trace.id))).max();
         if let Some((_, Reverse(id))) = best.filter(|&(spent_ns, _)| spent_ns as f64 >= usual_ns + 0.5 * rise_ns) {
-            return Ok(Some(id));
+            let lacking = traces.iter().filter(|trace| may_lack_calls(trace, expense)).count();
+            return Ok(Some(Example { id, may_lack_calls: expense.callee == culprit && 2 * lacking > traces.len() }));
         }
     }
     Ok(None)
+}
+
+fn may_lack_calls(Trace { spans, reasons, .. }: &Trace, expense: &Expense) -> bool {
+    let mut there = spans.iter().map(|it| it.span.instance).filter(|it| it.service() == expense.service);
+    expense.kind == Kind::Server && there.any(|it| may_lack_calls_from(it.host(), reasons))
 }
 
 /// The longest of its spans in that place that the request waited for.

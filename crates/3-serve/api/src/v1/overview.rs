@@ -156,6 +156,12 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
     let case = inquest.case();
     let mut verdict = case.decide(&now.requests.failures, now.requests.steps[0].requests.count as f64);
     verdict.unusual = verdict.unusual.or(recurring(sources, &scope, &inquest, watched, &verdict.stalls).await?);
+    let slowed = verdict.headline.as_ref().filter(|harm| harm.symptom == Symptom::Slowness);
+    let example = slowed.map(|harm| slow_example(sources, &scope, period, &inquest, &verdict, harm.culprit.party));
+    let example = OptionFuture::from(example).await.transpose()?.flatten();
+    if let Some(harm) = verdict.headline.as_mut().filter(|_| example.as_ref().is_some_and(|it| it.may_lack_calls)) {
+        harm.culprit.doubt(Doubt::UnseenUpstream);
+    }
     if scope.unread.cause().is_some() {
         let named = verdict.headline.iter_mut().map(|harm| &mut harm.culprit);
         let listed = verdict.blames.iter_mut().flatten().map(|part| &mut part.culprit);
@@ -189,9 +195,7 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
         let odd_instance = inquest.odd_instance(sources, &scope).await?;
         finding = Grounds { odd_instance, is_unread: scope.unread.cause().is_some(), ..grounds.clone() }.finding();
     }
-    if let Some(harm) = verdict.headline.as_ref().filter(|harm| harm.symptom == Symptom::Slowness) {
-        finding.example = slow_example(sources, &scope, period, &inquest, &verdict, harm.culprit.party).await?;
-    }
+    finding.example = example.map(|it| it.id).or(finding.example);
     finding.confine(sources, &verdict, &inquest, watched, &scope).await?;
     let is_blind = grounds.missing().is_some();
     let mut suspects = if asker == Asker::Reader { Vec::new() } else { grounds.suspects() };

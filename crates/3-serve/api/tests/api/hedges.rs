@@ -1,8 +1,9 @@
 //! Evidence that is enough to take away the all-clear or a culprit's certainty, and evidence that is not.
 
+use reqpath_failure::Walker;
 use reqpath_records::{Kind, SECOND_NS, Stuck, Trace};
 
-use crate::blame::{cart, database, finding_in, outline, verdict, web};
+use crate::blame::{cart, database, finding_in, incident, outline, verdict, web};
 use crate::scene::{hop, play};
 use crate::support::Cluster;
 
@@ -171,4 +172,21 @@ async fn more_of_the_heavy_work_that_it_always_had_makes_a_culprit_unsure() {
     assert_eq!(verdict(scene(80, 2)).await, "database slow?");
     assert_eq!(verdict(scene(900, 2)).await, "database slow");
     assert_eq!(verdict(scene(80, 60)).await, "database slow");
+}
+
+#[tokio::test]
+async fn a_service_whose_calls_went_unrecorded_is_not_sure_to_be_at_fault() {
+    let (own, other) = ("calls_missing:cart", "calls_missing:web");
+    for (gap, expected) in [(own, "cart errors?"), (other, "cart errors"), (own, "cart slow?"), (other, "cart slow")] {
+        let mut traces = incident(|broken, _| match broken && expected.contains("slow") {
+            true => [web([cart(500)])],
+            false => [web([cart(5).failing_if(broken)]).failing_if(broken)],
+        });
+        let mut walker = Walker::default();
+        for trace in &mut traces {
+            trace.reasons.push(gap.into());
+            trace.first_failure = walker.first_failure(&trace.spans, &[], &trace.reasons);
+        }
+        assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), expected);
+    }
 }

@@ -3,7 +3,6 @@
 use reqpath_records::{Labels, SECOND_NS};
 
 use crate::blame::{ONSET, cart, database, finding_in, incident, verdict, web};
-use crate::scene::hop;
 use crate::support::{Cluster, START_NS};
 
 /// Like a callee that has moved, and does not listen yet.

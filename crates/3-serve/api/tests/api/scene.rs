@@ -181,7 +181,7 @@ pub fn play<Roots: IntoIterator<Item = Hop>>(
         (seconds.start * 10..seconds.end * 10).flat_map(|tick| roots(tick).into_iter().map(move |it| (tick, it)));
     let seal = |(number, (tick, root)): (usize, (i64, Hop))| {
         let trace = root.trace(START_NS + tick * 100 * MILLISECOND_NS, number);
-        Trace { first_failure: walker.first_failure(&trace.spans, &[]), ..trace }
+        Trace { first_failure: walker.first_failure(&trace.spans, &[], &trace.reasons), ..trace }
     };
     timed.enumerate().map(seal).collect()
 }

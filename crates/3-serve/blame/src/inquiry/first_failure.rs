@@ -72,7 +72,7 @@ impl<'a> Inquiry<'a> {
             self.evidence.failures.iter().filter(|((it, _), _)| it.service == service && it.kind == Kind::Server);
         let own = named.map(|(_, counts)| self.contrast.hot.sum(counts)).sum::<f64>().max(requests);
         let all = self.failed_in(accused.party).max(requests);
-        if reason.as_str() == "bad_gateway" {
+        if matches!(reason.as_str(), "bad_gateway" | "unrecorded_call") {
             accused.doubt(Doubt::UnseenUpstream);
         }
         let mut culprit = self.question(accused, Complaint::Failures(all), (own / all).min(1.0));
