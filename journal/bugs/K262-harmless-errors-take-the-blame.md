@@ -22,7 +22,7 @@ pushed that share down. Calls that the bug left out passed for an open breaker.
 
 ## Calls that are missing
 
-Drawn scenes then showed five more wrong culprits. In each a service failed or hung before it called, and something slight passed for a sign that the callee had broken.
+Drawn scenes then showed more wrong culprits. In most a service failed or hung before it called, and something slight passed for a sign that the callee had broken.
 
 | Seed | The false sign | Now |
 | --- | --- | --- |
@@ -30,6 +30,9 @@ Drawn scenes then showed five more wrong culprits. In each a service failed or h
 | 1716 | Another caller had stopped calling too, for a fault of its own | It must have stopped at the same time, and not fail at another callee |
 | 3630 | Refusals that every request got past | They are no sign |
 | 3543 | Old, harmless errors. Requests that hang have added no time yet, so the errors' time seemed to be all of it | They explain none |
+| 5260, 5520 | Another caller stopped 10 s earlier, or 35 s later | Both must have lost like shares in their last step |
+| 5594, 5953 | Harmless refusals that were too few to be called harmless | However few will do |
+| 5744 | Retries, taken for a flood | They lead to the callee that fails them |
 | 2664 | Stalls that requests had borne for 35 s | A hedge, and no sign if the requests do not fail fast |
 
 **Tests.** Those seeds but the last, in `tests/api/drawn/mod.rs`.

@@ -131,8 +131,13 @@ impl Track {
 
     /// Of calls: whether many failed, and most of their requests went well all the same.
     pub fn are_got_past(&self, steps: Steps) -> bool {
+        self.over(steps).troubled(&FAILED).spans >= MANY && self.were_passed(steps)
+    }
+
+    /// The same for however few.
+    pub fn were_passed(&self, steps: Steps) -> bool {
         let failed = self.over(steps).troubled(&FAILED);
-        failed.spans >= MANY && failed.passed >= MOST * failed.spans
+        failed.spans > 0.0 && failed.passed >= MOST * failed.spans
     }
 
     /// Those that took at least the time of this class of the tail.

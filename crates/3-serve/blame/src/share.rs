@@ -94,12 +94,14 @@ impl ShareTest<'_> {
         let warm = steps - steps.before((steps - usual.high(steps, steps, DOUBLED)).first().unwrap_or(0));
         let onsets = warm.iter().skip(2).map(|onset| (warm - warm.before(onset), warm.before(onset), 1.0 + TENTH, 1));
         // Hours ago the load was another.
-        let distant = self.timeline.distant_samples().map(|calm| (steps, calm, DOUBLED, 1));
+        let distant =
+            self.timeline.distant_samples().chain([self.timeline.distant]).map(|calm| (steps, calm, DOUBLED, 1));
         // The time after a bout would dilute it, and shows what is usual instead. Every step had its chance to be the end.
         let bout = share.bout(warm);
         let earlier = warm.before(bout.first().unwrap_or(0));
         let is_new = Change { now: share.over(bout), usual: usual.over(earlier) }.odds_rose(DOUBLED, HINT);
         let ended = (is_new && earlier.len() >= 2).then_some((bout, warm - bout, DOUBLED, warm.len()));
+        let is_young = self.timeline.stored_seconds < self.timeline.length(self.timeline.all()) + 1.0;
         let unrest = share.unrest(warm).max(1.0);
         let risen = onsets.chain(distant).chain(ended).filter_map(|(since, calm, factor, ends)| {
             let by_chance = among(LIKELY, (self.chances * ends) as f64);
@@ -109,7 +111,7 @@ impl ShareTest<'_> {
             let is_far = change(since).odds_rose(FAR, 0.0);
             let deviations = by_chance * usual.spread(calm).max(if is_far { 1.0 } else { unrest });
             // A large share is not usual merely because all that is stored is too short to prove it new. Few shares are large.
-            let never_was = self.timeline.distant.is_empty() && usual.over(calm | (steps - warm)).amount == 0.0;
+            let never_was = is_young && usual.over(calm | self.timeline.all().before(calm.first()?)).amount == 0.0;
             let is_beyond_chance = |steps| {
                 let is_large = change(steps).now.rate() >= self.burst_share_min;
                 let change = change(if is_large { steps } else { share.without_burst(steps) });

@@ -6,7 +6,7 @@ use reqpath_store::OPERATION_GRAIN_NS;
 use super::mix::may_be_heavier;
 use crate::change::{Change, Contrast, Measure, largest};
 use crate::evidence::Edge;
-use crate::flow::{Series, Track};
+use crate::flow::{FAILED, Series, Track};
 use crate::inquiry::{Complaint, Inquiry, Lead};
 use crate::purpose::is_probe;
 use crate::scale::*;
@@ -240,6 +240,16 @@ impl Case<'_> {
             true => inquiry.follow(accused, Lead { is_ambiguous: !is_new, ..Lead::new(edge, Fault::Slow) }),
             false => inquiry.question(accused, Complaint::Time(left_ns), 1.0),
         };
+        // Retries are no flood.
+        let failed = edge.flow.over(contrast.hot).troubled(&FAILED).spans;
+        if (culprit.party, culprit.fault) == (Party::Service(service), Fault::Floods)
+            && failed >= MOST * calls(edge).excess()
+        {
+            culprit = inquiry.follow(
+                culprit,
+                inquiry.way_of_failing(edge).unwrap_or(Lead { is_ambiguous: true, ..Lead::new(edge, Fault::Errors) }),
+            );
+        }
         // A cache that has lost its contents is filled again, so its calls grow as well.
         if let (Some(cache), Fault::Floods) = (grown.iter().find(|it| it.callee != edge.callee), culprit.fault) {
             culprit.doubt(Doubt::OtherEnd(cache.callee));

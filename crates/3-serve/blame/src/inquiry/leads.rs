@@ -113,7 +113,7 @@ impl<'a> Inquiry<'a> {
         let (lead, now, load) = (self.way_of_failing(edge)?, calls.over(self.contrast.hot), self.load_of(edge.caller));
         let made = calls.per(|it| it.spans, &load).change(self.contrast);
         let (failed, share) = (now.troubled(&FAILED), lead.calls / now.spans.max(made.expected()));
-        let are_got_past = calls.are_got_past(self.contrast.hot);
+        let are_got_past = calls.were_passed(self.contrast.hot);
         let (retries, were_borne) = (made.excess().clamp(0.0, FAR * lead.calls), self.failures_were_borne(calls));
         let are_retried = retries >= HALF * lead.calls;
         match complaint {

@@ -6,7 +6,7 @@ use reqpath_records::{MILLISECOND_NS, Trouble};
 use super::leads::FAILING;
 use super::waiting::stall_ns;
 use super::{Complaint, Inquiry, Lead};
-use crate::change::{Change, Measure};
+use crate::change::{Change, Contrast, Measure};
 use crate::evidence::Edge;
 use crate::flow::{FAILED, Flow, Series, Track};
 use crate::purpose::{is_handshake, is_probe};
@@ -47,13 +47,19 @@ impl<'a> Inquiry<'a> {
                 .shut_connections(edge)
                 .filter(|_| is_unknown && (self.contrast.calm.is_empty() || edge.is_unreadable()));
         };
-        // Requests that got past its last refusals fail of something else.
-        let kinds = [Trouble::Refused, Trouble::Unreachable];
-        let marked = self.contrast.since_onset().hot.filter(|step| calls.steps()[step].troubled(&kinds).spans > 0.0);
-        let refused = calls.over(marked.iter().rev().take(2).collect()).troubled(&kinds);
-        let are_got_past = refused.spans >= FEW && refused.passed >= MOST * refused.spans;
-        let tripped =
-            || self.shut_connections(edge).filter(|_| !are_got_past).or_else(|| self.tripped(edge, series, &load));
+        // Requests that got past its last failures may fail of something else.
+        let recent = self.evidence.timeline.recent().before(self.contrast.hot.last()? + 1);
+        let failing = recent.filter(|step| calls.steps()[step].troubled(&FAILED).spans > 0.0);
+        let were_passed = calls.were_passed(failing.iter().rev().take(2).collect());
+        let shut = || {
+            self.shut_connections(edge)
+                .filter(|it| !were_passed || it.fault == Fault::Handshakes || self.refused_calls(edge) == 0.0)
+        };
+        let doubted = |lead: Lead<'a>| Lead {
+            is_ambiguous: lead.is_ambiguous || were_passed && lead.fault != Fault::Slow,
+            ..lead
+        };
+        let tripped = || shut().or_else(|| self.tripped(edge, series, &load).map(doubted));
         let lead = tripped().map(|it| (it, FAILING)).or_else(|| Some((self.vanished(accused, edge)?, MOST)));
         lead.map(|(lead, weight)| lead.explaining(missing / failures, weight))
     }
@@ -158,8 +164,14 @@ impl<'a> Inquiry<'a> {
     fn stopped_with(&self, other: &Edge, edge: &Edge) -> bool {
         let elsewhere: f64 = self.evidence.siblings(other).map(|it| self.extra(&it.flow, &FAILED)).sum();
         let lost = other.flow.missing(self.contrast, &self.load_of(other.caller));
-        let [last, others_last] = [edge, other].map(|it| it.flow.steps().iter().rposition(|it| it.spans > 0.0));
-        lost.is_some_and(|(_, lost)| elsewhere < HALF * lost) && others_last.map(|step| step + 1) >= last
+        let [last, others_last] =
+            [edge, other].map(|it| it.flow.steps().iter().rposition(|it| it.spans > 0.0).unwrap_or(0));
+        let contrast =
+            Contrast { hot: (last.min(others_last)..=last.max(others_last)).collect(), ..self.contrast.since_onset() };
+        let both = Track::sum([&*edge.flow, &*other.flow]).counts();
+        let shifts = [edge, other].map(|it| it.flow.per(|it| it.spans, &both).change(contrast).deviations().abs());
+        let is_together = last.abs_diff(others_last) <= 1 && shifts.iter().all(|&it| it < HINT);
+        lost.is_some_and(|(_, lost)| elsewhere < HALF * lost) && is_together
     }
 
     /// Whether, by the end, the edge has no more calls and its callee no more requests from anyone.

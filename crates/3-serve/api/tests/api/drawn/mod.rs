@@ -136,17 +136,22 @@ async fn assert_none(breach: &str, seeds: &[u64]) {
 
 #[tokio::test(start_paused = true)]
 async fn a_service_that_fails_before_it_calls_never_gets_its_callee_named() {
-    assert_none("sure and wrong", &[2722]).await;
+    assert_none("sure and wrong", &[2722, 5260, 5520]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_callees_harmless_trouble_explains_no_calls_that_its_caller_fails_to_make() {
-    assert_none("sure and wrong", &[3543, 3630]).await;
+    assert_none("sure and wrong", &[3543, 3630, 5594, 5953]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_callee_that_two_faults_leave_uncalled_gets_no_incident() {
     assert_none("wrong incidents", &[1716]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_are_no_flood() {
+    assert_none("wrong incidents", &[5744]).await;
 }
 
 #[tokio::test(start_paused = true)]
