@@ -115,7 +115,9 @@ def processes_that_share_a_port(hosts: dict[str, Host]) -> None:
 
 def nginx_workers(hosts: dict[str, Host]) -> None:
     host, spans = hosts["app"], hosts["app"].folder / "spans.jsonl"
-    site = "upstream rows { server backend:9000; keepalive 8; } server { listen 8000 reuseport; location / {"
+    # A worker with more clients than it keeps connections makes brief ones, whose worker only probes can tell.
+    site = f"upstream rows {{ server backend:9000; keepalive {8 if HAS_PROBES else 16}; }}"
+    site += " server { listen 8000 reuseport; location / {"
     site += " proxy_pass http://rows; proxy_http_version 1.1; proxy_set_header Connection ''; } }"
     nginx, agent = start_nginx(host, 8000, site, workers=4), host.start_agent(REQPATH, "--out", spans)
     hosts["users"].run("h2load", "--h1", "--clients", 16, "--rps", 10, "--requests", 160, "http://app:8000/")
