@@ -140,6 +140,18 @@ mod tests {
         assert_eq!((closed[0], closed[5]), (false, true));
     }
 
+    #[tokio::test]
+    #[should_panic(expected = "a silent caller keeps its place")]
+    async fn known_issue_a_caller_gets_a_place_beside_ones_that_say_nothing() {
+        let server = Server { connections_max: 1, ..Server::bind("127.0.0.1:0", None).await.unwrap() };
+        let address = server.address().unwrap();
+        tokio::spawn(server.serve(Router::new()));
+        let (_silent, mut caller) =
+            (TcpStream::connect(address).await.unwrap(), TcpStream::connect(address).await.unwrap());
+        caller.write_all(b"GET / HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+        timeout(HEAD_WITHIN / 20, caller.read_u8()).await.expect("a silent caller keeps its place").unwrap();
+    }
+
     #[tokio::test(start_paused = true)]
     async fn heads_that_never_reach_the_gate_are_answered_and_counted() {
         let gate = Gate::new(Router::new(), None);
