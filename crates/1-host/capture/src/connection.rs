@@ -287,7 +287,7 @@ impl Connection {
         self.owners = None;
     }
 
-    fn is_client_probed(&self) -> bool {
+    pub fn is_client_probed(&self) -> bool {
         self.sockets[self.conversation.client() as usize].is_some()
     }
 

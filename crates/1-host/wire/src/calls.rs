@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use reqpath_records::{Endpoint, Exchange, Instance, MILLISECOND_NS, Name, Outcome, Protocol};
 
 use crate::call::Stage;
+use crate::names::UNKNOWN;
 use crate::probation::Probation;
 use crate::routes::{Caller, Ticket, Visit};
 use crate::values::Scanner;
@@ -51,6 +52,8 @@ pub(crate) struct Calls<'a> {
     pub handover: Option<Handover>,
     /// A message that is no call, but that the server must answer before the client can make one.
     pub opening: Option<Position>,
+    /// A request of which only the place and size are known, if the chunk may be its answer.
+    pub blank_request: Option<(Position, u32)>,
     /// The chunk may hold a call that gets no span, or a wrong one.
     pub has_unread: bool,
     /// How many calls the chunk has ended.
@@ -117,6 +120,9 @@ impl Calls<'_> {
     /// which shows up a response to a request that the capture missed.
     pub fn begin_answer(&mut self) -> Option<&mut Call> {
         self.finish_settling();
+        if let Some((at, bytes)) = self.blank_request.take().filter(|_| self.open.is_empty()) {
+            self.begin(UNKNOWN.into(), at).req_bytes = bytes;
+        }
         let received = |call: &&mut Call| call.was_received(self.doubted_ack);
         let Some(call) = self.open.front_mut().filter(received) else {
             self.findings.losses.stray_responses += 1;

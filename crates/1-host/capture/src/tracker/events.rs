@@ -54,6 +54,9 @@ impl<I: Identity> Tracker<I> {
             && place.sender == connection.conversation.client()
         {
             connection.has_cut_request |= segment.missing > 0;
+            if segment.payload.is_empty() && segment.missing > 0 && connection.is_client_probed() {
+                connection.conversation.note_blank_request(segment.seq, segment.missing, segment.time_ns);
+            }
             if connection.has_cut_request && self.harvest.findings.losses.unparsed_bytes > unparsed_bytes {
                 let mut owners = Owners::default();
                 self.update(place.ends, |connection, identity, _| owners = connection.owners(identity));

@@ -221,6 +221,30 @@ fn a_client_whose_close_is_reported_before_the_answer_that_it_read_has_not_given
     assert_eq!(hasty_call([gone::OWN, gone::OWN | gone::PEER], answer.len(), answer).0, 204);
 }
 
+#[test]
+fn a_request_that_a_probe_knows_only_by_its_length_has_the_outcome_of_its_answer() {
+    let options = Options::new("host".into());
+    let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+    let answer: &[u8] = b"HTTP/1.1 500 No\r\nContent-Length: 0\r\n\r\n";
+    let client = Event { socket: 1, ports: [40_000, 80], len: 90, is_hidden: true, ..Event::default() };
+    let server = Event { socket: 2, ports: [80, 40_000], ..client };
+    let mut spans = Vec::new();
+    for (action, ms, event, payload) in [
+        (Action::Connect, 0, Event { seq: u32::MAX, len: 0, ..client }, &[][..]),
+        (Action::Write, 0, client, &[]),
+        (Action::Splice, 0, client, &[]),
+        (Action::Read, 400, server, &[]),
+        (Action::Payload, 700, Event { ack: 90, len: answer.len() as u32, ..server }, answer),
+    ] {
+        let time_ns = SECOND_NS + ms * MILLISECOND_NS;
+        tracker.observer.get_or_insert_default().handle(&Event { action, time_ns, ..event }, payload);
+        spans.extend(tracker.cut(time_ns).batch.spans);
+    }
+    spans.extend(tracker.finish(3 * SECOND_NS).batch.spans);
+    let calls = spans.iter().map(|it| (it.method.as_str(), it.status, it.req_bytes, it.last_ns() - it.start_ns));
+    assert_eq!(Vec::from_iter(calls), [("unknown", 500, 90, 700 * MILLISECOND_NS)]);
+}
+
 /// The status and failure of a call that its server answers so and closes after 50 ms. Its client may half-close first.
 fn answered_call(half_close_ms: Option<i64>, payload: &[u8], missing: u32) -> (u16, Option<bool>) {
     let options = Options::new("host".into());

@@ -19,7 +19,7 @@ use crate::probation::Probation;
 use crate::protocols::http2::Http2;
 use crate::protocols::unknown::UnknownProtocol;
 use crate::protocols::{self, Reader, Sniffed, proxy};
-use crate::{Call, Chunk, Findings, Position, Role, Side};
+use crate::{Call, Chunk, Findings, Position, Role, Side, UNDECIDED_NS_MAX};
 
 /// A protocol's own state and its box, roughly.
 const PROTOCOL_BYTES: usize = 256;
@@ -87,6 +87,8 @@ pub struct Conversation {
     last_request_ns: i64,
     /// When the client last sent bytes that could not be read.
     unframed_ns: Option<i64>,
+    /// Where its unanswered bytes began and how many they are, if a probe gave no more. The watermark waits for it.
+    blank_request: Option<(Position, u32)>,
     state: State,
     open: VecDeque<Call>,
     probation: Option<Box<Probation>>,
@@ -121,6 +123,7 @@ impl Conversation {
             last_speaker: None,
             last_request_ns: 0,
             unframed_ns: None,
+            blank_request: None,
             state,
             open,
             probation: None,
@@ -202,6 +205,7 @@ impl Conversation {
             .chain(self.unread_since_ns())
             .chain(doubted)
             .chain(awaited)
+            .chain(self.blank_request.map(|(at, _)| at.time_ns))
             .chain(self.open.front().and_then(oldest))
             .min()
     }
@@ -230,6 +234,14 @@ impl Conversation {
         match self.state {
             State::Sniffing { .. } => self.sniff(from, chunk, findings),
             _ => self.read(from, chunk, findings),
+        }
+    }
+
+    /// For a client's write that has been fed by its length alone. It is a call if its answer can be read.
+    pub fn note_blank_request(&mut self, seq: u32, bytes: u32, time_ns: i64) {
+        if self.open.is_empty() && !self.is_tls() && !self.unreadable {
+            let (_, total) = self.blank_request.get_or_insert((Position { seq, time_ns }, 0));
+            *total = total.saturating_add(bytes);
         }
     }
 
@@ -346,6 +358,8 @@ impl Conversation {
         calls.owners[Role::Server as usize].take_if(|_| self.server_left);
         (calls.crossed, calls.reversed) = (chunk.crossed, self.reversed);
         (calls.may_be_shifted, calls.is_unheard) = (self.may_be_shifted, role == Role::Server && self.client_left);
+        let blank_request = self.blank_request.take_if(|_| role == Role::Server);
+        calls.blank_request = blank_request.filter(|(at, _)| chunk.time_ns - at.time_ns <= UNDECIDED_NS_MAX);
         let mut rest: &[u8] = &[];
         match &mut self.state {
             State::Sniffing { unknown, .. } if !self.unreadable => {
@@ -492,6 +506,7 @@ fn calls_at<'a>(
         is_unheard: false,
         handover: None,
         opening: None,
+        blank_request: None,
         has_unread: false,
         finished: 0,
     }
