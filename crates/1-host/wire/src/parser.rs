@@ -124,6 +124,11 @@ pub(crate) trait Parser: Send {
         false
     }
 
+    /// When the client said that it would close, if it did before the server and has said nothing since.
+    fn goodbye_ns(&self) -> Option<i64> {
+        None
+    }
+
     /// Whether its server speaks first.
     fn greets(&self) -> bool {
         false

@@ -518,6 +518,16 @@ fn a_goodbye_after_the_servers_close_is_no_call() {
 }
 
 #[test]
+fn a_server_that_closes_at_its_clients_goodbye_has_not_dropped_the_call() {
+    for (first, call) in [(CLIENT, "TLS 0 ended"), (SERVER, "TLS 65004 ended")] {
+        for (mut recording, alert) in [(tls13(&[]), data(19)), (tls12("http/1.1"), record(21, &[2; 26]))] {
+            recording.ask(data(200)).wait_ms(300).send(first, Flag::Ack, &alert).send(1 - first, Flag::Ack, &alert);
+            assert_eq!(recording.send(SERVER, Flag::Fin, b"").send(CLIENT, Flag::Fin, b"").read().calls(), [call]);
+        }
+    }
+}
+
+#[test]
 fn a_request_that_passes_for_a_goodbye_is_counted() {
     let mut recording = tls13(&[]);
     recording.ask(data(100)).answer(data(300)).wait_ms(2000).send(SERVER, Flag::Fin, b"");

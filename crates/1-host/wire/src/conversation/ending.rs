@@ -72,7 +72,20 @@ impl Conversation {
         self.client_gone |= !self.server_left && !self.has_deferred_close();
     }
 
+    /// In TLS a client says so before it closes, and its server may act on that first.
+    fn is_client_leaving(&self, now_ns: i64) -> bool {
+        let State::Reading { parser, .. } = &self.state else { return false };
+        let goodbye_ns = parser.goodbye_ns().or_else(|| self.inside.as_ref()?.goodbye_ns(self.client));
+        !self.client_closed && goodbye_ns.is_some_and(|goodbye_ns| now_ns - goodbye_ns < QUIET_NS)
+    }
+
     pub fn end(&mut self, ending: Ending, now_ns: i64, findings: &mut Findings) {
+        if ending.is_by(self.client.other())
+            && self.open.iter().any(|call| !call.is_settling())
+            && self.is_client_leaving(now_ns)
+        {
+            self.end(Ending::Closed(self.client), now_ns, findings);
+        }
         let Some(ending) = self.end_inside(ending, now_ns, findings) else { return };
         if ending.is_by(self.client.other()) {
             self.open.front_mut().into_iter().for_each(|call| call.take_back_goodbye(now_ns));

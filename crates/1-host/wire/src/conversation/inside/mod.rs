@@ -66,6 +66,12 @@ impl Inside {
         size_of::<Self>() + self.directions.iter().map(Overlay::heap_bytes).sum::<usize>()
     }
 
+    /// Unless the other side said goodbye first.
+    pub fn goodbye_ns(&self, from: Side) -> Option<i64> {
+        let [own, other] = [from, from.other()].map(|side| self.directions[side as usize].goodbye_ns());
+        own.filter(|own_ns| self.is_reading && other.is_none_or(|other_ns| *own_ns < other_ns))
+    }
+
     fn unread_since_ns(&self, from: Side) -> Option<i64> {
         self.directions[from as usize].unread().map(|record| record.times_ns[0])
     }

@@ -110,6 +110,12 @@ impl Overlay {
         })
     }
 
+    /// When its sender said that it would close, as its last word.
+    pub fn goodbye_ns(&self) -> Option<i64> {
+        let alert = self.records.alert.filter(|alert| self.current.is_none_or(|(read, _)| read.seq != alert.seq));
+        alert.map(|alert| alert.times_ns[1])
+    }
+
     pub fn has_begun(&self) -> bool {
         self.current.is_some()
     }

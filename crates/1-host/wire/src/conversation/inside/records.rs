@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::Chunk;
-use crate::protocols::tls::{APPLICATION_DATA, HANDSHAKE, HEADER_BYTES, record_bytes};
+use crate::protocols::tls::{APPLICATION_DATA, HANDSHAKE, HEADER_BYTES, may_be_alert, record_bytes};
 
 /// TLS 1.3 disguises an alert and a key update as data. These are their sizes, also with Java's padding.
 const CONTROL_BYTES: [u32; 4] = [19, 22, 35, 38];
@@ -41,6 +41,8 @@ pub(super) struct Records {
     /// The number of the next byte.
     pub next: Option<u32>,
     pub has_seen_handshake: bool,
+    /// The latest record, if it may be an alert.
+    pub alert: Option<Record>,
     header: Vec<u8>,
     /// The passing record, and how much of its body is to come.
     passing: Option<(Record, u32)>,
@@ -84,6 +86,7 @@ impl Records {
             (left, *to_come, record.times_ns[1]) = (left - passed, *to_come - passed, chunk.time_ns);
             if *to_come == 0 {
                 self.has_seen_handshake |= self.header[0] == HANDSHAKE;
+                self.alert = Some(*record).filter(|it| may_be_alert(self.header[0], it.body_bytes as usize));
                 self.log.extend(Some(*record).filter(|_| self.header[0] == APPLICATION_DATA));
                 self.header.clear();
                 self.passing = None;

@@ -332,3 +332,20 @@ fn a_library_with_no_uprobes_in_a_probed_process_gives_turns_or_marks() {
         assert!(line.findings.finished.iter().any(|call| call.exchange == Exchange::Unread));
     }
 }
+
+#[test]
+fn a_client_that_says_goodbye_first_has_given_up_though_its_server_closes_first() {
+    for reader in [CLIENT, SERVER] {
+        for (goodbyes, status) in
+            [(&[CLIENT, SERVER][..], 0), (&[CLIENT], 0), (&[SERVER, CLIENT], 65_004), (&[], 65_004)]
+        {
+            let mut line = Line::new(reader);
+            line.say(CLIENT, b"PUT /prices HTTP/1.1\r\nContent-Length: 2\r\n\r\n");
+            line.say(CLIENT, b"{}");
+            line.wait(50 * MILLISECOND_NS);
+            goodbyes.iter().for_each(|from| _ = line.send(*from, 2));
+            [SERVER, CLIENT].into_iter().for_each(|side| line.end(Ending::Closed(side)));
+            assert_eq!(line.finished()[0], ("PUT /prices", status, Some(true)), "{goodbyes:?}");
+        }
+    }
+}

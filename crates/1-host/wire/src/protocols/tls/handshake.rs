@@ -2,7 +2,7 @@
 
 use reqpath_records::{Breakdown, Exchange, Outcome};
 
-use super::{ALERT, ALERT_BYTES, APPLICATION_DATA, HANDSHAKE, PADDING_BYTES, Phase, Tls};
+use super::{ALERT, APPLICATION_DATA, HANDSHAKE, Phase, Tls, may_be_alert};
 use crate::calls::{Calls, QUIET_NS};
 use crate::{Position, Role};
 
@@ -18,8 +18,7 @@ impl Tls {
     /// Whether the record is an alert that ends the handshake.
     pub(super) fn breaks_handshake(&mut self, role: Role, record: &[u8], body_bytes: usize, calls: &mut Calls) -> bool {
         self.server_has_spoken |= role == Role::Server;
-        let is_hidden =
-            record[0] == APPLICATION_DATA && [ALERT_BYTES, ALERT_BYTES + PADDING_BYTES].contains(&body_bytes);
+        let is_hidden = record[0] == APPLICATION_DATA && may_be_alert(record[0], body_bytes);
         // A server of TLS 1.3 sees its client's certificate only with the Finished, and refuses it at once.
         let refuses_client = role == Role::Server
             && matches!(self.phase, Phase::Finishing { .. } | Phase::Tickets { first: None })

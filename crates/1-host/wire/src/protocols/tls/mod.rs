@@ -95,6 +95,8 @@ pub(crate) struct Tls {
     client_pads: bool,
     /// The latest record was the client's, and had the size of an alert.
     may_be_leaving: bool,
+    /// The first of the alerts that nothing else has followed.
+    first_alert: Option<(Role, i64)>,
     /// How many hidden records the server sent before the client's Finished.
     flight_records: u8,
     /// The size of the last of those.
@@ -127,6 +129,10 @@ pub(crate) fn record_bytes(bytes: &[u8]) -> Option<usize> {
         return None;
     };
     Some(big_endian(length) as usize).filter(|length| *length <= RECORD_BYTES_MAX).map(|length| HEADER_BYTES + length)
+}
+
+pub(crate) fn may_be_alert(kind: u8, body_bytes: usize) -> bool {
+    kind == ALERT || (kind == APPLICATION_DATA && [ALERT_BYTES, ALERT_BYTES + PADDING_BYTES].contains(&body_bytes))
 }
 
 fn is_client_hello(bytes: &[u8]) -> bool {
@@ -322,6 +328,10 @@ impl Parser for Tls {
         }
         let (record, body_bytes) = (&head.bytes[..length.min(head.bytes.len())], length - HEADER_BYTES);
         let is_alert = body_bytes == ALERT_BYTES;
+        // A body of two bytes has that size too, but comes with its request.
+        let is_apart = calls.open.front().is_none_or(|call| calls.now_ns - call.start_ns > PARTS_APART_NS);
+        let alert = self.first_alert.unwrap_or((role, calls.now_ns));
+        self.first_alert = (may_be_alert(record[0], body_bytes) && is_apart).then_some(alert);
         if self.breaks_handshake(role, record, body_bytes, calls) {
             return Step::Unit(length as u64);
         }
@@ -406,6 +416,10 @@ impl Parser for Tls {
 
     fn end(&mut self, role: Role, how: Breakdown, calls: &mut Calls) {
         self.end_handshake(role, how, calls);
+    }
+
+    fn goodbye_ns(&self) -> Option<i64> {
+        self.first_alert.filter(|(role, _)| *role == Role::Client).map(|(_, at_ns)| at_ns)
     }
 
     fn is_passing_over(&self) -> bool {
