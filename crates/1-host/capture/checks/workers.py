@@ -113,6 +113,20 @@ def processes_that_share_a_port(hosts: dict[str, Host]) -> None:
     expect(sorted(key[:2] for key in sizes), expected, f"one process's requests and calls in each of {sizes}")
 
 
+def a_managers_app_is_frozen(hosts: dict[str, Host]) -> None:
+    """Its last request is read by nobody, and its manager holds the port."""
+    host, spans = hosts["app"], hosts["app"].folder / "spans.jsonl"
+    manager = host.serve("app", 8000, "node", "--eval", NODE_MANAGER, cwd=host.folder)
+    agent = host.start_agent(REQPATH, "--out", spans)
+    hosts["users"].run(sys.executable, "-c", USERS, 40)
+    with manager.frozen():
+        hosts["users"].run("curl", "--silent", "--max-time", 1, "app:8000/orders", check=False)
+        agent.stop()
+    manager.stop()
+    sandbox.wait_for("the workers to end", lambda: not host.run("ss", "-Hltn"))
+    expect([span["instance"] for span in read_spans(spans) if span["method"] == "GET /orders"], ["web-1"], "servers")
+
+
 def nginx_workers(hosts: dict[str, Host]) -> None:
     host, spans = hosts["app"], hosts["app"].folder / "spans.jsonl"
     # A worker with more clients than it keeps connections makes brief ones, whose worker only probes can tell.
@@ -187,6 +201,7 @@ def main() -> None:
         "uvicorn": lambda: one_instance(hosts, "checkout", *uvicorn),
         "Node's cluster": lambda: one_instance(hosts, "web", "node", "web.js"),
         "a manager of Node apps": lambda: one_instance(hosts, "web", "node", "--eval", NODE_MANAGER),
+        "a manager's frozen app": lambda: a_managers_app_is_frozen(hosts),
         "nginx": lambda: nginx_workers(hosts),
         "processes that share a port": lambda: processes_that_share_a_port(hosts),
         "a dead callee": lambda: a_dead_callee(hosts),

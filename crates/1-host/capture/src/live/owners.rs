@@ -295,7 +295,7 @@ impl Identity for HostOwners {
             }
         }
         let mut callee = census.container(pair.server).map(|container| container.program);
-        let is_in_view = census.can_see(pair.server.ip());
+        let (is_in_view, mut is_shared) = (census.can_see(pair.server.ip()), false);
         let mut reader = server.actor.and_then(|actor| actors.member(actor, census));
         if let Some(member) = reader.filter(|member| servers.former(pair.server) != Some(member.program)) {
             census.programs.review_ports(member.founder);
@@ -303,13 +303,14 @@ impl Identity for HostOwners {
         }
         if let Some(member) = reader {
             (callee, owners.server_worker) = (Some(member.program), member.worker());
-            servers.note_reader(pair.server, member.program);
+            servers.note_reader(pair.server, member.program, census);
         } else if opened && (is_in_view || (server.begins_here && callee.is_none())) {
             servers.holders.budget.note_connection();
             let served = servers.find(pair, census);
             if served.is_some() || is_in_view {
                 note_certainty(served.is_some());
-                owners.awaits_instance = served.as_ref().is_some_and(|served| served.is_guess);
+                is_shared = served.as_ref().is_some_and(|served| served.is_guess);
+                owners.awaits_instance = is_shared || served.as_ref().is_some_and(|served| served.is_untried);
                 callee = served.as_ref().map(|served| served.program).or(servers.former(pair.server)).or(Some(unknown));
                 let worker = served.map_or(Some(0), |served| served.worker);
                 (owners.server_worker, owners.awaits_worker) = (worker.unwrap_or(0), worker.is_none());
@@ -333,7 +334,7 @@ impl Identity for HostOwners {
         let [client, server] = [caller, callee].map(|program| program?.instance().filter(|_| !is_tracing));
         // An address that is not known yet may be that of a container that has just started.
         let is_new = caller.or(callee).is_none() || (census.adopts_containers && caller.and(callee).is_none());
-        Owners { client, server, provisional: owners.provisional || owners.awaits_instance || is_new, ..owners }
+        Owners { client, server, provisional: owners.provisional || is_shared || is_new, ..owners }
     }
 
     fn acceptor(&mut self, End { pair, actor, .. }: End, answers: u8) -> Option<(Option<Instance>, u32)> {

@@ -16,6 +16,8 @@ use crate::identity::Pair;
 
 /// A restarted server's first connections may go to its old instance for this long.
 const LISTENER_PERIOD: Duration = Duration::from_millis(250);
+/// For this long, a new listener's children may turn out to be other programs, as the apps of PM2 are.
+const TRIAL_TIME: Duration = Duration::from_secs(2);
 const WAITING_MAX: usize = 8192;
 /// Sockets that share a port each have a queue, and nothing shows which of them a connection is in.
 const SHARED_QUEUE_LOOKS: usize = 32;
@@ -32,7 +34,16 @@ struct Listener {
     has_workers: bool,
     /// Its connections go to several programs.
     is_mixed: bool,
+    /// When it was first found, until a process has been seen to take one of its connections.
+    untried_since: Option<Instant>,
     found_at: Instant,
+}
+
+impl Listener {
+    fn note_taker(&mut self, program: Program) {
+        self.is_mixed |= std::mem::replace(&mut self.program, program) != program;
+        self.untried_since = None;
+    }
 }
 
 struct Waiting {
@@ -48,6 +59,8 @@ pub(super) struct Served {
     pub worker: Option<u32>,
     /// The program may be another, as they share the port.
     pub is_guess: bool,
+    /// Or as nothing has shown yet whether they do.
+    pub is_untried: bool,
 }
 
 #[derive(Default)]
@@ -69,17 +82,24 @@ impl Servers {
         let pair = self.redirected(pair);
         let Some(listener) = self.listener(pair.server, census) else {
             let member = census.holder(pair.server, pair.client, 0.0)?;
-            return Some(Served { program: member.program, worker: Some(member.worker()), is_guess: false });
+            return Some(Served {
+                program: member.program,
+                worker: Some(member.worker()),
+                is_guess: false,
+                is_untried: false,
+            });
         };
         let (program, has_workers, is_mixed) = (listener.program, listener.has_workers, listener.is_mixed);
+        let is_untried = listener.untried_since.is_some_and(|since| since.elapsed() < TRIAL_TIME);
         if !has_workers {
-            return Some(Served { program, worker: Some(0), is_guess: false });
+            return Some(Served { program, worker: Some(0), is_guess: false, is_untried: false });
         }
         let member = self.acceptor(pair, pair.syn_seq.is_none().then_some(0.0), census).flatten();
         Some(Served {
             program: member.map_or(program, |member| member.program),
             worker: member.map(Member::worker),
             is_guess: member.is_none() && is_mixed,
+            is_untried: member.is_none() && is_untried,
         })
     }
 
@@ -103,7 +123,12 @@ impl Servers {
         self.readers.get(&server).copied().or(self.listeners.get(&server).map(|listener| listener.program))
     }
 
-    pub fn note_reader(&mut self, server: Endpoint, program: Program) {
+    pub fn note_reader(&mut self, server: Endpoint, program: Program, census: &mut Census) {
+        let is_mixed = self.listeners.get(&server).is_some_and(|listener| listener.is_mixed);
+        if self.readers.get(&server) != Some(&program) && !is_mixed {
+            self.listener(server, census);
+        }
+        self.listeners.get_mut(&server).into_iter().for_each(|listener| listener.note_taker(program));
         remember(&mut self.readers, server, program);
     }
 
@@ -136,7 +161,7 @@ impl Servers {
         let pids = equals.chain(founders.iter().flat_map(|&founder| processes::descendants(founder)));
         let member =
             census.member_at(server, self.holders.known(inode).or_else(|| self.holders.search(inode, pids))?)?;
-        listener.is_mixed |= std::mem::replace(&mut listener.program, member.program) != member.program;
+        listener.note_taker(member.program);
         Some(member)
     }
 
@@ -157,6 +182,7 @@ impl Servers {
                     program: known.filter(|known| known.is_mixed).map_or(first.program, |known| known.program),
                     has_workers: founders.len() > 1 || processes::descendants(first.founder).next().is_some(),
                     is_mixed: founders.len() > 1 || known.is_some_and(|known| known.is_mixed),
+                    untried_since: known.map_or(Some(Instant::now()), |known| known.untried_since),
                     founders,
                     found_at: Instant::now(),
                 };
