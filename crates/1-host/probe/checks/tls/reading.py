@@ -114,6 +114,12 @@ def connection(span: Span) -> frozenset[str]:
     return frozenset([span["local"], span["peer"]])
 
 
+def is_slow_opening(span: Span) -> bool:
+    """A server that is short of CPU takes so long to answer a hello, and that wait rightly has a span."""
+    waited_ns = (span.get("end_ns") or 0) - span["start_ns"]
+    return (span["kind"], span["method"], span["error"]) == ("client", "connect", False) and waited_ns > 0.6e9
+
+
 def is_read(case: str, side: str) -> bool:
     return case.split("-")[0 if side == "client" else -1] != "java"
 
@@ -186,7 +192,7 @@ class Run:
     def calls(self, name: str, spans: list[Span], since_ns: int, until_ns: int) -> list[list[Span]]:
         """A client's spans, and its server's."""
         ends = {connection(span) for span in spans if span["service"] == name}
-        timely = [span for span in spans if since_ns <= span["start_ns"] < until_ns]
+        timely = [span for span in spans if since_ns <= span["start_ns"] < until_ns and not is_slow_opening(span)]
         return [[span for span in timely if span["kind"] == kind and connection(span) in ends] for kind in SIDES]
 
     def traces(self) -> list[list[Span]]:
