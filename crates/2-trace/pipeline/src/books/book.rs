@@ -33,6 +33,8 @@ use crate::ordinals::Ordinals;
 const PASSED_OVER_MAX: u64 = 1 << 20;
 /// Less than this behind the horizon is only a late agent's usual delay.
 const OVERDUE_NS_MIN: i64 = 10 * SECOND_NS;
+/// Verdicts take a host that has been silent for longer to be gone, whether it is retired or not.
+const SILENCE_NS_MAX: i64 = 600 * SECOND_NS;
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -86,6 +88,9 @@ pub(crate) struct Book {
     #[serde(skip_serializing_if = "Roll::is_empty")]
     pub namesakes: Roll,
     pub losses: Losses,
+    /// When it was last retired, unless its agent had stopped before.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) retired_ns: Option<i64>,
     pub long_requests: LongRequests,
     /// The latest [parting](BatchArrival::is_parting), and its stream as its agent calls it.
     pub(super) parting: Option<(StreamId, BatchId)>,
@@ -303,11 +308,23 @@ impl Book {
         }
     }
 
-    /// The times within which it lost spans. A retired host's backlog counts only until that is heard again.
+    pub(super) fn retire(&mut self, at: Moment) {
+        if !self.account.retired {
+            self.retired_ns = (!self.account.has_stopped()).then_some(at.time_ns);
+        }
+        self.account.retire();
+    }
+
+    /// The times within which it lost spans. A retired host's backlog and silence count only until it is heard again.
     pub fn loss_periods(&self) -> Vec<CaptureGap> {
-        let backlog =
-            CaptureGap { from_ns: self.watermark_ns.min(self.heard.time_ns - 1), until_ns: self.heard.time_ns };
-        self.losses.periods().into_iter().chain(self.account.has_retired_backlog().then_some(backlog)).collect()
+        let heard_ns = self.heard.time_ns;
+        let silence_ns =
+            self.retired_ns.filter(|_| self.account.retired).map(|ns| (ns - heard_ns).clamp(0, SILENCE_NS_MAX));
+        let unheard = silence_ns.or(self.account.has_retired_backlog().then_some(0)).map(|silence_ns| CaptureGap {
+            from_ns: self.watermark_ns.min(heard_ns - 1),
+            until_ns: heard_ns + silence_ns,
+        });
+        self.losses.periods().into_iter().chain(unheard).collect()
     }
 
     /// To be called before the arrival is heard. It speaks of one stream, and a restarted agent may have more in others.

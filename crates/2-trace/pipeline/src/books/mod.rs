@@ -144,7 +144,7 @@ impl Books {
                         book.doubt = Doubt::after_outage(&book.account, book.next_ordinal);
                     }
                 }
-                FeedItem::Retired(host) => self.hosts.get_mut(host).into_iter().for_each(|it| it.account.retire()),
+                FeedItem::Retired(host) => self.hosts.get_mut(host).into_iter().for_each(|it| it.retire(at)),
                 FeedItem::Forgotten(host) => self.forget(*host, at),
                 FeedItem::Receipt { .. } => {}
             }

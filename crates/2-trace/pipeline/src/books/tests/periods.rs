@@ -32,10 +32,23 @@ fn a_retired_hosts_backlog_is_a_loss_until_the_host_is_heard_again() {
     (first.report.captured, first.report.in_flight) = (20, 20);
     books.ship(first);
     books.enter(FeedItem::Retired("h".into()), at(20.0), None);
-    assert_eq!(seconds(&books.book("h").loss_periods()), [[900, 1000]]);
+    assert_eq!(seconds(&books.book("h").loss_periods()), [[900, 1020]]);
     books.ship(dated(1));
-    books.enter(FeedItem::Retired("h".into()), at(40.0), None);
     assert!(books.book("h").loss_periods().is_empty());
+}
+
+#[test]
+fn the_silence_before_a_retirement_may_be_a_loss_unless_the_agent_had_stopped() {
+    for (has_ended, retired_s, periods) in
+        [(false, 40.0, &[[900, 1040]][..]), (false, 9e4, &[[900, 1600]]), (true, 40.0, &[])]
+    {
+        let (mut books, mut last) = (Books::of_all(), dated(0));
+        last.report.ended = has_ended;
+        books.ship(last);
+        books.enter(FeedItem::Retired("h".into()), at(retired_s), None);
+        books.enter(FeedItem::Retired("h".into()), at(retired_s + 5.0), None);
+        assert_eq!(seconds(&books.through_checkpoint_as(true).book("h").loss_periods()), periods);
+    }
 }
 
 #[test]
