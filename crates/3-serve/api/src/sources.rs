@@ -279,6 +279,15 @@ impl Pulse {
         )
     }
 
+    /// Names a host with a request that began by the period's end, and is still open or has only just ended.
+    pub fn unfinished(&self, period: Period) -> Option<String> {
+        let long = self.long_requests.iter().flat_map(|(host, times)| times.iter().map(move |open| (host, open)));
+        let unsealed = long.filter(|(_, open)| open.until_ns + FINAL_WITHIN_NS >= self.now_ns);
+        let (host, open) = unsealed.filter(|it| it.1.from_ns < period.until_ns()).max_by_key(|it| it.1.from_ns)?;
+        let age = duration((self.now_ns - open.from_ns).max(0));
+        Some(format!("a request that began on {host} {age} ago may still be open, and has no trace until it ends"))
+    }
+
     /// Names a host that lost spans after the period, while requests of the period were open.
     fn cut_off(&self, period: Period) -> Option<String> {
         let (host, _) = self.losses.iter().find(|&&(host, gap)| self.touches(Some(host), gap, period))?;

@@ -213,6 +213,7 @@ impl Sources {
                 host.map(|host| format!("requests on {host} were recorded without ids, as release 0.1.0 does")),
             );
         }
+        causes.extend(pulse.unfinished(period));
         Ok(if causes.is_empty() { absence } else { Absence::out_of_reach(&causes) })
     }
 

@@ -755,6 +755,22 @@ async fn old_gaps_retired_hosts_and_slight_lateness_are_calm() {
 }
 
 #[tokio::test]
+async fn no_id_is_denied_while_a_request_hangs() {
+    fn open(status: &mut Status, ago_s: [i64; 2]) {
+        let [from_ns, until_ns] = ago_s.map(|ago_s| NOW_NS - ago_s * SECOND_NS);
+        status.agents[0].long_requests.push(CaptureGap { from_ns, until_ns });
+    }
+    for (health, cause) in
+        [(Amended(|it| open(it, [24, 0])), "out_of_reach"), (Amended(|it| open(it, [60, 30])), "never_seen")]
+    {
+        let routes = reqpath_api::router(Arc::new(MemoryTraces::new([])), Arc::new(health));
+        let keys = reqpath_api::HashKeys::new([reqpath_records::HashKey::derive(b"a key")]);
+        let found = Server::of(keys.give_to(routes)).await.json("/api/v1/traces?id=order-1", 200).await;
+        assert_eq!(found["absence"]["cause"], cause);
+    }
+}
+
+#[tokio::test]
 async fn clocks_that_no_agent_has_told_of_are_unknown_and_not_none() {
     let stopped = Arc::new(Amended(|it| absent(it, AgentState::Stopped, 60)));
     let server = Server::of(reqpath_api::router(Arc::new(MemoryTraces::new([])), stopped)).await;
