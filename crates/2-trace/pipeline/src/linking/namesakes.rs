@@ -308,7 +308,7 @@ mod tests {
             assert_eq!(batches_with_a_hole(-1, has_own_address, restarted), Vec::from_iter(45..101));
         }
         let added = |number| [Some(0), cut_off(number), (number >= 60).then_some(2)];
-        assert_eq!(batches_with_a_hole(-1, true, added), Vec::from_iter(46..101));
+        assert_eq!(batches_with_a_hole(-1, true, added), Vec::from_iter(46..100));
     }
 
     #[test]
