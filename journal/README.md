@@ -38,6 +38,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Seven more protocols, and statements](more-protocols.md)
 - [Following a request through a queue](queues.md)
 - [What is not read claims nothing](unread-traffic.md)
+- [Two truths that leave the agent the same evidence](two-truths-at-the-agent.md)
 - [Reading inside TLS](inside-tls.md)
 
 ## Matching

@@ -1,0 +1,38 @@
+# Two truths that leave the agent the same evidence
+
+**Problem.** Some known issues of capture look like bugs with a fix left to try. For each, this names two programs that leave the same evidence, and says which the agent takes it for.
+These are arguments from the protocols and the code. Nothing here was measured, and each case keeps its `known_issue_` test.
+
+## The same to a probe too
+
+| Issue | One truth | The other | Taken for |
+| --- | --- | --- | --- |
+| K401 | A client asks, pauses, shuts its sending half and uses the answer | A client's time is up, so it ends its socket gracefully, as Node's `end()` does, and discards what it still reads | Given up. The other choice would show such timeouts as successes that outlast their requests |
+| WB24 | An event loop writes a large request, wants no answer, and closes a little later | It waits for the answer, and gives up | Given up, since its callee has stopped reading in both |
+| A59 | An event loop connects, and waits for a greeting that never comes | It holds a spare connection, and watches it for a close | Spare, but on port 3306 or after a greeting. The other choice would fail every idle connection of a pool |
+| A75 | `/walrus` is a route that 49 users call | It is the page of the only user whom they visit | A route |
+| WB27 | `kowalski_orders` was named by a programmer, as `pgbench_accounts` was | It was made for a tenant | A name. Hiding every unlisted first word would merge most products' tables and topics |
+
+For WB24 and A59 a probe could tell a thread that blocks in `read` from one that does not. That was not built.
+
+## The same in packets, where probes see more
+
+| Issue | One truth | The other |
+| --- | --- | --- |
+| K402 | A client half-closes, and its server crashes | A client dies after asking, and its server closes at that. Both send a FIN, a FIN and an acknowledgement, and both calls fail. Only the blame differs |
+| A58 | A client gives up a large request before the first look at its socket | It wanted no answer. So the call gets no outcome |
+| A54 | One process sent a DNS query and closed its socket | Another did. So it is `unknown`'s, and the traces that may lack it are incomplete |
+| WB23 | A lone ticket, and then a slow answer | A quick answer of that size, and then a notice |
+| WB23 | Calls overlap evenly, each answered after the next | They take turns, and the first request came in two parts |
+
+For K402 a probe on the client's host could see `shutdown` in place of `close`. It was not built: the server's span would still be judged from packets, and the two ends would disagree.
+
+## Not two truths: fixes that were weighed and not built
+
+**WB28, a public key on a machine with no id.** A key from the boot's id, kept in a file, would be secret. But a container that is made anew after a reboot would lose it while its traces stay,
+and a new agent would disagree with an old node. Both would answer that a stored id was never seen. Stored data must first say which key it was hashed under.
+
+**A76, callers that use up a node's connections.** At the limit a node could close the oldest connection that has shown no credential for a second. A node that is short of CPU and descriptors would then
+close its own agents' handshakes, and make itself more work. A limit for each address would hit fleets behind one.
+
+**K407, a chunked write of over 4 MiB.** Its call says that it has no outcome, which is true. The probe could copy a write's last bytes too, but the chunks between would still be unread.
