@@ -6,13 +6,13 @@ use reqpath_records::Kind;
 use crate::recording::{CLIENT, Packet, Recording, SERVER, assert_calls_however_split};
 
 /// `code` makes it a response.
-fn message(id: u8, host: &str, code: Option<u8>) -> Vec<u8> {
+pub fn message(id: u8, host: &str, code: Option<u8>) -> Vec<u8> {
     let labels = host.split('.').flat_map(|label| [&[label.len() as u8], label.as_bytes()].concat());
     let header = [0, id, if code.is_some() { 0x81 } else { 1 }, code.unwrap_or(0), 0, 1, 0, 0, 0, 0, 0, 0];
     header.into_iter().chain(labels).chain([0, 0, 1, 0, 1]).collect()
 }
 
-fn send(recording: &mut Recording, wait_ms: i64, message: &[u8]) {
+pub fn send(recording: &mut Recording, wait_ms: i64, message: &[u8]) {
     let mut ends = [([198, 18, 0, 1], 40_000), ([198, 18, 0, 2], 53)];
     ends.rotate_left(usize::from(message[2] >> 7));
     let mut ip = Vec::new();

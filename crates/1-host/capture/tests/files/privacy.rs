@@ -1,11 +1,15 @@
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use reqpath_records::Name;
 
 use crate::databases::{mysql, postgres, redis};
 use crate::http2::{Encoder, PREFACE};
+use crate::lookups::{message, send};
 use crate::queues::{kafka, produce, publish};
 use crate::recording::{Connection, OK, Recording, get};
 use crate::stores::{memcached, mongodb, string};
-use crate::web::fastcgi;
+use crate::web::{fastcgi, post};
 
 /// Batches are all that leaves the agent, so what is not in them is in no spool, store or export.
 #[test]
@@ -55,4 +59,43 @@ fn no_secret_reaches_a_batch_wherever_its_packet_is_cut() {
         assert!(!format!("{:?}", found.batches).to_uppercase().contains("CANA"), "{:?}", found.calls());
     }
     assert_eq!(Name::existing("CANARY"), None);
+}
+
+fn assert_no_secret(recording: &Recording, count: usize) {
+    let mut calls = recording.read().calls();
+    assert_eq!(calls.len(), count);
+    calls.retain(|call| call.to_lowercase().contains("kowalski"));
+    assert_eq!(calls, [""; 0]);
+}
+
+#[test]
+fn no_search_domain_uncovers_a_persons_label() {
+    let owners = ["kowalski", "www.kowalski", "kowalski.eu", "api-kowalski.prod"];
+    let sites = ["example.com", "example.co.uk", "svc.example.com", "service.example.io", "node.example.org"];
+    let searched = "shop.svc.cluster.local svc.cluster.local cluster.local local svc service.consul node.dc1.consul \
+        dc1.consul consul ec2.internal eu-west-1.compute.internal corp.example.com example.co.uk lan";
+    let suffixes = Vec::from_iter(searched.split(' ').map(|domain| format!(".{domain}")).chain([String::new()]));
+    let mut recording = Recording::midway();
+    for host in owners.iter().flat_map(|owner| sites.map(|site| format!("{owner}.{site}"))) {
+        for (suffix, code) in suffixes.iter().flat_map(|suffix| [(suffix, None), (suffix, Some(3))]) {
+            send(&mut recording, 1, &message(1, &format!("{host}{suffix}"), code));
+        }
+    }
+    assert_no_secret(&recording, owners.len() * sites.len() * suffixes.len());
+}
+
+/// Braces are left out: with those a text can be a whole document.
+#[test]
+fn no_searched_text_becomes_a_name() {
+    let words = ["query", "mutation", "subscription", "fragment", "on", "refund", "50", "Kowalski", "Kowalski"];
+    let marks = [" ", " ", " ", ", ", ": ", " (", ") ", " $", "@", ".", " #", "\\n", " \\\""];
+    let (mut random, mut recording) = (SmallRng::seed_from_u64(2), Recording::connected());
+    for _ in 0..5000 {
+        let mut text = format!("{} ", words[random.random_range(0..4)]);
+        for _ in 0..random.random_range(1..6) {
+            text.extend([&words[..], &marks].map(|choices| *choices.choose(&mut random).unwrap()));
+        }
+        recording.ask(post("/search/query", &format!(r#"{{"query":"{text}"}}"#))).answer(OK);
+    }
+    assert_no_secret(&recording, 5000);
 }

@@ -62,7 +62,7 @@ fn graphql_is_named_by_its_operation_and_fails_by_its_errors() {
 const BROKEN: &[u8] = br#"{"data":null,"errors":[{"message":"no"}]}"#;
 const SOUND: &[u8] = br#"{"data":{"a":1}}"#;
 
-fn post(path: &str, body: &str) -> String {
+pub fn post(path: &str, body: &str) -> String {
     format!("POST {path} HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len())
 }
 

@@ -72,11 +72,13 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, out: &mut String
 fn own_label(host: &[u8], is_in_cluster: bool) -> std::ops::Range<usize> {
     let labels: Vec<_> = host.split(|byte| *byte == b'.').collect();
     let last = |words| labels.iter().rposition(|label| listed(label, words).is_some());
+    // One that stands further left may be part of the name that was asked for.
+    let within = |count, words| last(words).filter(|at| at + count >= labels.len());
     let index = match labels[..] {
         // A resolver puts any name before these, so a Service's is counted from the right.
-        [.., b"svc" | b"local" | b"internal"] if let Some(at @ 2..) = last("svc") => at - 2,
+        [.., b"svc" | b"local" | b"internal"] if let Some(at @ 2..) = within(3, "svc") => at - 2,
         _ if is_in_cluster && let Some(at @ 2..) = last("svc") => at - 2,
-        [.., b"consul"] if let Some(at @ 1..) = last("service node connect virtual query") => at - 1,
+        [.., b"consul"] if let Some(at @ 1..) = within(3, "service node connect virtual query") => at - 1,
         [.., _, b"co" | b"com" | b"org" | b"ac" | b"gov", [_, _]] => labels.len() - 3,
         _ => labels.len().saturating_sub(2),
     };
