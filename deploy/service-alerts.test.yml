@@ -45,6 +45,19 @@ tests:
           - exp_labels: { job: s, service: cart, severity: critical }
             exp_annotations: { summary: "cart has spent over 2% of its error budget in an hour, and goes on" }
 
+  - name: a caller cancels 3% of its calls, and their callee answers all
+    interval: 1m
+    input_series:
+      - series: traces_spanmetrics_calls_total{job="s", instance="a", service="cart", span_name="GET /", span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_UNSET"}
+        values: 0+1000x80
+      - series: traces_service_graph_request_total{job="s", instance="a", client="web", server="cart"}
+        values: 0+1000x80
+      - series: traces_service_graph_request_failed_total{job="s", instance="a", client="web", server="cart"}
+        values: 0+30x80
+    alert_rule_test:
+      - { eval_time: 70m, alertname: ServiceErrorBudgetBurningFast, exp_alerts: [] }
+      - { eval_time: 70m, alertname: ServiceErrorBudgetBurningSlow, exp_alerts: [] }
+
   - name: commits wait, and no counter moves
     interval: 1m
     input_series:

@@ -28,30 +28,33 @@ groups:
         expr: |
           sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER", status_code="STATUS_CODE_ERROR"}[6h]), "service", "$1", "exported_service", "(.+)")))
           / sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[6h]), "service", "$1", "exported_service", "(.+)")))
-      # A service that is down has no span of its own, so its callers' view counts too.
-      - record: service:failed_calls:ratio_rate5m
+
+      # A service that is down has no span, so calls count too if they failed and never reached it.
+      - record: service:calls:rate5m
+        expr: sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_total{connection_type=""}[5m])), "service", "$1", "server", "(.+)"))
+      - record: service:failed_calls:rate5m
+        expr: sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_failed_total{connection_type=""}[5m])), "service", "$1", "server", "(.+)"))
+      - record: service:served:rate5m
+        expr: sum by (job, service) (max by (job, service, span_name, status_code) (label_replace(rate(traces_spanmetrics_calls_total{span_kind="SPAN_KIND_SERVER"}[5m]), "service", "$1", "exported_service", "(.+)")))
+      - record: service:lost_calls:rate5m
         expr: |
-          sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_failed_total{connection_type=""}[5m])), "service", "$1", "server", "(.+)"))
-          / sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_total{connection_type=""}[5m])), "service", "$1", "server", "(.+)"))
-      - record: service:failed_calls:ratio_rate30m
-        expr: |
-          sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_failed_total{connection_type=""}[30m])), "service", "$1", "server", "(.+)"))
-          / sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_total{connection_type=""}[30m])), "service", "$1", "server", "(.+)"))
-      - record: service:failed_calls:ratio_rate1h
-        expr: |
-          sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_failed_total{connection_type=""}[1h])), "service", "$1", "server", "(.+)"))
-          / sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_total{connection_type=""}[1h])), "service", "$1", "server", "(.+)"))
-      - record: service:failed_calls:ratio_rate6h
-        expr: |
-          sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_failed_total{connection_type=""}[6h])), "service", "$1", "server", "(.+)"))
-          / sum by (job, service) (label_replace(max by (job, client, server) (rate(traces_service_graph_request_total{connection_type=""}[6h])), "service", "$1", "server", "(.+)"))
+          clamp_min(service:calls:rate5m - service:served:rate5m, 0) < service:failed_calls:rate5m
+          or service:failed_calls:rate5m
+      - record: service:lost_calls:ratio_rate5m
+        expr: service:lost_calls:rate5m / service:calls:rate5m
+      - record: service:lost_calls:ratio_rate30m
+        expr: sum_over_time(service:lost_calls:rate5m[30m]) / sum_over_time(service:calls:rate5m[30m])
+      - record: service:lost_calls:ratio_rate1h
+        expr: sum_over_time(service:lost_calls:rate5m[1h]) / sum_over_time(service:calls:rate5m[1h])
+      - record: service:lost_calls:ratio_rate6h
+        expr: sum_over_time(service:lost_calls:rate5m[6h]) / sum_over_time(service:calls:rate5m[6h])
 
       - alert: ServiceErrorBudgetBurningFast
         expr: |
           service:errors:ratio_rate1h > on (service) group_left 14.4 * service:error_budget:ratio
           and service:errors:ratio_rate5m > on (service) group_left 14.4 * service:error_budget:ratio
-          or service:failed_calls:ratio_rate1h > on (service) group_left 14.4 * service:error_budget:ratio
-          and service:failed_calls:ratio_rate5m > on (service) group_left 14.4 * service:error_budget:ratio
+          or service:lost_calls:ratio_rate1h > on (service) group_left 14.4 * service:error_budget:ratio
+          and service:lost_calls:ratio_rate5m > on (service) group_left 14.4 * service:error_budget:ratio
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -61,8 +64,8 @@ groups:
         expr: |
           service:errors:ratio_rate6h > on (service) group_left 6 * service:error_budget:ratio
           and service:errors:ratio_rate30m > on (service) group_left 6 * service:error_budget:ratio
-          or service:failed_calls:ratio_rate6h > on (service) group_left 6 * service:error_budget:ratio
-          and service:failed_calls:ratio_rate30m > on (service) group_left 6 * service:error_budget:ratio
+          or service:lost_calls:ratio_rate6h > on (service) group_left 6 * service:error_budget:ratio
+          and service:lost_calls:ratio_rate30m > on (service) group_left 6 * service:error_budget:ratio
         for: 2m
         labels: { severity: warning }
         annotations:
