@@ -131,6 +131,14 @@ impl Walker {
                     confidence *= AFTER_HIDDEN;
                     "hidden_outcome"
                 }
+                // It closed because its caller did, so the two sides joined.
+                Err("own_error")
+                    if let (Some(Trouble::GaveUp), Some(call)) = (Trouble::of(span), tree.spans[at].parent) =>
+                {
+                    at = call as usize;
+                    confidence *= if tree.may_be_cancelled(at, &self.experience) { AFTER_HIDDEN } else { 1.0 };
+                    "timeout"
+                }
                 Err("own_error") if Trouble::of(span) == Some(Trouble::Throttled) => "throttled",
                 Err("own_error")
                     if let Some((call, reason)) = odd

@@ -228,6 +228,20 @@ fn a_callee_that_runs_on_after_a_timeout_is_linked_and_delays_nothing() {
 }
 
 #[test]
+fn a_callee_that_hangs_and_closes_with_its_caller_is_a_timeout() {
+    let mut scene = Scene::traffic(20, &[2]);
+    let (request, call) = (scene.call(USER, 1, 21_000, 21_252).server, scene.call(1, 2, 21_001, 21_251));
+    for (id, status) in [(request, 504), (call.client, 0), (call.server, 0)] {
+        let span = &mut scene.record(id).span;
+        (span.status, span.error) = (status, Some(true));
+    }
+    let outcome = scene.reconstruct();
+    let trace = outcome.trace_of(call.server);
+    let failure = trace.first_failure.unwrap();
+    assert_eq!((trace.spans[failure.span as usize].span.id, failure.reason.as_str()), (call.client, "timeout"));
+}
+
+#[test]
 fn a_call_that_timed_out_names_its_callee_with_its_labels() {
     let (mut scene, mut given_up) = (Scene::default(), Vec::new());
     for (turn, from_ms) in (0..16_000).step_by(2000).enumerate() {
