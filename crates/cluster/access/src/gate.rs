@@ -56,7 +56,7 @@ impl Gate {
             ingest: Limits::new(50_000, 16_384, SHIPMENT_BYTES_MAX),
             reads: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
             control: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
-            transfers: Limits::new(50_000, 512, BODIES_BYTES_MAX),
+            transfers: Limits::new(50_000, 512, BODIES_BYTES_MAX).patient(),
             strangers: Limits::new(100, 512, 0),
             router,
             keys,

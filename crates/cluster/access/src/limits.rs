@@ -8,7 +8,7 @@ use axum::body::{Body, HttpBody};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
 use crate::refusal::Refusal;
 
@@ -19,6 +19,7 @@ pub(crate) const BODIES_BYTES_MAX: usize = 512 << 20;
 pub(crate) struct Limits {
     per_second_max: u32,
     body_bytes_max: usize,
+    is_patient: bool,
     /// When the current second began, and each address's requests since.
     counts: Mutex<(Instant, HashMap<IpAddr, u32>)>,
     requests_free: Semaphore,
@@ -30,10 +31,16 @@ impl Limits {
         Self {
             per_second_max,
             body_bytes_max,
+            is_patient: false,
             counts: Mutex::new((Instant::now(), HashMap::new())),
             requests_free: Semaphore::new(at_once_max),
             bytes_free: Semaphore::new(BODIES_BYTES_MAX),
         }
+    }
+
+    /// A body may then take any time, as long as it keeps coming.
+    pub fn patient(self) -> Self {
+        Self { is_patient: true, ..self }
     }
 
     pub fn count(&self, caller: IpAddr) -> Result<(), Refusal> {
@@ -64,20 +71,39 @@ impl Limits {
     pub async fn read(&self, body: Body) -> Result<Body, Refusal> {
         let mut whole = Vec::with_capacity(body.size_hint().lower() as usize);
         let mut parts = body.into_data_stream();
-        let read = async {
-            while let Some(part) = parts.next().await {
-                whole.extend_from_slice(&part.map_err(|_| Refusal::BrokenBody)?);
-                if whole.len() > self.body_bytes_max {
-                    return Err(self.too_large());
-                }
+        let mut deadline = Instant::now() + BODY_WITHIN;
+        while let Some(part) = timeout_at(deadline, parts.next()).await.map_err(|_| Refusal::BrokenBody)? {
+            whole.extend_from_slice(&part.map_err(|_| Refusal::BrokenBody)?);
+            if whole.len() > self.body_bytes_max {
+                return Err(self.too_large());
             }
-            Ok(())
-        };
-        timeout(BODY_WITHIN, read).await.map_err(|_| Refusal::BrokenBody)??;
+            if self.is_patient {
+                deadline = Instant::now() + BODY_WITHIN;
+            }
+        }
         Ok(whole.into())
     }
 
     fn too_large(&self) -> Refusal {
         Refusal::LargeBody { bytes_max: self.body_bytes_max }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_patient_limits_take_a_slow_body_and_none_a_stalled_one() {
+        let with_pauses = |seconds| {
+            let part = move |_| async move {
+                tokio::time::sleep(Duration::from_secs(seconds)).await;
+                std::io::Result::Ok("x")
+            };
+            Body::from_stream(futures::stream::iter(0..9).then(part))
+        };
+        let (usual, patient) = (Limits::new(1, 1, 9), Limits::new(1, 1, 9).patient());
+        assert!(patient.read(with_pauses(20)).await.is_ok());
+        assert!(patient.read(with_pauses(40)).await.is_err() && usual.read(with_pauses(20)).await.is_err());
     }
 }
