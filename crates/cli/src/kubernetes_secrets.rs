@@ -8,7 +8,6 @@ use reqpath_kubernetes::{Api, Files};
 
 use crate::init::AUTHORITY_FILE;
 
-/// The authority is written first. If the command is broken off, it can then issue the rest again.
 const HOLDERS: [&str; 5] = ["authority", "node", "agent", "reader", "operator"];
 const ORDER: &str = "order";
 
@@ -21,7 +20,7 @@ pub struct Secrets {
 
 impl Secrets {
     /// Fills the folder from the Secrets, has it changed, and writes it back.
-    pub fn around(&self, dir: &Path, change: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub fn around<T>(&self, dir: &Path, change: impl FnOnce() -> Result<T>) -> Result<T> {
         let Some(prefix) = &self.prefix else { return change() };
         let api = Api::in_pod().context("--kubernetes-secrets")?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -33,15 +32,23 @@ impl Secrets {
             }
         }
         let is_new = !dir.join(AUTHORITY_FILE).exists();
-        change()?;
+        let outcome = change()?;
         if is_new {
             runtime.block_on(FoundingOrder::new(prefix)?.set(Files::from([(ORDER.into(), "unspent".into())])))?;
         }
-        for holder in HOLDERS {
+        for holder in order_of_writing(is_new) {
             runtime.block_on(api.write_secret(&format!("{prefix}-{holder}"), &files_of(holder, dir)?))?;
         }
-        Ok(())
+        Ok(outcome)
     }
+}
+
+/// In case the command is broken off: a new authority can issue the rest again, but a step of a rotation counts only once
+/// all of its files are written.
+fn order_of_writing(is_new: bool) -> [&'static str; 5] {
+    let mut holders = HOLDERS;
+    holders.rotate_left(usize::from(!is_new));
+    holders
 }
 
 /// Says that the cluster of these Secrets has never been founded. Empty nodes cannot tell that from the loss of their volumes.
@@ -82,4 +89,14 @@ fn files_of(holder: &str, dir: &Path) -> Result<Files> {
         files.extend([("token".into(), token), ("authority.pem".into(), authorities)]);
     }
     Ok(files)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_new_authority_is_written_before_what_it_has_issued() {
+        assert_eq!([order_of_writing(true)[0], order_of_writing(false)[4]], ["authority"; 2]);
+    }
 }

@@ -17,16 +17,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    args.secrets.around(&args.dir, || take_step(&args))
-}
-
-fn take_step(args: &Args) -> anyhow::Result<()> {
-    let path = args.dir.join(AUTHORITY_FILE);
-    let mut authority = Authority::load(&path)?;
-    let step = authority.rotate()?;
-    // The step counts only once all of its files are written.
-    write_credentials(&args.dir, &authority, |_| true)?;
-    authority.save(&path)?;
+    let step = args.secrets.around(&args.dir, || take_step(&args))?;
     let (number, then) = match step {
         Rotation::Introduced => (
             1,
@@ -43,4 +34,14 @@ fn take_step(args: &Args) -> anyhow::Result<()> {
     print_line(format!(
         "Step {number} of 3. Copy each node-N.credentials to its node, which takes it up within a second.\n{then}"
     ))
+}
+
+fn take_step(args: &Args) -> anyhow::Result<Rotation> {
+    let path = args.dir.join(AUTHORITY_FILE);
+    let mut authority = Authority::load(&path)?;
+    let step = authority.rotate()?;
+    // The step counts only once all of its files are written.
+    write_credentials(&args.dir, &authority, |_| true)?;
+    authority.save(&path)?;
+    Ok(step)
 }
