@@ -55,7 +55,10 @@ async fn keep_renewing(nodes: &Nodes, lease: u64) -> Result<Infallible> {
 }
 
 async fn save(nodes: &Nodes, archive: &Archive, snapshot: Snapshot) -> Result<()> {
-    let is_own = catalogs::owner(archive, &snapshot.follows).await.is_none_or(|owner| owner == snapshot.cluster_id);
+    let is_own = match catalogs::owner(archive, &snapshot.follows).await {
+        Some(owner) => owner == snapshot.cluster_id,
+        None => in_time(archive.claim(snapshot.cluster_id)).await.context("cannot write the backup")?,
+    };
     ensure!(is_own, "that place holds the backups of another cluster");
     let state = snapshot.restored()?;
     let (all, traces) = (Vec::from_iter(state.blobs.lost(BlobId::default())), state.segments.totals().traces);

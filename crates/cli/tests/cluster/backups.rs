@@ -146,6 +146,14 @@ fn a_restore_asks_which_history_is_meant_and_each_comes_back_whole() {
 }
 
 #[test]
+fn a_place_is_taken_once_another_cluster_has_begun_its_first_backup_there() {
+    let ((_original, place), mut other) = (backed_up(), Cluster::new(1));
+    files(&place, "catalogs").iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    other.start();
+    assert_refused(other.ask(&format!("cluster backup {place}")), "another cluster");
+}
+
+#[test]
 fn the_newest_backup_is_not_told_by_its_date() {
     let (original, place) = backed_up();
     let first = files(&place, "catalogs").pop_first().unwrap();
@@ -169,5 +177,5 @@ fn a_backup_into_a_folder_that_exists_is_for_its_owner_alone() {
     let place = cluster.dir().join("mounted").to_str().unwrap().to_owned();
     std::fs::create_dir(&place).unwrap();
     back_up(&cluster, &place);
-    assert_eq!(Vec::from_iter(files(&place, ".").iter().map(|it| it.metadata().unwrap().mode() & 0o77)), [0, 0]);
+    assert_eq!(Vec::from_iter(files(&place, ".").iter().map(|it| it.metadata().unwrap().mode() & 0o77)), [0; 3]);
 }

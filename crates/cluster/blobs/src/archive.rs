@@ -19,10 +19,12 @@ pub struct Archive {
     store: Box<dyn ObjectStore>,
     blobs: Path,
     catalogs: Path,
+    /// An empty file for each cluster that has begun a first backup here.
+    claims: Path,
 }
 
 impl Archive {
-    pub const FOLDERS: [&str; 2] = ["blobs", "catalogs"];
+    pub const FOLDERS: [&str; 3] = ["blobs", "catalogs", "claims"];
 
     /// The folder must exist.
     pub fn in_folder(folder: &std::path::Path) -> io::Result<Self> {
@@ -35,13 +37,26 @@ impl Archive {
     }
 
     fn new(store: impl ObjectStore, root: Path) -> Self {
-        let [blobs, catalogs] = Self::FOLDERS.map(|name| root.clone().join(name));
-        Archive { store: Box::new(store), blobs, catalogs }
+        let [blobs, catalogs, claims] = Self::FOLDERS.map(|name| root.clone().join(name));
+        Archive { store: Box::new(store), blobs, catalogs, claims }
     }
 
     /// The names of the finished backups.
     pub async fn catalogs(&self) -> io::Result<BTreeSet<String>> {
-        let files = self.store.list_with_delimiter(Some(&self.catalogs)).await?.objects;
+        self.list(&self.catalogs).await
+    }
+
+    /// Says whether no other cluster has claimed the place. Of two at once, at least one sees the other's claim.
+    pub async fn claim(&self, cluster_id: u64) -> io::Result<bool> {
+        let own = format!("{cluster_id:016x}");
+        if self.list(&self.claims).await?.is_empty() {
+            self.store.put(&self.claims.clone().join(&*own), Bytes::new().into()).await?;
+        }
+        Ok(self.list(&self.claims).await?.iter().all(|claim| *claim == own))
+    }
+
+    async fn list(&self, folder: &Path) -> io::Result<BTreeSet<String>> {
+        let files = self.store.list_with_delimiter(Some(folder)).await?.objects;
         Ok(files.iter().filter_map(|file| file.location.filename()).map(str::to_owned).collect())
     }
 
