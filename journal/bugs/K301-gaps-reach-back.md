@@ -22,3 +22,6 @@ So a past loss only marks that earlier time as partial. It withholds the all-cle
 
 **Left.** Spans that are missing before the first batch that a book knows have no period: those of a host that is newer than a restored backup.
 A lost checkpoint looks the same while little or nothing is gone (K207), so that must be mended first.
+
+**Later.** Spans that were missing before a host's first known batch had no period, as after a restore from a backup that is older than the host. They are now dated from that backup, or from the host's first contact if
+only its first packs were lost. The test is `spans_that_are_missing_before_a_hosts_first_known_batch_are_dated_from_the_backup`.

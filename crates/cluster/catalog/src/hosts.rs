@@ -38,6 +38,9 @@ pub struct Hosts {
     changed: VecDeque<Name>,
     /// The end of the last outage that no monotonic clock measured.
     pub(crate) resumed_ns: i64,
+    /// The last time before such an outage or a restore. Hosts that came after it may have been forgotten.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) broke_off_ns: Option<i64>,
     /// The intake of the hosts that the first release had forgotten.
     pub(crate) forgotten: Ledger,
 }
@@ -199,6 +202,12 @@ impl Hosts {
         self.add(name).change = self.changes;
         self.changed.drain(..self.changed.len().saturating_sub(CHANGED_MAX - 1));
         self.changed.push_back(name);
+    }
+
+    /// From when a host may have shipped spans before its book first heard of it, if anything tells.
+    pub fn unknown_since_ns(&self, name: Name, first_heard_ns: i64) -> Option<i64> {
+        let known_earlier = self.get(name).filter(|host| (1..first_heard_ns).contains(&host.contact_ns));
+        known_earlier.map(|host| host.since_ns).or(self.broke_off_ns)
     }
 
     pub fn doubted(&self) -> Vec<Name> {

@@ -23,7 +23,7 @@ impl State {
         let members = Vec::from_iter(self.known_nodes().iter().map(member));
         let kept_bytes = self.budget_of_one_copy(&members).min(self.segments.totals().bytes);
         self.restoring = Some(Restoring { backup: (cluster_id, self.now.time_ns), kept_bytes, addresses });
-        self.inherited_id = Some(cluster_id);
+        (self.inherited_id, self.hosts.broke_off_ns) = (Some(cluster_id), Some(self.now.time_ns));
         self.decide(Decision { unseated: self.roster.seated().map(|(seat, _)| seat).collect(), ..Decision::default() });
         members.iter().for_each(|member| self.forget_node(member.id));
         self.blobs.forget_copies();

@@ -76,6 +76,7 @@ impl State {
     /// Traces that were made ready without these doubts are withheld if committed, and otherwise fenced off.
     pub(crate) fn note_unmeasured_outage(&mut self, at: Applied) {
         self.withheld.take_from(&mut self.segments, self.now.time_ns + FINAL_WITHIN_NS, at.ahead_ns);
+        self.hosts.broke_off_ns = Some(self.now.time_ns).filter(|&time_ns| time_ns > 0);
         self.now.advance_to(at.time_ns);
         self.hosts.doubt_all(at.time_ns);
         self.feed.push(FeedItem::Outage, self.now);

@@ -9,11 +9,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use reqpath_assemble::{ForgottenCalls, WAIT_NS};
 use reqpath_blobs::BlobId;
-use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS, Moment, Taken};
+use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS, Hosts, Moment, Taken};
 use reqpath_link::Robbed;
 use reqpath_records::status::Ledger;
 use reqpath_records::{
-    BATCH_SPANS_MAX, BatchId, CaptureGap, REQUEST_NS_MAX, SECOND_NS, Seat, ServedByService, Span, StreamId,
+    BATCH_SPANS_MAX, BatchId, CaptureGap, Name, REQUEST_NS_MAX, SECOND_NS, Seat, ServedByService, Span, StreamId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -168,7 +168,11 @@ impl Book {
     pub(super) fn hear(&mut self, mut arrival: Arrival, mut entered: Entered) {
         entered.horizon_ns = entered.horizon_ns.min(self.former_horizon_ns.unwrap_or(i64::MAX));
         self.give_up_silent_backlog(entered.at, entered.horizon_ns);
-        arrival.finished.drain(..).for_each(|finished| self.account.note_finished(finished));
+        for finished in arrival.finished.drain(..) {
+            if self.account.note_finished(finished) {
+                self.losses.note_lost_stream();
+            }
+        }
         let (origin, ends_backlog) =
             (Origin::of(&arrival), self.ahead.as_ref().is_some_and(|it| it.is_reached_by(&arrival)));
         if self.account.follow_branches(&mut arrival, entered.at.time_ns) {
@@ -305,6 +309,15 @@ impl Book {
         if self.long_requests.note(at_ns.saturating_sub(age_ns), at_ns) {
             let sealed_until_ns = self.batches().map(Stored::reach_ns).fold(self.watermark_ns, i64::min);
             self.long_requests.forget_before(sealed_until_ns, &self.losses.periods());
+        }
+    }
+
+    /// Spans that are missing before its first batch were in a lost pack, or in what the catalog itself has lost.
+    pub(super) fn date_first_loss(&mut self, until_ns: i64, name: Name, hosts: &Hosts) {
+        // A lost checkpoint knew of the earlier ones, and most are in traces.
+        let first_heard_ns = self.first_heard_ns.filter(|&ns| ns > 0);
+        if let Some(from_ns) = first_heard_ns.and_then(|heard_ns| hosts.unknown_since_ns(name, heard_ns)) {
+            self.losses.note(from_ns, until_ns);
         }
     }
 

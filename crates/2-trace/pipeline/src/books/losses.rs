@@ -44,6 +44,9 @@ pub(crate) struct Losses {
     left: Vec<Left>,
     /// How far the first batch after the latest missing ones reached.
     hole_until_ns: Option<i64>,
+    /// The same, if they were the host's first. Only the catalog can tell when they began.
+    #[serde(skip)]
+    pub(super) undated_until_ns: Option<i64>,
 }
 
 impl Losses {
@@ -74,6 +77,11 @@ impl Losses {
         self.has_hole |= arrival.report.acknowledged > account.taken(arrival.stream);
     }
 
+    /// Whole streams are missing. After a known one, the change of stream shows that anyway.
+    pub(super) fn note_lost_stream(&mut self) {
+        self.has_hole |= self.reached.is_none();
+    }
+
     /// For a batch that is no repeat. Between two streams nothing was captured, or a spool was lost.
     pub(super) fn take(&mut self, stream: StreamId, batch: &BatchArrival, now_ns: i64) {
         let (until_ns, is_refused) = match batch.taken {
@@ -83,7 +91,14 @@ impl Losses {
             Taken::Refused(_) => (batch.cluster_cut_ns().min(now_ns), true),
         };
         let has_hole = std::mem::take(&mut self.has_hole);
-        let Some((earlier, reached_ns)) = self.reached.replace((stream, until_ns)) else { return };
+        let Some((earlier, reached_ns)) = self.reached.replace((stream, until_ns)) else {
+            match self.aside.and_then(|it| it.1).filter(|&(_, backlog_ns)| backlog_ns < until_ns) {
+                _ if !has_hole => {}
+                Some((_, backlog_ns)) => self.note(backlog_ns, until_ns),
+                None => self.undated_until_ns = Some(until_ns),
+            }
+            return;
+        };
         let is_full = self.left.len() >= LEFT_MAX;
         self.give_up_left(|it| {
             let limit_ns = if it.stream == stream { BATCH_NS_MAX } else { LEFT_KEPT_NS };

@@ -156,6 +156,11 @@ impl Books {
     pub fn take_packs_with(&mut self, context: &Context, reads: Vec<Read<Vec<Arrival>>>, end: u64, horizon_ns: i64) {
         let lost_at = reads.iter().rfind(|read| read.is_lost_pack()).map(|read| read.entry.at);
         self.take_packs(reads, end, horizon_ns);
+        for (&name, book) in &mut self.hosts {
+            if let Some(until_ns) = book.losses.undated_until_ns.take() {
+                context.catalog.read(|state| book.date_first_loss(until_ns, name, &state.hosts));
+            }
+        }
         let Some(heard) = lost_at else { return };
         context.catalog.read(|state| {
             for (name, host) in state.hosts.iter().filter(|&(name, _)| self.groups.contains_key(&Group::of(name))) {

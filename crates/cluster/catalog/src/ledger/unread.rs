@@ -16,17 +16,19 @@ impl Account {
         }
     }
 
-    /// For a last report that an agent tells again. It is news only if the catalog itself has gone back.
-    pub fn note_finished(&mut self, Finished { stream, report, received_ns, .. }: Finished) {
-        let Some((id, report)) = self.place_last_report(stream, report) else { return };
+    /// For a last report that an agent tells again. Says whether it is news, as when the catalog itself has gone back.
+    pub fn note_finished(&mut self, Finished { stream, report, received_ns, .. }: Finished) -> bool {
+        let Some((id, report)) = self.place_last_report(stream, report) else { return false };
         let is_news = match self.stream(id) {
             Some(own) => !own.is_done() && own.heard_ns < received_ns,
             None => !self.memo.folded.contains(&id) && self.memo.folded_ns < Some(received_ns),
         };
         let last = Stream { id, next_number: 0, taken: 0, broken_off: false, report, heard_ns: received_ns };
-        if is_news && last.is_done() {
+        let is_news = is_news && last.is_done();
+        if is_news {
             self.keep_unread(last);
         }
+        is_news
     }
 
     fn keep_unread(&mut self, last: Stream) {

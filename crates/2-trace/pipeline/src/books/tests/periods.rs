@@ -79,10 +79,12 @@ fn missing_batches_are_a_hole_and_no_pause_even_if_their_agent_declares_no_cover
 
 /// As after a restore from a backup that is older than the host.
 #[test]
-#[should_panic(expected = "the loss has no period")]
-fn known_issue_spans_that_are_missing_before_a_hosts_first_known_batch_have_no_period() {
+fn spans_that_are_missing_before_a_hosts_first_known_batch_are_dated_from_the_backup() {
     let mut books = Books::of_all();
     books.ship(dated(5));
     assert_eq!(books.ledger("h").dropped, 50);
-    assert!(!books.book("h").loss_periods().is_empty(), "the loss has no period");
+    let (mut state, book) = (State::default(), books.book("h"));
+    state.begin_restore(1, Vec::new());
+    book.date_first_loss(book.losses.undated_until_ns.unwrap(), "h".into(), &state.hosts);
+    assert_eq!(seconds(&book.loss_periods()), [[0, 905]]);
 }
