@@ -9,3 +9,4 @@
 | `init` took a file with CRLF for changed | It compares what it parsed | `a_file_with_other_line_ends_is_not_said_to_have_changed` |
 | Under `helm template` a new image could not be applied to the founding Job | Its name follows its pod | Tried with `helm template` |
 | A node could not start again while the API server refused it | It goes on with the zone that it last learned of the same machine | `a_zone_is_remembered_only_for_the_same_machine` |
+| An added or replaced node was let in with a mistyped bucket, which then stood against the others' | It must list it first too | `nor_is_one_that_replaces_a_working_node` |

@@ -31,15 +31,32 @@ fn temporary_keys_are_sent_with_their_token() {
 
 #[test]
 fn a_working_node_is_not_let_in_with_a_bucket_that_does_not_exist() {
-    let (address, _) = empty_store();
     let mut cluster = Cluster::new(1);
     cluster.start();
     cluster.stop();
+    assert_kept_out_with_a_typo(&cluster, 1);
+}
+
+#[test]
+fn nor_is_one_that_replaces_a_working_node() {
+    let mut cluster = Cluster::new(3);
+    cluster.start();
+    cluster.until(|status| status.nodes.iter().filter(|node| node.voter).count() == 3);
+    cluster.kill_node(3);
+    for port in [cluster.port + 2, cluster.port + 52] {
+        eventually(|| TcpListener::bind(("127.0.0.1", port)).map_err(|cause| cause.to_string()));
+    }
+    std::fs::rename(cluster.dir().join("node-3"), cluster.dir().join("old")).unwrap();
+    assert_kept_out_with_a_typo(&cluster, 3);
+}
+
+fn assert_kept_out_with_a_typo(cluster: &Cluster, number: u16) {
+    let ((address, _), file) = (empty_store(), format!("node-{number}.toml"));
     let s3 = format!("endpoint = 'http://{address}'\nbucket = 'typo'\naccess_key_id = 'a'\nsecret_access_key = 's'");
-    let config = format!("{}\n[blobs.s3]\n{s3}\n", cluster.text("node-1.toml"));
-    std::fs::write(cluster.dir().join("node-1.toml"), config).unwrap();
-    let _node = start_node(cluster.dir(), 1);
-    eventually(|| match cluster.ask("status") {
+    let config = format!("{}\n[blobs.s3]\n{s3}\n", cluster.text(&file));
+    std::fs::write(cluster.dir().join(file), config).unwrap();
+    let _node = start_node(cluster.dir(), number);
+    eventually(|| match run(cluster.dir(), &format!("status --from 127.0.0.1:{}", cluster.port + number - 1)) {
         Err(why) if why.contains("typo/, which cannot be listed") => Ok(()),
         other => Err(format!("{other:?}")),
     });

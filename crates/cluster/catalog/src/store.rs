@@ -117,7 +117,10 @@ impl Catalog {
         if let Some(s3) = s3.filter(|_| looks) {
             self.wait_until_sound(|| s3.check_holds_blobs(self)).await;
             // A running cluster is given a store one node at a time, so no others can outvote the first.
-            if self.read(|state| state.has_known(id)) {
+            let names_it = |state: &State, node| {
+                state.settings.profile(node).and_then(|it| it.store.as_ref()).map(|it| &it.place) == place.as_ref()
+            };
+            if self.read(|state| state.has_known(id) || state.roster.nodes().keys().any(|&it| !names_it(state, it))) {
                 self.wait_until_sound(|| s3.check_exists()).await;
             }
         }
