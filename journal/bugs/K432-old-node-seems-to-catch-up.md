@@ -8,4 +8,4 @@
 
 **Fix.** Nodes tell their level in each survey, and `status` names a member that is too old. What the old program says of itself cannot be changed.
 
-**Test.** `.ci/checks/upgrade` does not run this case. The tester's script does.
+**Test.** `two_releases_work_together_and_an_unknown_command_only_makes_a_node_wait_for_its_upgrade`, for the telling. The status was tried with `f070e7d`.

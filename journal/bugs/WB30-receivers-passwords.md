@@ -7,6 +7,6 @@
 **Fix.** The node that takes the order encrypts all but the origin, under a key that is derived from the credentials' key for ids. The leader decrypts it for each notice.
 Leaving receivers out of backups was simpler, but a restored cluster would then page nobody, and the nodes' disks would still have the password.
 
-**Test.** `only_its_own_key_gives_an_address_back`.
+**Tests.** `only_its_own_key_gives_an_address_back` and `a_backup_lacks_the_receivers_passwords`.
 
 **Left.** An address that was given before stays as it is until the order is given again. A cluster without credentials has no secret that outlasts a move to another machine, so it stores the address as given.

@@ -5,6 +5,7 @@ mod chart;
 mod losses;
 mod mistakes;
 mod old_data;
+mod receivers;
 mod retention;
 mod second_tries;
 mod secrets;

@@ -49,6 +49,7 @@ enum NewerCommand {
 impl State for Newer {
     type Command = NewerCommand;
     type Reply = u64;
+    const LEVEL: u32 = 1;
 
     fn apply(&mut self, _: Applied, command: NewerCommand) -> u64 {
         match command {
@@ -93,10 +94,12 @@ fn two_releases_work_together_and_an_unknown_command_only_makes_a_node_wait_for_
         sleep(5 * SECOND).await;
         assert!(older.readiness().unwrap_err().contains("must be upgraded"));
         assert_eq!(older.read(|state| state.sum), 5);
+        assert_eq!(newer.told_level(older.id()), Some(0));
 
         let upgraded = start::<Newer>(&hosts, 2);
         sleep(5 * SECOND).await;
         assert_eq!(upgraded.propose(NewerCommand::Add { note: noise(0), amount: 1 }).await, Ok(11));
         assert_eq!(upgraded.id(), older.id());
+        assert_eq!(newer.told_level(older.id()), Some(1));
     });
 }
