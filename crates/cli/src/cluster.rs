@@ -57,7 +57,7 @@ enum Action {
         #[arg(long, value_name = "TIME", value_parser = reqpath_platform::duration::parse)]
         wait: Option<Duration>,
         /// In a pod: note in the Secret PREFIX-founding that the cluster has been founded
-        #[arg(long, value_name = "PREFIX")]
+        #[arg(long, value_name = "PREFIX", env = "REQPATH_FOUNDING_SECRETS")]
         kubernetes_secrets: Option<String>,
         /// Do nothing if it has ever been, even where every node is empty
         #[arg(long, requires = "kubernetes_secrets")]

@@ -6,3 +6,9 @@ fn known_issue_a_nodes_pod_mounts_only_its_own_key() {
     let nodes = include_str!("../../../../deploy/helm/reqpath/templates/nodes.yaml");
     assert!(!nodes.contains("secretName: {{ $name }}-node,"), "one Secret has them all");
 }
+
+#[test]
+fn an_installation_passes_only_options_that_the_earlier_image_knows() {
+    let orders = include_str!("../../../../deploy/helm/reqpath/templates/orders.yaml");
+    assert!(orders.contains(r#"$found := list "found" "--wait=30m" }}"#));
+}

@@ -69,6 +69,8 @@ initContainers:
     env:
       - { name: REQPATH_FROM, value: {{ include "reqpath.nodes" (list $ "https://%s:7700") | quote }} }
       - { name: REQPATH_CREDENTIALS, value: /credentials/operator.credentials }
+      {{- /* An earlier image would refuse it as an option. */}}
+      - { name: REQPATH_FOUNDING_SECRETS, value: {{ include "reqpath.name" $ | quote }} }
       {{- range $number, $secret := ternary $.Values.notify.webhookSecrets list (eq (first $order) "notify") }}
       - { name: WEBHOOK_{{ $number }}, valueFrom: { secretKeyRef: { name: {{ quote $secret }}, key: url } } }
       {{- end }}

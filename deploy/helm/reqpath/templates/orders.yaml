@@ -1,6 +1,8 @@
 {{- $name := include "reqpath.name" . }}
-{{- if .Values.nodes.found }}
-{{- $found := list "found" "--wait=30m" (printf "--kubernetes-secrets=%s" $name) }}
+{{- $hasFiles := lookup "v1" "Secret" .Release.Namespace (print $name "-operator") }}
+{{- $hasOrder := get (lookup "v1" "Secret" .Release.Namespace (print $name "-founding")) "data" }}
+{{- if and .Values.nodes.found (or .Release.IsInstall $hasOrder (not $hasFiles)) }}
+{{- $found := list "found" "--wait=30m" }}
 {{- if not .Release.IsInstall }}{{ $found = append $found "--only-once" }}{{ end }}
 {{- $pod := include "reqpath.orders" (list . (list $found)) }}
 apiVersion: v1
@@ -19,7 +21,7 @@ roleRef: { apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}-fo
 subjects: [{ kind: ServiceAccount, name: {{ $name }}-found, namespace: {{ quote .Release.Namespace }} }]
 ---
 # This is no hook, since `--wait` runs those only once the nodes are ready, which they become by this.
-# An upgrade has it too, in case the installation failed. A Job cannot be changed, so each gets a name of its own.
+# An upgrade has it too, if the installation failed. A Job cannot be changed, so each gets a name of its own.
 apiVersion: batch/v1
 kind: Job
 metadata: { name: {{ $name }}-found-{{ print $pod .Release.Revision | sha256sum | trunc 5 }} }
