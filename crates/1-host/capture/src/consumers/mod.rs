@@ -3,9 +3,13 @@
 //! The wire shows that end only if the consumer acknowledges a message after its work. Kafka's and Redis's consumers do
 //! not, nor does Celery, which acknowledges first. So a `process` span is held back here, and stretched over its calls.
 //!
-//! A call that shares a value with a message is that message's. Any other is placed by order: a thread goes on with its
-//! message, or opens the next. Which of the two a method does is learned while there is only one choice.
+//! A call that shares a value with a message is that message's. Any other is placed by time: it goes on with one of its
+//! thread's `chains`, or opens a message in `order`. Which of the two a method does is learned while there is only one choice.
 
+mod chains;
+mod lag;
+mod order;
+mod placing;
 #[cfg(test)]
 mod tests;
 
@@ -14,12 +18,14 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use reqpath_records::{Exchange, Instance, Kind, MILLISECOND_NS, Name, Protocol, Rule, SECOND_NS, Span, SpanId};
 
+use self::chains::{PAUSE_NS_MAX, Step, Steps, Thread};
+use self::order::Order;
+use self::placing::Method;
 use crate::recent::Recent;
 
-/// Work that has paused for this long is over. The watermark waits meanwhile, so longer would delay every trace.
+/// Work that has paused for this long is over, unless the like of it always goes on. The watermark waits meanwhile, so
+/// longer would delay every trace.
 const QUIET_NS: i64 = 250 * MILLISECOND_NS;
-/// A delivery that comes this long after a thread's last call found it idle.
-const IDLE_NS: i64 = 2 * MILLISECOND_NS;
 /// Work begins at least this long before its first call, and ends as long after its last.
 const TURN_NS: i64 = 10_000;
 /// A message that is still not taken up by then has no end.
@@ -47,17 +53,14 @@ impl Habit {
         self.share += (f32::from(is_so) - self.share) / self.cases;
     }
 
+    fn is_settled(self) -> bool {
+        self.cases >= HABIT_CASES && self.holds() == Some(true)
+    }
+
     fn holds(self) -> Option<bool> {
         let is_plain = self.share > HABIT_SHARE_MIN || self.share < 1.0 - HABIT_SHARE_MIN;
         (self.cases >= 3.0 && is_plain).then_some(self.share > 0.5)
     }
-}
-
-#[derive(Clone, Copy, Default)]
-struct Method {
-    opens: Habit,
-    /// It is called while there is no message to work on.
-    strays: Habit,
 }
 
 struct Message {
@@ -71,14 +74,29 @@ struct Message {
     /// One of those is open.
     is_busy: bool,
     is_named: bool,
-    /// Its calls, until one names it.
-    guessed: Vec<SpanId>,
+    /// A call that went to another may be its own.
+    is_in_doubt: bool,
+    step: Option<Step>,
+}
+
+impl Message {
+    fn new(span: Span) -> Self {
+        let ([ready_ns, sure_ns, last_ns], [is_busy, is_named, is_in_doubt]) = ([span.last_ns(); 3], [false; 3]);
+        Message { span, ready_ns, begun_ns: None, sure_ns, last_ns, is_busy, is_named, is_in_doubt, step: None }
+    }
 }
 
 #[derive(Clone, Copy)]
 struct Claim {
     message: SpanId,
-    is_sure: bool,
+    /// With none, the matcher decides.
+    rule: Option<Rule>,
+}
+
+impl Claim {
+    fn is_sure(&self) -> bool {
+        self.rule == Some(Rule::Message)
+    }
 }
 
 #[derive(Default)]
@@ -86,21 +104,22 @@ struct Consumer {
     /// By their places in the order of delivery, from 1.
     messages: BTreeMap<u64, Message>,
     places: HashMap<SpanId, u64>,
-    delivered: u64,
-    /// The latest that has been taken up. Work on those before it is under way or over.
-    frontier: u64,
-    /// Each thread's message.
-    threads: Recent<u32, u64, THREADS_KEPT>,
-    methods: Recent<Name, Method, METHODS_KEPT>,
-    /// Its messages are named by their calls, so one that is not has yet to be taken up.
+    order: Order,
+    threads: Recent<u32, Thread, THREADS_KEPT>,
+    steps: Steps,
+    /// Calls that name their messages count apart.
+    methods: Recent<(Name, bool), Method, METHODS_KEPT>,
+    /// For a method that is called when all work seems over: it is the first call since that work.
+    prompted: Recent<Name, Habit, METHODS_KEPT>,
+    /// Its messages are named by their calls, or have calls at all. One that does not has yet to be taken up.
     names: Habit,
-    /// After a pause, its work begins just after a delivery. One with a backlog pays those no heed.
-    wakes: Habit,
-    /// The last end of its messages' calls.
-    worked_ns: i64,
+    calls: Habit,
     acknowledges_first: bool,
-    /// Until then a thread may be working on several messages at once.
+    /// Its calls come while an acknowledgement is due, so a message that is acknowledged with none needs none.
+    acknowledges_last: Habit,
+    /// Until then one thread may be working on several messages at once, and until then the process.
     overlaps_until_ns: i64,
+    parallel_until_ns: i64,
     /// When it was last given a message, and when it last began a call.
     active_ns: i64,
     called_ns: i64,
@@ -192,13 +211,15 @@ impl Consumers {
         }
         self.passed_ns = self.passed_ns.max(held_ns);
         for span in ended.iter_mut().chain(open) {
-            if let Some(claim) = self.claims.get(span.id).filter(|claim| claim.is_sure && span.kind == Kind::Client) {
-                (span.facts.observed, span.facts.observed_by) = (Some(claim.message), Some(Rule::Message));
+            if let Some(claim) =
+                self.claims.get(span.id).filter(|claim| claim.rule.is_some() && span.kind == Kind::Client)
+            {
+                (span.facts.observed, span.facts.observed_by) = (Some(claim.message), claim.rule);
             }
         }
         for span in ended.iter().filter(|span| is_message(span)) {
             // It may wait behind the watermark for another cut, and must not be held again.
-            self.claims.insert(span.id, Claim { message: span.id, is_sure: true });
+            self.claims.insert(span.id, Claim { message: span.id, rule: Some(Rule::Message) });
             self.ended.push(span.id);
         }
         self.consumers
@@ -213,30 +234,46 @@ type Claims = Recent<SpanId, Claim, HELD_MAX>;
 struct Scene<'a> {
     open: &'a HashSet<SpanId>,
     messages: HashSet<SpanId>,
-    /// For each worker, the starts of its requests that are no messages, each with the last end up to it.
-    requests: HashMap<u32, Vec<[i64; 2]>>,
+    /// For each worker, its requests that are no messages.
+    requests: HashMap<u32, Periods>,
+    unacknowledged: Periods,
+}
+
+/// The starts of spans in order, each with the last end up to it.
+#[derive(Default)]
+struct Periods(Vec<[i64; 2]>);
+
+impl Periods {
+    fn push(&mut self, span: &Span) {
+        let end_ns = span.end_ns.unwrap_or(i64::MAX);
+        self.0.push([span.start_ns, self.0.last().map_or(end_ns, |[_, last_ns]| end_ns.max(*last_ns))]);
+    }
+
+    fn contains(&self, at_ns: i64) -> bool {
+        let begun = &self.0[..self.0.partition_point(|[start_ns, _]| *start_ns <= at_ns)];
+        begun.last().is_some_and(|[_, last_ns]| *last_ns >= at_ns)
+    }
 }
 
 impl<'a> Scene<'a> {
     fn of(spans: &[Span], open: &'a HashSet<SpanId>) -> Self {
-        let mut scene = Scene { open, messages: HashSet::default(), requests: HashMap::default() };
+        let (messages, requests, unacknowledged) = Default::default();
+        let mut scene = Scene { open, messages, requests, unacknowledged };
         for span in spans.iter().filter(|span| span.kind == Kind::Server) {
             if is_message(span) {
                 scene.messages.insert(span.id);
-                continue;
+                scene.unacknowledged.push(span);
+            } else {
+                scene.requests.entry(span.thread).or_default().push(span);
             }
-            let (requests, end_ns) = (scene.requests.entry(span.thread).or_default(), span.end_ns.unwrap_or(i64::MAX));
-            requests.push([span.start_ns, requests.last().map_or(end_ns, |[_, last_ns]| end_ns.max(*last_ns))]);
         }
         scene
     }
 
     /// Whether a request was open as the call began, in any worker or in the call's own.
     fn has_request(&self, call: &Span, in_its_thread: bool) -> bool {
-        self.requests.iter().filter(|(thread, _)| !in_its_thread || **thread == call.thread).any(|(_, requests)| {
-            let begun = &requests[..requests.partition_point(|[start_ns, _]| *start_ns <= call.start_ns)];
-            begun.last().is_some_and(|[_, last_ns]| *last_ns >= call.start_ns)
-        })
+        let mut workers = self.requests.iter().filter(|(thread, _)| !in_its_thread || **thread == call.thread);
+        workers.any(|(_, requests)| requests.contains(call.start_ns))
     }
 }
 
@@ -258,140 +295,63 @@ impl Consumer {
         for span in delivered {
             let before = calls[..calls.partition_point(|call| call.start_ns < span.last_ns())].last();
             let has_worked = before.map_or(self.called_ns, |call| call.start_ns) > span.start_ns;
-            if (has_worked && !self.acknowledges_first) || span.failed() || *room == 0 {
+            let needs_none = span.resp_bytes > 0 && self.works_first();
+            if (has_worked && !self.acknowledges_first) || needs_none || span.failed() || *room == 0 {
                 continue;
             }
-            (*room, self.delivered) = (*room - 1, self.delivered + 1);
-            let (ready_ns, guessed) = (span.last_ns(), Vec::new());
-            let (sure_ns, last_ns, is_busy, is_named) = (ready_ns, ready_ns, false, false);
-            let message =
-                Message { span: *span, ready_ns, begun_ns: None, sure_ns, last_ns, is_busy, is_named, guessed };
-            self.messages.insert(self.delivered, message);
-            self.places.insert(span.id, self.delivered);
+            *room -= 1;
+            let place = self.order.deliver(span.id, span.last_ns());
+            self.messages.insert(place, Message::new(*span));
+            self.places.insert(span.id, place);
         }
         self.called_ns = called_ns.unwrap_or(self.called_ns);
     }
 
-    fn place(&mut self, call: &Span, scene: &Scene, claims: &mut Claims) {
-        let message_of = |id: SpanId| {
-            let is_known = self.places.contains_key(&id) || scene.messages.contains(&id);
-            is_known.then_some(id).or_else(|| claims.get(id).filter(|claim| claim.is_sure).map(|claim| claim.message))
-        };
-        let is_live = |message: &Message| message.is_busy || call.start_ns - message.sure_ns <= QUIET_NS;
-        let current = self.threads.get(call.thread).copied().filter(|it| self.messages.get(it).is_some_and(is_live));
-        let next = self.messages.range(self.frontier + 1..).next().filter(|(_, it)| it.ready_ns <= call.start_ns);
-        let next = next.map(|(place, message)| (*place, message.ready_ns));
-        let is_in_request = scene.has_request(call, current.is_some());
-        let named = call.shares.and_then(message_of);
-        if named.is_none() && (call.facts.observed.is_some() || is_in_request) {
-            return;
-        }
-        // Whether it opens the next message, if the times leave no doubt.
-        let opens = match (current.map(|place| &self.messages[&place]), next) {
-            (Some(current), Some((_, ready_ns))) => {
-                (!current.is_busy && ready_ns > current.sure_ns + IDLE_NS).then_some(true)
-            }
-            (current, next) => current.map(|_| false).or(next.map(|_| true)),
-        };
-        let method = self.methods.get_or_insert_with(call.method, Method::default);
-        let (habit, strays) = (method.opens.holds(), method.strays.share > 0.5);
-        method.strays.add(current.is_none() && next.is_none() && named.is_none());
-        opens.into_iter().for_each(|opens| method.opens.add(opens));
-        if let Some(message) = named {
-            return self.name(message, call, current.filter(|_| habit != Some(true)), claims);
-        }
-        let (next, is_in_order) = (next.map(|(place, _)| place), call.start_ns > self.overlaps_until_ns);
-        let (place, is_sure) = match habit.or(opens) {
-            _ if strays => return,
-            Some(true) => (self.waker(call).or(next).or(current), next.is_some()),
-            Some(false) => (current.or(next), current.is_some()),
-            None => (current, false),
-        };
-        let Some(place) = place else { return };
-        let claim = Claim { message: self.take_up(place, call).span.id, is_sure: is_sure && is_in_order };
-        claims.insert(call.id, claim);
-        self.messages.get_mut(&place).filter(|it| !it.is_named).into_iter().for_each(|it| it.guessed.push(call.id));
-    }
-
-    /// The message that an idle consumer was waiting for. All before it are done, so a slip in the order ends there.
-    fn waker(&mut self, call: &Span) -> Option<u64> {
-        let pause_ns = Some(call.start_ns - self.worked_ns).filter(|pause_ns| *pause_ns >= IDLE_NS)?;
-        let waiting = self.messages.range(self.frontier + 1..).rev();
-        let fresh = waiting.take_while(|(_, message)| message.ready_ns > self.worked_ns).last();
-        let waker = fresh.filter(|(_, message)| (0..pause_ns / 4).contains(&(call.start_ns - message.ready_ns)));
-        self.wakes.add(waker.is_some());
-        waker.map(|(place, _)| *place).filter(|_| self.wakes.cases >= HABIT_CASES && self.wakes.share > 0.6)
-    }
-
-    /// The calls that order gave to the thread's `current` message were the first of this one, unless one has named that.
-    fn name(&mut self, id: SpanId, call: &Span, current: Option<u64>, claims: &mut Claims) {
-        let claim = Claim { message: id, is_sure: true };
-        claims.insert(call.id, claim);
-        let mut begun_ns = None;
-        if let Some(other) = current.and_then(|it| self.messages.get_mut(&it)).filter(|it| it.span.id != id) {
-            if other.sure_ns > call.start_ns || other.is_busy {
-                self.overlaps_until_ns = call.start_ns + 10 * SECOND_NS;
-            } else if !other.is_named {
-                other.guessed.drain(..).for_each(|call| claims.insert(call, claim));
-                (begun_ns, other.sure_ns) = (other.begun_ns.take(), other.ready_ns);
-            }
-        }
-        let Some(&place) = self.places.get(&id) else {
-            self.acknowledges_first &= claims.get(id).is_some();
-            return;
-        };
-        let message = self.take_up(place, call);
-        (message.is_named, message.guessed) = (true, Vec::new());
-        message.begun_ns = begun_ns.into_iter().chain(message.begun_ns).min();
-        if message.span.resp_bytes > 0 {
-            self.acknowledges_first = call.start_ns >= self.messages[&place].ready_ns;
-        }
-    }
-
-    fn take_up(&mut self, place: u64, call: &Span) -> &mut Message {
-        if place > self.frontier {
-            let passed = self.messages.range_mut(self.frontier + 1..place);
-            passed.for_each(|(_, message)| message.last_ns = message.last_ns.max(call.start_ns));
-            self.frontier = place;
-        }
-        self.threads.insert(call.thread, place);
-        let message = self.messages.get_mut(&place).expect("it is held");
-        if message.begun_ns.is_none() {
-            (message.begun_ns, message.sure_ns, message.last_ns) =
-                (Some(handled_ns(call)[0]), call.start_ns, call.start_ns);
-        }
-        message
+    fn works_first(&self) -> bool {
+        !self.acknowledges_first && self.acknowledges_last.holds() == Some(true)
     }
 
     fn stretch(&mut self, claim: Claim, call: &Span, is_open: bool) {
+        let chains = self.threads.get_mut(call.thread).filter(|_| !is_open);
+        let chain = chains.and_then(|thread| thread.0.iter_mut().rfind(|chain| chain.last.id == call.id));
+        let step = chain.map(|chain| chain.last.end(call));
         let Some(message) = self.places.get(&claim.message).and_then(|place| self.messages.get_mut(place)) else {
             return;
         };
         message.last_ns = message.last_ns.max(handled_ns(call)[1] + TURN_NS);
         message.is_busy |= is_open;
-        self.worked_ns = self.worked_ns.max(call.last_ns());
-        if claim.is_sure {
+        message.step = step.or(message.step);
+        if claim.rule.is_some() {
             message.sure_ns = message.sure_ns.max(call.last_ns());
         }
     }
 
     /// Gives the earliest time at which one of those that stay may have ended.
     fn release(&mut self, now_ns: i64, passed_ns: i64, ended: &mut Vec<Span>, open: &mut Vec<Span>) -> i64 {
-        let taken =
-            || self.messages.range(..=self.frontier).map(|(_, message)| message).filter(|it| it.begun_ns.is_some());
+        let (frontier, _) = self.order.frontier();
+        let taken = || self.messages.range(..=frontier).map(|(_, message)| message).filter(|it| it.begun_ns.is_some());
         let (is_busy, worked_ns) = match self.is_stalled {
             // At the end of the capture they are left with no end.
             true => (true, if now_ns < i64::MAX { now_ns } else { passed_ns }),
             false => (taken().any(|it| it.is_busy), taken().map(|it| it.last_ns).max().unwrap_or(i64::MIN)),
         };
-        let (awaits_names, mut held_ns) = (self.names.cases >= HABIT_CASES && self.names.holds() == Some(true), now_ns);
+        let awaits_calls = self.names.is_settled() || (self.calls.is_settled() && !self.order.skips());
+        let mut held_ns = now_ns;
         self.messages.retain(|&place, message| {
             let is_waiting = message.begun_ns.is_none();
-            if place > self.frontier {
+            if place > frontier {
                 (message.last_ns, message.is_busy) = (message.last_ns.max(worked_ns), is_busy);
+            } else if is_waiting {
+                // It was passed over, and may have been listed as open until now.
+                message.last_ns = message.last_ns.max(passed_ns);
             }
             let is_overdue = now_ns.saturating_sub(message.ready_ns) > WAIT_NS_MAX;
-            let goes_on = message.is_busy || (is_waiting && awaits_names && place > self.frontier);
+            // Either the whole process is held up, or such work takes its time.
+            let may_pause =
+                |step| self.called_ns <= message.last_ns || message.last_ns < passed_ns || self.steps.is_slow(step);
+            let is_paused = (QUIET_NS..PAUSE_NS_MAX).contains(&now_ns.saturating_sub(message.last_ns))
+                && message.step.is_some_and(|step| self.steps.goes_on(step) && may_pause(step));
+            let goes_on = message.is_busy || is_paused || (is_waiting && awaits_calls && place > frontier);
             let mut span = message.span;
             let lag_us =
                 message.begun_ns.and_then(|begun_ns| i32::try_from((begun_ns - TURN_NS - span.start_ns) / 1000).ok());
@@ -402,11 +362,15 @@ impl Consumer {
                 return true;
             }
             self.names.add(message.is_named);
+            self.calls.add(!is_waiting);
+            message.step.into_iter().for_each(|step| self.steps.note_end(step));
+            span.facts.observed_by = message.is_in_doubt.then_some(Rule::Unproven);
             self.places.remove(&span.id);
             let has_end = !goes_on && message.last_ns >= passed_ns;
             ended.push(if has_end { Span { end_ns: Some(message.last_ns), ..span } } else { span.reopened() });
             false
         });
+        self.order.forget_before(self.messages.keys().next().copied());
         held_ns
     }
 }

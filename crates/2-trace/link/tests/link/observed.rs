@@ -258,6 +258,16 @@ fn a_shared_value_links_the_call_that_a_response_fails_to_claim() {
 }
 
 #[test]
+fn a_request_that_may_lack_a_call_by_its_agents_word_is_not_sure() {
+    let mut process = Process::new(3);
+    serve_shop(&mut process, 100.0, 0.0..3.0);
+    let mut process = observed(process, 1.0);
+    let is_unproven = |span: &Span| span.method.as_str() == "GET /order";
+    process.spans.iter_mut().filter(|it| is_unproven(it)).for_each(|it| it.facts.observed_by = Some(Rule::Unproven));
+    assert!(process.link().requests_from(1.0).all(|(it, confidence)| (confidence < 0.9) == is_unproven(it)));
+}
+
+#[test]
 fn a_link_that_its_agent_could_not_prove_is_not_sure_and_leaves_the_others_so() {
     let mut process = Process::new(3);
     serve_shop(&mut process, 100.0, 0.0..5.0);

@@ -1,3 +1,5 @@
+mod workloads;
+
 use reqpath_records::Facts;
 
 use super::*;
@@ -156,6 +158,40 @@ fn a_consumer_that_pauses_within_its_backlog_keeps_its_order() {
         script.work(if index <= 5 { 100 * index } else { 500 + 31 * index }, None);
     }
     assert_eq!(parents(&script.play(5000)), Vec::from_iter((1..=100).flat_map(|number| [number; 3])));
+}
+
+#[test]
+fn work_that_always_goes_on_after_a_long_pause_is_waited_for_but_a_timer_is_not() {
+    for is_timer in [false, true] {
+        let mut script = Script::default();
+        let mut last_ms = 0;
+        for number in 1..=30 {
+            let start_ms = 2000 * number + 37 * number * number % 700;
+            script.deliver(number as u64, [start_ms; 2]);
+            script.call("SELECT", start_ms + 1, None);
+            script.call("UPDATE", if is_timer { 2000 * number + 1500 } else { start_ms + 900 }, None);
+            last_ms = start_ms;
+        }
+        let spans = script.play(65_000);
+        assert_eq!(ends_ms(&spans)[29], Some(last_ms + if is_timer { 5 } else { 904 }));
+        let expected = (16..=30).flat_map(|number| [number, if is_timer { 0 } else { number }]);
+        assert_eq!(parents(&spans)[30..], Vec::from_iter(expected));
+    }
+}
+
+#[test]
+fn either_of_two_messages_may_have_had_the_one_chain_of_a_consumer_that_skips() {
+    let mut script = Script::default();
+    for number in 1..=100 {
+        script.deliver(number, [50 * number.min(99) as i64; 2]);
+        if number % 2 == 1 {
+            script.work(50 * number as i64, None);
+        }
+    }
+    let spans = script.play(7000);
+    let is_unproven = |span: &&Span| span.start_ns > 2000 * MS && span.facts.observed_by == Some(Rule::Unproven);
+    let unproven = Vec::from_iter(spans.iter().filter(is_unproven).map(|span| (span.kind, span.start_ns / MS)));
+    assert_eq!(unproven, [(Kind::Server, 4950), (Kind::Client, 4951), (Kind::Client, 4956), (Kind::Client, 4961)]);
 }
 
 #[test]

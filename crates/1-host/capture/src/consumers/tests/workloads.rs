@@ -1,0 +1,151 @@
+//! Consumers with random times, whose calls are scored against the messages that they were made for.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::*;
+
+const SECONDS: f64 = 30.0;
+const MESSAGES_MIN: u64 = 300;
+
+/// Times are means, in milliseconds. A call takes 3 to 13.
+#[derive(Clone, Copy)]
+pub struct Workload {
+    pub per_second: f64,
+    /// The first so many come at a tenth of that rate.
+    pub early: u64,
+    /// How many messages it works on at once, and whether each has a thread.
+    pub workers: usize,
+    pub has_threads: bool,
+    pub methods: &'static [&'static str],
+    pub named: Option<usize>,
+    pub skips: f64,
+    /// Before a message's first call, and before each other.
+    pub lead_ms: f64,
+    pub gap_ms: f64,
+    /// It is stopped for this long, every 8 s.
+    pub pause_ms: i64,
+    pub acknowledges: bool,
+}
+
+pub const SERIAL: Workload = Workload {
+    per_second: 30.0,
+    early: 0,
+    workers: 1,
+    has_threads: false,
+    methods: &["GET /items", "GET /prices"],
+    named: None,
+    skips: 0.0,
+    lead_ms: 0.5,
+    gap_ms: 0.3,
+    pause_ms: 0,
+    acknowledges: false,
+};
+pub const EVENT_LOOP: Workload = Workload { per_second: 80.0, workers: 6, ..SERIAL };
+pub const POOL: Workload = Workload { has_threads: true, ..EVENT_LOOP };
+
+/// Shares of all calls.
+#[derive(Debug)]
+pub struct Score {
+    pub right: f64,
+    pub sure: f64,
+    pub surely_wrong: f64,
+}
+
+impl Workload {
+    /// Each call has its message's number as its size.
+    fn script(&self, seed: u64) -> Script {
+        let (mut script, mut random) = (Script::default(), SmallRng::seed_from_u64(seed));
+        let (mut free_ns, mut ready_ns) = (vec![0; self.workers], 0);
+        let resumed = |at_ns: i64| at_ns + (self.pause_ms * MS - (at_ns + 4000 * MS) % (8000 * MS)).max(0);
+        for number in 1..=MESSAGES_MIN.max((self.per_second * SECONDS) as u64) {
+            let per_second = self.per_second / if number <= self.early { 10.0 } else { 1.0 };
+            ready_ns += (-random.random::<f64>().ln() * 1e9 / per_second) as i64;
+            let worker = (0..self.workers).min_by_key(|worker| free_ns[*worker]).unwrap();
+            let mut at_ns = ready_ns.max(free_ns[worker]) + TURN_NS;
+            let methods = if random.random_bool(self.skips) { &[] } else { self.methods };
+            for (index, method) in methods.iter().enumerate() {
+                let think_ms = if index == 0 { self.lead_ms } else { self.gap_ms };
+                let call = script.add(1_000_000 + script.0.len() as u64, Kind::Client, method, [0; 2]);
+                call.start_ns = resumed(at_ns + (think_ms * random.random_range(0.5e6..1.5e6)) as i64);
+                at_ns = call.start_ns + random.random_range(3 * MS..13 * MS);
+                (call.end_ns, call.req_bytes) = (Some(at_ns), number as _);
+                call.thread = if self.has_threads { worker as u32 } else { 0 };
+                call.shares = (self.named == Some(index)).then_some(SpanId(number));
+            }
+            free_ns[worker] = at_ns;
+            script.deliver(number, [0, self.acknowledges.into()]);
+            let message = script.0.last_mut().unwrap();
+            (message.start_ns, message.end_ns) = (ready_ns, Some(if self.acknowledges { at_ns } else { ready_ns }));
+        }
+        script
+    }
+
+    pub fn score(&self, seed: u64) -> Score {
+        let script = self.script(seed);
+        let spans = script.play(script.0.iter().map(Span::last_ns).max().unwrap() / MS + 2000);
+        let calls = Vec::from_iter(spans.iter().filter(|span| span.kind == Kind::Client));
+        let share =
+            |is_so: &dyn Fn(&Span) -> bool| calls.iter().filter(|it| is_so(it)).count() as f64 / calls.len() as f64;
+        let is_right = |call: &Span| call.facts.observed == Some(SpanId(call.req_bytes.into()));
+        let is_sure = |call: &Span| call.facts.observed_by == Some(Rule::Message);
+        Score {
+            right: share(&is_right),
+            sure: share(&is_sure),
+            surely_wrong: share(&|it| is_sure(it) && !is_right(it)),
+        }
+    }
+
+    #[track_caller]
+    fn check(&self, right_min: f64, sure_min: f64) {
+        for score in (1..=3).map(|seed| self.score(seed)) {
+            assert!(score.surely_wrong <= 0.03, "sure links are wrong: {score:?}");
+            assert!(score.right >= right_min && score.sure >= sure_min, "{score:?}");
+        }
+    }
+}
+
+#[test]
+fn a_pause_shifts_no_calls() {
+    Workload { pause_ms: 600, ..SERIAL }.check(0.99, 0.99);
+    Workload { pause_ms: 600, ..POOL }.check(0.9, 0.85);
+}
+
+#[test]
+fn messages_that_get_no_call_shift_none_for_long_and_none_surely() {
+    for workload in [SERIAL, EVENT_LOOP, POOL] {
+        [0.02, 0.3, 0.9].into_iter().for_each(|skips| Workload { skips, ..workload }.check(0.9, 0.75));
+    }
+}
+
+#[test]
+fn an_event_loops_later_calls_follow_their_own_replies() {
+    [None, Some(0), Some(1)].into_iter().for_each(|named| Workload { named, ..EVENT_LOOP }.check(0.95, 0.95));
+}
+
+#[test]
+fn a_consumer_that_is_slow_to_begin_or_never_catches_up_stays_sure() {
+    Workload { lead_ms: 15.0, ..SERIAL }.check(0.98, 0.98);
+    Workload { per_second: 80.0, early: 200, ..SERIAL }.check(0.98, 0.98);
+}
+
+#[test]
+fn an_order_that_no_idle_moment_has_tested_is_not_sure() {
+    Workload { per_second: 120.0, skips: 0.3, ..SERIAL }.check(0.0, 0.0);
+}
+
+#[test]
+fn messages_that_may_overtake_each_other_before_their_first_calls_are_not_sure() {
+    Workload { lead_ms: 15.0, ..POOL }.check(0.6, 0.0);
+}
+
+#[test]
+fn a_message_that_is_acknowledged_with_no_call_takes_none_of_those_that_await_theirs() {
+    Workload { acknowledges: true, skips: 0.3, ..SERIAL }.check(0.0, 0.0);
+}
+
+#[test]
+#[should_panic(expected = "sure links are wrong")]
+fn known_issue_an_event_loop_that_always_pauses_for_long_keeps_its_messages_apart() {
+    Workload { gap_ms: 600.0, per_second: 6.0, ..EVENT_LOOP }.check(0.0, 0.0);
+}

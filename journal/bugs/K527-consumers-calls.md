@@ -1,0 +1,49 @@
+# K527, K528, K529 and A52: a consumer's sure links went to other messages
+
+**Found by** an independent tester (a model), on real NATS and Redis. A52 was a known limit.
+
+**How it showed.** Calls that share no value with their message were surely put under another: after one pause of 0.6 s, for good (K529); with a consumer that
+makes no call for 30% of its messages (K528); and in Node, with several messages in hand (K527). Work that paused for over 250 ms was cut there (A52).
+
+**Cause.** A first call took the next message by count, and a later one its thread's latest. Both were always sure, and nothing could refute them.
+In K529 the waiting messages were given up during the pause. The calls then seemed to have no message, which spoilt their method's habit of opening one,
+and the rule that should have put the order right only ran for methods with that habit.
+
+**Fix.**
+
+- `order.rs` keeps several guesses of how far the consumer has come. Each first call weighs them by its lag behind the delivery, or behind its thread's last work.
+- `chains.rs` weighs an event loop's chains by what usually follows each reply, and how soon. Work that always goes on after a step is waited for, up to 30 s.
+- Messages wait for a consumer that has made calls for all so far, and can be named after they are reported.
+- Under 90% a link is `unproven`, and so are the messages that may lack it. The matcher halves their confidence, and the process's estimate falls.
+- The same mistake elsewhere: a message that was acknowledged with no call took the calls of those that awaited their acknowledgements.
+
+| Live, on busy cores; one run each | Sure links that are wrong, before | After | Calls that are right | The estimate |
+| --- | --- | --- | --- | --- |
+| One pause | 669 of 813 | 0 of 1,318 | 10%, then 100% | 94%, then 99.8% |
+| Skips, one NATS callback | 444 of 988 | 4 of 562 | 55%, then 84% | 99.9%, then 80% |
+| Skips, Redis and a pool | 2,356 of 2,482 | 36 of 1,598 | 5%, then 87% | 70%, then 81% |
+| Node, Redis | 935 of 3,594 | 0 of 3,539 | 74%, then 100% | over 99.9% |
+| Node, NATS | 1,061 of 3,648 | 11 of 3,455 | 69%, then 99% | 99.7%, then 99.9% |
+
+The first column's runs were replayed while the code was written. The second's were new.
+
+**Not taken,** on paper. The probes' rules prove themselves at responses, which a consumer has none of. One lag for the whole consumer would be learned from a shifted order, and then bear it out.
+
+**Tried in vain.**
+
+- Keeping only the 12 likeliest guesses. Once all were behind, the true one never got in: 2 of 3,110 calls were right on the pool's recording. Those near the newest message are now always kept.
+- A fixed chance of 0.1% that an opening call is a repeat. A backlog of a few hundred then lost its sureness with nothing amiss.
+- A first share of skips of 15%, in place of 4%. On a recording of a filter that began behind a backlog, sure and wrong links fell from 249 to 51.
+  But on one of a pool with no skips that never caught up, right links fell from 2,519 to 102 of 2,760.
+
+**Tests.** `consumers/tests/workloads.rs`, `work_that_always_goes_on_after_a_long_pause_is_waited_for_but_a_timer_is_not`, and `a_request_that_may_lack_a_call_by_its_agents_word_is_not_sure`.
+
+**Cost.** A consumer that has been behind since it was first seen is no longer sure, though it may be right. Nor is a pool that takes over 5 ms to begin, where messages come that close:
+on overloaded cores one with no skips had 22% of its calls unproven, and 9% wrong. Work that always goes on, and for once does not, may have no end.
+
+**Left.**
+
+- A pool's threads overtake each other between taking a message and calling. That makes 1 to 2% of sure links wrong, and 8% on badly overloaded cores.
+- A filter that is behind when it is first seen can have sure and wrong links for its first few hundred messages.
+- A link is decided as its call comes. Later calls would often settle it. An unproven link has half its confidence, and not its own chance.
+- A long pause is not learned from its first dozen cases, nor in an event loop that works on other messages meanwhile. Both have tests that are expected to fail.
