@@ -103,7 +103,7 @@ impl ShareTest<'_> {
         let ended = (is_new && earlier.len() >= 2).then_some((bout, warm - bout, DOUBLED, warm.len()));
         let is_young = self.timeline.stored_seconds < self.timeline.length(self.timeline.all()) + 1.0;
         let unrest = share.unrest(warm).max(1.0);
-        let risen = onsets.chain(distant).chain(ended).filter_map(|(since, calm, factor, ends)| {
+        let risen = |(since, calm, factor, ends): (Steps, Steps, f64, usize)| {
             let by_chance = among(LIKELY, (self.chances * ends) as f64);
             let (hot, before) = (since & self.judged, usual.over(calm));
             let change = |steps| Change { now: share.over(steps), usual: before };
@@ -129,8 +129,8 @@ impl ShareTest<'_> {
             let has_lasted = || lead_up.filter(goes_on).len() >= (MOST * lead_up.len() as f64) as usize;
             (change(hot).odds_rose(factor, HINT) && [hot, since].into_iter().any(is_beyond_chance) && has_lasted())
                 .then(|| (Contrast { hot, calm }, change(since).deviations()))
-        });
-        largest(risen, |it| it.1).map(|it| it.0)
+        };
+        largest(onsets.chain(distant).filter_map(risen), |it| it.1).or_else(|| risen(ended?)).map(|it| it.0)
     }
 }
 

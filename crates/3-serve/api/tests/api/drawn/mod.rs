@@ -171,7 +171,7 @@ async fn and_harm_that_has_long_been_over() {
 
 #[tokio::test(start_paused = true)]
 async fn and_lasting_harm_that_looks_like_one_pause() {
-    assert_none("calm during harm", &[1139, 2407, 4756]).await;
+    assert_none("calm during harm", &[1139, 2407, 4756, 5835]).await;
 }
 
 #[tokio::test(start_paused = true)]
