@@ -33,6 +33,7 @@ Drawn scenes then showed more wrong culprits. In most a service failed or hung b
 | 5260, 5520 | Another caller stopped 10 s earlier, or 35 s later | Both must have lost like shares in their last step |
 | 5594, 5953 | Harmless refusals that were too few to be called harmless | However few will do |
 | 5744 | Retries, taken for a flood | They lead to the callee that fails them |
+| 5239 | As many retries as slow requests, though those were others | A hedge if over 30% of the slowest traces have no failed call |
 | 2664 | Stalls that requests had borne for 35 s | A hedge, and no sign if the requests do not fail fast |
 
 **Tests.** Those seeds but the last, in `tests/api/drawn/mod.rs`.

@@ -80,6 +80,8 @@ pub struct Culprit {
     pub(crate) doubts: Vec<(Doubt, f64)>,
     /// The services that passed its trouble on, the outermost first.
     pub through: Vec<Name>,
+    /// Whether it has a caller's time because that is taken to pause before its retries. Only traces can bear that out.
+    pub is_by_retries: bool,
 }
 
 impl Doubt {
@@ -96,7 +98,7 @@ impl Doubt {
 
 impl Culprit {
     pub(crate) fn new(party: Party, fault: Fault, method: Name) -> Self {
-        Culprit { party, fault, method, address: None, doubts: Vec::new(), through: Vec::new() }
+        Culprit { party, fault, method, address: None, doubts: Vec::new(), through: Vec::new(), is_by_retries: false }
     }
 
     pub fn is_sure(&self) -> bool {

@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 
-use reqpath_blame::{Expense, Party, Slowdown, Verdict};
+use reqpath_blame::{Culprit, Doubt, Expense, Party, Slowdown, Verdict};
 use reqpath_failure::may_lack_calls_from;
-use reqpath_records::{Kind, Trace, TraceId};
+use reqpath_records::{Kind, Span, Trace, TraceId};
 use reqpath_store::{Filter, Search, critical_path_ns};
 
 use super::inquest::{Inquest, Scope};
@@ -15,11 +15,13 @@ use crate::sources::Sources;
 
 const CANDIDATES: usize = 24;
 const STEPS_TRIED: usize = 3;
+/// So many traces may speak against a sure verdict, since some links are wrong.
+const CONTRARY_SHARE_MAX: f64 = 0.3;
 
 pub(super) struct Example {
     pub id: TraceId,
-    /// Whether most such requests may lack calls of that place, whose time would then pass for its own.
-    pub may_lack_calls: bool,
+    /// What such requests' traces have against the verdict, which rests on sums.
+    pub doubt: Option<Doubt>,
 }
 
 /// Of the slowest requests of the slow steps, the one that spent most time in the place where most was added.
@@ -53,17 +55,34 @@ pub(super) async fn slow_example(
         // Traces too large to fetch together are no reason to fail the overview.
         let traces = sources.traces.traces(&ids).await.unwrap_or_default();
         let best = traces.iter().map(|trace| (spent_ns(trace, expense), Reverse(trace.id))).max();
-        if let Some((_, Reverse(id))) = best.filter(|&(spent_ns, _)| spent_ns as f64 >= usual_ns + 0.5 * rise_ns) {
-            let lacking = traces.iter().filter(|trace| may_lack_calls(trace, expense)).count();
-            return Ok(Some(Example { id, may_lack_calls: expense.callee == culprit && 2 * lacking > traces.len() }));
+        if let Some((longest_ns, Reverse(id))) =
+            best.filter(|&(spent_ns, _)| spent_ns as f64 >= usual_ns + 0.5 * rise_ns)
+        {
+            let slow = Vec::from_iter(traces.iter().filter(|trace| 2 * spent_ns(trace, expense) >= longest_ns));
+            return Ok(Some(Example { id, doubt: doubt(&slow, expense, &slowdown.culprit) }));
         }
     }
     Ok(None)
 }
 
-fn may_lack_calls(Trace { spans, reasons, .. }: &Trace, expense: &Expense) -> bool {
-    let mut there = spans.iter().map(|it| it.span.instance).filter(|it| it.service() == expense.service);
-    expense.kind == Kind::Server && there.any(|it| may_lack_calls_from(it.host(), reasons))
+/// A service's own time may be that of calls that went unrecorded. It is no pause before a retry where no call failed.
+fn doubt(slow: &[&Trace], expense: &Expense, culprit: &Culprit) -> Option<Doubt> {
+    let share = |holds: fn(&Trace, &Span) -> bool| {
+        let has = |trace: &Trace| {
+            trace.spans.iter().any(|it| it.span.instance.service() == expense.service && holds(trace, &it.span))
+        };
+        slow.iter().filter(|trace| has(trace)).count() as f64 / slow.len() as f64
+    };
+    let (doubt, share) = match expense.kind {
+        Kind::Server if culprit.party == expense.callee => {
+            (Doubt::UnseenUpstream, share(|trace, span| may_lack_calls_from(span.instance.host(), &trace.reasons)))
+        }
+        Kind::Server if culprit.is_by_retries => {
+            (Doubt::OtherEnd(expense.callee), 1.0 - share(|_, span| span.kind == Kind::Client && span.failed()))
+        }
+        _ => return None,
+    };
+    (share > CONTRARY_SHARE_MAX).then_some(doubt)
 }
 
 /// The longest of its spans in that place that the request waited for.

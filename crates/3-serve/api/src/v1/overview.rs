@@ -159,8 +159,8 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
     let slowed = verdict.headline.as_ref().filter(|harm| harm.symptom == Symptom::Slowness);
     let example = slowed.map(|harm| slow_example(sources, &scope, period, &inquest, &verdict, harm.culprit.party));
     let example = OptionFuture::from(example).await.transpose()?.flatten();
-    if let Some(harm) = verdict.headline.as_mut().filter(|_| example.as_ref().is_some_and(|it| it.may_lack_calls)) {
-        harm.culprit.doubt(Doubt::UnseenUpstream);
+    if let Some((harm, doubt)) = verdict.headline.as_mut().zip(example.as_ref().and_then(|it| it.doubt)) {
+        harm.culprit.doubt(doubt);
     }
     if scope.unread.cause().is_some() {
         let named = verdict.headline.iter_mut().map(|harm| &mut harm.culprit);

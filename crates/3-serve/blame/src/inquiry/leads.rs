@@ -28,6 +28,8 @@ pub(crate) struct Lead<'a> {
     pub is_indirect: bool,
     /// A fault of the caller would leave the same records.
     pub is_ambiguous: bool,
+    /// It explains only the time of requests that met a failed call.
+    pub is_by_retries: bool,
 }
 
 pub(super) const FAILING: f64 = 1.5;
@@ -43,6 +45,7 @@ impl<'a> Lead<'a> {
             strength: 1.0,
             is_indirect: false,
             is_ambiguous: false,
+            is_by_retries: false,
         }
     }
 
@@ -136,8 +139,9 @@ impl<'a> Inquiry<'a> {
                 let taken = if ns > 0.0 { (failed.ns + retries * now.served().1) / ns } else { 0.0 };
                 let explained =
                     if may_pause { taken.max(self.share_of_slowed(edge.caller, lead.calls)) } else { taken };
-                ((are_retried || lead.fault != Fault::Errors) && share >= SLIGHT && lead.calls >= MANY)
-                    .then_some(Lead { share: explained.min(1.0), strength: FAILING * share, ..lead })
+                ((are_retried || lead.fault != Fault::Errors) && share >= SLIGHT && lead.calls >= MANY).then_some(
+                    Lead { share: explained.min(1.0), strength: FAILING * share, is_by_retries: are_retried, ..lead },
+                )
             }
         }
     }

@@ -73,6 +73,7 @@ impl<'a> Inquiry<'a> {
         let addresses = edge.addresses.iter().map(|(&it, calls)| (it, self.contrast.since_onset().hot.sum(calls)));
         let address = largest(addresses, |it| it.1).filter(|it| is_unanswered && it.1 > 0.0).map(|it| it.0);
         let mut culprit = Culprit { party: edge.callee, fault, method, address, ..accused };
+        culprit.is_by_retries |= lead.is_by_retries;
         if lead.is_indirect {
             culprit.mention(Doubt::Indirect);
         }

@@ -150,6 +150,11 @@ async fn a_callee_that_two_faults_leave_uncalled_gets_no_incident() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn retries_surely_explain_no_slow_requests_that_never_met_them() {
+    assert_none("sure and wrong", &[5239]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn retries_are_no_flood() {
     assert_none("wrong incidents", &[5744]).await;
 }
