@@ -53,6 +53,8 @@ pub enum Doubt {
     Callee(Party, Fault),
     /// The other end of the troubled calls may be at fault instead.
     OtherEnd(Party),
+    /// It has turned to this port, where nothing ever answered. Its callee may have yet to listen there.
+    NewPort(Party),
     /// The other end is its users, who may ask wrongly, go away, or be on slow links.
     Users,
     /// Others have much of the harm, and this party most.
@@ -88,9 +90,11 @@ impl Doubt {
     /// Who else it may be.
     pub fn rival(self) -> Option<Party> {
         match self {
-            Doubt::Unread(party) | Doubt::Callee(party, _) | Doubt::OtherEnd(party) | Doubt::Shared(party) => {
-                Some(party)
-            }
+            Doubt::Unread(party)
+            | Doubt::Callee(party, _)
+            | Doubt::OtherEnd(party)
+            | Doubt::NewPort(party)
+            | Doubt::Shared(party) => Some(party),
             _ => None,
         }
     }

@@ -141,6 +141,13 @@ impl Directory {
         sums
     }
 
+    /// Whether it has been seen at this address's host.
+    pub(crate) fn is_beside(&self, party: Party, address: Endpoint) -> bool {
+        let mut near = self.listeners.iter().filter(|it| it.0.ip() == address.ip()).flat_map(|it| it.1.keys());
+        matches!(party, Party::Address(own) if own.ip() == address.ip())
+            || near.any(|it| party.service() == Some(it.service))
+    }
+
     pub fn party(&self, site: &Site) -> Party {
         let usual = || self.usual.get(&[site.service, site.method]).map(|&(callee, _)| Party::Service(callee));
         match site.beyond {

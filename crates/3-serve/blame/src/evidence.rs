@@ -46,7 +46,7 @@ pub struct Evidence {
     pub(crate) is_live: bool,
     /// Indexes into `edges`.
     inbound: BTreeMap<Party, Vec<usize>>,
-    directory: Directory,
+    pub(crate) directory: Directory,
     fronts: Vec<Name>,
 }
 

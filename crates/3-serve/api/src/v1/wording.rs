@@ -33,6 +33,7 @@ pub(super) fn doubt(doubt: Doubt) -> String {
         Doubt::Callee(callee, Fault::Gone) => format!("its calls to {callee} have stopped"),
         Doubt::Callee(callee, how) => format!("{callee}, which it calls, {} too", fault(how).1),
         Doubt::OtherEnd(other) => format!("{other}, at the other end of those calls, may be at fault"),
+        Doubt::NewPort(address) => format!("it may be right to call the new port {address}, where nothing listens"),
         Doubt::Users => "its users, or their links, may be at fault".into(),
         Doubt::Shared(other) => format!("others have much of the trouble too, above all {other}"),
         Doubt::InCompany => "most other services are slower too, as on a machine that is short of CPU".into(),

@@ -190,3 +190,9 @@ async fn a_service_whose_calls_went_unrecorded_is_not_sure_to_be_at_fault() {
         assert_eq!(outline(&finding_in(&traces, Cluster::default()).await), expected);
     }
 }
+
+#[tokio::test]
+async fn a_wrong_port_in_a_callers_settings_names_the_caller() {
+    let callee = |broken| if broken { cart(0).refused().on_port(81) } else { cart(5) };
+    assert_eq!(verdict(|broken, _| [web([callee(broken)]).failing_if(broken)]).await, "web errors?");
+}

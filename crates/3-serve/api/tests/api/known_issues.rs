@@ -2,18 +2,8 @@
 
 use reqpath_records::{Labels, SECOND_NS};
 
-use crate::blame::{ONSET, cart, database, finding_in, incident, verdict, web};
+use crate::blame::{ONSET, database, finding_in, incident, verdict, web};
 use crate::support::{Cluster, START_NS};
-
-/// Like a callee that has moved, and does not listen yet.
-#[tokio::test]
-#[should_panic(expected = "refuses? is named")]
-async fn known_issue_a_wrong_port_in_a_callers_settings_names_the_caller() {
-    let named =
-        verdict(|broken, _| [web([if broken { cart(0).refused().on_port(81) } else { cart(5) }]).failing_if(broken)])
-            .await;
-    assert!(named.starts_with("web"), "{named} is named");
-}
 
 /// Like a slow statement.
 #[tokio::test]

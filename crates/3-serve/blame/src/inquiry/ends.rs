@@ -41,6 +41,15 @@ impl Inquiry<'_> {
                 culprit.doubt(caller)
             }
             Fault::Refuses | Fault::Unreachable | Fault::Hangs if self.is_shut_out(edge) => culprit.doubt(caller),
+            Fault::Refuses if self.never_answered(edge) && self.has_changed_port(edge) => {
+                turn_to_caller(culprit, edge);
+                let served = self.evidence.served.get(&edge.caller);
+                culprit.method =
+                    served.and_then(|it| it.worst_method(&FAILED, self.contrast.hot)).unwrap_or(culprit.method);
+                culprit.fault = Fault::Errors;
+                culprit.doubt(Doubt::NewPort(edge.callee));
+                return true;
+            }
             Fault::Refuses if self.never_answered(edge) => culprit.doubt(caller),
             _ => {}
         }
@@ -143,6 +152,13 @@ impl Inquiry<'_> {
     fn never_answered(&self, edge: &Edge) -> bool {
         let is_new = !self.contrast.calm.is_empty() && edge.callee.service().is_none() && !edge.is_unreadable();
         is_new && edge.flow.total(|it| it.spans - it.troubled(&[Trouble::Refused]).spans) == 0.0
+    }
+
+    /// Whether its caller has left another port of the same host for it. A new instance would have the old port.
+    fn has_changed_port(&self, edge: &Edge) -> bool {
+        let Party::Address(new) = edge.callee else { return false };
+        let mut former = self.evidence.siblings(edge).filter(|it| self.evidence.directory.is_beside(it.callee, new));
+        former.any(|it| self.pace(&it.flow).loss() >= HALF * self.pace(&edge.flow).now.amount.max(1.0))
     }
 
     /// Whether calls go unanswered while their callee serves others and has not noticed.
