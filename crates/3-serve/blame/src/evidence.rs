@@ -213,6 +213,10 @@ impl Evidence {
         self.inbound.get(&callee).into_iter().flatten().map(|&at| &self.edges[at])
     }
 
+    pub fn calls(&self, caller: &str, callee: Party) -> bool {
+        self.edges_to(callee).any(|edge| edge.caller.as_str() == caller)
+    }
+
     /// The other edges from an edge's caller.
     pub(crate) fn siblings<'a>(&'a self, edge: &'a Edge) -> impl Iterator<Item = &'a Edge> {
         self.edges_from(edge.caller).iter().filter(|other| other.callee != edge.callee)

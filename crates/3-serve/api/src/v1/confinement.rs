@@ -16,6 +16,8 @@ use crate::text::{duration, percent};
 
 /// What is usual is learned from this long before the trouble, in which a release also counts as just before it.
 const EARLIER_MS: i64 = 10 * 60_000;
+/// A service has many callers, so a release of theirs must be closer.
+const CALLERS_EARLIER_MS: i64 = 60_000;
 const STEPS: i64 = 100;
 /// A request is slow if it took this many times the usual 90th percentile.
 const SLOW_FACTOR: f64 = 1.5;
@@ -146,6 +148,25 @@ impl Split {
     }
 }
 
+/// A new version may ask more of its callee.
+async fn callers_release(
+    sources: &Sources,
+    inquest: &Inquest,
+    callee: Name,
+    onset: Period,
+    scope: &Scope,
+) -> Result<Option<String>, Problem> {
+    let period = Period { since_ms: onset.since_ms - CALLERS_EARLIER_MS, ..onset };
+    let mut releases = sources.releases(None, &scope.labels, period, &scope.unread).await?.into_iter();
+    Ok(releases.rfind(|it| inquest.fleet.calls(&it.service, Party::Service(callee))).map(
+        |Release { service, version, previous, .. }| {
+            format!(
+                "It began soon after its caller {service} was released in version {version}, which followed {previous}."
+            )
+        },
+    ))
+}
+
 impl Finding {
     /// One bad instance of many may harm too few requests to be accused. Where there is no all-clear either, the
     /// service with most of the little harm is looked into, since against its siblings the instance stands out.
@@ -155,7 +176,7 @@ impl Finding {
         verdict: &Verdict,
         inquest: &Inquest,
         watched: Period,
-        Scope { labels, unread, .. }: &Scope,
+        scope @ Scope { labels, unread, .. }: &Scope,
     ) -> Result<(), Problem> {
         let failing = verdict.blames.first().and_then(|parts| parts.first()).filter(|_| verdict.has_late_failures);
         let (party, hot) = match &verdict.headline {
@@ -219,8 +240,14 @@ impl Finding {
         let release = self.release.as_ref().map(|Release { version, previous, .. }| {
             format!("It began soon after {service} version {version} was released, which followed {previous}.")
         });
-        let sentences =
-            [self.detail.clone()].into_iter().chain(split.map(|split| split.sentence(service))).chain(release);
+        let callers = match release.is_none() && split.is_none() {
+            true => callers_release(sources, inquest, service, onset, scope).await?,
+            false => None,
+        };
+        let sentences = [self.detail.clone()]
+            .into_iter()
+            .chain(split.map(|split| split.sentence(service)))
+            .chain(release.or(callers));
         self.detail = Vec::from_iter(sentences).join(" ").trim().into();
         Ok(())
     }

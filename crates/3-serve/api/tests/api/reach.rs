@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use reqpath_records::{Breakdown, Kind, SECOND_NS, Stuck, Trace};
+use reqpath_records::{Breakdown, Kind, Labels, SECOND_NS, Stuck, Trace};
 
 use crate::blame::{ONSET, cart, database, finding_in, incident, outline, verdict, web};
 use crate::scene::{Hop, address_of, hop, play};
-use crate::support::{Cluster, Server};
+use crate::support::{Cluster, START_NS, Server};
 
 /// Each culprit with its failed requests.
 async fn rows(traces: &[Trace]) -> Vec<(String, f64)> {
@@ -326,4 +326,15 @@ async fn a_consumer_that_fails_its_messages_is_named_or_else_the_callee_that_fai
     assert_eq!(verdict(scene(40, true, i64::MAX)).await, "Unknown");
     assert_eq!(verdict(scene(1, true, 1)).await, "Unknown");
     assert_eq!(verdict(scene(20, true, 20)).await, "Calm");
+}
+
+#[tokio::test]
+async fn a_callers_release_that_slows_its_callee_is_told() {
+    let mut traces = incident(|released, _| [web([database(if released { 80 } else { 2 })])]);
+    for root in traces.iter_mut().map(|trace| &mut trace.spans[0].span) {
+        let is_new = root.start_ns >= START_NS + ONSET / 10 * SECOND_NS;
+        root.facts.labels = Labels::new([("version", if is_new { "2" } else { "1" })]);
+    }
+    let detail = finding_in(&traces, Cluster::default()).await.detail;
+    assert!(detail.contains("its caller web was released in version 2"), "{detail}");
 }
