@@ -286,6 +286,10 @@ async fn a_few_failed_calls_do_not_explain_those_that_an_impatient_caller_gave_u
         let scene = |broken, tick| [web([if broken { cut(tick) } else { cart(100 + tick % 20) }]).failing_if(broken)];
         assert_eq!(verdict(scene).await, "web impatient", "{status}, {every}");
     }
+    let attempt = || hop("cart", "connect", 50).status(Breakdown::TimedOut.status()).without_callee();
+    let cut = |tick| if tick % 7 == 0 { attempt() } else { cart(50).status(0) };
+    let named = verdict(|broken, tick| [web([if broken { cut(tick) } else { cart(100) }]).failing_if(broken)]).await;
+    assert!(named.starts_with("web impatient"), "{named}");
 }
 
 #[tokio::test]

@@ -96,7 +96,8 @@ impl<'a> Inquiry<'a> {
             return self.follow(caller, Lead { method: delay.method, ..Lead::new(edge, Fault::Slow) });
         }
         caller.mention(Doubt::OtherEnd(cut.callee));
-        self.question(caller, Complaint::Failures(requests), 1.0)
+        let all = self.failed_in(caller.party).max(requests);
+        self.question(caller, Complaint::Failures(all), requests / all)
     }
 
     /// The edge whose caller gives up early, if nearly all of these requests that failed only ended with their call.
@@ -128,10 +129,15 @@ impl<'a> Inquiry<'a> {
             };
             (gave_up.ns <= gave_up.spans * limit_ns).then_some(gave_up.spans)
         });
+        // The same timeout ends its slower attempts to connect.
+        let attempts = edge.flow.over(self.contrast.hot).troubled(&[Trouble::Unreachable]);
+        let usual_ns = edge.flow.durations().over(self.contrast.calm).rate();
+        let are_cut_short = attempts.spans < gave_up && attempts.ns <= attempts.spans * usual_ns;
         // Older agents report a dropped connection as given up. Refusals or silence follow it.
         let is_alive = || {
             edge.flow.missing(self.contrast, &self.load_of(edge.caller)).is_none_or(|(_, missing)| missing <= gave_up)
-                && self.extra(&edge.flow, &[Trouble::Refused, Trouble::Unreachable]) == 0.0
+                && self.extra(&edge.flow, &[Trouble::Refused]) == 0.0
+                && (are_cut_short || self.extra(&edge.flow, &[Trouble::Unreachable]) == 0.0)
         };
         gave_up > 0.0 && early.sum::<f64>() > HALF * gave_up && is_alive() && self.delay(&edge.flow).factor() < RISEN
     }

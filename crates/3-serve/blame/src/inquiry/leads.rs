@@ -28,7 +28,7 @@ pub(crate) struct Lead<'a> {
     pub is_indirect: bool,
     /// A fault of the caller would leave the same records.
     pub is_ambiguous: bool,
-    /// It explains only the time of requests that met a failed call.
+    /// It explains only the time of requests that met a failed call. Calls that hang also hold others up.
     pub is_by_retries: bool,
 }
 
@@ -140,7 +140,12 @@ impl<'a> Inquiry<'a> {
                 let explained =
                     if may_pause { taken.max(self.share_of_slowed(edge.caller, lead.calls)) } else { taken };
                 ((are_retried || lead.fault != Fault::Errors) && share >= SLIGHT && lead.calls >= MANY).then_some(
-                    Lead { share: explained.min(1.0), strength: FAILING * share, is_by_retries: are_retried, ..lead },
+                    Lead {
+                        share: explained.min(1.0),
+                        strength: FAILING * share,
+                        is_by_retries: are_retried && lead.fault != Fault::Hangs,
+                        ..lead
+                    },
                 )
             }
         }
