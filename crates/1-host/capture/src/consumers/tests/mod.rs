@@ -195,6 +195,21 @@ fn either_of_two_messages_may_have_had_the_one_chain_of_a_consumer_that_skips() 
 }
 
 #[test]
+#[should_panic(expected = "it is surely another message's")]
+fn known_issue_a_consumer_that_begins_to_skip_within_a_backlog_is_not_surely_shifted() {
+    let mut script = Script::default();
+    (1..=140).for_each(|number| script.deliver(number, [50 * number.min(101) as i64; 2]));
+    (1..=100).for_each(|number| script.work(50 * number, None));
+    // For messages 102, 104 and so on.
+    (0..20).for_each(|turn| script.work(5050 + 15 * turn, None));
+    let last = script.play(7000).pop().unwrap().facts;
+    assert!(
+        last.observed == Some(SpanId(140)) || last.observed_by != Some(Rule::Message),
+        "it is surely another message's"
+    );
+}
+
+#[test]
 #[should_panic(expected = "its work was cut short")]
 fn known_issue_work_goes_on_after_a_long_pause_with_no_acknowledgement_to_come() {
     let mut script = Script::default();
