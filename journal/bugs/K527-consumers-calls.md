@@ -32,6 +32,7 @@ The first column's runs were replayed while the code was written. The second's w
 **Tried in vain.**
 
 - Keeping only the 12 likeliest guesses. Once all were behind, the true one never got in: 2 of 3,110 calls were right on the pool's recording. Those near the newest message are now always kept.
+- Wholly separate habits for a method's calls that name a message and those that do not. A redelivered entry's first call names none, as two hold its value: 326 of 3,521 messages lost their calls.
 - A fixed chance of 0.1% that an opening call is a repeat. A backlog of a few hundred then lost its sureness with nothing amiss.
 - A first share of skips of 15%, in place of 4%. On a recording of a filter that began behind a backlog, sure and wrong links fell from 249 to 51.
   But on one of a pool with no skips that never caught up, right links fell from 2,519 to 102 of 2,760.

@@ -91,7 +91,10 @@ impl Consumer {
         let is_expected = current.is_some_and(|it| self.steps.expects(&it.last, call));
         let strays = known.strays.share > 0.5 && !is_expected;
         method.note(call.start_ns, opens.filter(|_| !strays), is_idle && named.is_none());
-        let habit = known.opens.holds();
+        // A value names no message if two hold it, as after a redelivery.
+        let when_named = self.methods.get((call.method, true)).and_then(|method| method.opens.holds());
+        let is_new = known.opens.cases < 3.0;
+        let habit = known.opens.holds().or(when_named.filter(|_| is_new && opens.is_none()));
         if let Some(message) = named {
             return self.name(message, call, current.filter(|_| habit != Some(true)), claims);
         }
@@ -103,7 +106,6 @@ impl Consumer {
         }
         // What is often called with no message in hand may have nothing to do with one that is.
         let belongs = if is_expected || known.strays.share < STRAY_SHARE_MAX { 1.0 } else { 0.5 };
-        let is_new = known.opens.cases < 3.0;
         let habit = habit.or(opens.filter(|_| is_new || current.is_none_or(|it| it.is_named)));
         let opens = match (habit, current) {
             _ if known.strays.share > 0.5 => return self.go_on(call, &candidates, Some(belongs), claims),

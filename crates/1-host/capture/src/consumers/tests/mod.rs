@@ -96,6 +96,15 @@ fn a_message_that_makes_no_call_takes_none_of_the_next_ones() {
 }
 
 #[test]
+fn a_call_that_names_no_message_for_once_still_opens_one() {
+    let mut script = Script::default();
+    (1..=21).for_each(|number| script.deliver(number, [100 * number.min(20) as i64; 2]));
+    (1..=20).for_each(|number| script.call("set", 100 * number as i64 + 1, Some(number)));
+    script.call("set", 2006, None);
+    assert_eq!(parents(&script.play(3000)), Vec::from_iter(1..=21));
+}
+
+#[test]
 fn messages_that_await_nothing_stay_open_while_their_consumer_does_not_read() {
     let mut script = Script::default();
     (1..=60).for_each(|number| script.deliver(number, [100 * number as i64; 2]));
