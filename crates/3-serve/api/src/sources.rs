@@ -166,6 +166,14 @@ pub struct Coverage {
     pub partial_because: Vec<String>,
 }
 
+impl Coverage {
+    /// What every answer about the requests that began within some times says, as of this status.
+    pub fn by_status(status: &Status) -> impl Fn(std::ops::Range<i64>) -> Coverage + use<> {
+        let pulse = Pulse::of(status);
+        move |times_ns| pulse.coverage(Period::around(times_ns.start, times_ns.end), None, &Unread::default())
+    }
+}
+
 /// How far retention has come.
 pub(crate) struct Removals {
     now_ns: i64,

@@ -61,6 +61,8 @@ pub struct WrittenOff {
 pub(crate) struct Agent {
     pub host: Host,
     pub addresses: Vec<IpAddr>,
+    /// Its batches are then of several agents, whose clocks differ a little.
+    pub has_namesakes: bool,
     pub captured: u64,
     /// Captured spans that the agent may have lost before it could count them.
     pub uncountable: u64,
@@ -68,6 +70,10 @@ pub(crate) struct Agent {
     pub contact_ns: Option<i64>,
     /// The same, unless a restore has since left no disk that knows of it. Then it is the first answer after that.
     pub known_ns: Option<i64>,
+    /// The watermark of each batch that its capture had spans for, and whether some of those were dropped.
+    pub cuts: Vec<(i64, bool)>,
+    /// The true times at which it did not run.
+    pub down_ns: Vec<std::ops::Range<i64>>,
     /// The watermarks and spans' ends that were read from a clock that had been set, each with by how much.
     set_clock_ns: FxHashMap<i64, i64>,
 }
@@ -114,10 +120,13 @@ impl History {
         let agent = |host: Host| Agent {
             host,
             addresses: addresses[&host.name].clone(),
+            has_namesakes: false,
             captured: 0,
             uncountable: 0,
             contact_ns: None,
             known_ns: None,
+            cuts: Vec::new(),
+            down_ns: Vec::new(),
             set_clock_ns: FxHashMap::default(),
         };
         let agents = mesh.hosts().map(|host| (host.name, agent(host))).collect();
@@ -139,6 +148,24 @@ impl History {
     /// Call it before giving the shipper these spans, in a batch or as a count of dropped ones.
     pub fn captured(&self, host: Name, spans: u64) {
         self.record().agent(host).captured += spans;
+    }
+
+    pub fn note_cut(&self, batch: &Batch, missed: u64) {
+        let cut = (missed > 0 || !batch.spans.is_empty()).then_some((batch.watermark_ns, missed > 0));
+        self.record().agent(batch.host).cuts.extend(cut);
+    }
+
+    /// The agent has not run from this time until now.
+    pub fn note_down(&self, host: Name, since_ns: i64) {
+        self.record().agent(host).down_ns.push(since_ns..self.now_ns());
+    }
+
+    /// The first machine's agent runs under the second's name.
+    pub fn note_namesake(&self, machine: Name, host: Name) {
+        let mut record = self.record();
+        let addresses = record.agents.remove(&machine).expect("the host is in the mesh").addresses;
+        record.agent(host).addresses.extend(addresses);
+        record.agent(host).has_namesakes = true;
     }
 
     /// The batch's times are this far ahead of its host's clock in the mesh.

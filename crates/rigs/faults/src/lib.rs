@@ -11,5 +11,5 @@ pub mod real;
 pub mod simulated;
 
 pub use history::History;
-pub use judge::{Breach, Breaches, Kept, Promise, Verdict, judge};
+pub use judge::{Breach, Breaches, Kept, Promise, Verdict, judge, judge_exactly};
 pub use reader::{Hit, Hits, Reader, audit, watch};

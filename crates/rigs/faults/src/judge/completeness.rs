@@ -111,7 +111,7 @@ fn was_given_up(call: &Span, own: &Trace, of_request: &Trace) -> bool {
     own.root().span.id == call.id && own.reasons.iter().any(is_unexplained)
 }
 
-fn traces_by_span(record: &Record) -> FxHashMap<SpanId, &Trace> {
+pub(super) fn traces_by_span(record: &Record) -> FxHashMap<SpanId, &Trace> {
     let traces = record.seen().map(|seen| &seen.trace);
     traces.flat_map(|trace| trace.spans.iter().map(move |placed| (placed.span.id, trace))).collect()
 }

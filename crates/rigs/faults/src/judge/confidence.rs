@@ -9,7 +9,7 @@ use super::Promise::Final;
 use crate::history::Record;
 
 /// Users read a trace as sure from here on.
-const SURE_MIN: f32 = 0.9;
+pub(super) const SURE_MIN: f32 = 0.9;
 /// At most this often, chance alone takes a process's true confidences beyond the bound.
 const FALSE_ALARMS: f64 = 1e-4;
 
@@ -45,7 +45,7 @@ pub(super) fn check(record: &Record, lacking: Lacking, breaches: &mut Breaches) 
 }
 
 /// By Chernoff's bound on a sum of independent events.
-fn is_within_chance(count: f64, mean: f64) -> bool {
+pub(super) fn is_within_chance(count: f64, mean: f64) -> bool {
     count <= mean || count * (count / mean).ln() - count + mean < -FALSE_ALARMS.ln()
 }
 

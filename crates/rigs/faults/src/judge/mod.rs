@@ -1,6 +1,7 @@
 //! Holds a finished history against the promises.
 
 mod agents;
+mod causes;
 mod completeness;
 mod confidence;
 mod durability;
@@ -8,6 +9,7 @@ mod finality;
 mod ledger;
 mod recovery;
 mod retention;
+mod times;
 mod trees;
 
 use std::collections::BTreeMap;
@@ -103,6 +105,16 @@ pub fn judge(history: &History, kept: Kept) -> Verdict {
         prompt_misses,
         accuracy,
     }
+}
+
+/// The same for a simulated run, in which the checker's own timing is exact. `has_true_time` says that no node's clock was set.
+pub fn judge_exactly(history: &History, kept: Kept, has_true_time: bool) -> Verdict {
+    let mut verdict = judge(history, kept);
+    causes::check(&history.record(), causes::LEARNING_NS, &mut verdict.breaches);
+    if has_true_time {
+        times::check(&history.record(), &mut verdict.breaches);
+    }
+    verdict
 }
 
 /// A share of nothing is a dash.

@@ -28,7 +28,7 @@ impl Rig {
         self.befall(agent, Mishap { down_for, disk, ..Mishap::default() }).await;
     }
 
-    async fn restart_agent(&self, agent: usize, clock_step_ns: i64) {
+    pub(super) async fn restart_agent(&self, agent: usize, clock_step_ns: i64) {
         let down_for = self.world.dice.duration(SECOND / 10..=SECOND);
         // Half are reboots. Another throw of the dice would change every seed's later faults.
         let keeps_uptime = down_for.as_millis().is_multiple_of(2);

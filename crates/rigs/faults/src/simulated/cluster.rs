@@ -181,6 +181,11 @@ impl Drop for Server {
 }
 
 impl Server {
+    pub fn jump_clock(&self, by_ns: i64) {
+        self.dials.lock().has_jumped = true;
+        self.host.jump_clock(by_ns);
+    }
+
     pub fn is_in_service(&self) -> bool {
         *self.held_down.lock() == 0
     }

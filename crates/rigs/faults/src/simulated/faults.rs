@@ -94,6 +94,11 @@ pub enum Fault {
     BacklogThenRevert,
     /// A running cluster is backed up, and the restore takes eleven minutes.
     LongRestore,
+
+    /// No agent reaches a node.
+    AllAgentsCut,
+    /// One of the agents that share a name reaches no node.
+    NamesakeCut,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -115,6 +120,8 @@ pub(super) enum Sort {
     Backdrop,
     /// Each seed from [`Scenario::RECOVERIES_FROM`](super::Scenario::RECOVERIES_FROM) has one.
     Recovery,
+    /// Seeds from [`Scenario::PARTING_FROM`](super::Scenario::PARTING_FROM) draw these.
+    Parting,
 }
 
 impl Fault {
@@ -131,7 +138,8 @@ impl Fault {
             _ if self < Fault::StallAtALoss => Sort::Ordeal,
             _ if self < Fault::StarvedLinkers => Sort::Strain,
             _ if self < Fault::BacklogThenWriteOff => Sort::Backdrop,
-            _ => Sort::Recovery,
+            _ if self < Fault::AllAgentsCut => Sort::Recovery,
+            _ => Sort::Parting,
         }
     }
 }
@@ -244,7 +252,7 @@ impl Rig {
             Fault::Overload => self.overload(&before.blob_bytes_written, lasting).await,
             Fault::ClockJump => {
                 let by_ns = [-3600, -20, -2, 2, 20, 400 * 86_400][dice.below(6)] * SECOND_NS;
-                switch(lasting, |on| target.host.jump_clock(if on { by_ns } else { -by_ns })).await;
+                switch(lasting, |on| target.jump_clock(if on { by_ns } else { -by_ns })).await;
             }
             Fault::AgentCrash => self.crash_agent(before.agent, lasting, None).await,
             Fault::AgentEmptyDisk => self.crash_agent(before.agent, lasting, Some(DiskImage::default())).await,
@@ -265,6 +273,8 @@ impl Rig {
             Fault::StarvedProcessors => self.starve_processors(None, lasting).await,
             Fault::StarvedLinkers => self.starve_linkers(0.3 + self.world.dice.below(5) as f64 / 10.0, lasting).await,
             Fault::FleetCut => self.cut_fleet(lasting).await,
+            Fault::AllAgentsCut => switch(lasting, |on| self.fleet.uplink.set_cut(on)).await,
+            Fault::NamesakeCut => self.cut_namesake(lasting).await,
             Fault::Resends => switch(lasting, |on| self.set_resending(if on { 0.3 } else { 0.0 })).await,
             Fault::Unplugged => {
                 let door = switch(lasting, |on| target.door.lock().loses_requests = on);

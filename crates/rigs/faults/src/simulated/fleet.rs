@@ -18,7 +18,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep;
 
 use super::door::Wire;
-use super::{Cluster, SECOND, Uplink};
+use super::namesakes::Namesakes;
+use super::{Cluster, SECOND, Scenario, Uplink};
 use crate::History;
 
 const FEED_STEP: Duration = Duration::from_millis(50);
@@ -43,6 +44,7 @@ pub struct Fleet {
     batches: Mutex<BTreeMap<Name, UnboundedSender<Handover>>>,
     pub agents: Vec<(Arc<Host>, UnboundedSender<Mishap>)>,
     pub uplink: Uplink,
+    pub(super) namesakes: Namesakes,
     /// No agent stops meanwhile, though the mesh has ended.
     pub(super) is_needed: AtomicBool,
 }
@@ -71,21 +73,26 @@ impl Fleet {
         cluster: &Arc<Cluster>,
         history: &History,
         mesh: &Mesh,
-        spool_bytes_max: u64,
+        scenario: &Scenario,
     ) -> (Self, impl Future + use<>) {
         let uplink = Uplink::new(Wire(cluster.clone()));
         let (batches, agents, is_needed) = Default::default();
-        let mut fleet = Fleet { history: history.clone(), batches, agents, uplink, is_needed };
+        let namesakes = Namesakes::choose(mesh, scenario);
+        let mut fleet = Fleet { history: history.clone(), batches, agents, uplink, namesakes, is_needed };
         let (mut running, mut addresses) = (Vec::new(), mesh.addresses());
         for host in mesh.hosts() {
+            let name = fleet.namesakes.name(host.name);
+            if name != host.name {
+                history.note_namesake(host.name, name);
+            }
             let agent = Agent {
-                host,
+                host: reqpath_sim::Host { name, ..host },
                 machine: cluster.world.host(host.name.as_str()),
                 world: cluster.world.clone(),
                 history: history.clone(),
-                transport: history.witness(fleet.uplink.clone()),
+                transport: history.witness(fleet.uplink.of_machine(host.name)),
                 urls: cluster.urls(),
-                spool_bytes_max,
+                spool_bytes_max: scenario.spool_bytes_max,
                 in_hand: Cell::new(0),
                 addresses: addresses.remove(&host.name).unwrap_or_default().into(),
                 sees_from_ns: i64::MIN.into(),
@@ -104,10 +111,13 @@ impl Fleet {
         while !mesh.is_finished() {
             sleep(FEED_STEP).await;
             let mut step = mesh.advance(self.history.now_ns());
+            self.namesakes.rename_truth(&mut step.truth);
             self.history.learn(&mut step, &mesh);
             let batches = self.batches.lock();
-            for handover in step.handovers {
-                batches[&handover.batch.host].send(handover).expect("agents outlast the mesh");
+            for mut handover in step.handovers {
+                let agent = &batches[&handover.batch.host];
+                self.namesakes.rename_batch(&mut handover.batch);
+                agent.send(handover).expect("agents outlast the mesh");
             }
         }
         while self.is_needed.load(Relaxed) {
@@ -139,7 +149,9 @@ impl Agent {
                 self.machine.disk.restore(image);
                 self.history.excuse_spool(self.host.name);
             }
+            let down_ns = self.history.now_ns() - self.host.late_ns;
             sleep(mishap.down_for).await;
+            self.history.note_down(self.host.name, down_ns);
             while batches.try_recv().is_ok() {}
             missed_batches = true;
             boot = if mishap.keeps_uptime { boot } else { Boot { id: boot.id + 1, ..Boot::unique() } };
@@ -184,6 +196,7 @@ impl Agent {
             self.addresses.borrow_mut().clone_from(&batch.addresses);
             self.in_hand.set(batch.spans.len() as u64 + missed);
             self.history.captured(host.name, self.in_hand.get());
+            self.history.note_cut(&batch, missed);
             shipper.count_dropped("capture_overflow", missed);
             batch.lossy |= std::mem::take(&mut missed_batches);
             shipper.ship(batch).await;

@@ -21,6 +21,7 @@ pub(super) const BLOB_FOLDER: &str = "blobs/";
 #[derive(Default)]
 pub(super) struct Dials {
     pub compute_delay: Duration,
+    pub has_jumped: bool,
     pub spans_linked: u64,
     pub time_to_link_a_span: Duration,
     pub linking_until: Option<Instant>,

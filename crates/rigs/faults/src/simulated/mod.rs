@@ -6,6 +6,7 @@ mod door;
 mod faults;
 mod fleet;
 mod hardware;
+mod namesakes;
 mod operator;
 mod ordeals;
 mod pager;
@@ -36,7 +37,7 @@ pub use seeds::{Failure, run_seeds};
 pub use traffic::{Traffic, Volume, measure_traffic};
 pub use uplink::Uplink;
 
-use crate::{History, Verdict, audit, judge, watch};
+use crate::{History, Verdict, audit, judge_exactly, watch};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 /// How long after the last fault and the last request the cluster may take to have everything in traces.
@@ -63,7 +64,7 @@ impl Scenario {
         self.simulate(async |world| self.play(world, script).await)
     }
 
-    /// With no fleet and no judge, for a script that is its own agent.
+    /// With no fleet and no judge_exactly, for a script that is its own agent.
     pub fn run_bare<T: Send>(&self, script: impl AsyncFnOnce(&Cluster) -> Result<T> + Send) -> Result<T> {
         self.simulate(async |world| script(&*Cluster::found(world, self).await?).await)
     }
@@ -79,7 +80,7 @@ impl Scenario {
         let mesh = Mesh::new(&self.workload, &Options { start_ns: world.now_ns(), ..self.options.clone() })?;
         let clock = world.clone();
         let history = History::new(Arc::new(move || clock.now_ns()), &mesh);
-        let (fleet, agents) = Fleet::new(&cluster, &history, &mesh, self.spool_bytes_max);
+        let (fleet, agents) = Fleet::new(&cluster, &history, &mesh, self);
         let rig = Rig { world, cluster, fleet, history, reads_begin_again: Notify::new() };
 
         let disturb = async {
@@ -92,7 +93,8 @@ impl Scenario {
             recovery = disturb => recovery,
             _ = futures::future::join(rig.watch(self.seed), agents) => unreachable!("watchers never stop"),
         };
-        let verdict = judge(&rig.history, self.kept());
+        let has_true_time = rig.cluster.servers.iter().all(|server| !server.dials.lock().has_jumped);
+        let verdict = judge_exactly(&rig.history, self.kept(), has_true_time);
         recovery.map_err(|stuck| anyhow!("{stuck:#}; {verdict}"))?;
         Ok((verdict, rig.history))
     }

@@ -33,6 +33,8 @@ pub struct Scenario {
     pub options: Options,
     pub retention: Retention,
     pub spool_bytes_max: u64,
+    /// So many machines' agents run under one name.
+    pub namesakes: usize,
     pub strikes: Vec<Strike>,
     /// The leader judges incidents and sends notices.
     pub oversees: bool,
@@ -47,6 +49,8 @@ impl Scenario {
     pub const STRAINED_FROM: u64 = 20_000_000;
     /// Seeds from here on draw as troubled ones do, and strike during an overload.
     pub const OVERLOADED_FROM: u64 = 30_000_000;
+    /// Seeds from here on draw a cut of all agents, namesakes or long detached calls, while hosts change owners.
+    pub const PARTING_FROM: u64 = 50_000_000;
     /// Seeds from here on draw a write-off or a revert amid a backlog, or a long restore.
     pub const RECOVERIES_FROM: u64 = 90_000_000;
 
@@ -63,6 +67,7 @@ impl Scenario {
             options,
             retention,
             spool_bytes_max: 256 << 20,
+            namesakes: 0,
             strikes: Vec::new(),
             oversees: false,
         }
@@ -74,6 +79,9 @@ impl Scenario {
         let random = &mut SmallRng::seed_from_u64(seed);
         if seed >= Self::RECOVERIES_FROM {
             return Scenario::draw_recovery(seed, random);
+        }
+        if seed >= Self::PARTING_FROM {
+            return Scenario::draw_parting(seed, random);
         }
         if seed >= Self::OVERLOADED_FROM {
             return Scenario { seed, ..Scenario::drawn(Self::TROUBLED_FROM + seed % Self::TROUBLED_FROM).overloaded() };
@@ -155,6 +163,36 @@ impl Scenario {
         scenario.options.prompt_agents = random.random();
         scenario.options.seconds = Some((at + lasting + 16 * SECOND).as_secs() as f64);
         scenario
+    }
+
+    fn draw_parting(seed: u64, random: &mut SmallRng) -> Self {
+        let mut scenario = Scenario { nodes: *[3, 3, 4, 5].choose(random).unwrap(), ..Scenario::calm(seed) };
+        let moves = [Kill, Pause, Drain, RestartAll, RollingRestart];
+        let (fault, longest_s) =
+            [(AllAgentsCut, 75), (NamesakeCut, 40), (*moves.choose(random).unwrap(), 10)][seed as usize % 3];
+        let (at, lasting) =
+            (random.random_range(12 * SECOND..=20 * SECOND), random.random_range(SECOND..=longest_s * SECOND));
+        scenario.strikes.push(Strike { at, lasting, ..draw_strike(fault, at, random) });
+        for _ in 0..random.random_range(0..=2) {
+            let (other, near) = (*moves.choose(random).unwrap(), random.random_range(at..=at + lasting));
+            if scenario.strikes.iter().all(|it| go_together(other, it.fault)) {
+                scenario.strikes.push(draw_strike(other, near, random));
+            }
+        }
+        scenario.namesakes = if fault == NamesakeCut { random.random_range(2..=3) } else { 0 };
+        if fault.sort() != Parting || random.random_bool(0.25) {
+            scenario.set_long_detached_calls();
+        }
+        scenario.options.prompt_agents = random.random();
+        scenario.options.seconds = Some((at + lasting + 16 * SECOND).as_secs() as f64);
+        scenario
+    }
+
+    /// A fifth of all requests leave a call open for about 4 s, and some for 20.
+    pub fn set_long_detached_calls(&mut self) {
+        let text = self.workload.text().replace("detached = true, chance = 0.2", "detached = true, chance = 0.6");
+        let text = text.replace("wait_ms = [100, 0.5]", "wait_ms = [4000, 0.7]").replace("\"python\"", "\"go\"");
+        self.workload = Workload::parse(&text, "mesh.toml".as_ref()).expect("the mesh is valid");
     }
 
     fn overloaded(mut self) -> Self {

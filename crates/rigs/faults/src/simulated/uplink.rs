@@ -14,8 +14,9 @@ use super::door::Wire;
 
 const SHIPMENTS_KEPT: usize = 200;
 
+/// With the machine that sends through it, if its shipments may name another.
 #[derive(Clone)]
-pub struct Uplink(Arc<Shared>);
+pub struct Uplink(Arc<Shared>, Option<Name>);
 
 struct Shared {
     wire: Wire,
@@ -26,7 +27,14 @@ struct Shared {
 
 impl Uplink {
     pub(super) fn new(wire: Wire) -> Self {
-        Uplink(Arc::new(Shared { wire, is_cut: false.into(), cut_hosts: Mutex::default(), latest: Mutex::default() }))
+        Uplink(
+            Arc::new(Shared { wire, is_cut: false.into(), cut_hosts: Mutex::default(), latest: Mutex::default() }),
+            None,
+        )
+    }
+
+    pub(super) fn of_machine(&self, machine: Name) -> Self {
+        Uplink(self.0.clone(), Some(machine))
     }
 
     /// Nodes still reach each other, and readers reach them.
@@ -61,7 +69,7 @@ impl Uplink {
 #[async_trait]
 impl Transport for Uplink {
     async fn send(&self, url: &str, shipment: &Shipment) -> Result<Ack, String> {
-        if self.0.is_cut.load(Relaxed) || self.0.cut_hosts.lock().contains(&shipment.host) {
+        if self.0.is_cut.load(Relaxed) || self.0.cut_hosts.lock().contains(&self.1.unwrap_or(shipment.host)) {
             return Err("the agent is cut off".into());
         }
         {

@@ -15,7 +15,7 @@ use crate::{WARM, closing_ledger, prompt, survive_with};
 const YEAR_NS: i64 = 365 * 86_400 * SECOND_NS;
 
 fn jump_all(rig: &Rig, by_ns: i64) {
-    rig.cluster.servers.iter().for_each(|server| server.host.jump_clock(by_ns));
+    rig.cluster.servers.iter().for_each(|server| server.jump_clock(by_ns));
 }
 
 /// The status and the newest trace must both show the nodes' clocks, which are this far off.
@@ -195,7 +195,7 @@ fn the_promises_hold_when_an_excursion_meets_any_other_faults() {
             for by_ns in [away_ns, -away_ns] {
                 sleep(rig.world.dice.duration(SECOND..=16 * SECOND)).await;
                 for server in &rig.cluster.servers {
-                    server.host.jump_clock(by_ns);
+                    server.jump_clock(by_ns);
                     sleep(rig.world.dice.duration(SECOND / 100..=SECOND)).await;
                 }
             }

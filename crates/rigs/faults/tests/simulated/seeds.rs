@@ -38,6 +38,11 @@ fn recoveries_amid_a_backlog_and_long_restores_lose_only_what_was_given_up() {
 }
 
 #[test]
+fn every_promise_holds_for_cut_fleets_namesakes_and_detached_calls() {
+    survive_all((Scenario::PARTING_FROM..).take(9));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in [2, 25] {
         let [one, other] = [(); 2].map(|()| Scenario::drawn(seed).run().unwrap().1);
