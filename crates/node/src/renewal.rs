@@ -66,6 +66,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "they fill the table")]
+    fn known_issue_names_that_nothing_holds_bring_no_restart_nearer() {
+        let before = Name::table_bytes();
+        (0..10_000).for_each(|pod| _ = Name::new(&format!("departed-pod-{pod}")));
+        renew_name_shares();
+        assert!(Name::table_bytes() < before + 100_000, "they fill the table");
+    }
+
+    #[test]
     fn trouble_puts_it_off_until_names_would_be_refused() {
         for (down, is_calm) in [(Some(3), true), (None, false)] {
             assert_eq!(due(URGENT_BYTES - 1, down, is_calm), []);

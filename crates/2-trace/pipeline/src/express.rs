@@ -189,3 +189,28 @@ fn is_final(trace: &Trace) -> bool {
             _ => false,
         })
 }
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::{PlacedSpan, TraceId};
+
+    use super::*;
+    use crate::linking::tests::call;
+
+    #[test]
+    fn the_main_lane_is_told_of_a_given_up_call_in_a_complete_trace() {
+        let place = |span @ Span { start_ns, end_ns, .. }| PlacedSpan {
+            span,
+            parent: None,
+            start_ns,
+            end_ns,
+            inference: None,
+            unobserved_beyond: false,
+            callee: None,
+        };
+        let spans = [Span { status: 200, error: Some(false), ..call(0) }, call(1)].map(place).into();
+        let (sealed_ns, confidence, reasons, caused_by, first_failure) = Default::default();
+        let trace = Trace { id: TraceId(1), sealed_ns, confidence, reasons, caused_by, first_failure, spans };
+        assert_eq!(Vec::from_iter(loose_ends(&trace)), [call(1)]);
+    }
+}

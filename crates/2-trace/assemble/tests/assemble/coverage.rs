@@ -494,3 +494,44 @@ fn requests_whose_calls_were_lost_do_not_prove_their_connection_to_have_no_agent
         assert_eq!(sealed.iter().filter(|trace| trace.spans.len() == 2).count(), 499, "{is_declared}");
     }
 }
+
+/// Until then its host is one without an agent.
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_a_call_to_an_agent_that_has_yet_to_reach_a_node_is_marked() {
+    let [client, server] = call(1, 1, 2, 1000, 1010);
+    let mut assembler = Assembler::new(1, 0);
+    let step = |second| {
+        let now_ns = START_NS + second * SECOND_NS;
+        for (host, from_s, fragment) in [(1, 2, lone(client)), (2, 20, request(server, &[]))] {
+            let (_, linked) = batch(host, now_ns, Vec::from_iter((second == from_s).then_some(fragment)));
+            assembler.accept(&[&linked][..usize::from(second >= from_s)]);
+        }
+        assembler.step(now_ns, now_ns).sealed
+    };
+    assert_marked_unless_it_has(2, trace_of(&Vec::from_iter((0..30).flat_map(step)), 2));
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_a_host_that_is_silent_for_minutes_is_not_missed_behind_an_address_that_never_led_to_an_agent() {
+    let mut inputs = shipped(through_virtual_ip(141, |it| (it as u16, (it == 7000).then_some(2))), |_| true);
+    hold_up(&mut inputs, 2, 5..150);
+    assert_marked_unless_it_has(2, trace_of(&assemble_inputs(inputs), 14_000));
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_a_silent_hosts_first_call_through_a_nat_is_not_taken_for_a_users() {
+    assert_marked_unless_it_has(2, &silent_call_among_users([]));
+}
+
+/// Host 2 calls a public service through a NAT in second 20, while its agent is silent.
+fn silent_call_among_users<const N: usize>(earlier: [Fragment; N]) -> Trace {
+    let [client, server] = call(1, 2, 1, 20_000, 20_010);
+    let server = Span { peer: Endpoint::new([10, 9, 9, 9].into(), 1), ..server };
+    let users = (0..400).map(|user| request(call(100_000 + user, 100 + user as u8 % 100, 1, 0, 1)[1], &[]));
+    let mut inputs = shipped(users.chain(earlier).chain([lone(client), request(server, &[])]).collect(), |_| true);
+    hold_up(&mut inputs, 2, 19..30);
+    trace_of(&assemble_inputs(inputs), 3).clone()
+}

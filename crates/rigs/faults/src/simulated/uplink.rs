@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
@@ -21,6 +22,7 @@ pub struct Uplink(Arc<Shared>, Option<Name>);
 struct Shared {
     wire: Wire,
     is_cut: AtomicBool,
+    delay: Mutex<Duration>,
     cut_hosts: Mutex<BTreeSet<Name>>,
     latest: Mutex<VecDeque<(String, Shipment)>>,
 }
@@ -28,7 +30,13 @@ struct Shared {
 impl Uplink {
     pub(super) fn new(wire: Wire) -> Self {
         Uplink(
-            Arc::new(Shared { wire, is_cut: false.into(), cut_hosts: Mutex::default(), latest: Mutex::default() }),
+            Arc::new(Shared {
+                wire,
+                is_cut: false.into(),
+                delay: Mutex::default(),
+                cut_hosts: Mutex::default(),
+                latest: Mutex::default(),
+            }),
             None,
         )
     }
@@ -40,6 +48,11 @@ impl Uplink {
     /// Nodes still reach each other, and readers reach them.
     pub fn set_cut(&self, is_cut: bool) {
         self.0.is_cut.store(is_cut, Relaxed);
+    }
+
+    /// Each shipment then takes this long to reach its node.
+    pub fn set_delay(&self, delay: Duration) {
+        *self.0.delay.lock() = delay;
     }
 
     pub fn set_host_cut(&self, host: Name, is_cut: bool) {
@@ -78,6 +91,10 @@ impl Transport for Uplink {
                 latest.pop_front();
             }
             latest.push_back((url.to_owned(), shipment.clone()));
+        }
+        let delay = *self.0.delay.lock();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
         }
         self.0.wire.send(url, shipment).await
     }

@@ -157,6 +157,23 @@ fn known_issue_they_stay_whole_through_a_cut_of_over_a_minute() {
     part_no_request(&[90; 3]);
 }
 
+/// Between two of its shipments a late agent looks silent, and its batches are seconds old when they come.
+#[test]
+fn agents_on_slow_links_are_no_fleet_that_is_cut_off() {
+    let mut scenario = lasting(60 * SECOND, 85);
+    scenario.options.dead_agents = 2;
+    let (_, history) = survive_with(&scenario, async |rig: &Rig| {
+        sleep(10 * SECOND).await;
+        rig.fleet.uplink.set_delay(11 * SECOND / 4);
+        sleep(50 * SECOND).await;
+        rig.fleet.uplink.set_delay(Duration::ZERO);
+        Ok(())
+    });
+    let waits_ns = history.traces().into_iter().map(|trace| trace.sealed_ns.unwrap() - trace.root().last_ns());
+    let longest = Duration::from_nanos(waits_ns.max().unwrap() as u64);
+    assert!(longest < 20 * SECOND, "a trace waited {longest:?}");
+}
+
 fn part_no_request(cuts_s: &[u32]) {
     for (seed, cut) in (79..).zip(cuts_s.iter().map(|&seconds| seconds * SECOND)) {
         let mut scenario = lasting(WARM + cut + 15 * SECOND, seed);
