@@ -64,4 +64,4 @@ Every run of the first row had five seats in its log. On full processors a node 
 lull of the drain. Each return after 30 s moved groups, and each move ended a slice. Now a node stays if another trails as far, or if any of the others had full links
 or a backlog in the last 10 s. The last row also spared a node that did as much for each core as the others. That decided no case in 16 runs, and was dropped.
 
-Seed 3 still dipped, [until merges waited and one seat could open a slice](overload.md#where-the-time-went). Not solved: two nodes that are equally slow are both kept.
+Seed 3 still dipped, [until merges waited and one seat could open a slice](overload.md#where-the-time-went). Two nodes that are equally slow [are given longer](bugs/A73-equally-slow-nodes.md).

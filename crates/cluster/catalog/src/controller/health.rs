@@ -17,6 +17,8 @@ const STORE_COMPLAINTS_SETTLE_NS: i64 = 8 * SECOND_NS;
 /// so it must be judged within the next second.
 const TRAILING_NS: i64 = 1250 * MILLISECOND_NS;
 const TRAILING_FOR_NS_MAX: i64 = SECOND_NS;
+/// Several that stop at about the same time were most likely given the same large job, which is over by then.
+const TRAILING_TOGETHER_NS_MAX: i64 = 8 * SECOND_NS;
 /// While the median seat is further behind the clock, the fault is not one node's.
 const MEDIAN_BEHIND_NS_MAX: i64 = 3 * SECOND_NS;
 /// For this long after its bar, a node is judged at once.
@@ -47,6 +49,8 @@ pub(super) struct Health {
 #[derive(Clone, Copy)]
 struct Trailing {
     node: NodeId,
+    /// How many trailed as far, itself included.
+    company: usize,
     since_ns: i64,
     linked_ns: i64,
 }
@@ -79,27 +83,25 @@ impl Health {
         let pressed = seated.clone().filter(|it| is_pressed(&it.standing));
         self.pressed_ns.extend(pressed.map(|it| (it.worker.node, now.uptime_ns)));
         self.pressed_ns.retain(|_, at_ns| now.uptime_ns - *at_ns < ROOM_FOR_NS);
-        let mut others = seated.filter(|seated| seated.worker.node != slowest);
+        let slow = &linked[..linked.partition_point(|it| it.0.saturating_sub(least_ns) < TRAILING_NS / 2)];
+        let is_slow = |node| slow.iter().any(|it| it.1 == node);
+        let mut others = seated.filter(|seated| !is_slow(seated.worker.node));
         let has_room = |it: &Seated| {
-            usize::from(it.standing.busy_percent) * linked.len() <= BUSY_PERCENT_MAX * (linked.len() - 1)
+            usize::from(it.standing.busy_percent) * linked.len() <= BUSY_PERCENT_MAX * (linked.len() - slow.len())
                 && !self.pressed_ns.contains_key(&it.worker.node)
         };
         let others_cope = now.time_ns.saturating_sub(median_ns) < MEDIAN_BEHIND_NS_MAX && others.all(has_room);
-        // Two that stop at about the same time were most likely given the same large job.
-        let has_company = |&(reached_ns, _): &(i64, NodeId)| reached_ns.saturating_sub(least_ns) < TRAILING_NS / 2;
-        if linked.len() < 3
-            || median_ns.saturating_sub(least_ns) < TRAILING_NS
-            || has_company(&linked[1])
-            || !others_cope
-        {
+        if linked.len() < 3 || median_ns.saturating_sub(least_ns) < TRAILING_NS || !others_cope {
             self.trailing = None;
             return None;
         }
-        let fresh = Trailing { node: slowest, since_ns: now.uptime_ns, linked_ns: least_ns };
-        let trailing = self.trailing.filter(|trailing| trailing.node == slowest).unwrap_or(fresh);
+        let fresh = Trailing { node: slowest, company: slow.len(), since_ns: now.uptime_ns, linked_ns: least_ns };
+        let trailing =
+            self.trailing.filter(|trailing| is_slow(trailing.node) && trailing.company == slow.len()).unwrap_or(fresh);
         let (waited_ns, view_ns) = (now.uptime_ns - trailing.since_ns, now.uptime_ns - self.view?.1);
         let bar = state.roster.nodes().get(&slowest)?.bar;
         let judged = match bar.length_ns > 0 && now.uptime_ns - bar.until_ns < PROBATION_NS {
+            _ if slow.len() > 1 => waited_ns > TRAILING_TOGETHER_NS_MAX,
             true => waited_ns > TRAILING_ON_PROBATION_NS_MAX,
             false => waited_ns > TRAILING_FOR_NS_MAX && view_ns > SETTLING_IN_NS,
         };

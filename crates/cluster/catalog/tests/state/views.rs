@@ -242,13 +242,14 @@ fn a_node_that_alone_complains_of_a_dead_one_is_not_evicted_for_it() {
 }
 
 #[test]
-#[should_panic(expected = "both keep their seats")]
-fn known_issue_two_nodes_that_are_equally_slow_are_set_aside() {
+fn two_nodes_that_are_equally_slow_are_set_aside_unless_that_soon_passes() {
     let (mut rig, nodes) = (Rig::with_nodes(6), [1, 2, 3, 4, 5, 6]);
     rig.run(10_000, &nodes, |_| ());
     let stuck_ns = rig.at.time_ns;
-    rig.run(20_000, &nodes, |pulse| {
-        pulse.work.iter_mut().filter(|_| pulse.node.0 > 4).for_each(|work| work.linked_ns = stuck_ns)
-    });
-    assert!(rig.workers().len() < 6, "both keep their seats");
+    for (milliseconds, workers) in [(7000, 6), (13_000, 4)] {
+        rig.run(milliseconds, &nodes, |pulse| {
+            pulse.work.iter_mut().filter(|_| pulse.node.0 > 4).for_each(|work| work.linked_ns = stuck_ns)
+        });
+        assert_eq!(rig.workers(), nodes[..workers]);
+    }
 }
