@@ -36,5 +36,4 @@ A command names the commit that it goes on from, so two leaders cannot count one
 - `production` at a fiftieth of its size has 5,523 operations, near the bound of 6,000, which cannot be set.
 - A service's page took 0.22 to 0.31 s on 380 services with 80 s of 10,000 spans a second stored. Neither it nor the counting was measured with 15 minutes of the peak.
 - The counters have no `version` or other label.
-- A segment that cannot be read holds all counting up until it is written off. `reqpath_commits_uncounted` and a rule tell of it.
 - Grafana could not be installed. The dashboard's queries run against a real Prometheus, and nobody has seen its layout.

@@ -9,8 +9,8 @@ use reqpath_catalog::Catalog;
 use reqpath_records::{Name, SpanId, Trace, TraceId};
 use reqpath_store::figures::{Beyond, Listener, Sheet, Site};
 use reqpath_store::{
-    ExportPage, ExportQuery, Filter, KeyQuery, LinkedTraces, Operation, Partial, QueryError, Rollup, RollupQuery,
-    Sample, Search, SearchAnswer, TraceSummary, Traces,
+    Committed, ExportPage, ExportQuery, Filter, KeyQuery, LinkedTraces, Operation, Partial, QueryError, Rollup,
+    RollupQuery, Sample, Search, SearchAnswer, TraceSummary, Traces,
 };
 use rustc_hash::FxHashSet;
 
@@ -146,8 +146,9 @@ impl Reads {
         self.0.holder(span, instance, near_ns).await
     }
 
-    pub async fn committed_since(&self, sequence: Option<u64>) -> Read<(Rollup, u64)> {
-        self.0.committed_since(sequence).await.map(|(rollup, next)| (self.with_services(rollup, [i64::MAX; 2]), next))
+    pub async fn committed(&self, from: Option<u64>, until: u64) -> Read<Committed> {
+        let committed = self.0.committed(from, until).await?;
+        Ok(Committed { rollup: self.with_services(committed.rollup, [i64::MAX; 2]), ..committed })
     }
 
     pub async fn export(&self, query: &ExportQuery) -> Read<ExportPage> {

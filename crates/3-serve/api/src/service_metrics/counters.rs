@@ -30,6 +30,9 @@ pub(super) struct Counters {
     pub operations: BTreeMap<Key, Series>,
     /// By client and server, and whether either has no agent.
     pub edges: BTreeMap<Key, Series>,
+    /// The commits that were passed over, since their segments could not be read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub owed: Vec<std::ops::Range<u64>>,
 }
 
 pub(super) type Key = (String, String, bool);

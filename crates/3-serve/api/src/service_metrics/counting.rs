@@ -8,8 +8,8 @@ use std::time::Duration;
 use reqpath_blame::Directory;
 use reqpath_catalog::{Catalog, Command, Counted, OversightCommand};
 use reqpath_records::SECOND_NS;
-use reqpath_store::RollupQuery;
 use reqpath_store::figures::{Listener, Sheet};
+use reqpath_store::{Committed, RollupQuery};
 use tokio::time::{Instant, sleep};
 
 use super::counters::Counters;
@@ -56,16 +56,27 @@ async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) 
         let query = RollupQuery { from_ns, until_ns, operations: true, without_entries: true, ..Default::default() };
         note(listeners, &sources.traces.rollup(&query).await?.noting(&Unread::default()).sheet, now_s - 1);
     }
-    let (mut rollup, next) = sources.traces.committed_since(before.next_sequence).await?;
-    // All nodes must give the same figures, and those of the previous release time a server at its client.
-    if !catalog.has_fourth_level() {
-        rollup.spreads.served.clear();
+    let (mut counters, new) =
+        (Counters::decode(&before.counters)?, sources.traces.committed(before.next_sequence, u64::MAX).await?);
+    let (next, mut read) = (new.next, vec![new]);
+    // One at a time, and each in its turn, since a segment that is out of reach is slow to fail.
+    if let Some(owed) = counters.owed.pop() {
+        let old = sources.traces.committed(Some(owed.start), owed.end).await?;
+        counters.owed.extend((old.next < owed.end).then_some(old.next..owed.end));
+        read.push(old);
     }
-    note(listeners, &rollup.sheet, now_s);
-    let (mut directory, mut counters) = (Directory::default(), Counters::decode(&before.counters)?);
-    listeners.iter().for_each(|(&listener, &seen_s)| directory.remember(listener, now_s - seen_s));
-    directory.learn(&rollup);
-    counters.add(&rollup.spreads, &directory, now_s);
+    for Committed { mut rollup, unread, .. } in read {
+        // All nodes must give the same figures, and those of the previous release time a server at its client.
+        if !catalog.has_fourth_level() {
+            rollup.spreads.served.clear();
+        }
+        note(listeners, &rollup.sheet, now_s);
+        let mut directory = Directory::default();
+        listeners.iter().for_each(|(&listener, &seen_s)| directory.remember(listener, now_s - seen_s));
+        directory.learn(&rollup);
+        counters.add(&rollup.spreads, &directory, now_s);
+        counters.owed.splice(..0, unread);
+    }
     let counted = Counted { next_sequence: Some(next), counters: counters.encode().into() };
     let (bytes, command) = (counted.counters.len(), OversightCommand::Count { after: before.next_sequence, counted });
     catalog.propose(Command::Oversight(command)).await.map_err(Problem::unavailable)?;

@@ -44,8 +44,10 @@ async fn scrape(State(sources): Shared, headers: HeaderMap) -> Result<Response, 
 
 fn page(catalog: &Catalog, exemplars: Option<&Exemplars>) -> Result<String, Problem> {
     let (counted, end) = catalog.read(|state| (state.oversight.counted.clone(), state.segments.next_sequence()));
-    let uncounted = end.saturating_sub(counted.next_sequence.unwrap_or(end));
-    Ok(exposition::write(&Counters::decode(&counted.counters)?, exemplars, uncounted))
+    let counters = Counters::decode(&counted.counters)?;
+    let owed: u64 = counters.owed.iter().map(|commits| commits.end - commits.start).sum();
+    let uncounted = owed + end.saturating_sub(counted.next_sequence.unwrap_or(end));
+    Ok(exposition::write(&counters, exemplars, uncounted))
 }
 
 /// The page for a simulation, which has no HTTP.

@@ -41,15 +41,23 @@ pub trait Traces: Send + Sync + 'static {
 
     async fn rollup(&self, query: &RollupQuery) -> Result<Rollup, QueryError>;
 
-    /// One step with the operations of the commits from this number on, or else of the last minute's, and the number to
-    /// go on from. Data out of reach is an error.
-    async fn committed_since(&self, sequence: Option<u64>) -> Result<(Rollup, u64), QueryError>;
+    /// One step with the operations of the commits with these numbers, or of the first of them. With no start it begins a
+    /// minute ago.
+    async fn committed(&self, from: Option<u64>, until: u64) -> Result<Committed, QueryError>;
 
     /// The next traces in the order of their commits. Data out of reach is an error, and the cursor stays good.
     async fn export(&self, query: &ExportQuery) -> Result<ExportPage, QueryError>;
 
     /// The times of the oldest and the newest trace, if there is any.
     async fn time_range(&self) -> Result<Option<(i64, i64)>, QueryError>;
+}
+
+pub struct Committed {
+    pub rollup: Rollup,
+    /// The commit to go on from.
+    pub next: u64,
+    /// The earlier ones that are left out, since their segments could not be read.
+    pub unread: Vec<std::ops::Range<u64>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]

@@ -305,8 +305,8 @@ impl<B: Backend> Traces for Engine<B> {
         Ok(window.answer(&outcome.cells, outcome.partial().or(shortfall)))
     }
 
-    async fn committed_since(&self, sequence: Option<u64>) -> Result<(Rollup, u64), QueryError> {
-        self.roll_up_commits(sequence).await
+    async fn committed(&self, from: Option<u64>, until: u64) -> Result<crate::Committed, QueryError> {
+        self.roll_up_commits(from, until).await
     }
 
     async fn export(&self, query: &ExportQuery) -> Result<ExportPage, QueryError> {

@@ -12,7 +12,8 @@ fn counting_by_commits_takes_each_span_once_whatever_is_merged_across_its_place(
         match commit % 50 {
             7 | 31 if commit < 200 => rig.merge_all(),
             3 | 30 | 49 => {
-                let (rollup, after) = block_on(rig.store.committed_since(next)).unwrap();
+                let crate::Committed { rollup, next: after, .. } =
+                    block_on(rig.store.committed(next, u64::MAX)).unwrap();
                 for (operation, steps) in rollup.spreads.by(|site| Some((site.service, site.kind))) {
                     let (sum, load) = (counted.entry(operation).or_default(), steps[0].load());
                     let quick = steps[0].doublings().filter(|&(doubling, _)| doubling < 12).map(|it| it.1).sum::<u64>();
@@ -30,6 +31,28 @@ fn counting_by_commits_takes_each_span_once_whatever_is_merged_across_its_place(
         *sum = [sum[0] + 1, sum[1] + u64::from(placed.span.failed()), sum[2] + u64::from(is_quick)];
     }
     assert_eq!(counted, expected);
+}
+
+#[test]
+fn commits_that_were_passed_over_are_counted_once_though_they_have_been_merged_since() {
+    let mut rig = Rig::new(43);
+    for commit in 0..30 {
+        rig.advance(SECOND_NS / 5, 3);
+        if commit == 19 {
+            rig.merge_all();
+        }
+    }
+    let count = |mut from: u64, until: u64| {
+        let mut spans = 0;
+        while from < until {
+            let committed = block_on(rig.store.committed(Some(from), until)).unwrap();
+            spans += committed.rollup.spreads.by(|_| Some(())).into_values().map(|it| it[0].load().count).sum::<u64>();
+            from = committed.next;
+        }
+        spans
+    };
+    let parts = [(0, 5), (5, 6), (6, 25), (25, 28)].map(|(from, until)| count(from, until));
+    assert!(!parts.contains(&0) && parts.iter().sum::<u64>() == count(0, 28), "{parts:?}");
 }
 
 #[test]

@@ -450,8 +450,7 @@ fn known_issue_a_checkpoint_and_a_segment_that_are_lost_together_cost_only_that_
 }
 
 #[test]
-#[should_panic(expected = "the counters stand still")]
-fn known_issue_the_services_counters_go_on_past_a_lost_segment() {
+fn the_services_counters_go_on_past_a_lost_segment() {
     let mut counted = Vec::new();
     let script = async |rig: &Rig| {
         sleep(10 * SECOND).await;
