@@ -179,7 +179,10 @@ impl<'a> LoneSpan<'a> {
         // A leap of cluster time moves this span's time, but not that of a host which has not been heard since.
         let began_by_ns = self.began_by_ns().min(self.fragment_end_ns.saturating_add(MARGIN_NS));
         let has_stopped = |&host: &Name| coverage.stopped_ns(host).is_some_and(|ns| ns < began_by_ns);
-        if let Some(host) = self.owner.filter(has_stopped).filter(|_| !self.needs_no_callee()) {
+        let misses_namesake =
+            |host| coverage.lapses.of_namesakes(host, &self.fleet.clocks).any(|it| it.overlaps(from_ns, until_ns));
+        let is_silent = |host: &Name| has_stopped(host) || misses_namesake(*host);
+        if let Some(host) = self.owner.filter(is_silent).filter(|_| !self.needs_no_callee()) {
             return unless_it_comes(Gap::AgentSilent(host));
         }
         if !self.is_indirect() {

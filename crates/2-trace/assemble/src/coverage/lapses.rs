@@ -32,6 +32,12 @@ impl Lapses {
         self.of(host).iter().map(move |period| hole_of(host, period, clocks))
     }
 
+    /// Those in which one of several agents under its name was silent. Missing batches otherwise concern all its processes.
+    pub fn of_namesakes(&self, host: Name, clocks: &Clocks) -> impl Iterator<Item = Hole> {
+        let periods = self.of(host).iter().filter(|period| period.lapse == Lapse::Missing && period.instance.is_some());
+        periods.map(move |period| hole_of(host, period, clocks))
+    }
+
     pub fn has_any_before_a_jump(&self, host: Name, clocks: &Clocks) -> bool {
         self.of(host)
             .iter()
