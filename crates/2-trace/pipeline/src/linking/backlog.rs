@@ -5,7 +5,7 @@ use reqpath_catalog::{Backlog, Cause, Pacing};
 use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS};
 
 use super::credit::WINDOW_NS;
-use super::work::Moment;
+use super::work::{Moment, SILENT_AFTER_NS};
 use crate::books::{Book, Books, Stored};
 
 /// More than shipping and linking usually take.
@@ -34,6 +34,9 @@ pub(super) struct Patience {
     gathering: Option<(i64, i64)>,
     /// The last uptime at which it was cut off together with the whole fleet.
     cut_off_ns: Option<i64>,
+    /// The cluster time at the last look, and the last uptime at which that had leapt while the agent was being heard.
+    looked_ns: i64,
+    leapt_ns: Option<i64>,
 }
 
 fn came_late(batch: &Stored) -> bool {
@@ -73,6 +76,11 @@ impl Book {
         self.cut_off_since_ns(now).is_some() && now.read_at.uptime_ns - self.heard.uptime_ns >= FLEET_AWAITED_NS
     }
 
+    /// Time that passed in a pause of the nodes, or in a leap of their clocks, gave its agent no chance to report.
+    pub(super) fn has_time_just_leapt(&self, now: Moment) -> bool {
+        self.work.patience.leapt_ns.is_some_and(|ns| now.read_at.uptime_ns - ns < SILENT_AFTER_NS)
+    }
+
     fn follow_agent(&mut self, now: Moment, fleet_shipped_ns: i64) {
         let seen @ (uptime_ns, shipped_ns, is_live) =
             (now.read_at.uptime_ns, self.shipped_ns(), self.is_live(now.read_at));
@@ -88,6 +96,10 @@ impl Book {
         }
         if is_cut_off && shipped_ns > now.slowest_ns - WAIT_NS {
             patience.cut_off_ns = Some(uptime_ns);
+        }
+        let looked_ns = std::mem::replace(&mut patience.looked_ns, now.read_at.time_ns);
+        if before.2 && looked_ns > 0 && now.read_at.time_ns - looked_ns > SILENT_AFTER_NS / 2 {
+            patience.leapt_ns = Some(uptime_ns);
         }
         patience.heard_ns = self.heard.uptime_ns;
         patience.gathering.take_if(|(until_ns, _)| uptime_ns >= *until_ns);

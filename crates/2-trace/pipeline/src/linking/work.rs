@@ -184,6 +184,7 @@ impl Book {
                 .work
                 .heard_ns
                 .is_some_and(|it| now.horizon_ns - it > SILENT_AFTER_NS || self.is_cut_off_for_good(now))
+            && !self.has_time_just_leapt(now)
             && self.backlog(now).is_none_or(|backlog| !backlog.is_awaited || backlog.cause == Cause::Silence)
     }
 

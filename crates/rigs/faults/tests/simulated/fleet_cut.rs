@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use reqpath_faults::Reader;
 use reqpath_faults::simulated::{Rig, SECOND, Server};
-use reqpath_records::Name;
+use reqpath_records::{Name, SECOND_NS};
 use tokio::time::sleep;
 
-use crate::{WARM, lasting, list, survive_with};
+use crate::{WARM, lasting, list, prompt, survive_with};
 
 async fn most_held_in(rig: &Rig, time: Duration) -> u64 {
     let mut most = 0;
@@ -155,6 +155,29 @@ fn requests_that_are_under_way_as_all_agents_are_cut_off_stay_whole() {
 #[should_panic(expected = "traces are in pieces")]
 fn known_issue_they_stay_whole_through_a_cut_of_over_a_minute() {
     part_no_request(&[90; 3]);
+}
+
+#[test]
+fn open_requests_keep_their_calls_through_a_pause_of_the_nodes_or_a_leap_of_their_clocks() {
+    for (seed, is_leap) in [(86, false), (87, false), (88, true)] {
+        let mut scenario = prompt(seed, &[]);
+        scenario.set_many_long_requests();
+        let (_, history) = survive_with(&scenario, async |rig: &Rig| {
+            sleep(WARM).await;
+            let servers = || rig.cluster.servers.iter();
+            if is_leap {
+                servers().for_each(|server| server.jump_clock(10 * SECOND_NS));
+            } else {
+                servers().for_each(|server| server.host.process().pause());
+                sleep(12 * SECOND).await;
+                servers().for_each(|server| server.host.process().resume());
+            }
+            Ok(())
+        });
+        let mut traces = history.traces();
+        traces.retain(|trace| trace.reasons.iter().any(|it| it.code.as_str() == "parent_open"));
+        assert!(traces.is_empty(), "{} calls have left their requests", traces.len());
+    }
 }
 
 /// Between two of its shipments a late agent looks silent, and its batches are seconds old when they come.
