@@ -72,7 +72,19 @@ impl Losses {
         let first_cut_ns = arrival.batches.first().map_or(now_ns, |batch| batch.cluster_cut_ns());
         let (heard_ns, dropped) = account.last_heard(arrival.stream).unwrap_or((first_cut_ns, 0));
         if arrival.report.dropped.values().fold(0, |sum: u64, &count| sum.saturating_add(count)) > dropped {
-            self.note(heard_ns, now_ns);
+            // A late agent counts a drop seconds after the time that it is of.
+            let own = self
+                .left
+                .iter()
+                .map(|it| (it.stream, it.reached_ns))
+                .chain(self.reached)
+                .filter(|it| it.0 == arrival.stream);
+            let first_ns = arrival.batches.iter().filter_map(|batch| match batch.taken {
+                Taken::Stored { watermark_ns, .. } => Some(watermark_ns),
+                _ => None,
+            });
+            let reached_ns = own.map(|it| it.1).chain(first_ns).next();
+            self.note(reached_ns.map_or(heard_ns, |ns| ns.min(heard_ns)), now_ns);
         }
         self.has_hole |= arrival.report.acknowledged > account.taken(arrival.stream);
     }
