@@ -41,7 +41,7 @@ impl Accounts {
         let hosts = books.hosts.iter().map(|(&host, book)| HostAccount {
             host,
             heard_ns: book.heard.time_ns,
-            watermark_ns: book.reported_ns(),
+            watermark_ns: book.reported_ns().min(book.namesake_missed_since_ns().unwrap_or(i64::MAX)),
             present_ns: book.present_ns(),
             is_closed: book.account.has_stopped(),
             retired: book.account.retired,

@@ -112,6 +112,9 @@ impl Namesakes {
         gone.iter_mut().for_each(|agent| agent.pass_on(i64::MAX, batch));
         self.missed.add(gone.iter().map(|agent| agent.run).filter(|run| took_turns && run.heard_ns < heard_ns));
         self.missed.forget_dead(heard_ns);
+        if batch.last {
+            self.missed.note_farewell(source.0);
+        }
         if self.take_turns {
             let heard = Vec::from_iter(self.agents.iter().map(|agent| agent.run));
             self.missed.tick_off(&heard);

@@ -8,8 +8,13 @@ use reqpath_records::{Batch, Instance, Lapse, SECOND_NS, StreamId, Uncovered};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
+use super::work::SILENT_AFTER_NS;
+use crate::books::Book;
+
 /// One that is silent this long is taken to be dead, as a host is.
 const MISSED_NS_MAX: i64 = 120 * SECOND_NS;
+/// Answers warn of it for this long, as they do of a host.
+const REMEMBERED_NS: i64 = 600 * SECOND_NS;
 const MISSED_MAX: usize = 32;
 
 /// One stream of one agent.
@@ -70,17 +75,34 @@ impl Roll {
         });
     }
 
+    /// One that ships a backlog takes no turns, and may end with it.
+    pub(super) fn note_farewell(&mut self, stream: StreamId) {
+        self.0.retain(|missed| missed.stream != stream);
+    }
+
     pub(super) fn forget_dead(&mut self, watermark_ns: i64) {
-        self.0.retain(|missed| watermark_ns.saturating_sub(missed.heard_ns) < MISSED_NS_MAX);
+        self.0.retain(|missed| watermark_ns.saturating_sub(missed.heard_ns) < REMEMBERED_NS);
     }
 
     /// What the missed agents have left uncovered, up to this batch of the others.
     pub(super) fn holes(&self, newest: &Batch) -> impl Iterator<Item = Uncovered> {
-        self.0.iter().filter(|missed| missed.heard_ns < newest.watermark_ns).map(|missed| {
-            let period = Uncovered::declared(missed.heard_ns, newest.watermark_ns);
-            // No process that is heard has lost anything.
-            let instance = Some(Instance::named(newest.host.as_str(), "", ""));
-            Uncovered { anchor: newest.anchor, lapse: Lapse::Missing, instance, ..period }
-        })
+        self.0
+            .iter()
+            .filter(|missed| (1..MISSED_NS_MAX).contains(&newest.watermark_ns.saturating_sub(missed.heard_ns)))
+            .map(|missed| {
+                let period = Uncovered::declared(missed.heard_ns, newest.watermark_ns);
+                // No process that is heard has lost anything.
+                let instance = Some(Instance::named(newest.host.as_str(), "", ""));
+                Uncovered { anchor: newest.anchor, lapse: Lapse::Missing, instance, ..period }
+            })
+    }
+}
+
+impl Book {
+    /// The cluster time since which one of its agents is silent, while another is heard.
+    pub(crate) fn namesake_missed_since_ns(&self) -> Option<i64> {
+        let (linked_ns, anchor) = self.former_clocks.left_off_before(None)?;
+        let heard_ns = self.namesakes.0.iter().map(|run| run.heard_ns).min()?;
+        (linked_ns.saturating_sub(heard_ns) >= SILENT_AFTER_NS).then(|| heard_ns.saturating_sub(anchor.offset_ns))
     }
 }

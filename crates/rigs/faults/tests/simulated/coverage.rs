@@ -4,6 +4,7 @@ use futures::future::join_all;
 use reqpath_faults::History;
 use reqpath_faults::simulated::{Fault, Rig, SECOND, Scenario, Strike};
 use reqpath_node::operator::Order;
+use reqpath_records::status::AgentState;
 use tokio::time::sleep;
 
 use crate::{WARM, lasting, prompt, survive, survive_with};
@@ -56,6 +57,20 @@ fn an_agent_that_returns_with_a_backlog_is_blamed_for_it_and_not_the_nodes() {
     });
     assert!(histories.iter().all(|history| has_reason(history, "agent_silent")));
     assert!(!histories.iter().any(|history| has_reason(history, "out_of_reach")));
+}
+
+#[test]
+fn a_host_is_late_while_one_of_its_namesakes_is_silent() {
+    let strikes = [(Fault::NamesakeCut, 8, 22), (Fault::RestartAll, 17, 1)]
+        .map(|(fault, at, lasting)| Strike::at_worst(fault, at * SECOND, lasting * SECOND));
+    let (_, history) = survive(&Scenario { namesakes: 3, ..prompt(68, &strikes) });
+    assert!(
+        history
+            .statuses()
+            .iter()
+            .flat_map(|it| &it.agents)
+            .any(|it| it.state == AgentState::Late && it.lag_ms > 18_000)
+    );
 }
 
 /// What it cut just before its return comes in time, and waits behind the rest.
