@@ -25,6 +25,7 @@ mod settings;
 mod state;
 mod status;
 mod store;
+mod wall_times;
 mod withheld;
 mod write_off;
 

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::command::{Command, Decision, Progress, Rejection, Reply, Seal};
 use crate::migration::Released;
 use crate::settings::Settings;
+use crate::wall_times::WallTimes;
 use crate::withheld::Withheld;
 use crate::write_off::WrittenOff;
 use crate::{Feed, FeedItem, Group, Groups, Hosts, Moment, PULSE_INTERVAL, Restoring, Roster, Slice, Worker};
@@ -37,6 +38,8 @@ pub struct State {
     /// The migration is over, or there was nothing to migrate.
     pub(crate) has_moved_on: bool,
     pub(crate) now: Moment,
+    #[serde(skip_serializing_if = "WallTimes::is_empty")]
+    pub(crate) wall_times: WallTimes,
     pub(crate) last_slice: Option<Slice>,
     pub(crate) skips_ns: Vec<std::ops::Range<i64>>,
     /// In spans.
@@ -69,6 +72,7 @@ impl State {
     /// Traces get their wall times before their commit and their stamps after it, and both must be by the same clocks.
     pub(crate) fn note_clocks_change(&mut self, at: Applied) {
         self.now.advance_to(at.time_ns);
+        self.wall_times.note_change(at.time_ns, at.ahead_ns);
         self.segments.publish(at.index, at.wall_ns());
         self.groups.open_epoch();
     }

@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::add_intake;
+use crate::wall_times::WallTimes;
 use crate::write_off::WrittenOff;
 use crate::{Group, Seated, State, Worker};
 
@@ -74,6 +75,7 @@ pub struct DraftStatus {
     pub position: u64,
     pub workers: Vec<Worker>,
     time_ns: i64,
+    wall_times: WallTimes,
     sealed: u64,
     withheld: u64,
     written_off: WrittenOff,
@@ -121,8 +123,8 @@ impl DraftStatus {
             retired,
             mut ledger,
             gaps,
-            mut losses,
-            mut long_requests,
+            losses,
+            long_requests,
             ..
         } = account;
         let state = if is_closed {
@@ -140,9 +142,7 @@ impl DraftStatus {
         (ledger.in_traces, ledger.pending) = (sealed - ledger.expired, ledger.stored - sealed);
         let (node, ahead_ns) = (self.owners[Group::of(host).index()], self.time_ns - self.status.now_ns);
         let (heard_ns, lag_ms) = (heard_ns - ahead_ns, age_ms(self.time_ns, watermark_ns));
-        for CaptureGap { from_ns, until_ns } in losses.iter_mut().chain(&mut long_requests) {
-            (*from_ns, *until_ns) = (from_ns.saturating_sub(ahead_ns), until_ns.saturating_sub(ahead_ns));
-        }
+        let [losses, long_requests] = [losses, long_requests].map(|periods| self.wall_times.of(&periods, ahead_ns));
         AgentStatus {
             host,
             state,
@@ -191,6 +191,7 @@ impl State {
             position: self.feed.end(),
             workers: self.shown_as_working(),
             time_ns: self.now.time_ns,
+            wall_times: self.wall_times.clone(),
             sealed: self.sealed,
             withheld: self.withheld.spans(),
             written_off: self.written_off,

@@ -39,6 +39,22 @@ fn costs_little(verdict: &Verdict) -> bool {
 }
 
 #[test]
+fn a_period_of_loss_keeps_its_date_when_the_clocks_are_set_back() {
+    survive_with(&prompt(40, &[Strike::at_worst(Fault::AgentCrash, 5 * SECOND, 5 * SECOND)]), async |rig| {
+        let losses = async || {
+            anyhow::Ok(Vec::from_iter(rig.cluster.any().status().await?.agents.into_iter().flat_map(|it| it.losses)))
+        };
+        sleep(WARM).await;
+        let before = losses().await?;
+        jump_all(rig, -120 * SECOND_NS);
+        sleep(WARM).await;
+        let after = losses().await?;
+        ensure!(!before.is_empty() && before.iter().all(|it| after.contains(it)), "{before:?} became {after:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn clocks_that_are_set_back_cost_nothing_and_a_lost_node_is_still_replaced() {
     for (nodes, back_ns) in [(3, YEAR_NS), (3, 2 * SECOND_NS), (5, 20 * SECOND_NS), (3, 50 * YEAR_NS)] {
         let scenario = Scenario { nodes, ..prompt(41, &[Strike::at_worst(Fault::Lost, WARM + 5 * SECOND, SECOND)]) };
