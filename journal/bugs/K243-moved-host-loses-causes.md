@@ -9,6 +9,10 @@
 **Fix.** [The book keeps the causes](../parted-calls.md#a-change-of-owner), the processes that detach calls, and the classes of late calls.
 In four runs the tester's script now has 3 to 6 calls without a cause, of which up to 2 pass as sure background work. Those were not traced. With no fault it has 2, both marked.
 
+A second tester (a model) still found 2 or 3 in a run, from just before all nodes were killed. Why the second matcher misses them was not found.
+So the book also keeps the classes of such calls. One that began while its matcher could not see every request, and finds no parent, now says `parent_not_found`.
+That also holds beside a silent namesake, where the fault judge found 13 in a run. A timer's call of such a class and time is marked too.
+
 **Tests.** `linking/skip_tests.rs`.
 
 **Cost.** About 35 bytes of a checkpoint for each unsealed detached call. After a move, the first seconds of those processes are matched twice.

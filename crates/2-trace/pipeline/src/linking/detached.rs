@@ -23,6 +23,9 @@ pub(crate) struct Detached {
     #[serde(with = "packed")]
     processes: FxHashMap<Instance, i64>,
     pub(super) late_classes: LateClasses,
+    /// When each process last began such a call of each method.
+    #[serde(with = "packed")]
+    classes: FxHashMap<(Instance, Name), i64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +67,7 @@ impl Detached {
     pub fn take_causes(&mut self, express: &mut Detached) {
         self.causes.extend(express.causes.drain());
         self.processes.extend(express.processes.drain());
+        self.classes.extend(express.classes.drain());
     }
 
     /// For all that a matcher has found by the end of a step. An earlier finding stays, since its matcher saw the request.
@@ -74,6 +78,7 @@ impl Detached {
             self.causes.entry(span.id).or_insert(Cause { request, inference, start_ns, ordinal, is_own }).ordinal =
                 ordinal;
             self.processes.insert(span.instance, start_ns);
+            self.classes.insert((span.instance, span.method), start_ns);
         }
     }
 
@@ -118,10 +123,23 @@ impl Detached {
         self.late_classes.retain(|_, class| class.reaches(began_ns, watermark_ns));
     }
 
+    /// For the fragments of a matcher that may have missed requests up to this time.
+    pub(super) fn doubt_outliving(&self, fragments: &mut [Fragment], blind_until_ns: i64) {
+        for fragment in fragments {
+            if let Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::Unproven) } = fragment
+                && call.start_ns <= blind_until_ns
+                && self.classes.contains_key(&(call.instance, call.method))
+            {
+                *why = Parentless::NotFound;
+            }
+        }
+    }
+
     /// A call that was open may never come.
     pub(super) fn forget(&mut self, sealed: &Ordinals, watermark_ns: i64) {
         let is_recent = |start_ns: i64| watermark_ns.abs_diff(start_ns) < 2 * REQUEST_NS_MAX as u64;
         self.causes.retain(|_, cause| cause.ordinal.map_or(is_recent(cause.start_ns), |it| !sealed.contains(it)));
         self.processes.retain(|_, start_ns| is_recent(*start_ns));
+        self.classes.retain(|_, start_ns| is_recent(*start_ns));
     }
 }

@@ -46,6 +46,8 @@ pub(super) struct Linker {
     strays: Strays,
     /// Its first watermark, if an earlier matcher knew of late calls.
     pub inherited_ns: Option<i64>,
+    /// Its matcher may have missed requests that ended by then: they were linked elsewhere, or are a missed namesake's.
+    pub blind_until_ns: i64,
     /// In an express lane: the main one answers for the spans before this ordinal, and those that began by this time.
     pub foreign: Option<(u64, i64)>,
     /// And for those that may be in a snapshot, which began by this time.
@@ -180,6 +182,7 @@ impl Linker {
             replay: None,
             strays: Strays::default(),
             inherited_ns: None,
+            blind_until_ns: i64::MIN,
             foreign: None,
             snapshots_ns: None,
             orphans: Vec::new(),
@@ -285,11 +288,14 @@ impl Job {
             let (processes, end) = (std::mem::take(&mut self.replayed), self.linker.finished.end());
             self.linker.replay = (!processes.is_empty()).then(|| Replay::new(self.restore(), processes, end));
         }
-        let Linker { matcher, finished, replay, strays, .. } = &mut *self.linker;
+        let Linker { matcher, finished, replay, strays, blind_until_ns, .. } = &mut *self.linker;
         output.replayed.extend(replay.iter_mut().flat_map(|it| it.step(&batches, finished, self.effort, library)));
         replay.take_if(|replay| replay.is_over);
         if self.is_new || self.batches.first().is_some_and(|first| first.ordinals.start < finished.end()) {
             let elsewhere = batches.iter().flat_map(|it| &it.spans).filter(|span| finished.contains(span.ordinal));
+            let left_off_ns =
+                batches.first().filter(|_| self.is_new && finished.end() > 0).map(|first| first.watermark_ns);
+            *blind_until_ns = elsewhere.clone().map(Span::last_ns).chain(left_off_ns).fold(*blind_until_ns, i64::max);
             strays.note(elsewhere.clone());
             matcher.overhear(elsewhere);
             keep_wanted(&mut batches, |ordinal| !finished.contains(ordinal));
@@ -303,7 +309,10 @@ impl Job {
             let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
             let first = batches.first().filter(|_| self.is_new);
             linked.progress.uncovered.extend(first.into_iter().flat_map(|it| self.linker.doubles.holes_before(it)));
-            linked.progress.uncovered.extend(batches.last().into_iter().flat_map(|it| self.linker.namesakes.holes(it)));
+            for hole in batches.last().into_iter().flat_map(|it| self.linker.namesakes.holes(it)) {
+                self.linker.blind_until_ns = self.linker.blind_until_ns.max(hole.until_ns);
+                linked.progress.uncovered.push(hole);
+            }
             seam.add_to(&mut linked, batches.is_empty());
             if !self.linker.knows_open_spans {
                 self.linker.matcher.robbed.note_unknown(&mut linked.fragments);

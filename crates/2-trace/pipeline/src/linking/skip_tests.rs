@@ -135,6 +135,27 @@ fn a_call_that_outlives_its_request_keeps_its_cause_when_its_host_changes_owner(
 }
 
 #[test]
+fn one_whose_cause_an_heir_cannot_find_again_does_not_pass_as_background_work() {
+    let (batches, mut books) = (traffic([-1, 4000]), Books::of_all());
+    let book = books.hosts.entry("host".into()).or_default();
+    store(book, &batches, 0..80);
+    link_all(book, &batches, &[]);
+    book.linked.clear();
+    let mut heirs = books.through_checkpoint_as(true);
+    let heir = heirs.hosts.entry("host".into()).or_default();
+    store(heir, &batches, 160..batches.len());
+    // The batches in between are sealed and gone, and were no pause of the agent.
+    heir.sealed.insert_all(0..heir.unlinked[0].ordinals.start);
+    heir.former_clocks = Default::default();
+    let lone = link_all(heir, &batches, &[]).into_iter().filter_map(|fragment| match fragment {
+        Fragment::Lone { call, why } if call.start_ns < time_ns(40) => Some(why),
+        _ => None,
+    });
+    let lone = Vec::from_iter(lone);
+    assert!(lone.len() > 30 && lone.iter().all(|&why| why == Parentless::NotFound), "{lone:?}");
+}
+
+#[test]
 fn one_that_follows_its_response_does_not_pass_as_background_work_then() {
     for (call_ms, lost_s) in [([30, 35], 40), ([700, 705], 40), ([700, 705], 43), ([2500, 2505], 43)] {
         let parted = parted_by_a_new_owner(call_ms, lost_s);

@@ -313,6 +313,7 @@ impl Book {
             if !now.is_express {
                 self.detached.note(replayed, false);
                 self.detached.restore(fragments);
+                self.detached.doubt_outliving(fragments, linker.blind_until_ns);
                 self.detached.doubt_lone(fragments, linker.inherited_ns.unwrap_or(i64::MIN), progress.watermark_ns);
             }
             self.detached.note(causes, !now.is_express);
