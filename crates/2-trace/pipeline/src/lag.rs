@@ -2,7 +2,7 @@
 //! may lack traces, so it errs on the long side.
 
 use reqpath_catalog::{Lag, State};
-use reqpath_records::MILLISECOND_NS;
+use reqpath_records::{CaptureGap, FINAL_WITHIN_NS, MILLISECOND_NS};
 
 use crate::books::{Book, Stored};
 use crate::lane::Lane;
@@ -12,6 +12,17 @@ use crate::lane::Lane;
 const LINKED_LATE_NS: i64 = 6500 * MILLISECOND_NS;
 
 impl Book {
+    /// From its oldest unsealed span until now, if that is overdue. In a backlog a tree can wait for a long request that
+    /// ended well after it did, so a lag reaches back to here.
+    pub fn overdue(&self, now_ns: i64) -> Option<CaptureGap> {
+        let offset_ns = self.former_clocks.left_off_before(None).map_or(0, |(_, anchor)| anchor.offset_ns);
+        let survivors = self.survivors.iter().filter(|span| !self.sealed.contains(span.ordinal));
+        let batch = self.linked.iter().find(|batch| self.sealed.count_missing(batch.ordinals.clone()) > 0);
+        let from_ns =
+            survivors.map(|span| span.start_ns.saturating_sub(offset_ns)).chain(batch.map(Stored::reach_ns)).min()?;
+        (from_ns < now_ns - FINAL_WITHIN_NS).then_some(CaptureGap { from_ns, until_ns: now_ns })
+    }
+
     pub fn lag(&self, now_ns: i64) -> Lag {
         let linked_late = self.linked.iter().filter(|batch| batch.due_ns.saturating_sub(batch.cut_ns) > LINKED_LATE_NS);
         let is_pending = |batch: &&Stored| self.sealed.count_missing(batch.ordinals.clone()) > self.lent_spans(batch);

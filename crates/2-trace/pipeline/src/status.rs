@@ -49,7 +49,7 @@ impl Accounts {
             unproven: book.account.unproven(),
             gaps: book.account.gaps(),
             losses: book.loss_periods(),
-            long_requests: book.long_requests.0.clone(),
+            long_requests: book.long_requests.0.iter().copied().chain(book.overdue(now_ns)).collect(),
         });
         let pending: u64 = books.hosts.values().map(|book| book.pending()).sum();
         // Books that lack receipts take sealed spans for pending.
