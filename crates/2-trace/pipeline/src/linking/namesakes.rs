@@ -77,7 +77,8 @@ impl Namesakes {
     /// For a next linker.
     pub fn roll(&self) -> Roll {
         let mut roll = self.missed.clone();
-        roll.add(self.agents.iter().filter(|_| self.take_turns).map(|agent| agent.run));
+        let running = self.agents.iter().filter(|agent| self.take_turns && !agent.run.has_stopped);
+        roll.add(running.map(|agent| Run { is_inherited: true, ..agent.run }));
         roll
     }
 
@@ -108,13 +109,14 @@ impl Namesakes {
             (agent.passed_ns, agent.open) =
                 (heard_ns, if self.agents.is_empty() { vec![] } else { batch.open.clone() });
         }
+        let run = agent.run;
         self.agents.push(agent);
         gone.iter_mut().for_each(|agent| agent.pass_on(i64::MAX, batch));
-        self.missed.add(gone.iter().map(|agent| agent.run).filter(|run| took_turns && run.heard_ns < heard_ns));
+        self.missed.add(
+            gone.iter().map(|agent| agent.run).filter(|run| took_turns && !run.has_stopped && run.heard_ns < heard_ns),
+        );
         self.missed.forget_dead(heard_ns);
-        if batch.last {
-            self.missed.note_farewell(source.0);
-        }
+        self.missed.hear(run, self.take_turns);
         if self.take_turns {
             let heard = Vec::from_iter(self.agents.iter().map(|agent| agent.run));
             self.missed.tick_off(&heard);
@@ -312,6 +314,26 @@ mod tests {
         }
         let added = |number| [Some(0), cut_off(number), (number >= 60).then_some(2)];
         assert_eq!(batches_with_a_hole(-1, true, added), Vec::from_iter(46..100));
+    }
+
+    #[test]
+    fn one_that_has_stopped_is_missed_until_its_next_run_or_for_two_minutes() {
+        for (back_at, last_hole) in [(100, 100), (1000, 499)] {
+            let (mut namesakes, mut with_hole) = (Namesakes::default(), Vec::new());
+            for number in 0..600 {
+                if number == 22 {
+                    namesakes = Namesakes::after(namesakes.roll());
+                }
+                let other = [(number < 20, 1), (number >= back_at, 2)].into_iter().filter(|it| it.0);
+                for (agent, stream) in [(0, 0)].into_iter().chain(other.map(|it| (1, it.1))) {
+                    let mut batch = Batch { last: (agent, number) == (1, 19), ..batch(agent, number) };
+                    namesakes.merge((StreamId(stream), batch.watermark_ns), &mut batch);
+                    with_hole.extend(namesakes.holes(&batch).map(|_| number));
+                }
+            }
+            with_hole.dedup();
+            assert!(with_hole == Vec::from_iter(20..=last_hole) && namesakes.missed.is_empty(), "{with_hole:?}");
+        }
     }
 
     #[test]

@@ -30,6 +30,8 @@ pub(super) struct Run {
     pub machine: u64,
     /// How many agents the host had when it was last heard.
     pub company: usize,
+    /// It is missed only because the linker is new.
+    pub is_inherited: bool,
 }
 
 /// The runs that are missed. A new linker misses all of them, until it has heard them take turns.
@@ -53,7 +55,7 @@ impl Roll {
     }
 
     pub(super) fn add(&mut self, runs: impl Iterator<Item = Run>) {
-        for run in runs.filter(|run| !run.has_stopped) {
+        for run in runs {
             if self.0.len() < MISSED_MAX && self.0.iter().all(|missed| missed.stream != run.stream) {
                 self.0.push(run);
             }
@@ -75,13 +77,25 @@ impl Roll {
         });
     }
 
-    /// One that ships a backlog takes no turns, and may end with it.
-    pub(super) fn note_farewell(&mut self, stream: StreamId) {
-        self.0.retain(|missed| missed.stream != stream);
+    /// For each batch. One that stops is missed too, since its machine runs on, and its next run may reach no node.
+    pub(super) fn hear(&mut self, run: Run, takes_turns: bool) {
+        let place = self.0.iter().position(|missed| missed.stream == run.stream);
+        match place.map(|place| &mut self.0[place]) {
+            None => self.add((run.has_stopped && takes_turns).then_some(run).into_iter()),
+            Some(missed) if run.has_stopped => *missed = Run { company: missed.company, ..run },
+            Some(missed) if missed.is_inherited && !takes_turns && run.cuts_ns.1 > missed.cuts_ns.1 => {
+                (missed.cuts_ns.1, missed.heard_ns) = (run.cuts_ns.1, run.heard_ns);
+                if self.0.len() == 1 {
+                    self.0.clear();
+                }
+            }
+            Some(_) => {}
+        }
     }
 
     pub(super) fn forget_dead(&mut self, watermark_ns: i64) {
-        self.0.retain(|missed| watermark_ns.saturating_sub(missed.heard_ns) < REMEMBERED_NS);
+        let kept_ns = |missed: &Run| if missed.has_stopped { MISSED_NS_MAX } else { REMEMBERED_NS };
+        self.0.retain(|missed| watermark_ns.saturating_sub(missed.heard_ns) < kept_ns(missed));
     }
 
     /// What the missed agents have left uncovered, up to this batch of the others.
@@ -102,7 +116,7 @@ impl Book {
     /// The cluster time since which one of its agents is silent, while another is heard.
     pub(crate) fn namesake_missed_since_ns(&self) -> Option<i64> {
         let (linked_ns, anchor) = self.former_clocks.left_off_before(None)?;
-        let heard_ns = self.namesakes.0.iter().map(|run| run.heard_ns).min()?;
+        let heard_ns = self.namesakes.0.iter().filter(|run| !run.has_stopped).map(|run| run.heard_ns).min()?;
         (linked_ns.saturating_sub(heard_ns) >= SILENT_AFTER_NS).then(|| heard_ns.saturating_sub(anchor.offset_ns))
     }
 }
