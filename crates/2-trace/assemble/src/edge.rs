@@ -249,7 +249,13 @@ impl<'a> LoneSpan<'a> {
         let (own, fleet) = (self.span.instance.service(), self.fleet);
         match self.span.kind {
             Kind::Client => !self.span.opaque && service != own && !fleet.services.callees(service).contains(&own),
-            Kind::Server => fleet.routes.strangers(&self.key).is_some_and(|it| it.behind_nat.contains(&service)),
+            Kind::Server => {
+                // A late agent's calls may have come too late to show its NAT.
+                let has_never_joined =
+                    || !fleet.services.callees(service).iter().any(|it| fleet.roles.doers(self.span).contains(it));
+                fleet.routes.strangers(&self.key).is_some_and(|it| it.behind_nat.contains(&service))
+                    || !self.span.opaque && service != own && has_never_joined()
+            }
         }
     }
 

@@ -58,6 +58,11 @@ impl Roles {
         self.doers.get(&(other, work_of(span).1)).map_or(&[], Vec::as_slice)
     }
 
+    /// The services that have done what this span does.
+    pub fn doers(&self, span: &Span) -> &[Name] {
+        self.doers.get(&work_of(span)).map_or(&[], Vec::as_slice)
+    }
+
     pub fn work_of(&self, services: &FxHashSet<Name>) -> impl Iterator<Item = (Name, Work)> {
         let all = self.doers.iter().take_while(|_| !services.is_empty());
         all.flat_map(|(&work, doers)| doers.iter().filter(|it| services.contains(it)).map(move |&it| (it, work)))

@@ -527,11 +527,20 @@ fn known_issue_a_silent_hosts_first_call_through_a_nat_is_not_taken_for_a_users(
 }
 
 /// Host 2 calls a public service through a NAT in second 20, while its agent is silent.
-fn silent_call_among_users<const N: usize>(earlier: [Fragment; N]) -> Trace {
+fn silent_call_among_users(earlier: impl IntoIterator<Item = Fragment>) -> Trace {
     let [client, server] = call(1, 2, 1, 20_000, 20_010);
     let server = Span { peer: Endpoint::new([10, 9, 9, 9].into(), 1), ..server };
     let users = (0..400).map(|user| request(call(100_000 + user, 100 + user as u8 % 100, 1, 0, 1)[1], &[]));
     let mut inputs = shipped(users.chain(earlier).chain([lone(client), request(server, &[])]).collect(), |_| true);
     hold_up(&mut inputs, 2, 19..30);
     trace_of(&assemble_inputs(inputs), 3).clone()
+}
+
+#[test]
+fn a_silent_host_is_suspected_of_a_users_request_if_such_calls_of_its_own_have_never_joined() {
+    let joined = (2..40)
+        .map(|number| call(number, 2, 3, 1000, 1010))
+        .flat_map(|[client, server]| [lone(client), request(server, &[])]);
+    assert_eq!(outline(&[silent_call_among_users([lone(call(2, 2, 200, 1000, 1010)[0])])]), ["3 peer_unproven:h2"]);
+    assert_unmarked(&silent_call_among_users(joined));
 }
