@@ -343,8 +343,12 @@ impl Pulse {
         // What had ended just before a lag began may not be final yet either.
         let unsettled_ms = (FINAL_WITHIN_NS / MILLISECOND_NS) as u64;
         let reaches_period = |host, lag_ms: u64| self.lag_touches(host, lag_ms + unsettled_ms, period);
-        let agents = |lags_ms: &[(Name, u64)], state: &str| {
-            let lags_ms = lags_ms.iter().filter(|&&(host, lag_ms)| reaches_period(Some(host), lag_ms)).map(|it| it.1);
+        // Other hosts' long requests wait for an agent that is catching up.
+        let agents = |lags_ms: &[(Name, u64)], state: &str, is_awaited: bool| {
+            let lags_ms = lags_ms
+                .iter()
+                .filter(|&&(host, lag_ms)| reaches_period(Some(host).filter(|_| !is_awaited), lag_ms))
+                .map(|it| it.1);
             let worst_s = lags_ms.clone().max()?.div_ceil(1000);
             Some(match lags_ms.count() {
                 1 => format!("1 agent is {state} {worst_s} s"),
@@ -353,8 +357,8 @@ impl Pulse {
         };
         let is_behind = self.lag_ms > USUAL_LAG_MS && reaches_period(None, self.lag_ms);
         let causes = [
-            agents(&self.late_by_ms, "late by"),
-            agents(&self.silent_for_ms, "silent for"),
+            agents(&self.late_by_ms, "late by", true),
+            agents(&self.silent_for_ms, "silent for", false),
             rollup.and_then(silences),
             self.uncaptured(period, 0).or_else(|| self.cut_off(period)),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
