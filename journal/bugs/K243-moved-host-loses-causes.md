@@ -11,7 +11,7 @@ In four runs the tester's script now has 3 to 6 calls without a cause, of which 
 
 A second tester (a model) still found 2 or 3 in a run, from just before all nodes were killed. Why the second matcher misses them was not found.
 So the book also keeps the classes of such calls. One that began while its matcher could not see every request, and finds no parent, now says `parent_not_found`.
-That also holds beside a silent namesake, where the fault judge found 13 in a run. A timer's call of such a class and time is marked too.
+That also holds beside a silent namesake, but did not mend seed 50,000,032, which has 12 such calls after a kill. A timer's call of such a class and time is marked too.
 
 **Tests.** `linking/skip_tests.rs`.
 

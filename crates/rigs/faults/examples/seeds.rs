@@ -25,6 +25,9 @@ struct Args {
     /// Runs only the seeds whose first fault is one of these, such as `Deaf,Mute`.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<String>,
+    /// Also judges detached calls' causes, traces' dates, periods of loss and the warnings of answers.
+    #[arg(long)]
+    exact: bool,
     /// Prints the nodes' logs in simulated time, such as `warn,reqpath=debug`.
     #[arg(long, value_name = "FILTER")]
     log: Option<String>,
@@ -71,21 +74,23 @@ fn main() -> ExitCode {
     let threads = args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let (mut failed, mut spans, mut reads, mut costs) = (Vec::new(), 0, 0, BTreeMap::<_, Costs>::new());
     let scenarios = || (args.first..args.first + args.count).map(Scenario::drawn).filter(|it| args.wants(it));
-    run_seeds(scenarios(), threads, |scenario, outcome| match outcome {
-        Ok(verdict) => {
-            println!("ok {scenario}: {verdict}");
-            (spans, reads) = (spans + verdict.acknowledged_spans, reads + verdict.reads);
-            if is_single(scenario) {
-                let costs = costs.entry(fault(scenario)).or_default();
-                costs.longest_acknowledgements.push(verdict.longest_acknowledgement);
-                costs
-                    .prompt_complete_percents
-                    .extend(Some(verdict.prompt_complete.percent()).filter(|it| !it.is_nan()));
+    run_seeds(scenarios().map(|it| Scenario { is_judged_exactly: args.exact, ..it }), threads, |scenario, outcome| {
+        match outcome {
+            Ok(verdict) => {
+                println!("ok {scenario}: {verdict}");
+                (spans, reads) = (spans + verdict.acknowledged_spans, reads + verdict.reads);
+                if is_single(scenario) {
+                    let costs = costs.entry(fault(scenario)).or_default();
+                    costs.longest_acknowledgements.push(verdict.longest_acknowledgement);
+                    costs
+                        .prompt_complete_percents
+                        .extend(Some(verdict.prompt_complete.percent()).filter(|it| !it.is_nan()));
+                }
             }
-        }
-        Err(failure) => {
-            println!("FAILED {:.3000}", failure.account);
-            failed.push(failure.seed);
+            Err(failure) => {
+                println!("FAILED {:.3000}", failure.account);
+                failed.push(failure.seed);
+            }
         }
     });
     print_costs(costs);

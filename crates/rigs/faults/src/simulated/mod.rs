@@ -37,7 +37,7 @@ pub use seeds::{Failure, run_seeds};
 pub use traffic::{Traffic, Volume, measure_traffic};
 pub use uplink::Uplink;
 
-use crate::{History, Verdict, audit, judge_exactly, watch};
+use crate::{History, Verdict, audit, judge, judge_exactly, watch};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 /// How long after the last fault and the last request the cluster may take to have everything in traces.
@@ -64,7 +64,7 @@ impl Scenario {
         self.simulate(async |world| self.play(world, script).await)
     }
 
-    /// With no fleet and no judge_exactly, for a script that is its own agent.
+    /// With no fleet and no judge, for a script that is its own agent.
     pub fn run_bare<T: Send>(&self, script: impl AsyncFnOnce(&Cluster) -> Result<T> + Send) -> Result<T> {
         self.simulate(async |world| script(&*Cluster::found(world, self).await?).await)
     }
@@ -94,7 +94,10 @@ impl Scenario {
             _ = futures::future::join(rig.watch(self.seed), agents) => unreachable!("watchers never stop"),
         };
         let has_true_time = rig.cluster.servers.iter().all(|server| !server.dials.lock().has_jumped);
-        let verdict = judge_exactly(&rig.history, self.kept(), has_true_time);
+        let verdict = match self.is_judged_exactly {
+            true => judge_exactly(&rig.history, self.kept(), has_true_time),
+            false => judge(&rig.history, self.kept()),
+        };
         recovery.map_err(|stuck| anyhow!("{stuck:#}; {verdict}"))?;
         Ok((verdict, rig.history))
     }

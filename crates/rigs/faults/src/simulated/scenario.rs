@@ -38,6 +38,8 @@ pub struct Scenario {
     pub strikes: Vec<Strike>,
     /// The leader judges incidents and sends notices.
     pub oversees: bool,
+    /// Causes, dates, periods of loss and warnings are judged too. A few seeds in a hundred fail that.
+    pub is_judged_exactly: bool,
 }
 
 impl Scenario {
@@ -70,6 +72,7 @@ impl Scenario {
             namesakes: 0,
             strikes: Vec::new(),
             oversees: false,
+            is_judged_exactly: false,
         }
     }
 

@@ -2,6 +2,7 @@ mod absent_agents;
 mod ahead;
 mod clocks;
 mod coverage;
+mod exact;
 mod fleet_cut;
 mod full_disks;
 mod lag;
