@@ -4,9 +4,11 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| A restore waited for a founder that had been removed | An empty node has only its file, which `init` never shortens | On the backup's own members, it waits only for the founders among them. The first of those founds the cluster |
+| A restore waited for a founder that had been removed | An empty node has only its file, which `init` never shortens | On the backup's own members, it waits for those instead. The first founder among them founds the cluster |
 | A second installation of the chart with fewer nodes waited for the first's | The founders were in the Secrets | The chart tells `init` that its hosts are all there are |
 | An upgrade of a failed installation never founded | The Job was rendered only at an installation, since founding at each upgrade would hide a loss of all volumes | The first `init` leaves an order in a Secret. An upgrade's Job founds only while that is unspent |
+
+**A wrong first fix** waited only for the founders that were left. A tester then restored on the last of them while their two replacements were down, and got two clusters.
 
 **Not chosen.** Waiting only for the nodes in `--from`: a port-forward names one. Waiting for a majority: the first nodes would get every copy, and a disk budget would refuse the restore.
 

@@ -90,7 +90,8 @@ impl Node {
         let silent = Vec::from_iter(founders.iter().filter_map(|founder| survey.silence(founder))).join(", ");
         Err(NotFounded::NotYet(match founders.first() {
             _ if !silent.is_empty() => format!(
-                "it has no data, and waits to hear from {silent}. Take any that is gone for good out of `founders`"
+                "it has no data, and waits to hear from {silent}. If any is gone for good, make `founders` list only the nodes that \
+                 are left, as `reqpath init --only` does"
             ),
             Some(first) if *first == self.config.address => return Ok(()),
             Some(first) => format!("{AWAITS_ORDER}, which {first} carries out"),
@@ -128,14 +129,30 @@ pub(crate) fn addresses(backup: &Image) -> Vec<String> {
 }
 
 /// The nodes that a restore waits for, of which the first founds the cluster. `former` are the backup's members. Where
-/// it is restored on those, the founders that had left are not coming back.
+/// it is restored on those, the founders that had left are not coming back. Any member may have taken their place, and
+/// may run on as the old cluster unless it is heard to be empty.
 pub fn founders_of_restore(founders: &[String], own: &String, former: &[String]) -> Vec<String> {
-    match Vec::from_iter(founders.iter().filter(|founder| former.contains(founder)).cloned()) {
-        _ if !former.contains(own) => founders.to_vec(),
-        remaining if remaining.is_empty() => former.to_vec(),
-        remaining => remaining,
+    if !former.contains(own) || founders.iter().all(|founder| former.contains(founder)) {
+        return founders.to_vec();
     }
+    let remaining = founders.iter().filter(|founder| former.contains(founder));
+    remaining.chain(former.iter().filter(|member| !founders.contains(member))).cloned().collect()
 }
 
 const AWAITS_ORDER: &str = "it has no data, and finds no cluster to join. If there is none, run \
                             `reqpath cluster found` or `reqpath cluster restore`";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_waits_for_the_members_that_replaced_founders() {
+        let names = |text: &str| Vec::from_iter(text.chars().map(String::from));
+        for (own, former, awaited) in
+            [("3", "345", "345"), ("5", "456", "456"), ("1", "1234", "123"), ("1", "789", "123")]
+        {
+            assert_eq!(founders_of_restore(&names("123"), &own.into(), &names(former)), names(awaited));
+        }
+    }
+}
