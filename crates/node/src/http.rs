@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use futures::FutureExt;
-use reqpath_access::{Keys, READY_PATH, Server, Vault, machine_hash_key};
+use reqpath_access::{Keys, READY_PATH, Server, machine_hash_key};
 use reqpath_api::{HashKeys, Problem};
 use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
@@ -32,7 +32,7 @@ const BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
 struct Front {
     catalog: Catalog,
     transfers: Arc<Transfers>,
-    vault: Option<Arc<Vault>>,
+    keys: Option<Arc<Keys>>,
     started: OnceLock<(Node, Router)>,
 }
 
@@ -60,15 +60,14 @@ pub async fn serve(
     let keys = config.credentials.as_deref().map(|file| Keys::follow(file, &config.peer_address)).transpose()?;
     let network = TcpNetwork::bind_with(&config.peer_listen, keys.as_ref().map(|keys| keys.peers())).await?;
     let hash_keys = HashKeys::new(keys.as_ref().map_or_else(|| vec![machine_hash_key()], |keys| keys.hash_keys()));
-    let vault = keys.as_ref().and_then(|keys| keys.vault()).map(Arc::new);
-    let server = Server::bind(&config.listen, keys).await?;
+    let server = Server::bind(&config.listen, keys.clone()).await?;
     let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: Arc::new(disk) };
     let catalog = Node::open_catalog(&platform, &config);
     let transfers = Arc::new(Transfers::new(catalog.clone(), &config));
     let front =
-        Arc::new(Front { catalog: catalog.clone(), transfers: transfers.clone(), vault, started: OnceLock::new() });
+        Arc::new(Front { catalog: catalog.clone(), transfers: transfers.clone(), keys, started: OnceLock::new() });
     let routes = Router::new().route(READY_PATH, get(ready)).fallback(once_started).with_state(front.clone());
-    let routes = routes.merge(operator::routes(catalog.clone(), front.vault.clone())).merge(transfers.routes());
+    let routes = routes.merge(operator::routes(catalog.clone(), front.keys.clone())).merge(transfers.routes());
     let work = async {
         founding.carry_out(&catalog, &config).await;
         work(platform, catalog.clone(), &config, kubernetes, &front).await
@@ -108,7 +107,7 @@ async fn work(
     let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
     let routes = reqpath_api::router(node.traces.clone(), node.health.clone()).route(Shipment::PATH, ingest);
     tasks.spawn(
-        reqpath_api::oversee(node.traces.clone(), node.health.clone(), front.vault.clone()).map(|never| match never {}),
+        reqpath_api::oversee(node.traces.clone(), node.health.clone(), front.keys.clone()).map(|never| match never {}),
     );
     if let Some(api) = kubernetes {
         tasks.spawn(keep_naming_addresses(api, node.catalog.clone()).map(|never| match never {}));

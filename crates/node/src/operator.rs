@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use ipnet::IpNet;
-use reqpath_access::Vault;
+use reqpath_access::{Keys, Vault};
 use reqpath_catalog::{
     Catalog, Command, OversightCommand, ProposeError, RaiseError, Receiver, Rejection, Reply, RetentionOrder,
     SettingsCommand, State as Cluster,
@@ -107,17 +107,33 @@ pub enum Outcome {
 pub type Refusal = (StatusCode, String);
 
 /// Served before the node has started too, since that is when an override is needed.
-pub(crate) fn routes(catalog: Catalog, vault: Option<Arc<Vault>>) -> Router {
-    let handle = async |State((catalog, vault)): State<(Catalog, Option<Arc<Vault>>)>, Json(mut order)| {
-        if let (Order::Notify { receivers, .. }, Some(vault)) = (&mut order, vault) {
-            catalog.barrier().await.map_err(unavailable)?;
-            if catalog.has_fourth_level() {
-                receivers.iter_mut().for_each(|it| *it = it.with_url(vault.encrypt(it.url())));
-            }
-        }
-        obey(&catalog, order).await.map(Json)
+pub(crate) fn routes(catalog: Catalog, keys: Option<Arc<Keys>>) -> Router {
+    let handle = async |State((catalog, keys)): State<(Catalog, Option<Arc<Keys>>)>, Json(order)| match keys
+        .and_then(|keys| keys.vault())
+    {
+        Some(vault) => obey_with(&vault, &catalog, order).await.map(Json),
+        None => obey(&catalog, order).await.map(Json),
     };
-    Router::new().route(PATH, post(handle)).with_state((catalog, vault))
+    Router::new().route(PATH, post(handle)).with_state((catalog, keys))
+}
+
+/// Encrypts receivers' addresses, from the level on at which every node can read them.
+async fn obey_with(vault: &Vault, catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
+    let encrypted = |all: &[Receiver]| Vec::from_iter(all.iter().map(|it| it.with_url(vault.encrypt(it.url()))));
+    match order {
+        Order::Notify { receivers, link } => {
+            catalog.barrier().await.map_err(unavailable)?;
+            notify(catalog, if catalog.has_fourth_level() { encrypted(&receivers) } else { receivers }, link).await
+        }
+        Order::FinishUpgrade => {
+            let outcome = obey(catalog, order).await?;
+            let (known, link) = catalog.read(|Cluster { oversight, .. }| {
+                (Vec::from_iter(oversight.notify.receivers.values().cloned()), oversight.notify.link.clone())
+            });
+            if encrypted(&known) == known { Ok(outcome) } else { notify(catalog, encrypted(&known), link).await }
+        }
+        order => obey(catalog, order).await,
+    }
 }
 
 pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {

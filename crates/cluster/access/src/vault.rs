@@ -22,10 +22,11 @@ impl Vault {
     }
 
     /// One address always gives the same, so that an order which is repeated changes nothing. One that is only an origin,
-    /// or is no URL, stays as it is.
+    /// is encrypted already or is no URL, stays as it is.
     pub fn encrypt(&self, address: &str) -> String {
-        let origin = Url::parse(address).map(|url| url.origin().ascii_serialization());
-        let Some(origin) = origin.ok().filter(|it| it != address.trim_end_matches('/')) else { return address.into() };
+        let origin =
+            Url::parse(address).ok().filter(|_| !address.contains(MARK)).map(|url| url.origin().ascii_serialization());
+        let Some(origin) = origin.filter(|it| it != address.trim_end_matches('/')) else { return address.into() };
         let tag = hmac::sign(&self.nonces, address.as_bytes());
         let (nonce, mut text) = (*tag.as_ref().first_chunk().expect("a tag is longer"), address.as_bytes().to_vec());
         let done = self.cipher.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut text);
@@ -33,12 +34,16 @@ impl Vault {
         format!("{origin}{MARK}{}{}", hex::encode(nonce), hex::encode(text))
     }
 
-    /// `None` if it was encrypted under another key.
-    pub fn decrypt(vault: Option<&Vault>, stored: &str) -> Option<String> {
+    /// `None` if it was encrypted under none of these keys.
+    pub fn decrypt(keys: &[HashKey], stored: &str) -> Option<String> {
         let Some((_, encrypted)) = stored.split_once(MARK) else { return Some(stored.into()) };
+        keys.iter().find_map(|&key| Vault::new(key).open(encrypted))
+    }
+
+    fn open(&self, encrypted: &str) -> Option<String> {
         let mut bytes = hex::decode(encrypted).ok()?;
         let (nonce, text) = bytes.split_first_chunk_mut::<NONCE_LEN>()?;
-        let address = vault?.cipher.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), text).ok()?;
+        let address = self.cipher.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), text).ok()?;
         String::from_utf8(address.to_vec()).ok()
     }
 }
@@ -49,13 +54,14 @@ mod tests {
 
     #[test]
     fn only_its_own_key_gives_an_address_back() {
-        let [own, other] = [b"a", b"b"].map(|secret| Vault::new(HashKey::derive(secret)));
+        let [own, other] = [b"a", b"b"].map(|secret| HashKey::derive(secret));
+        let (vault, keys) = (Vault::new(own), [other, own]);
         let address = "https://user:CANARY@hooks.invalid:8443/CANARY?CANARY";
-        let stored = own.encrypt(address);
+        let stored = vault.encrypt(address);
         assert!(stored.starts_with("https://hooks.invalid:8443/#") && !stored.contains("CANARY"));
-        assert_eq!(stored, own.encrypt(address));
-        let opened = [Some(&own), Some(&other), None].map(|vault| Vault::decrypt(vault, &stored));
+        assert!(stored == vault.encrypt(address) && stored == vault.encrypt(&stored));
+        let opened = [2, 1, 0].map(|count| Vault::decrypt(&keys[..count], &stored));
         assert_eq!(opened, [Some(address.into()), None, None]);
-        assert_eq!(Vault::decrypt(None, &own.encrypt("http://a:9093")).unwrap(), "http://a:9093");
+        assert_eq!(Vault::decrypt(&[], &vault.encrypt("http://a:9093")).unwrap(), "http://a:9093");
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use reqpath_access::Vault;
+use reqpath_access::{Keys, Vault};
 use reqwest::{Client, Response, Url};
 use serde_json::Value;
 
@@ -29,13 +29,14 @@ pub trait Courier: Send + Sync + 'static {
     }
 }
 
-pub(super) struct HttpCourier(pub Option<Arc<Vault>>);
+pub(super) struct HttpCourier(pub Option<Arc<Keys>>);
 
 #[async_trait]
 impl Courier for HttpCourier {
     fn address(&self, stored: &str) -> Result<String, String> {
         let other_key = "its address was given under other credentials. Run `reqpath cluster notify` again";
-        Vault::decrypt(self.0.as_deref(), stored).ok_or_else(|| other_key.into())
+        let keys = self.0.as_ref().map(|keys| keys.hash_keys()).unwrap_or_default();
+        Vault::decrypt(&keys, stored).ok_or_else(|| other_key.into())
     }
 
     async fn deliver(&self, letter: Letter) -> Result<(), String> {
