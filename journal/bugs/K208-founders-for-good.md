@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix |
 | --- | --- | --- |
 | A restore waited for a founder that had been removed | An empty node has only its file, which `init` never shortens | On the backup's own members, it waits for those instead. The first founder among them founds the cluster |
-| A second installation of the chart with fewer nodes waited for the first's | The founders were in the Secrets | The chart tells `init` that its hosts are all there are |
+| A second installation of the chart with fewer nodes waited for the first's | The founders were in the Secrets | The chart tells `init` that its hosts are all there are. A node that waits starts again when its `founders` change |
 | An upgrade of a failed installation never founded | The Job was rendered only at an installation, since founding at each upgrade would hide a loss of all volumes | The first `init` leaves an order in a Secret. An upgrade's Job founds only while that is unspent |
 
 **A wrong first fix** waited only for the founders that were left. A tester then restored on the last of them while their two replacements were down, and got two clusters.

@@ -7,13 +7,16 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use reqpath_catalog::Catalog;
 
 use crate::Config;
 
+const REREAD_INTERVAL: Duration = Duration::from_secs(1);
+
 pub struct Founding {
+    file: PathBuf,
     /// `init` leaves it, and the node deletes it.
     order: PathBuf,
     /// Says that the node has been in a cluster, and holds that cluster's origin.
@@ -22,7 +25,11 @@ pub struct Founding {
 
 impl Founding {
     pub fn beside(config: &Path) -> Self {
-        Founding { order: config.with_extension("found"), record: config.with_extension("cluster") }
+        Founding {
+            file: config.into(),
+            order: config.with_extension("found"),
+            record: config.with_extension("cluster"),
+        }
     }
 
     /// The file names itself, so a copy of it is no order.
@@ -52,6 +59,17 @@ impl Founding {
             // The folder may be read-only, and the node then goes by its file alone.
             let _ = fs::write(&self.record, format!("{}\n", catalog.origin()));
         }
+    }
+
+    /// Returns if the node's file gets other founders while it is in no cluster. Nothing restarts a pod that only waits.
+    pub(crate) async fn await_other_founders(&self, catalog: &Catalog, config: &Config) {
+        while catalog.cluster() == 0 {
+            if Config::load(&self.file).is_ok_and(|now| now.founders != config.founders) {
+                return;
+            }
+            tokio::time::sleep(REREAD_INTERVAL).await;
+        }
+        std::future::pending().await
     }
 
     /// A file for loopback has no other machine to be copied to, so it is its own order until it has a record.

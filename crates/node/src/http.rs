@@ -41,6 +41,7 @@ pub enum Restart {
     /// An override took it for dead.
     Abandoned,
     ToFreeNames,
+    WithOtherFounders,
 }
 
 /// Returns only with the reason why the node cannot go on.
@@ -78,6 +79,7 @@ pub async fn serve(
         never = follow_backlog(catalog.clone(), on_backlog) => match never {},
         () = catalog.abandoned() => Ok(Restart::Abandoned),
         () = await_renewal(&catalog) => Ok(Restart::ToFreeNames),
+        () = founding.await_other_founders(&catalog, &config) => Ok(Restart::WithOtherFounders),
         worked = work => worked.map(|never| match never {}),
     }
 }

@@ -110,3 +110,15 @@ fn a_file_with_other_line_ends_is_not_said_to_have_changed() {
 fn a_node_with_a_name_listens_in_both_families() {
     assert_eq!(first_file(&["a.invalid"]).matches("[::]:").count(), 2, "it listens only on IPv4");
 }
+
+#[test]
+fn a_node_that_waits_for_a_founder_goes_on_once_its_file_lacks_that() {
+    let (folder, port) = (tempfile::tempdir().unwrap(), crate::support::free_ports());
+    let ask = |what: &str| run(folder.path(), what);
+    let status = || ask(&format!("status --credentials reader.credentials --from https://127.0.0.1:{port}"));
+    ask(&format!("init 127.0.0.1:{port},127.0.0.1:{} --dir .", port + 1)).unwrap();
+    let _node = start_node(folder.path(), 1);
+    eventually(|| status().err().filter(|why| why.contains("waits to hear from")).ok_or("it does not wait".into()));
+    ask(&format!("init 127.0.0.1:{port} --only --dir .")).unwrap();
+    eventually(status);
+}
