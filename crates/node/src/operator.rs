@@ -119,18 +119,15 @@ pub(crate) fn routes(catalog: Catalog, keys: Option<Arc<Keys>>) -> Router {
 
 /// Encrypts receivers' addresses, from the level on at which every node can read them.
 async fn obey_with(vault: &Vault, catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
-    let encrypted = |all: &[Receiver]| Vec::from_iter(all.iter().map(|it| it.with_url(vault.encrypt(it.url()))));
     match order {
-        Order::Notify { receivers, link } => {
-            catalog.barrier().await.map_err(unavailable)?;
-            notify(catalog, if catalog.has_fourth_level() { encrypted(&receivers) } else { receivers }, link).await
-        }
+        Order::Notify { receivers, link } => notify(catalog, receivers, link, Some(vault)).await,
         Order::FinishUpgrade => {
             let outcome = obey(catalog, order).await?;
             let (known, link) = catalog.read(|Cluster { oversight, .. }| {
                 (Vec::from_iter(oversight.notify.receivers.values().cloned()), oversight.notify.link.clone())
             });
-            if encrypted(&known) == known { Ok(outcome) } else { notify(catalog, encrypted(&known), link).await }
+            let has_secrets = known.iter().any(|it| vault.encrypt(it.url()) != it.url());
+            if has_secrets { notify(catalog, known, link, Some(vault)).await } else { Ok(outcome) }
         }
         order => obey(catalog, order).await,
     }
@@ -196,7 +193,7 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
             commit(catalog, Command::Settings(SettingsCommand::Retain(retention))).await
         }
         Order::Unmonitored { add, remove } => declare_unmonitored(catalog, add, remove).await,
-        Order::Notify { receivers, link } => notify(catalog, receivers, link).await,
+        Order::Notify { receivers, link } => notify(catalog, receivers, link, None).await,
         Order::CloseIncident { id } => close_incident(catalog, id).await,
         Order::AbandonMissing => {
             catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(not_overridden)
@@ -232,7 +229,12 @@ async fn declare_unmonitored(catalog: &Catalog, add: Vec<IpNet>, remove: Vec<IpN
     Ok(Outcome::Unmonitored { ranges: ranges() })
 }
 
-async fn notify(catalog: &Catalog, receivers: Vec<Receiver>, link: Option<String>) -> Result<Outcome, Refusal> {
+async fn notify(
+    catalog: &Catalog,
+    mut receivers: Vec<Receiver>,
+    link: Option<String>,
+    vault: Option<&Vault>,
+) -> Result<Outcome, Refusal> {
     let is_web = |text| url::Url::parse(text).is_ok_and(|url| ["http", "https"].contains(&url.scheme()));
     if !receivers.iter().map(Receiver::url).chain(link.as_deref()).all(is_web) {
         return Err((
@@ -246,6 +248,9 @@ async fn notify(catalog: &Catalog, receivers: Vec<Receiver>, link: Option<String
     catalog.barrier().await.map_err(unavailable)?;
     if !catalog.has_third_level() {
         return Err((StatusCode::CONFLICT, "run `reqpath cluster finish-upgrade` first".into()));
+    }
+    if let Some(vault) = vault.filter(|_| catalog.has_fourth_level()) {
+        receivers.iter_mut().for_each(|it| *it = it.with_url(vault.encrypt(it.url())));
     }
     commit(catalog, Command::Oversight(OversightCommand::Notify { receivers, link })).await
 }
