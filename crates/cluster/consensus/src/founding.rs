@@ -58,13 +58,15 @@ impl Node {
     pub async fn found_if_ordered(self: &Arc<Self>, seat: &Seat, survey: &Survey) -> Result<Identity, String> {
         *self.founding_check.lock() = self.check_all_are_new(&self.config.founders, survey);
         let order = self.founding.lock().take().filter(|order| !order.done.is_closed());
-        let mut former = order.as_ref().and_then(|order| order.backup.as_ref()).map(addresses).unwrap_or_default();
-        if former.contains(&self.config.address) {
-            // One that had left and runs again may take itself for the first.
-            former.extend(self.config.founders.iter().filter(|it| survey.answers.contains_key(*it)).cloned());
+        let mut founders = self.config.founders.clone();
+        if let Some(backup) = order.as_ref().and_then(|order| order.backup.as_ref()) {
+            founders = founders_of_restore(&founders, &self.config.address, &self.former_members(backup).await);
         }
-        let founders = founders_of_restore(&self.config.founders, &self.config.address, &former);
-        match (order, self.check_all_are_new(&founders, survey)) {
+        let check = match founders == self.config.founders {
+            true => self.check_all_are_new(&founders, survey),
+            false => self.check_all_are_new(&founders, &self.survey_widely(founders.clone()).await),
+        };
+        match (order, check) {
             (Some(Founding { backup, done }), Ok(())) => {
                 *self.founders.lock() = founders;
                 let identity = self.found(seat, backup).await;
@@ -80,6 +82,16 @@ impl Node {
                 })
             }
         }
+    }
+
+    /// A backup's members. On one of them, also the founders that run again, since they may take themselves for the first.
+    pub async fn former_members(self: &Arc<Self>, backup: &Image) -> Vec<String> {
+        let mut former = Vec::from_iter(backup.books.membership.nodes().map(|(_, seat)| seat.address.clone()));
+        if former.contains(&self.config.address) {
+            let others = self.config.founders.iter().filter(|founder| !former.contains(founder)).cloned().collect();
+            former.extend(self.survey(others, false).await.answers.into_keys());
+        }
+        former
     }
 
     /// Guards against an order that is given by mistake.
@@ -122,10 +134,6 @@ impl Node {
         self.log.write([Record::Identity(identity), first]).await;
         identity
     }
-}
-
-pub(crate) fn addresses(backup: &Image) -> Vec<String> {
-    backup.books.membership.nodes().map(|(_, seat)| seat.address.clone()).collect()
 }
 
 /// The nodes that a restore waits for, of which the first founds the cluster. `former` are the backup's members. Where

@@ -11,7 +11,7 @@ use reqpath_platform::{NodeId, Platform, tagged};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::founding::{NotFounded, addresses};
+use crate::founding::NotFounded;
 use crate::messages::Request;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::proposals::ANSWER_LIMIT;
@@ -105,7 +105,7 @@ impl<S: State> Replica<S> {
         self.node.check_restoring()?;
         let image = self.node.machine.decode(snapshot).await;
         let mut image = image.map_err(|cause| NotFounded::NotYet(cause.to_string()))?;
-        let members = addresses(&image);
+        let members = self.node.former_members(&image).await;
         adapt((&mut *image.state as &mut dyn Any).downcast_mut().expect("it was made as an S"), members);
         self.node.order_founding(Some(image)).await
     }

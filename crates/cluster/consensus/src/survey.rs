@@ -136,7 +136,7 @@ impl Node {
 
     /// Asks every address that might belong to the cluster.
     pub async fn survey_widely(self: &Arc<Self>, also: impl IntoIterator<Item = String>) -> Survey {
-        let mut addresses: BTreeSet<_> = self.config.founders.iter().cloned().chain(also).collect();
+        let mut addresses: BTreeSet<_> = self.founders.lock().iter().cloned().chain(also).collect();
         addresses.insert(self.config.address.clone());
         addresses.extend(self.addresses.lock().values().cloned());
         addresses.extend(self.history().membership.nodes().map(|(_, seat)| seat.address.clone()));

@@ -6,6 +6,7 @@ mod membership;
 mod one_history;
 mod random_faults;
 mod releases;
+mod replaced_founders;
 mod rig;
 mod service;
 mod sound_majority;
