@@ -16,3 +16,6 @@ If fewer are sealed and several hosts are in doubt, nothing cheap tells whose ar
 | Take the surplus off every row's drops | It would hide the hosts' later, true losses for good |
 
 **Test.** `writing_off_a_checkpoint_gives_up_no_span`.
+
+**K576.** A tester then lost a checkpoint under a retention of 15 s. The rows had 94 spans `written_off`, of which 91 had been sealed and had expired. The same sums now bound those too:
+`a_row_declares_the_written_off_spans_that_may_be_sealed`.

@@ -96,7 +96,7 @@ impl DraftStatus {
         let is_in_doubt = may_be_written_off || !intake.unknown.is_empty();
         let stored = if is_in_doubt { self.sealed + intake.were_pending } else { 0 };
         total.pending = total.stored.max(stored).saturating_sub(self.sealed) + self.withheld;
-        self.written_off.restore_sealed(&mut total, &mut intake.hosts, stored);
+        self.written_off.restore_sealed(&mut total, &mut intake, stored);
         let mut unaccounted_hosts = self.expired.keys().copied().collect::<Vec<_>>();
         unaccounted_hosts.retain(|&host| intake.unknown.contains(&Group::of(host)));
         unaccounted_hosts.sort_unstable();

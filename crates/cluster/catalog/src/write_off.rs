@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::{MISSING, WRITTEN_OFF, add_count, take_count};
 use crate::migration::Released;
-use crate::{HostAccount, Rejection, Start, State};
+use crate::{Intake, Rejection, Start, State};
 
 /// A checkpoint with no copy left keeps its hosts waiting and the whole feed on the disks. Packs and traces can nearly
 /// replace it, so it is waited for only this long, in case a node that was taken for dead brings it back.
@@ -38,10 +38,13 @@ impl WrittenOff {
 
     /// An owner gives up all that it cannot tell is sealed. The catalog knows how much is, and so how much is `stored`.
     /// Any more than the owners have counted is of accounts that were lost, and takes nothing off the lost traces.
-    pub fn restore_sealed(self, total: &mut Ledger, hosts: &mut [HostAccount], stored: u64) {
+    pub fn restore_sealed(self, total: &mut Ledger, Intake { hosts, unknown, .. }: &mut Intake, stored: u64) {
         let mut unexplained = stored.saturating_sub(total.stored);
         let unproven = hosts.iter().filter_map(|host| host.unproven).sum();
-        hosts.iter_mut().for_each(|host| restore_to_host(host, unproven, unexplained));
+        let others = hosts.iter().map(|host| counted_as_lost(&host.ledger)).sum::<u64>().saturating_sub(unproven);
+        // Hosts whose books cannot be read have sealed spans too.
+        let sealed = if unknown.is_empty() { unexplained } else { unexplained.min(unproven) };
+        hosts.iter_mut().for_each(|it| restore_to_host(&mut it.ledger, it.unproven, [unproven, others], sealed));
         for (reason, most) in [(MISSING, unproven), (WRITTEN_OFF, u64::MAX), (MISSING, u64::MAX)] {
             unexplained -= move_to_stored(total, reason, most.min(unexplained));
         }
@@ -51,16 +54,22 @@ impl WrittenOff {
     }
 }
 
-/// Of all that the hosts count as lost, `sealed` spans are not. Whose those are shows only if they are all or none of
-/// the `unproven` ones, or one host has these.
-fn restore_to_host(HostAccount { ledger, unproven: own, .. }: &mut HostAccount, unproven: u64, sealed: u64) {
-    let (own, sealed_besides) = (own.unwrap_or(0), sealed.saturating_sub(unproven));
+/// Of all that the hosts count as lost, `sealed` spans are not. The `unproven` ones are taken to be among those, and the
+/// `others` not, as far as the sums allow. What the sums leave open is declared.
+fn restore_to_host(ledger: &mut Ledger, own: Option<u64>, [unproven, others]: [u64; 2], sealed: u64) {
+    let (own, sealed_others, stored_before) = (own.unwrap_or(0), sealed.saturating_sub(unproven), ledger.stored);
     let restored = move_to_stored(ledger, MISSING, own.min(sealed));
-    ledger.in_traces += restored;
-    let surely_sealed = sealed.saturating_sub(unproven - own);
-    let missing = ledger.dropped_by_reason.get(&MISSING.into()).copied().unwrap_or(0);
-    let uncertain = restored.saturating_sub(surely_sealed) + missing.min(sealed_besides);
-    add_count(&mut ledger.unseen, Ledger::UNCERTAIN.into(), uncertain);
+    let maybe_lost = restored.saturating_sub(sealed.saturating_sub(unproven - own));
+    let own_others = counted_as_lost(ledger);
+    let surely_sealed = sealed_others.saturating_sub(others.saturating_sub(own_others)).min(own_others);
+    let written_off = move_to_stored(ledger, WRITTEN_OFF, surely_sealed);
+    move_to_stored(ledger, MISSING, surely_sealed - written_off);
+    ledger.in_traces += ledger.stored - stored_before;
+    add_count(&mut ledger.unseen, Ledger::UNCERTAIN.into(), maybe_lost + own_others.min(sealed_others) - surely_sealed);
+}
+
+fn counted_as_lost(ledger: &Ledger) -> u64 {
+    [MISSING, WRITTEN_OFF].into_iter().filter_map(|reason| ledger.dropped_by_reason.get(&reason.into())).sum()
 }
 
 /// Returns how many there were to move.
@@ -121,5 +130,20 @@ impl State {
             *spans.get_or_insert(0) += summary.spans;
         }
         spans
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_declares_the_written_off_spans_that_may_be_sealed() {
+        for (sealed, dropped, uncertain) in [(0, 40, 0), (5, 40, 5), (97, 3, 3), (100, 0, 0)] {
+            let dropped_by_reason = [(WRITTEN_OFF.into(), 40)].into();
+            let mut row = Ledger { captured: 40, dropped: 40, dropped_by_reason, ..Ledger::default() };
+            restore_to_host(&mut row, None, [0, 100], sealed);
+            assert_eq!((row.dropped, row.unseen.values().sum::<u64>(), row.adds_up()), (dropped, uncertain, true));
+        }
     }
 }
