@@ -8,5 +8,9 @@
 
 **Fix.** The check was wrong. It now passes over a client's `connect` that succeeded and took that long, and no other span.
 
-**Left.** In one of those runs, with four other live checks on the same four cores, one of Java's unread calls was not joined to its server's span.
+**A second reliance on time.** In 1 of 10 runs a `curl` that lives for a second was not read, which the check needs to show that an agent was at work. The cause was not found.
+In 60 more tries on busy cores it was read within 50 to 250 ms. A guess: to place a uprobe the kernel waits for other processes' locks, and those were starved.
+That one `curl` now goes on until it is read, for up to 30 s. So a process that is never read still fails the check, but one that is read late does not.
+
+**Left.** In one run, with four other live checks on the same four cores, one of Java's unread calls was not joined to its server's span.
 A guess: nginx paused for 250 ms within that long response, which ends an unread call. The check still fails then.

@@ -324,7 +324,14 @@ def last_start_ns(records: Path) -> int:
 def a_server_outside_the_namespaces_is_left_alone(done: Run) -> None:
     command = ("env", "OTEL_SERVICE_NAME=outside", *SERVERS["threads"], 443)
     outside = done.stack.outside.serve("outside", 443, *command, cwd=done.folder)
-    done.stack.client.run("curl", "--insecure", "--rate", "20/s", "https://outside/orders/[1-20]")
+    curl = done.stack.client.start("curl", "curl", "--insecure", "--rate", "20/s", "https://outside/orders/[1-600]")
+
+    def is_over() -> bool:
+        methods = [span["method"] for span in done.spans() if span["service"] == "curl"]
+        return (len(methods) >= 20 and ORDER[0] in methods) or curl.child.poll() is not None
+
+    wait_for("curl to be read", is_over)
+    curl.stop()
     done.settle()
     expect([has_uprobes(outside), has_uprobes(done.servers["threads"])], [False, True], "uprobes outside and inside")
     expect([span for span in done.spans() if span["service"] == "outside"], [], "its spans")
