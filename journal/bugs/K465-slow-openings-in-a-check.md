@@ -12,5 +12,6 @@
 In 60 more tries on busy cores it was read within 50 to 250 ms. A guess: to place a uprobe the kernel waits for other processes' locks, and those were starved.
 That one `curl` now goes on until it is read, for up to 30 s. So a process that is never read still fails the check, but one that is read late does not.
 
-**Left.** In one run, with four other live checks on the same four cores, one of Java's unread calls was not joined to its server's span.
-A guess: nginx paused for 250 ms within that long response, which ends an unread call. The check still fails then.
+**A short span (WB23).** In 2 of 14 runs one of Java's unread calls was not joined to its server's span, both times for the response of 200 KB. A pause of 250 ms ended an unread call, even within a record,
+as when its client is slow to read. Such a pause now ends nothing, and one after a full record must last a second: `a_long_response_goes_on_past_a_pause_within_a_record_or_after_a_full_one`.
+That this was the cause in those runs is an inference.

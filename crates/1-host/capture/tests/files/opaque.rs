@@ -528,6 +528,17 @@ fn a_server_that_closes_at_its_clients_goodbye_has_not_dropped_the_call() {
 }
 
 #[test]
+fn a_long_response_goes_on_past_a_pause_within_a_record_or_after_a_full_one() {
+    let response = [data(16_401).repeat(3), data(900)].concat();
+    for (cut, pause_tenths) in [(40_000, 30), (3 * 16_406, 9)] {
+        let mut recording = tls13(&[]);
+        crate::tcp::idle(recording.ask(data(200)).answer(&response[..cut]), pause_tenths);
+        let found = recording.answer(&response[cut..]).read();
+        assert_eq!(found.durations_ms(Kind::Client), [100 * i64::from(pause_tenths) + 2]);
+    }
+}
+
+#[test]
 fn a_request_that_passes_for_a_goodbye_is_counted() {
     let mut recording = tls13(&[]);
     recording.ask(data(100)).answer(data(300)).wait_ms(2000).send(SERVER, Flag::Fin, b"");

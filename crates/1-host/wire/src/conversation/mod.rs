@@ -11,7 +11,7 @@ pub use self::ending::Ending;
 use self::inside::Inside;
 pub use self::inside::Plaintext;
 use crate::call::{Lapse, Stage};
-use crate::calls::{Calls, Handover};
+use crate::calls::{Calls, Handover, QUIET_NS};
 use crate::framer::Framer;
 use crate::opening::{Opening, SLOW_CONNECT_NS};
 use crate::parser::{Parser, Place, Sample};
@@ -424,6 +424,13 @@ impl Conversation {
         calls_at(&mut self.open, &mut self.probation, findings, now_ns).end_probation();
         self.lapse(now_ns, findings);
         let settled = |call: &mut Call| matches!(call.stage, Stage::Settling { until_ns } if until_ns <= now_ns);
+        if self.is_server_amid_record() {
+            self.open
+                .front_mut()
+                .filter(|call| call.is_settling())
+                .into_iter()
+                .for_each(|call| call.settle(now_ns.max(call.end_ns.unwrap_or(now_ns)), QUIET_NS));
+        }
         findings.finished.extend(self.open.pop_front_if(settled));
         for call in self.open.iter_mut().take_while(|call| now_ns - call.start_ns > REQUEST_NS_MAX) {
             if call.for_client || call.for_server {
@@ -435,6 +442,12 @@ impl Conversation {
         if self.open.is_empty() && self.open.capacity() > 1 {
             self.open = VecDeque::new();
         }
+    }
+
+    /// Then its response goes on however long it pauses, as for a client that is slow to read.
+    fn is_server_amid_record(&self) -> bool {
+        let State::Reading { framers: [_, server], .. } = &self.state else { return false };
+        self.protocol == Protocol::Tls && server.is_in_step() && !server.is_between_units()
     }
 
     fn lapse(&mut self, now_ns: i64, findings: &mut Findings) {

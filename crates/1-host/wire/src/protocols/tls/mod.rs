@@ -20,7 +20,8 @@ use crate::turns::{ALIKE_BYTES, FULL_PACKET_BYTES, LAST_WORD_BYTES_MAX, Likeness
 use crate::{Call, Position, Role, UNDECIDED_NS_MAX, big_endian};
 
 pub(crate) const HEADER_BYTES: usize = 5;
-const RECORD_BYTES_MAX: usize = (1 << 14) + 2048;
+const PLAIN_BYTES_MAX: usize = 1 << 14;
+const RECORD_BYTES_MAX: usize = PLAIN_BYTES_MAX + 2048;
 
 const CHANGE_CIPHER_SPEC: u8 = 20;
 const ALERT: u8 = 21;
@@ -286,6 +287,8 @@ impl Tls {
     /// If a server's record may belong to a response, the pause that ends that response.
     fn server_record(&mut self, body_bytes: usize, calls: &mut Calls) -> Option<i64> {
         match self.phase {
+            // A full record is seldom a response's last.
+            Phase::Talking if body_bytes > PLAIN_BYTES_MAX => Some(UNDECIDED_NS_MAX),
             Phase::Talking => Some(QUIET_NS),
             Phase::Tickets { first: None } => {
                 self.phase = Phase::Tickets { first: Some((body_bytes, calls.now_ns)) };
