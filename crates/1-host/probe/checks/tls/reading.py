@@ -193,6 +193,9 @@ class Run:
         """A client's spans, and its server's."""
         ends = {connection(span) for span in spans if span["service"] == name}
         timely = [span for span in spans if since_ns <= span["start_ns"] < until_ns and not is_slow_opening(span)]
+        # A pool may close a spare connection that it has never used. Its span has no outcome, and is its only one.
+        counts = Counter(map(connection, spans))
+        timely = [it for it in timely if (it["method"], it["error"], counts[connection(it)]) != ("handshake", None, 1)]
         return [[span for span in timely if span["kind"] == kind and connection(span) in ends] for kind in SIDES]
 
     def traces(self) -> list[list[Span]]:
