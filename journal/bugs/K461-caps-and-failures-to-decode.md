@@ -57,6 +57,9 @@ Each test failed before its fix. They are in `undecoded.rs`, unless another file
 One gate, `Findings::take_finished`, takes the success from any call that has no end, and only a parser that has framed the whole answer gives an end with a success.
 A type for "a whole answer" was weighed and not built: each parser would make its values itself, so it would have caught none of the cases above.
 
+**A fault of this fix (K585).** An independent tester (a model) found that a route between NATS servers counted lost messages for its own operations. Only a connection that has carried a client's message does now:
+`a_route_between_nats_servers_loses_no_message`.
+
 **Cost.** A capture whose snap length cuts HTTP/1's heads has statuses and failures, but no successes. Taking the client's next request for proof was not built:
 it would hold only within 250 ms, so busy connections would have outcomes and idle ones none.
 

@@ -141,3 +141,9 @@ fn many_amqp_consumers_cost_no_channel_its_confirmations() {
     let asked = [method(85, 10, &[1]), (0..5000).flat_map(consume).collect(), publish("jobs", "a")].concat();
     assert_eq!(played(&[(CLIENT, &asked), (SERVER, &settle(120, 1, false))]).calls(), ["send jobs 0 failed"]);
 }
+
+#[test]
+fn a_route_between_nats_servers_loses_no_message() {
+    let found = played(&[(CLIENT, b"CONNECT {}\r\n"), (CLIENT, b"RS+ $G jobs\r\n"), (SERVER, b"RS+ $G news\r\n")]);
+    assert_eq!((found.unseen("unrecorded_messages"), found.has_loss()), (0, false));
+}

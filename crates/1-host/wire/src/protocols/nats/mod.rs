@@ -30,6 +30,8 @@ pub(super) struct Nats {
     /// By role, the tag of the call that ends with the passing message.
     ending: [Option<u64>; 2],
     replies: Replies,
+    /// A route between servers opens as a client's connection does, but has operations of its own.
+    has_had_message: bool,
 }
 
 struct Message<'a> {
@@ -86,6 +88,7 @@ impl Nats {
     fn operation(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Result<u64, Step> {
         let (line_bytes, message) = operation(role, head.bytes)?;
         let Some(Message { subject, reply_to, header_bytes, bytes }) = message else { return Ok(line_bytes) };
+        self.has_had_message = true;
         let read_bytes = bytes.min(header_bytes + KEYED_BYTES);
         let content = &head.wait_for(line_bytes + read_bytes)?[line_bytes as usize..];
         let (headers, payload) = content.split_at(content.len().min(header_bytes as usize));
@@ -162,7 +165,7 @@ impl Parser for Nats {
     }
 
     fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
-        calls.lose_messages(packet_seen);
+        calls.lose_messages(packet_seen && self.has_had_message);
         self.ending[role as usize] = None;
         calls.abandon_from(0);
     }
