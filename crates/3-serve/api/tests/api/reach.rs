@@ -342,3 +342,24 @@ async fn a_callers_release_that_slows_its_callee_is_told() {
     let detail = finding_in(&traces, Cluster::default()).await.detail;
     assert!(detail.contains("its caller web was released in version 2"), "{detail}");
 }
+
+#[tokio::test]
+async fn a_breaker_that_closes_again_within_each_step_leads_to_its_callee() {
+    let scene = |broken: bool, tick: i64| {
+        let (is_open, fails) = (broken && tick % 50 >= 10, broken && tick % 5 == 4);
+        [web((!is_open).then(|| cart(5).failing_if(fails))).failing_if(is_open || fails)]
+    };
+    assert_eq!(verdict(scene).await, "cart errors");
+}
+
+#[tokio::test]
+async fn a_callee_that_its_callers_leave_one_after_the_other_may_be_gone() {
+    for (lag, expected) in [(0, "cart gone"), (200, "cart gone?")] {
+        let caller =
+            |name, has_left: bool| hop(name, "GET /", 2).calling((!has_left).then(|| cart(5))).failing_if(has_left);
+        assert_eq!(
+            verdict(|broken, tick| [caller("web", broken), caller("admin", tick >= ONSET - lag)]).await,
+            expected
+        );
+    }
+}

@@ -123,3 +123,13 @@ async fn a_slow_route_that_moves_to_another_instance_keeps_it() {
     });
     assert_eq!(headline(&traces, Cluster::default(), 60).await, "Calm");
 }
+
+#[tokio::test]
+async fn the_slow_requests_that_there_always_are_do_not_make_one_pause_recur() {
+    let traces = play(760..1000, |tick| {
+        let paused = vec![hop("web", "GET /items", 400); if tick == 9_450 { 25 } else { 0 }];
+        let usual = vec![hop("web", "GET /items", 100); 5];
+        paused.into_iter().chain(usual).chain((tick % 100 == 0).then(|| hop("web", "GET /items", 300)))
+    });
+    assert_eq!(headline(&traces, Cluster::default(), 120).await, "Calm");
+}

@@ -24,6 +24,8 @@ pub struct Stalls {
     pub is_behind: bool,
     pub from_ns: f64,
     pub requests: f64,
+    /// How many of those in its steps there would usually be.
+    pub usual: f64,
     /// Those that they lie in since their onset, which may be before the period.
     pub steps: Steps,
 }
@@ -37,6 +39,14 @@ impl Stalls {
     /// Whether requests with these starts and ends met more than one pause of a process and the queue that it leaves.
     /// Any machine has short pauses, so of those it takes more.
     pub fn recur(&self, mut times_ns: Vec<[i64; 2]>) -> bool {
+        // One pause may have made the rise, and those that there always are would then pass for further ones.
+        let met = |&[from_ns, end_ns]: &[i64; 2]| {
+            times_ns.iter().filter(|it| (from_ns..=end_ns.saturating_add(end_ns - from_ns)).contains(&it[0])).count()
+        };
+        let others = times_ns.len() - times_ns.iter().map(met).max().unwrap_or(0);
+        if self.usual >= 1.0 && (others as f64) < self.usual + LIKELY * self.usual.sqrt() {
+            return false;
+        }
         // A long request must not hide the short pauses that came and went while it was open.
         times_ns.sort_unstable_by_key(|&[start_ns, end_ns]| end_ns.saturating_add(end_ns - start_ns));
         let (mut pauses, mut busy_until_ns, mut length_ns) = (0, i64::MIN, 0);
@@ -66,11 +76,15 @@ impl Evidence {
             let (now, is_poll) = (series.over(judged), series.is_patient && sounds_patient(series.method));
             for class in (0..now.tail_classes()).filter(|&class| now.in_tail(class) > 1.0) {
                 let many = comparisons.iter().filter(|_| class > 0 && !is_poll).filter_map(|it| {
-                    it.has_stalls(it.with_forerunners(flow, series).as_ref().unwrap_or(series), class)
-                        .then_some((CLASS_BUCKETS * class, it.contrast.hot))
+                    it.has_stalls(it.with_forerunners(flow, series).as_ref().unwrap_or(series), class).then_some((
+                        CLASS_BUCKETS * class,
+                        it.contrast.hot,
+                        0.0,
+                    ))
                 });
                 let more = is_awaited(series).then(|| more_stalls(series, class, test)).flatten();
-                let found = many.chain(more).map(|(bucket, steps)| Stalls {
+                let found = many.chain(more).map(|(bucket, steps, usual)| Stalls {
+                    usual,
                     service,
                     method: series.method,
                     is_behind: !self.is_entry(service, series),
@@ -85,8 +99,9 @@ impl Evidence {
     }
 }
 
-/// The bucket of a class from which their share has risen, and in which steps. Twice a route's usual time may lie within the class.
-fn more_stalls(series: &Series, class: usize, test: ShareTest) -> Option<(usize, Steps)> {
+/// The bucket of a class from which their share has risen, in which steps, and how many those would usually have.
+/// Twice a route's usual time may lie within the class.
+fn more_stalls(series: &Series, class: usize, test: ShareTest) -> Option<(usize, Steps, f64)> {
     let (first, twice_ns) = (CLASS_BUCKETS * class, DOUBLED * series.quick_ns()?);
     let inner =
         (first + 1..first + CLASS_BUCKETS).filter(|&it| (twice_ns..DOUBLED * twice_ns).contains(&bucket_from_ns(it)));
@@ -94,7 +109,8 @@ fn more_stalls(series: &Series, class: usize, test: ShareTest) -> Option<(usize,
         let own = series.ratio(|it| it.reaching(bucket), |it| it.spans);
         let Contrast { hot, calm } = test.rise_over(&own, &series.near(bucket))?;
         let steps = test.timeline.recent().before(test.judged.last()? + 1);
-        Some((bucket, steps.after(calm.before(hot.first()?).last()?)))
+        let steps = steps.after(calm.before(hot.first()?).last()?);
+        Some((bucket, steps, own.rise(Contrast { hot: steps, calm }).expected()))
     })
 }
 

@@ -113,17 +113,16 @@ impl<'a> Inquiry<'a> {
         // No breaker fails requests over a callee that they do without, or opens long after its calls began to fail.
         let is_harmless =
             series.are_got_past(self.contrast.hot) && (failed_share >= MOST || self.failures_were_borne(series));
-        // One that is open lets no calls through step after step, and would close if they went well.
-        let hot = self.contrast.hot;
+        // Of errors that it always had, a few more may come by chance. Those open none that lets calls through step after step.
+        let (hot, last) = (self.contrast.hot, edge.flow.troubles(&FAILED).rise(self.contrast.since_onset()));
         let later = hot.after(hot.first()?);
-        let go_on = !later.is_empty() && later.iter().all(|step| series.steps()[step].well() > 0.0);
-        let may_be_open = left <= SOME && !(go_on && later.has_neighbours());
+        let may_reopen = last.rose(RISEN, CLEAR) && last.now.rate().max(failed_share) >= SLIGHT;
+        let go_on = !may_reopen && !later.is_empty() && later.iter().all(|step| series.steps()[step].well() > 0.0);
+        let may_be_open = left <= SOME && (last.rose(RISEN, LIKELY) || !(go_on && later.has_neighbours()));
         if let Some(lead) = self.way_of_failing(edge).filter(is_telling)
             && !is_harmless
             && (may_be_open || failed_share >= TRIPPING_SHARE)
         {
-            // Of errors that it always had, a few more may come by chance.
-            let last = edge.flow.troubles(&FAILED).rise(self.contrast.since_onset());
             let is_sign = lead.fault != Fault::Errors || last.rose(RISEN, LIKELY);
             let is_open = left <= SOME && (failed_share >= TRIPPING_SHARE || is_sign && !go_on);
             return Some(Lead { is_ambiguous: !is_open && failed_share < MOST, ..lead });
@@ -154,24 +153,28 @@ impl<'a> Inquiry<'a> {
         let has_lost = |other: &Edge| other.flow.missing(self.contrast, &self.load_of(other.caller)).is_some();
         let was_probed =
             self.evidence.served_by(edge.callee).is_some_and(|it| probes(it) >= FEW) && probes(&edge.flow) == 0.0;
-        let is_confirmed = was_probed || self.evidence.other_callers(edge).any(|it| self.stopped_with(it, edge));
+        // One may have the address cached for longer. But two callers that break one after the other look the same.
+        let others = Vec::from_iter(self.evidence.other_callers(edge).filter(|it| self.has_left(it)));
+        let is_confirmed = was_probed || others.iter().any(|it| self.stopped_with(it, edge));
         let is_alone = self.evidence.siblings(edge).map(has_lost).reduce(|a, b| a || b) == Some(false);
-        (is_confirmed || is_alone && accused.has(Doubt::UnseenUpstream))
+        (was_probed || !others.is_empty() || is_alone && accused.has(Doubt::UnseenUpstream))
             .then(|| Lead { is_ambiguous: !is_confirmed, ..Lead::new(edge, Fault::Gone) })
     }
 
-    /// Whether another caller's calls stopped at the same time, and not because its requests fail at another callee first.
+    /// Whether its calls are missing, and not because its requests fail at another callee first.
+    fn has_left(&self, edge: &Edge) -> bool {
+        let elsewhere: f64 = self.evidence.siblings(edge).map(|it| self.extra(&it.flow, &FAILED)).sum();
+        edge.flow.missing(self.contrast, &self.load_of(edge.caller)).is_some_and(|(_, lost)| elsewhere < HALF * lost)
+    }
+
     fn stopped_with(&self, other: &Edge, edge: &Edge) -> bool {
-        let elsewhere: f64 = self.evidence.siblings(other).map(|it| self.extra(&it.flow, &FAILED)).sum();
-        let lost = other.flow.missing(self.contrast, &self.load_of(other.caller));
         let [last, others_last] =
             [edge, other].map(|it| it.flow.steps().iter().rposition(|it| it.spans > 0.0).unwrap_or(0));
         let contrast =
             Contrast { hot: (last.min(others_last)..=last.max(others_last)).collect(), ..self.contrast.since_onset() };
         let both = Track::sum([&*edge.flow, &*other.flow]).counts();
         let shifts = [edge, other].map(|it| it.flow.per(|it| it.spans, &both).change(contrast).deviations().abs());
-        let is_together = last.abs_diff(others_last) <= 1 && shifts.iter().all(|&it| it < HINT);
-        lost.is_some_and(|(_, lost)| elsewhere < HALF * lost) && is_together
+        last.abs_diff(others_last) <= 1 && shifts.iter().all(|&it| it < HINT)
     }
 
     /// Whether, by the end, the edge has no more calls and its callee no more requests from anyone.

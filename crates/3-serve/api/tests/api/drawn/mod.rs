@@ -220,3 +220,10 @@ async fn known_issue_an_incident_ends_soon_though_another_fault_leaves_its_culpr
 async fn known_issue_a_rare_routes_failures_withhold_the_all_clear_though_chance_explains_them() {
     assert_none("calm during harm", &[2695]).await;
 }
+
+/// It is a twenty-fifth of the harm, and its first 12 s happen to have hardly any.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "early ends")]
+async fn known_issue_a_rest_that_has_yet_to_show_keeps_its_incident() {
+    assert_none("early ends", &[6424]).await;
+}

@@ -1,0 +1,11 @@
+# K583, K584, K586: three regressions of the mends for drawn scenes
+
+**Found by** an independent tester (a model). The drawn scenes have no breakers, no names that stop resolving and no usual tail, so they showed none of these.
+
+| Id | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| K583 | A breaker that closed again every 5 s got its caller surely named | Calls that went well in every step ruled a breaker out | Not if the callee's errors have clearly risen |
+| K584 | A callee whose name was gone was not named, if one caller had its address cached for 30 s | Callers had to stop together | Otherwise it is named with a hedge. Two callers that break in turn leave the same records |
+| K586 | One pause took the all-clear from a route with a steady tail | That tail passed for further pauses | Without their largest pause, the slow requests must still be more than usual |
+
+**Tests.** `a_breaker_that_closes_again_within_each_step_leads_to_its_callee`, `a_callee_that_its_callers_leave_one_after_the_other_may_be_gone`, `the_slow_requests_that_there_always_are_do_not_make_one_pause_recur`.
