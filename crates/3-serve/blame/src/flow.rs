@@ -145,6 +145,13 @@ impl Track {
         self.ratio(|it| it.in_tail(class), |it| it.spans)
     }
 
+    /// Whether the tail can hold most of the time that was added.
+    pub fn is_slow_by_stalls(&self, contrast: Contrast) -> bool {
+        let now = self.over(contrast.hot);
+        let at_most_ns = (0..now.tail_classes()).chain([0]).map(|class| now.in_tail(class) * tail_from_ns(class));
+        at_most_ns.sum::<f64>() >= MOST * self.durations().change(contrast).excess()
+    }
+
     /// Those that a slight shift could bring to a bucket: all of half its time, or a few times as many if most take far less.
     pub fn near(&self, bucket: usize) -> Measure {
         let near = |it: &Figures| {

@@ -92,12 +92,17 @@ impl Evidence {
                 (Subject::Culprit(..), Ill::Failed) if spell.calm.is_empty() => {
                     Sample::count(RARE * spell.hot.sum(&self.requests), now.exposure)
                 }
-                (&Subject::Entry(service, method), Ill::Stalled(class)) => {
-                    self.series(service, method)?.near(CLASS_BUCKETS * class).rise(onset).usual
-                }
-                (&Subject::Culprit(_, method), Ill::Stalled(class)) => {
-                    let series = self.series_of(culprit.party, ill).filter(|it| Some(it.method) == method);
-                    Track::sum(series.map(|it| &**it)).near(CLASS_BUCKETS * class).rise(onset).usual
+                (_, Ill::Stalled(class)) => {
+                    let series = match *subject {
+                        Subject::Entry(service, method) => vec![self.series(service, method)?],
+                        Subject::Culprit(_, method) => {
+                            self.series_of(culprit.party, ill).filter(|it| Some(it.method) == method).collect()
+                        }
+                    };
+                    // A few stalls beside a general slowdown would only take long to be proven gone.
+                    let track = Some(Track::sum(series.into_iter().map(|it| &**it)))
+                        .filter(|it| it.is_slow_by_stalls(spell))?;
+                    track.near(CLASS_BUCKETS * class).rise(onset).usual
                 }
                 _ => gauge.measure.rise(onset).usual,
             };

@@ -363,3 +363,23 @@ async fn a_callee_that_its_callers_leave_one_after_the_other_may_be_gone() {
         );
     }
 }
+
+async fn mood_after_the_last_round(every: i64, last: i64, since: &str) -> String {
+    let round =
+        |tick: i64| if (6_300..=last).contains(&tick) && (last - tick) % every == 0 { every as usize } else { 0 };
+    let work = |tick| vec![hop("worker", "process labels", 5).exchange("process"); round(tick)];
+    let traces = play(610..1000, |tick| work(tick).into_iter().chain([web([send()])]));
+    let server = Server::with(&traces, Cluster::default()).await;
+    server.json(&format!("/api/v1/overview?since={since}"), 200).await["finding"]["mood"].as_str().unwrap().into()
+}
+
+#[tokio::test]
+async fn rounds_that_fill_every_step_are_not_taken_for_one() {
+    assert_eq!(mood_after_the_last_round(150, 8_700, "5m").await, "failing");
+}
+
+#[tokio::test]
+#[should_panic(expected = "no step holds a round")]
+async fn known_issue_a_dead_consumer_on_a_slow_timer_shows_in_a_short_period() {
+    assert_ne!(mood_after_the_last_round(1_000, 7_000, "15s").await, "calm", "no step holds a round");
+}

@@ -24,8 +24,11 @@ fn round(timeline: &Timeline, sent: &[f64], taken: &[f64]) -> Option<f64> {
     let has_rested = !idle.before((timeline.all() - idle).filter(|step| taken[step] > 0.0).last()?).is_empty();
     let was_steady =
         seen.filter(|step| sent[step].max(taken[step]) < NUDGED * sent[step].min(taken[step])).has_neighbours();
-    let steps = Vec::from_iter(timeline.all().iter());
-    let rounds = steps.split(|&step| idle.holds(step)).map(|round| round.iter().map(|&step| taken[step]).sum());
+    let rounds = timeline.all().iter().scan(0.0, |made_up: &mut f64, step| {
+        let round = *made_up + taken[step];
+        *made_up = (round - sent[step]).max(0.0);
+        Some(round)
+    });
     rounds.reduce(f64::max).filter(|_| has_rested && !was_steady)
 }
 

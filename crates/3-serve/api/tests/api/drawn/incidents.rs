@@ -170,3 +170,18 @@ async fn a_slowdown_that_turns_into_failures_says_so() {
     let incidents = Replay::of(&shop(1, 10.0, faults)).await.incidents;
     assert_eq!(Vec::from_iter(incidents.iter().map(|(it, end)| (it.charge.is_failing, *end))), [(true, None)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_few_stalls_beside_a_mild_slowdown_do_not_prolong_it() {
+    let own_ms = |tick| {
+        if !(500..900).contains(&tick) {
+            10
+        } else if tick % 25 == 0 {
+            150
+        } else {
+            90
+        }
+    };
+    let incidents = watched(&play(0..135, |tick| [hop("web", "GET /", own_ms(tick))]), false).await.incidents;
+    assert!(incidents[0].end.is_some());
+}
