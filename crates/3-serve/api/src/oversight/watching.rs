@@ -193,8 +193,12 @@ impl Watch {
     ) -> Result<(Look, Vec<Check>), Problem> {
         let [since, until] = [period.since_ns(), period.until_ns()].map(|time_ns| Some(Moment::UnixNs(time_ns)));
         let query = OverviewQuery { since, until, ..Default::default() };
-        let Review { overview, suspects, is_blind, inquest } =
-            overview_of(&self.sources, query, Asker::Watch { usual_until_ms }).await?;
+        let Review { overview, suspects, is_blind, inquest } = overview_of(
+            &self.sources,
+            query,
+            Asker::Watch { usual_until_ms, follows_incident: !charge.service.is_empty() },
+        )
+        .await?;
         let look = Look {
             period: Period { since_ms: period.since_ms.max(overview.period.since_ms), ..period },
             is_all_clear: overview.finding.mood == Mood::Calm,

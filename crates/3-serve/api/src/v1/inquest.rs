@@ -29,6 +29,7 @@ pub(super) struct Scope {
     pub fronts: Vec<String>,
     /// The earlier steps end here, and not where the period begins.
     pub usual_until_ms: Option<i64>,
+    pub follows_incident: bool,
     /// Of all roll-ups that were read for them.
     pub unread: Unread,
 }
@@ -139,6 +140,7 @@ fn timeline(steps: &[Period], distant: usize, period: Period, stored: Period) ->
         distant: (0..distant).collect(),
         stored_seconds: stored.length_ms() as f64 / 1e3,
         restarts: 0,
+        skips_incident: false,
     }
 }
 
@@ -161,7 +163,11 @@ impl Inquest {
         let (mut rollups, present) = (rollups?, present.flatten());
         let steps: Vec<Period> = rollups.iter().flat_map(steps_of).collect();
         let distant = rollups[..samples].iter().map(|rollup| rollup.steps.len()).sum();
-        let timeline = Timeline { restarts: pulse.restarts(period), ..timeline(&steps, distant, period, stored) };
+        let timeline = Timeline {
+            restarts: pulse.restarts(period),
+            skips_incident: scope.follows_incident,
+            ..timeline(&steps, distant, period, stored)
+        };
         let evidence = |rollups: &[Rollup], present| Evidence::new(timeline.clone(), rollups, present);
         let mut fleet = evidence(&rollups, present.as_ref());
         let fronts: Vec<String> = fleet.fronts().iter().map(Name::to_string).collect();

@@ -59,7 +59,7 @@ async fn a_service_that_fails_every_call_is_named_though_requests_succeed() {
     assert!(finding.detail.starts_with("Users' requests still succeed."), "{finding:?}");
 }
 
-fn send() -> Hop {
+pub fn send() -> Hop {
     hop("broker", "send labels", 1).exchange("send").without_callee()
 }
 

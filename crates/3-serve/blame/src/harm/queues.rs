@@ -94,7 +94,8 @@ impl Case<'_> {
                 - series.unheard(spell, timeline)
         };
         let taken = Vec::from_iter(consumers.steps().iter().map(|it| it.durations.count));
-        let round = (!sent.is_empty()).then(|| round(timeline, &sent, &taken)).flatten();
+        // The rounds that it missed during its incident are not in view.
+        let round = (!sent.is_empty() && !timeline.skips_incident).then(|| round(timeline, &sent, &taken)).flatten();
         let is_overdue =
             |it: Contrast| round.is_none_or(|round| it.hot.sum(&sent) - it.hot.sum(&taken) >= DOUBLED * round);
         // The newest may still be in hand.

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::mesh::{Call, Effect, Fault, Mesh, call, route};
 use super::replay::{Replay, Stage, second_of};
+use crate::reach::send;
 use crate::scene::{hop, play};
 use crate::support::START_NS;
 
@@ -31,11 +32,12 @@ fn shop(seed: u64, checkouts: f64, faults: impl IntoIterator<Item = Fault>) -> M
     Mesh { seed, seconds: 170, routes, faults: Vec::from_iter(faults), steady_errors: None }
 }
 
-/// Ten requests a second. An operator may close each incident at once.
+/// It looks every 5 s. An operator may close each incident at once.
 async fn watched(traces: &[Trace], closes: bool) -> Oversight {
+    let round_of = |trace: &Trace| (trace.root().start_ns - START_NS) / (5_000 * MILLISECOND_NS);
     let store = Arc::new(MemoryTraces::new([]));
     let (mut watch, mut oversight) = (Watch::new(store.clone(), Stage::begin()), Oversight::default());
-    for more in traces.chunks(50) {
+    for more in traces.chunk_by(|a, b| round_of(a) == round_of(b)) {
         sleep(Duration::from_secs(5)).await;
         store.add(more);
         let mut commands = watch.look_around(Past::of(&oversight)).await.unwrap();
@@ -184,4 +186,19 @@ async fn a_few_stalls_beside_a_mild_slowdown_do_not_prolong_it() {
     };
     let incidents = watched(&play(0..135, |tick| [hop("web", "GET /", own_ms(tick))]), false).await.incidents;
     assert!(incidents[0].end.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn that_of_a_consumer_on_a_timer_lasts_until_it_is_back() {
+    for (back, goes_on) in [(i64::MAX, true), (2_700, false)] {
+        let round = |tick: i64| match tick {
+            _ if tick == back => 1_800,
+            _ if tick % 300 == 0 && (tick <= 900 || tick > back) => 300,
+            _ => 0,
+        };
+        let work = |tick| vec![hop("worker", "process labels", 5).exchange("process"); round(tick)];
+        let traces = play(0..330, |tick| work(tick).into_iter().chain([hop("web", "GET /", 2).calling([send()])]));
+        let incidents = watched(&traces, false).await.incidents;
+        assert_eq!(Vec::from_iter(incidents.iter().map(|it| it.end.is_none())), [goes_on]);
+    }
 }
