@@ -133,7 +133,8 @@ impl Walker {
                 }
                 // It closed because its caller did, so the two sides joined.
                 Err("own_error")
-                    if let (Some(Trouble::GaveUp), Some(call)) = (Trouble::of(span), tree.spans[at].parent) =>
+                    if let (Some(Trouble::GaveUp), Some(call)) = (Trouble::of(span), tree.spans[at].parent)
+                        && !is_gateway_error(span) =>
                 {
                     at = call as usize;
                     confidence *= if tree.may_be_cancelled(at, &self.experience) { AFTER_HIDDEN } else { 1.0 };
