@@ -32,7 +32,20 @@ Each is a mesh of 4 to 12 services with up to two faults, played for 220 s into 
 | 1000 to 1999, before the last mend | 27 of 20,853 | 5 of 932 | 21 | 0 | 1 | 8,868 of 8,880 |
 | 2000 to 2999, after it, and before those below | 44 of 20,802 | 2 of 934 | 14 | 1 | 0 | 9,430 of 9,456 |
 
-So the aim of none is not met. In about half of the first row's calm scenes, the harm lay only in the period's first seconds. Each kind has a `known_issue_` test.
+Those breaches were then mended by their causes, which [K262](bugs/K262-harmless-errors-take-the-blame.md), [K263](bugs/K263-gaps-between-thresholds.md) and [K264](bugs/K264-incident-forgets-its-harm.md) list.
+Each further row is a new range, run once with the mends for the rows above it.
+
+| Seeds | Calm during harm | Early ends | Late ends | Sure and wrong overviews | Wrong incidents | Healthy and calm | Sure during harm | Incidents sure within 20 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1000 to 2999, before any | 71 of 41,655 | 7 of 1,866 | 35 | 1 | 1 | 99.8% | 87.0% | 63% |
+| 3000 to 3999 | 15 of 20,055 | 2 of 898 | 3 | 39, in 2 scenes | 1 | 99.8% | 86.8% | 63% |
+| 4000 to 4999 | 3 of 20,956 | 0 of 922 | 3 | 0 | 0 | 99.6% | 85.7% | 61% |
+| 5000 to 5999 | 1 of 21,409 | 0 of 929 | 5 | 35, in 5 scenes | 4 | 99.7% | 85.7% | 60% |
+| 6000 to 6999 | 0 of 20,035 | 1 of 895 | 2 | 0 | 0 | 99.8% | 87.8% | 59% |
+
+So the aim of none is missed by one early end, in which a rest of a twenty-fifth hardly showed in its first 12 s. No rule that ends an incident within 10 s can know of that.
+One clean range proves little: the five wrong scenes of the fourth row were as wrong before any mend, and the 4,000 scenes before them had only four.
+The last column's fall may be a cost or the ranges' own; they were not run with the old code. The mends of [five regressions](bugs/K583-signs-that-were-asked-too-strictly.md) came after the last row.
 
 ## Found by an independent tester (a model) in the first version
 
