@@ -57,6 +57,7 @@ fn an_agent_that_returns_with_a_backlog_is_blamed_for_it_and_not_the_nodes() {
     });
     assert!(histories.iter().all(|history| has_reason(history, "agent_silent")));
     assert!(!histories.iter().any(|history| has_reason(history, "out_of_reach")));
+    assert!(!histories.iter().any(|history| has_reason(history, "queued")));
 }
 
 #[test]

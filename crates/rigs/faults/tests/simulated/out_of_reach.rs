@@ -44,7 +44,10 @@ fn pause_half_while(
 fn blobs_that_are_out_of_reach_for_a_while_make_traces_late_and_not_broken() {
     for seed in 81..84 {
         let reasons = pause_half_for(20 * SECOND, seed);
-        assert!(["agent_silent", "agent_late", "out_of_reach"].iter().all(|&it| !reasons.contains(it)), "{reasons:?}");
+        assert!(
+            ["agent_silent", "agent_late", "out_of_reach", "queued"].iter().all(|&it| !reasons.contains(it)),
+            "{reasons:?}"
+        );
     }
 }
 
