@@ -160,6 +160,7 @@ impl Flow {
             && self.waits.quiet_ns(node.at_ns) > PROMPT_GAPS_MAX * self.model.plans.pace.typical_ns;
         let is_drawn = (id as u32).wrapping_mul(0x85eb_ca6b) >> 30 == 0;
         node.teaches = is_drawn || classes[node.class].lessons < if is_named { MATURE_NAMED } else { MATURE };
+        self.evidence.note_thread(&mut node);
         self.evidence.weigh_clues(graph, &classes[node.class], &mut node);
         Target { id, node, output: classes.output(node.class, node.clues.naming) }
     }

@@ -19,6 +19,8 @@ const STRANGER_MIN: f32 = 1e-3;
 /// That of a request on another thread, where requests keep to theirs.
 const OTHER_THREAD: f32 = 0.01;
 const HANDOVER_MIN: f32 = 1e-6;
+/// The counts of what threads have written are halved at this many.
+const WRITTEN_MAX: u32 = 2000;
 const PAIRS_MAX: usize = 1 << 14;
 
 #[derive(Default)]
@@ -26,8 +28,10 @@ pub struct Evidence {
     /// The last output of each thread, and the last call on each connection, by its hash.
     by_thread: FxHashMap<u32, NodeId>,
     by_connection: FxHashMap<u64, NodeId>,
-    /// Of the edges from an arrival, and from a call: those whose ends have the same thread.
-    same_thread: [Share; 2],
+    /// Of each sort of edge: those whose ends have the same thread.
+    same_thread: [Share; 4],
+    /// For calls and for responses: how many each thread has written lately, and all.
+    written: [(FxHashMap<u32, u32>, u32); 2],
     /// Of the calls that named a request while another than their own was the newest: those that named that one.
     hot_values: FxHashMap<(Method, Class), Share>,
 }
@@ -43,7 +47,9 @@ impl Evidence {
     pub fn read(&mut self, call: &Span, names: &Names, graph: &mut Graph) -> Clues {
         let (id, peer) = (graph.nodes.next_id(), FxBuildHasher.hash_one(call.peer));
         let mut clues = Clues { thread: call.thread, peer: peer as u32, family: id, youngest: id, ..Clues::default() };
-        let last = self.by_connection.insert(FxBuildHasher.hash_one((peer, call.local)), id);
+        let connection = FxBuildHasher.hash_one((peer, call.local));
+        clues.connection = connection as u32;
+        let last = self.by_connection.insert(connection, id);
         clues.has_dialled = last.is_none();
         if let Some(last) = last.filter(|&last| graph.nodes.has(last)) {
             (clues.reuses, graph.nodes[last].clues.reused_by) = (last, id);
@@ -80,6 +86,22 @@ impl Evidence {
         }
     }
 
+    /// Sets how often an output's thread would match by chance. Some threads write only calls, or far more than others.
+    pub fn note_thread(&mut self, node: &mut Node) {
+        if node.clues.thread == 0 {
+            return;
+        }
+        let (counts, all) = &mut self.written[usize::from(node.message == Message::Call)];
+        if *all >= WRITTEN_MAX {
+            counts.values_mut().for_each(|count| *count /= 2);
+            counts.retain(|_, count| *count > 0);
+            *all = counts.values().sum();
+        }
+        let count = counts.entry(node.clues.thread).or_default();
+        (*count, *all) = (*count + 1, *all + 1);
+        node.clues.thread_share = (*count as f32 / *all as f32).clamp(0.002, 0.5);
+    }
+
     pub fn note_handover(&self, graph: &Graph, node: &Node, traits: &mut Traits) {
         if let Some(request) = last_user(graph, node) {
             traits.handovers.add_fading(
@@ -100,8 +122,8 @@ impl Evidence {
     pub fn factor(&self, graph: &Graph, from: NodeId, to: &Node) -> f32 {
         let (source, Clues { thread, handover, reuses, kin, .. }, mut factor) = (&graph.nodes[from], to.clues, 1.0);
         if thread != 0 && source.clues.thread != 0 {
-            let kept = self.same_thread[usize::from(source.message == Message::Call)].leaning_on(0.5, 1.0);
-            let by_chance = (self.by_thread.len().clamp(2, 500) as f32).recip();
+            let by_chance = to.clues.thread_share;
+            let kept = self.same_thread[sort_of(source, to)].leaning_on(0.5, 1.0);
             factor = if thread == source.clues.thread { kept / by_chance } else { (1.0 - kept) / (1.0 - by_chance) };
         }
         if handover < 1.0 && graph.nodes.get(reuses).is_some_and(|last| last.chain != source.chain) {
@@ -123,9 +145,13 @@ impl Evidence {
     }
 
     pub fn learn_threads(&mut self, from: &Node, to: &Node, belief: f32) {
-        if from.clues.thread != 0 && to.clues.thread != 0 {
+        // A thread may belong to the connection, whose reuse is weighed already.
+        let is_connections = from.clues.connection == to.clues.connection
+            && from.clues.thread == to.clues.thread
+            && to.message == Message::Call;
+        if from.clues.thread != 0 && to.clues.thread != 0 && !is_connections {
             let same = belief * f32::from(from.clues.thread == to.clues.thread);
-            self.same_thread[usize::from(from.message == Message::Call)].add_fading(belief, same, MEMORY_OUTPUTS);
+            self.same_thread[sort_of(from, to)].add_fading(belief, same, MEMORY_OUTPUTS);
         }
     }
 
@@ -150,6 +176,11 @@ impl Evidence {
             self.by_thread.retain(|_, node| graph.nodes.has(*node));
         }
     }
+}
+
+/// From an arrival or a call, to a call or a response. Calls may share a connection's thread, and their response have another.
+fn sort_of(from: &Node, to: &Node) -> usize {
+    usize::from(from.message == Message::Call) + 2 * usize::from(to.message == Message::Response)
 }
 
 /// The request that used an output's connection last, if it is still open beside others.

@@ -69,8 +69,11 @@ pub struct Clues {
     /// See `Output::naming`.
     pub naming: u8,
     pub thread: u32,
-    /// A hash.
+    /// The share of like outputs that its thread writes.
+    pub thread_share: f32,
+    /// Hashes.
     pub peer: u32,
+    pub connection: u32,
     /// The calls before and after it on its connection.
     pub reuses: NodeId,
     pub reused_by: NodeId,

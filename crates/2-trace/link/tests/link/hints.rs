@@ -74,8 +74,7 @@ fn a_hint_can_be_dropped_by_a_process_that_started_cold_with_long_gaps() {
 
 /// As in Netty, where each connection has a thread.
 #[test]
-#[should_panic(expected = "threads cost links")]
-fn known_issue_threads_that_belong_to_connections_cost_the_flow_nothing() {
+fn threads_that_belong_to_connections_cost_the_flow_nothing() {
     let [without, with] = [false, true].map(|has_threads| {
         let mut process = Process::new(5);
         process.gap_ms = 0.4;
