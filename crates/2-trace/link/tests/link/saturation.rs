@@ -289,8 +289,7 @@ fn the_flow_alone_follows_queues_for_a_core_and_for_threads() {
 }
 
 #[test]
-#[should_panic(expected = "is below")]
-fn known_issue_the_flow_takes_no_saturated_process_for_a_full_pool() {
+fn the_flow_takes_no_saturated_process_for_a_full_pool() {
     for (runtime, least) in [(Runtime::InOrder, 98.0), (Runtime::Backwards, 97.0)] {
         let (process, options) = (Server::run(60, runtime, &SURGE), Options { matcher: Matcher::Flow });
         let outcome = process.link_with(HostLinker::new("host".into(), options), &Library::default());

@@ -16,8 +16,9 @@ use super::ring::{Id, NONE, Ring};
 use super::sources::Source;
 use crate::share::Share;
 
-/// A pool has a limit once it has been filled so often without a break.
+/// A pool has a limit once it has been filled so often without a break, and for longer than a burst lasts.
 const FILLS_MIN: u64 = 10;
+const FILLING_NS_MIN: i64 = 25 * MILLISECOND_NS;
 /// A limit that is not reached for this long may have changed.
 const LIMIT_NS_MAX: i64 = 20 * SECOND_NS;
 /// A connection does not lie idle while its process is paused, so a silence counts for this long at most.
@@ -54,6 +55,7 @@ struct Pool {
     open: usize,
     limit: usize,
     fills: u64,
+    first_fill_ns: i64,
     /// When it was last full, by the process's busy time and by the clock.
     full_busy_ns: i64,
     full_ns: i64,
@@ -125,8 +127,8 @@ impl Pools {
         }
     }
 
-    /// Returns its turn, if the output has waited in one.
-    pub fn note_output(&mut self, node: &Node, graph: &Graph) -> Option<Turn> {
+    /// Returns its turn, if the output has waited in one. A saturated process keeps a steady number of calls out, which is no limit.
+    pub fn note_output(&mut self, node: &Node, graph: &Graph, is_saturated: bool) -> Option<Turn> {
         self.busy_ns += (node.at_ns - std::mem::replace(&mut self.sent_ns, node.at_ns)).clamp(0, SILENCE_NS_MAX);
         self.near.clear();
         self.has_served = false;
@@ -143,7 +145,7 @@ impl Pools {
         let waited_ns = inputs.get(pool.head).map_or(0, |head| pool.full_ns - head.at_ns).max(0);
         let was_idle = self.busy_ns - pool.full_busy_ns > PROMPT_NS + (IDLE_SHARE_MIN * waited_ns as f32) as i64;
         pool.open += usize::from(last.is_none() || freed.is_some_and(|gate| gate.missing == 0));
-        let has_grown = pool.open > pool.limit || node.at_ns - pool.full_ns > LIMIT_NS_MAX;
+        let has_grown = is_saturated || pool.open > pool.limit || node.at_ns - pool.full_ns > LIMIT_NS_MAX;
         if has_grown {
             (pool.limit, pool.fills, pool.full_ns, pool.full_busy_ns) = (pool.open, 0, node.at_ns, self.busy_ns);
         }
@@ -159,7 +161,9 @@ impl Pools {
         if last.is_some_and(|last| last.is_in_transaction) {
             return None;
         }
-        pool.fills += u64::from(pool.open == pool.limit);
+        pool.first_fill_ns = if pool.fills == 0 { node.at_ns } else { pool.first_fill_ns };
+        let may_count = pool.fills + 1 < FILLS_MIN || node.at_ns - pool.first_fill_ns > FILLING_NS_MIN;
+        pool.fills += u64::from(pool.open == pool.limit && may_count);
         let first = pool.head.max(inputs.ids().start);
         let waits = |id: &Id| inputs[*id].is_queued;
         pool.head = (first..inputs.next_id()).find(waits).unwrap_or(inputs.next_id());
