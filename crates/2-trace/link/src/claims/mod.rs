@@ -135,9 +135,16 @@ impl Claims {
         if loose.is_empty() {
             return;
         }
-        for fragment in window.fragments.split_off(first) {
+        let shortfalls = self.record.shortfalls();
+        for mut fragment in window.fragments.split_off(first) {
             let mut claims = Vec::new();
-            if let Fragment::Request { request, calls, .. } = &fragment {
+            if let Fragment::Request { request, calls, confidence } = &mut fragment {
+                for &(method, risk) in shortfalls.get(&request.method).into_iter().flatten() {
+                    let is_short = !request.failed() && calls.iter().all(|call| call.span.method != method);
+                    if is_short && loose.has_one_in(request, method) {
+                        *confidence = confidence.min(1.0 - risk);
+                    }
+                }
                 let paused = loose.in_pauses_of(request, calls).map(|(call, fit)| (call, (fit, false)));
                 let others = loose.strays_in(request).chain(loose.twins_of(calls, reach_ns));
                 for (call, (fit, is_twin)) in

@@ -18,6 +18,8 @@ const NEAREST_CALLS: usize = 16;
 const PARALLEL_FACTOR: f32 = 0.05;
 /// A process that has more within one request is rated by its losses.
 const STRAYS_MAX: usize = 64;
+/// So many are looked through for one that a request is short of.
+const SOUGHT_MAX: usize = 1024;
 
 #[derive(Clone, Copy)]
 pub struct Loose {
@@ -62,6 +64,14 @@ pub fn fit_at_random(per_second: f32) -> f32 {
     LOG_RANGE * per_second
 }
 
+/// Of calls in order of start.
+fn first_within<'a>(calls: &'a [Loose], request: &Span, count: usize) -> impl Iterator<Item = Loose> + use<'a> {
+    let [from_ns, until_ns] = [request.start_ns, request.last_ns()].map(clamp_time);
+    let later = &calls[calls.partition_point(|call| call.start_ns < from_ns)..];
+    let early = later.iter().take(count).take_while(move |call| call.start_ns < until_ns);
+    early.filter(move |call| call.end_ns <= until_ns).copied()
+}
+
 /// The finished calls that name no request, and are undecided or have just been decided in doubt.
 pub struct LooseCalls {
     /// Those that an undecided request wants.
@@ -104,10 +114,13 @@ impl LooseCalls {
 
     /// Those within a request that no other wants.
     pub fn strays_in(&self, request: &Span) -> impl Iterator<Item = Loose> {
-        let [from_ns, until_ns] = [request.start_ns, request.last_ns()].map(clamp_time);
-        let later = &self.strays[self.strays.partition_point(|call| call.start_ns < from_ns)..];
-        let early = later.iter().take(STRAYS_MAX).take_while(move |call| call.start_ns < until_ns);
-        early.filter(move |call| call.end_ns <= until_ns).copied()
+        first_within(&self.strays, request, STRAYS_MAX)
+    }
+
+    /// Whether one of this method lies within a request, wanted or not.
+    pub fn has_one_in(&self, request: &Span, method: Name) -> bool {
+        let lists = [&self.strays, &self.by_start];
+        lists.iter().any(|calls| first_within(calls, request, SOUGHT_MAX).any(|call| call.method == method))
     }
 
     /// Those that were sent within `reach_ns` of a like call of the request. Only the end of the request that wants them

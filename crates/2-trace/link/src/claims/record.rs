@@ -15,6 +15,10 @@ const JOB_CHANCE_MIN: f32 = 0.2;
 /// Claims are taken at face value until about this many whole calls' worth are decided. The second is how many are remembered.
 const PRIOR_CALLS: f32 = 0.5;
 const MEMORY_CALLS: f32 = 50.0;
+/// The other wrong links are trades, which leave no request short.
+const SHORT_PER_DOUBT: f32 = 0.5;
+/// A smaller risk is within any rating.
+const SHORTFALL_RISK_MIN: f32 = 0.003;
 
 #[derive(Default)]
 struct Callee {
@@ -22,6 +26,8 @@ struct Callee {
     jobs: f32,
     /// Of its lone calls: those that were sure background work.
     background: Share,
+    /// For each of its linked calls: those that are expected to have missed their request.
+    astray: Share,
     claimed_calls: f32,
     /// Of the shares that were claimed: what was left of them once the calls were decided.
     upheld: Share,
@@ -44,19 +50,23 @@ impl Record {
         if self.seconds > MEMORY_SECONDS {
             self.fade();
         }
-        let mut made = FxHashMap::<Name, usize>::default();
+        let mut made = FxHashMap::<Name, Share>::default();
         for fragment in fragments {
             match fragment {
                 Fragment::Request { request, calls, .. } => {
                     *self.requests.entry(request.method).or_default() += 1.0;
-                    calls.iter().for_each(|call| *made.entry(call.span.method).or_default() += 1);
-                    for (call, count) in made.drain() {
-                        *self.callers.entry((request.method, call, count)).or_default() += 1.0;
+                    for Call { span, inference } in calls {
+                        made.entry(span.method).or_default().add(1.0, 1.0 - inference.confidence);
+                    }
+                    for (call, Share { all: count, part: doubt }) in made.drain() {
+                        *self.callers.entry((request.method, call, count as usize)).or_default() += 1.0;
+                        self.callees.entry(call).or_default().astray.add(count, SHORT_PER_DOUBT * doubt);
                     }
                 }
                 Fragment::Lone { call, why } => {
                     let callee = self.callees.entry(call.method).or_default();
                     callee.background.add_fading(1.0, (*why == Parentless::Background).into(), MEMORY_CALLS);
+                    callee.astray.add(0.0, (*why == Parentless::NotFound).into());
                     callee.jobs +=
                         if matches!(why, Parentless::Background | Parentless::Unproven) { 1.0 } else { JOB_CHANCE_MIN };
                 }
@@ -73,7 +83,9 @@ impl Record {
         self.seconds /= 2.0;
         self.requests.retain(|_, count| halve(count));
         self.callers.retain(|_, count| halve(count));
-        self.callees.retain(|_, it| halve(&mut it.jobs) | halve(&mut it.claimed_calls));
+        self.callees.retain(|_, it| {
+            [&mut it.jobs, &mut it.claimed_calls, &mut it.astray.all, &mut it.astray.part].map(halve).contains(&true)
+        });
     }
 
     /// That a request with these calls made one more of this method.
@@ -82,6 +94,23 @@ impl Record {
         let callers = |count| self.callers.get(&(request, method, count));
         let alike = if made == 0 { self.requests.get(&request) } else { callers(made) };
         (callers(made + 1).unwrap_or(&0.0) / alike.unwrap_or(&1.0)).clamp(ODDS_MIN, 1.0)
+    }
+
+    /// By a request's method: the calls that it mostly makes, each with the chance that a request without one has lost it.
+    /// The fewer do without, the more of them are explained by the calls that go astray.
+    pub fn shortfalls(&self) -> FxHashMap<Name, Vec<(Name, f32)>> {
+        let mut shortfalls = FxHashMap::<Name, Vec<_>>::default();
+        for (&(request, call, _), &callers) in self.callers.iter().filter(|it| it.0.2 == 1) {
+            let (Some(requests), Some(callee)) = (self.requests.get(&request), self.callees.get(&call)) else {
+                continue;
+            };
+            let others = (requests - callers).max(1.0);
+            let risk = (callers * callee.astray.leaning_on(0.0, 1.0) / others).min(1.0);
+            if callers > others && risk > SHORTFALL_RISK_MIN {
+                shortfalls.entry(request).or_default().push((call, risk));
+            }
+        }
+        shortfalls
     }
 
     pub fn jobs_per_second(&self, method: Name) -> f32 {
