@@ -20,6 +20,7 @@ use crate::window::clamp_time;
 /// A request pauses if it has no call out for this long in all.
 const PAUSE_NS_MIN: i64 = 20 * MILLISECOND_NS;
 const PAUSING_SHARE_MIN: f32 = 0.2;
+const LONG_SHARE_MIN: f32 = 0.7;
 /// Stalls of the process give a few of any method's requests a pause.
 const CALLING_SHARE_MIN: f32 = 0.1;
 /// A method's first long requests leave while an engine still holds their calls, among those of others.
@@ -30,7 +31,9 @@ const FIRST_CONFIDENCE_MAX: f32 = 0.85;
 /// A method may make nearly all of a class's lone calls, or some. Each share has its prior odds.
 const HELD_SHARES: [f32; 2] = [0.98, 0.4];
 const PRIOR_ODDS: [f32; 2] = [0.45, 0.03];
-/// What is left of those for calls that keep a rhythm, or that probes would have seen a request make.
+/// The further a class's lone share is below this, the likelier those are strays, which the engines allow for.
+const HEDGED_SHARE: f32 = 0.1;
+/// What is left of the odds for calls that keep a rhythm, that are sent unprompted beside unlike ones, or that probes would have seen a request make.
 const UNLIKELY: f32 = 0.02;
 /// The longer requests are beyond this, the likelier they are streams.
 const WORKING_NS_MAX: f32 = 15e9;
@@ -89,7 +92,7 @@ fn times_ns(span: &Span) -> Range<i64> {
     clamp_time(span.start_ns)..clamp_time(span.last_ns())
 }
 
-fn pause_ns(request: &Span, calls: &[Call]) -> i64 {
+pub fn pause_ns(request: &Span, calls: &[Call]) -> i64 {
     let Range { start: mut busy_ns, end } = times_ns(request);
     let mut pause_ns = 0;
     for call in calls.iter().map(|call| times_ns(&call.span)).chain(std::iter::once(end..end)) {
@@ -109,8 +112,9 @@ struct Requests {
     known_from_ns: i64,
     /// For each nanosecond: those that were open.
     open: Share,
-    /// For each that has left: whether it paused, and its length.
+    /// For each that has left: whether it paused, whether it was long enough to, and its length.
     paused: Share,
+    long: Share,
     length_ns: Share,
     /// Of those lengths, from each to the next.
     variance: Share,
@@ -147,20 +151,38 @@ impl Requests {
         (at_ns >= self.known_from_ns).then(|| count() as f32 / self.usual_open())
     }
 
+    /// The share of them that would make a class's lone calls, and the part of that which pauses, unless that is too small.
+    fn pauses_for(&self, class: &Class, now_ns: i64) -> Option<(f32, f32)> {
+        let calling = self.calls_each(class.calls_per_ns(), now_ns).min(1.0);
+        let pausing = (self.paused.leaning_on(1.0, 0.1) / calling.max(CALLING_SHARE_MIN)).min(1.0);
+        (pausing >= PAUSING_SHARE_MIN).then_some((calling, pausing))
+    }
+
     /// How well they suit a class's lone calls, from zero to one.
     fn suitability(&self, class: &Class, now_ns: i64) -> f32 {
-        let calling = self.calls_each(class.calls_per_ns(), now_ns).min(1.0);
-        // Only those that call need pause.
-        let pausing = (self.paused.leaning_on(1.0, 0.1) / calling.max(CALLING_SHARE_MIN)).min(1.0);
-        if pausing < PAUSING_SHARE_MIN {
-            return 0.0;
-        }
+        let Some((calling, pausing)) = self.pauses_for(class, now_ns) else {
+            return self.suitability_without_pauses(class, now_ns);
+        };
         // However few call, they would take longer than the others.
         let room =
             self.variance.leaning_on(0.0, 1.0) / (calling * class.length_ns.leaning_on(0.0, 0.01).powi(2)).max(1.0);
         // An engine's ratings allow for the few calls that it loses of a step which it knows.
         let room = room.min(1.0) * (2.0 * class.unlinked.leaning_on(1.0, 1.0)).min(1.0);
         pausing * (WORKING_NS_MAX / self.usual_ns(now_ns)).min(1.0) * room.max(2.0 * calling).min(1.0)
+    }
+
+    /// In a crowd nothing tells a job from hedges, if the class is one that requests make.
+    fn suitability_without_pauses(&self, class: &Class, now_ns: i64) -> f32 {
+        // Otherwise those that are counted are the victims of stalls, in which calls are lost too.
+        if self.long.leaning_on(0.0, 1.0) < LONG_SHARE_MIN {
+            return 0.0;
+        }
+        let unlinked = class.unlinked.leaning_on(1.0, 1.0).min(1.0);
+        let as_hedges = (1.0 - unlinked) * (self.usual_open() / CROWD_MIN).min(1.0).powi(2);
+        let disowned = unlinked * class.disowned.leaning_on(0.0, 1.0);
+        // A request sends one or two in that way, and not dozens.
+        let calls_each = self.calls_each(class.calls_per_ns(), now_ns).max(1.0);
+        as_hedges.max(UNLIKELY) * ((disowned / HEDGED_SHARE).min(1.0) / calls_each).powi(2)
     }
 
     fn usual_ns(&self, now_ns: i64) -> f32 {
@@ -178,6 +200,8 @@ struct Holder {
     /// For each of `HELD_SHARES`: how much likelier than background work it has made the calls, and its probability.
     evidence: [f32; 2],
     beliefs: [f32; 2],
+    /// Its requests do not pause, so they would send the calls while others are out.
+    is_parallel: bool,
     /// How many independent calls its requests can still give, and their number when that was last added to.
     draws: f32,
     arrivals: u64,
@@ -208,6 +232,8 @@ struct Class {
     lone: Share,
     /// Of all its calls: the lone ones.
     unlinked: Share,
+    /// Of those: the ones that its engine took for background work.
+    disowned: Share,
     length_ns: Share,
     /// The start of the latest of all its calls, which an engine may still hold.
     last_ns: i64,
@@ -215,7 +241,8 @@ struct Class {
 }
 
 impl Class {
-    fn note_lone(&mut self, call: &Span) {
+    fn note_lone(&mut self, call: &Span, why: Parentless) {
+        self.disowned.add_fading(1.0, (why != Parentless::NotFound).into(), MEMORY_CALLS);
         let beat = self.spacing.note(clamp_time(call.start_ns));
         self.lone.add(0.0, 1.0);
         self.unlinked.add(0.0, 1.0);
@@ -242,9 +269,11 @@ impl Class {
                 // The calls of an older class came without it.
                 let evidence =
                     [if self.lone.all > (now_ns - requests.first_ns) as f32 { EVIDENCE.start } else { 1.0 }; 2];
-                let new = Holder { evidence, beliefs: [0.0; 2], draws: 0.0, arrivals: 0 };
+                let is_parallel = requests.pauses_for(self, now_ns).is_none();
+                let new = Holder { evidence, beliefs: [0.0; 2], is_parallel, draws: 0.0, arrivals: 0 };
                 let (holder, crowding) =
                     (self.holders.entry(method).or_insert(new), requests.crowding(at_ns).unwrap_or(1.0));
+                holder.is_parallel = is_parallel;
                 holder.learn(requests, crowding, [calls, bursts, requests.calls_each(calls_per_ns, now_ns)]);
                 for (place, share) in HELD_SHARES.into_iter().enumerate() {
                     holder.beliefs[place] = prior * suitability * PRIOR_ODDS[place] * holder.evidence[place];
@@ -264,13 +293,15 @@ impl Class {
         self.lone.leaning_on(0.0, SECOND_NS as f32)
     }
 
-    /// The probability that a request which paused lacks one of its calls, as one of these requests.
-    fn risk_for(&self, request: &Span, (key, requests): (&Key, &Requests)) -> f32 {
+    /// The probability that a request lacks one of its calls, as one of these requests.
+    fn risk_for(&self, request: &Span, has_paused: bool, (key, requests): (&Key, &Requests)) -> f32 {
         let times_ns = times_ns(request);
-        let Some(holder) = self.holders.get(key).filter(|_| self.last_ns >= times_ns.start) else { return 0.0 };
+        let suits = |it: &&Holder| self.last_ns >= times_ns.start && (has_paused || it.is_parallel);
+        let Some(holder) = self.holders.get(key).filter(suits) else { return 0.0 };
+        let callers = if holder.is_parallel { 1.0 } else { requests.paused.leaning_on(1.0, 0.1) };
         // A short one may call as often as any.
         let length_ns = ((times_ns.end - times_ns.start) as f32).max(requests.length_ns.leaning_on(0.0, 0.01));
-        let calls = self.calls_per_ns() * length_ns / requests.usual_open() / requests.paused.leaning_on(1.0, 0.1);
+        let calls = self.calls_per_ns() * length_ns / requests.usual_open() / callers;
         let risk = |(&belief, share): (&f32, f32)| {
             let if_held = 1.0 - (-share * calls).exp();
             // A slight risk leaves it rightly sure either way.
@@ -304,7 +335,8 @@ impl Holders {
     /// The method whose requests are shown to make nearly all of a class's lone calls.
     pub fn of(&self, class: Name) -> Option<Name> {
         let mut holders = self.classes.get(&class)?.holders.iter();
-        let method = holders.find_map(|(method, it)| method.filter(|_| it.beliefs[0] > SHOWN_MIN))?;
+        let method =
+            holders.find_map(|(method, it)| method.filter(|_| it.beliefs[0] > SHOWN_MIN && !it.is_parallel))?;
         (self.methods.get(&Some(method))?.usual_open() < SHOWN_OPEN_MAX).then_some(method)
     }
 
@@ -324,9 +356,13 @@ impl Holders {
             if let Fragment::Request { request, calls, .. } = fragment
                 && self.methods.contains_key(&Some(request.method))
             {
+                let is_long = f32::from(pause_ns(request, &[]) >= PAUSE_NS_MIN);
                 let has_paused = f32::from(pause_ns(request, calls) >= PAUSE_NS_MIN);
                 for key in keys_of(request) {
-                    self.methods.entry(key).and_modify(|it| it.paused.add_fading(1.0, has_paused, MEMORY_COUNT));
+                    self.methods.entry(key).and_modify(|it| {
+                        it.paused.add_fading(1.0, has_paused, MEMORY_COUNT);
+                        it.long.add_fading(1.0, is_long, MEMORY_COUNT);
+                    });
                 }
             }
         }
@@ -339,13 +375,14 @@ impl Holders {
         for fragment in fragments {
             if let Fragment::Request { request, calls, confidence } = fragment
                 && let [Some(own), Some(any)] = keys_of(request).map(|key| self.methods.get_key_value(&key))
-                && let pause_ns @ PAUSE_NS_MIN.. = pause_ns(request, calls)
             {
+                let pause_ns = pause_ns(request, calls);
                 let is_first = own.1.paused.all < FIRST_REQUESTS && pause_ns > LONG_PAUSE_NS && may_hold_calls;
                 let most = confidence.min(if is_first { FIRST_CONFIDENCE_MAX } else { 1.0 });
                 let pairs = suspects.iter().map(|it| (it.1, own)).chain(unplaced.iter().map(|it| (it.1, any)));
-                *confidence =
-                    pairs.map(|(class, requests)| 1.0 - class.risk_for(request, requests)).fold(most, f32::min);
+                *confidence = pairs
+                    .map(|(class, requests)| 1.0 - class.risk_for(request, pause_ns >= PAUSE_NS_MIN, requests))
+                    .fold(most, f32::min);
             }
         }
     }
@@ -412,7 +449,7 @@ impl Holders {
         for calls in lone.chunk_by_mut(|a, b| a.0.method == b.0.method) {
             let class =
                 self.classes.entry(calls[0].0.method).or_insert_with(|| Class { last_ns: now_ns, ..Class::default() });
-            calls.iter().for_each(|(call, _)| class.note_lone(call));
+            calls.iter().for_each(|(call, why)| class.note_lone(call, **why));
             for calls in calls.chunks_mut(calls.len().div_ceil(SAMPLES_MAX)) {
                 let call = calls[0].0;
                 let prior = if is_observed && call.facts.start_lag_us.is_some() { UNLIKELY } else { 1.0 };

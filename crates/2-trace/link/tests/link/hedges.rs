@@ -60,3 +60,23 @@ fn a_timer_is_found_among_hundreds_of_hedges_a_second() {
     });
     assert_at_least(process.link().percent_right_during(4.0..6.0), 98.0);
 }
+
+/// At 500 requests at once, a third of which hedge.
+pub fn in_a_crowd() -> Process {
+    let mut process = Process::new(1);
+    process.serve("GET /page", 2500.0, 0.0..3.0, |handler| {
+        let sent_ns = handler.call("query", 200.0).start_ns + ms(250.0) + handler.process.about_ns(1.0);
+        if sent_ns < handler.now_ns {
+            handler.now_ns = handler.now_ns.min(handler.send_at(sent_ns, "query", 200.0).last_ns());
+        }
+    });
+    process
+}
+
+#[test]
+fn hedges_that_are_not_found_leave_no_request_sure_after_the_first_second() {
+    let process = in_a_crowd();
+    let outcome = process.link();
+    assert_at_least(outcome.percent_exact_if_sure_from(1.0), 95.0);
+    assert!(outcome.linker.reports()[0].below_floor);
+}

@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
+use reqpath_link::HostLinker;
 use reqpath_records::{Fragment, Parentless, SpanId};
 
 use crate::process::{EPOCH_NS, Handler, Process, assert_at_least, ms, serve_shop};
@@ -200,6 +201,50 @@ fn where_parallel_calls_are_lost() {
 #[test]
 fn once_unprompted_parallel_calls_have_shown_that_they_are_no_job() {
     Tally::of(with_parallel_calls_beside_long_requests, 15.0).assert_calibrated(|band| band.lacking, 90.0);
+}
+
+#[test]
+fn unprompted_parallel_calls_do_not_stay_sure_background_work() {
+    let (mut disowned, mut lone) = (0, 0);
+    for seed in 0..SEEDS {
+        let mut process = Process::new(seed);
+        with_parallel_calls(&mut process);
+        for fragment in process.link().fragments.iter().filter(|it| it.head().start_ns > EPOCH_NS + ms(15e3)) {
+            let Fragment::Lone { why, .. } = fragment else { continue };
+            (disowned, lone) = (disowned + usize::from(*why == Parentless::Background), lone + 1);
+        }
+    }
+    assert!(10 * disowned < lone, "{disowned} of {lone}");
+}
+
+/// A hurried search takes a fan-out whose last call was held up for one that had no such call.
+#[test]
+fn a_request_in_a_crowd_is_not_sure_without_a_call_that_its_method_always_makes() {
+    let (mut short, mut sure) = (0, 0);
+    for seed in 0..3 {
+        let mut process = Process::new(seed);
+        process.serve("POST /ship", 1500.0, 0.0..4.0, |handler| {
+            if handler.chance(0.995) {
+                return handler.fan_out(&["quote", "route", "stock"], 200.0);
+            }
+            let start_ns = handler.now_ns + handler.process.about_ns(15.0);
+            handler.fan_out(&["quote", "route"], 200.0);
+            handler.now_ns = handler.send_at(start_ns, "stock", 40.0).last_ns().max(handler.now_ns);
+        });
+        process.serve("GET /order", 1000.0, 0.0..4.0, |handler| {
+            ["token", "stock", "query"].into_iter().for_each(|method| _ = handler.call(method, 100.0));
+        });
+        let mut linker = HostLinker::new("host".into(), Default::default());
+        linker.set_effort(0.5);
+        for fragment in process.link_with(linker, &Default::default()).fragments {
+            if let Fragment::Request { calls, confidence, .. } = fragment
+                && calls.len() < 3
+            {
+                (short, sure) = (short + 1, sure + usize::from(confidence >= 0.9));
+            }
+        }
+    }
+    assert!(short > 50 && 10 * sure < short, "{sure} of {short}");
 }
 
 /// The first dozen have a twin in a job. Later, a process may learn to give them to the request that arrived last.
