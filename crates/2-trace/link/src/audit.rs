@@ -1,7 +1,8 @@
 //! Checks the rule by which probes name parents, against an engine that does not read it.
 //!
 //! Containment cannot catch a rule that names the newest request, since that one mostly outlasts the call. Timing can, where
-//! it is sure. So a blind flow now and then links the same spans, in a window of its own.
+//! it is sure. So a blind flow now and then links the same spans, in a window of its own. It does so at once
+//! when the `profile` of the rule's requests changes.
 
 use std::ops::Range;
 
@@ -11,6 +12,7 @@ use rustc_hash::FxHashSet;
 use crate::engine::{Engine, Round};
 use crate::flow::Flow;
 use crate::horizon::Horizon;
+use crate::profile::Profile;
 use crate::share::Share;
 use crate::window::{Changes, Window};
 
@@ -21,6 +23,8 @@ const CALLS_MIN: u64 = 100;
 /// The rest after an audit is this many times as long, and doubles with each a few times.
 const REST_FACTOR: i64 = 30;
 const DOUBLINGS_MAX: u32 = 2;
+/// A change ends it after this long.
+const REST_NS_MIN: u64 = 10 * SECOND_NS as u64;
 /// A process that timing links well needs no more.
 const EFFORT: f32 = 0.1;
 const MEMORY_CALLS: f32 = 300.0;
@@ -38,8 +42,13 @@ struct Auditor {
 #[derive(Default)]
 pub struct Audit {
     auditor: Option<Auditor>,
+    /// The last auditor's, if it did well. One that starts cold may miss a step, and then has no verdict.
+    trained: Option<Box<Flow>>,
     audits: u32,
     rest_ns: Range<i64>,
+    profile: Profile,
+    /// Since the last audit began.
+    has_changed: bool,
     /// The observed calls that timing has decided; those that it expects to have missed; and those that it expects the rule to have.
     calls: u64,
     doubt: Share,
@@ -52,12 +61,21 @@ impl Audit {
         self.is_overruled
     }
 
+    /// For the output of the engine that reads the rule.
+    pub fn watch(&mut self, fragments: &[Fragment]) {
+        self.has_changed |= self.profile.has_changed(fragments);
+    }
+
     /// Call it in each round while the rule is believed. Returns the auditor, if it has overruled that.
     pub fn advance(&mut self, round: Round, is_needed: bool) -> Option<Box<Flow>> {
         let now_ns = round.horizon.watermark_ns;
-        if self.auditor.is_none() && is_needed && !self.rest_ns.contains(&now_ns) {
-            let auditor = Auditor { flow: Box::new(Flow::blind()), window: Window::default(), began_ns: now_ns };
-            *self = Audit { auditor: Some(auditor), audits: self.audits, ..Audit::default() };
+        let is_due = is_needed && !self.rest_ns.contains(&now_ns)
+            || self.has_changed && now_ns.abs_diff(self.rest_ns.start) >= REST_NS_MIN;
+        if self.auditor.is_none() && is_due && !round.horizon.is_hurried() {
+            let flow = self.trained.take().unwrap_or_else(|| Box::new(Flow::blind()));
+            let auditor = Auditor { flow, window: Window::default(), began_ns: now_ns };
+            let profile = std::mem::take(&mut self.profile);
+            *self = Audit { auditor: Some(auditor), audits: self.audits, profile, ..Audit::default() };
         }
         let (mut it, mut changes) = (self.auditor.take()?, Changes::default());
         it.window.admit(round.finished, round.open, &mut changes);
@@ -72,6 +90,8 @@ impl Audit {
         if is_done || round.horizon.is_final || !(0..AUDIT_NS.end).contains(&lasted_ns) {
             let rest_ns = (REST_FACTOR * lasted_ns.clamp(0, AUDIT_NS.end)) << self.audits;
             (self.rest_ns, self.audits) = (now_ns..now_ns + rest_ns, DOUBLINGS_MAX.min(self.audits + 1));
+            it.flow.forget_spans();
+            self.trained = (self.doubt.leaning_on(1.0, 1.0) < DOUBT_MAX[0]).then_some(it.flow);
         } else {
             self.auditor = Some(it);
         }

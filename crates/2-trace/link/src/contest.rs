@@ -280,11 +280,13 @@ impl Contest {
         }
         self.flow.take_if(|flow| flow.is_blind());
         let flow = self.flow.get_or_insert_default();
-        if let Some(auditor) = self.audit.advance(round, flow.needs_audit() && !round.horizon.is_hurried()) {
+        if let Some(auditor) = self.audit.advance(round, flow.needs_audit()) {
             *flow = auditor;
             flow.forget_spans();
         }
+        let earlier_fragments = window.fragments.len();
         flow.advance(window, round);
+        self.audit.watch(&window.fragments[earlier_fragments..]);
     }
 }
 

@@ -43,6 +43,7 @@ mod library;
 mod lost_calls;
 mod model;
 mod orphans;
+mod profile;
 mod queues;
 mod rating;
 mod report;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use reqpath_records::{Fragment, Kind, Parentless, Rule, Span, SpanId};
 
-use crate::process::{EPOCH_NS, Process, assert_at_least, assert_nine_in_ten, ms, serve_shop};
+use crate::process::{EPOCH_NS, Process, assert_at_least, ms, serve_shop};
 
 fn observe(span: &mut Span, other: Option<SpanId>) {
     (span.facts.observed, span.facts.observed_by) = (other, other.and(Some(Rule::LastRead)));
@@ -284,8 +284,7 @@ fn a_link_that_its_agent_could_not_prove_is_not_sure_and_leaves_the_others_so() 
 }
 
 #[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_a_rule_that_turns_wrong_after_its_audit_is_soon_overruled() {
+fn a_rule_that_turns_wrong_after_its_audit_is_soon_overruled() {
     let mut process = Process::new(3);
     process.serve("GET /page", 100.0, 0.0..40.0, |handler| {
         handler.call("token", 5.0);
@@ -296,5 +295,5 @@ fn known_issue_a_rule_that_turns_wrong_after_its_audit_is_soon_overruled() {
     let (newest, mut process) = (newest_requests(&process), observed(process, 1.0));
     let later = process.spans.iter_mut().filter(|span| span.start_ns > EPOCH_NS + ms(25e3));
     later.for_each(|span| observe(span, newest.get(&span.id).copied()));
-    assert_nine_in_ten(process.link().percent_right_during(30.0..40.0), 51.0);
+    assert_at_least(process.link().percent_right_during(30.0..40.0), 90.0);
 }
