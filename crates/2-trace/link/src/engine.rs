@@ -6,6 +6,7 @@ use crate::PlanReport;
 use crate::holders::Holders;
 use crate::horizon::Horizon;
 use crate::window::{Changes, Window};
+use crate::workers::Workers;
 
 /// One step of a process's input, which its window has admitted.
 #[derive(Clone, Copy)]
@@ -15,6 +16,7 @@ pub struct Round<'a> {
     pub changes: &'a Changes,
     pub horizon: Horizon,
     pub holders: &'a Holders,
+    pub workers: &'a Workers,
 }
 
 pub trait Engine {

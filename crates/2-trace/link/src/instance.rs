@@ -19,6 +19,7 @@ use crate::queues::Queues;
 use crate::tiers::Tiers;
 use crate::unproven::Unproven;
 use crate::window::{Changes, Window};
+use crate::workers::Workers;
 use crate::{InstanceReport, Library, Matcher};
 
 /// Past this many spans in custody, all are decided at once. Only a stalled watermark gets here.
@@ -71,6 +72,7 @@ pub struct InstanceLinker {
     decider: Decider,
     pub late_calls: LateCalls,
     holders: Holders,
+    workers: Workers,
     abandoned: Abandoned,
     blind: Blind,
     orphans: Orphans,
@@ -101,6 +103,7 @@ impl InstanceLinker {
             decider: Decider::new(matcher, model),
             late_calls,
             holders: Holders::default(),
+            workers: Workers::default(),
             abandoned,
             blind,
             orphans,
@@ -155,7 +158,9 @@ impl InstanceLinker {
         let starts_again = self.decider.leading_search().is_some_and(|it| it.belief.has_started_falsely());
         horizon.is_final |= self.overflowed || starts_again;
         let let_go = if horizon.is_final { self.window.open_requests() } else { Vec::new() };
-        let round = Round { finished, open, changes: &changes, horizon, holders: &self.holders };
+        self.workers.follow(&self.window, &changes, horizon.watermark_ns);
+        let round =
+            Round { finished, open, changes: &changes, horizon, holders: &self.holders, workers: &self.workers };
         let has_survived = contain(|| advance(self.decider.engine_mut(), &mut self.window, round));
         if !has_survived {
             (self.failures, self.failed_ns) = (self.failures + 1, Some(horizon.watermark_ns));
@@ -179,6 +184,7 @@ impl InstanceLinker {
             self.late_calls.follow([finished, open], fragments, tally, horizon.watermark_ns);
             self.holders.follow([finished, open], fragments, horizon.watermark_ns);
             self.unproven.follow(fragments);
+            self.workers.rate(fragments);
             self.abandoned.follow(finished, fragments);
             self.blind.follow([finished, open], fragments, horizon.watermark_ns);
             self.lost_calls.follow(fragments, horizon.watermark_ns, open_requests);
@@ -226,7 +232,8 @@ impl InstanceLinker {
     }
 
     fn expected_accuracy(&self) -> Option<f32> {
-        let accuracy = self.holders.discount(self.decider.engine().expected_accuracy());
+        let accuracy =
+            self.holders.discount(self.decider.engine().expected_accuracy()) * self.workers.accuracy_factor();
         Some(accuracy * self.late_calls.accuracy_factor() * self.unproven.accuracy_factor())
             .filter(|&it| self.window.tally.linked_calls > 0 || it < 1.0)
     }

@@ -14,6 +14,7 @@
 //!
 //! Both give each link a calibrated `rating`. What either gives is then mended for `late_calls` and `abandoned` requests, whose calls come after they have left.
 //! `holders` weighs whether the lone calls are those of requests that pause, and tells the engines where to look.
+//! `workers` finds the calls that waited for one of a few workers, tells the search since when, and doubts links that ignore it.
 //! A request that has `claims` on undecided calls waits for them, or leaves with its share of them as doubt.
 //!
 //! It reads no clock, socket or disk, and the same batches at the same effort always give the same fragments.
@@ -58,6 +59,7 @@ mod ties;
 mod unproven;
 mod unwanted;
 mod window;
+mod workers;
 
 pub use containment::is_panic_contained;
 pub use host::{HostLinker, STEP_NS};

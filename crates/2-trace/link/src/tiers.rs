@@ -103,8 +103,9 @@ impl Engine for Tiers {
         };
     }
 
-    fn advance(&mut self, window: &mut Window, Round { finished, open, changes, horizon, holders }: Round) {
+    fn advance(&mut self, window: &mut Window, Round { finished, open, changes, horizon, holders, workers }: Round) {
         self.belief.hear(holders);
+        self.belief.hear_of_turns(workers, window, changes);
         let is_new = !std::mem::replace(&mut self.knows_spans, true) && window.len() > changes.admitted.len();
         let all = is_new.then(|| Changes { admitted: window.undecided().collect(), closed: Vec::new() });
         self.run(window, all.as_ref().unwrap_or(changes), [finished, open], horizon);

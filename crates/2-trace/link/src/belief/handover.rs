@@ -81,6 +81,8 @@ pub struct Handovers {
     last_return: Option<(Endpoint, u16, i64)>,
     /// For this round's calls that waited.
     pub asked_ns: FxHashMap<Slot, i64>,
+    /// The same for those that waited for a worker, by the times of their inputs.
+    pub turns: Vec<(Slot, i64)>,
     /// A moving average over rounds of the share of calls that waited.
     waited_share: f32,
 }
@@ -93,6 +95,13 @@ impl Handovers {
 
     /// `typical_ns` is the time that the process takes to react.
     pub fn follow(&mut self, window: &Window, changes: &Changes, typical_ns: f32, now_ns: i64) {
+        self.follow_pools(window, changes, typical_ns, now_ns);
+        for (call, input_ns) in self.turns.drain(..) {
+            self.asked_ns.insert(call, (input_ns + typical_ns as i64).min(clamp_time(window.span(call).start_ns)));
+        }
+    }
+
+    fn follow_pools(&mut self, window: &Window, changes: &Changes, typical_ns: f32, now_ns: i64) {
         self.asked_ns.clear();
         let is_in_doubt = window.tally.doubt().is_none_or(|doubt| doubt > WATCHED_DOUBT_MIN);
         if is_in_doubt

@@ -66,6 +66,7 @@ use crate::health::Health;
 use crate::horizon::Horizon;
 use crate::model::Model;
 use crate::window::{Changes, Window};
+use crate::workers::Workers;
 pub use affinity::InputKind;
 use board::Board;
 pub use board::{TIE_SPREAD_NS_MAX, TIE_STEP_NS};
@@ -150,6 +151,12 @@ pub struct Belief {
 impl Belief {
     pub fn has_full_pool(&self) -> bool {
         self.board.handovers.is_common()
+    }
+
+    /// Call it before a round.
+    pub fn hear_of_turns(&mut self, workers: &Workers, window: &Window, changes: &Changes) {
+        let turns = changes.admitted.iter().filter_map(|&slot| Some((slot, workers.asked_ns(window.span(slot).id)?)));
+        self.board.handovers.turns = turns.collect();
     }
 
     pub fn with_model(model: Model) -> Self {

@@ -142,7 +142,7 @@ impl Flow {
         }
         graph.clock.outputs = graph.clock.outputs.wrapping_add(1);
         let is_named = node.clues.request != NONE || node.clues.kin != NONE;
-        node.turn = self.pools.note_output(&node, graph, self.queued.backlog.is_standing());
+        node.turn = self.pools.note_output(&node, graph, self.has_other_queue);
         (node.sent, node.newest) = (graph.clock, self.newest_request);
         node.is_pipelined = graph.shares_packet_with_last(id) || graph.shares_packet_with_last(id + 1);
         graph.note_packet(id);

@@ -117,6 +117,8 @@ pub struct Flow {
     /// The graph is made afresh in this round.
     is_fresh: bool,
     queued: queued::Queued,
+    /// Its calls wait for something else than connections.
+    has_other_queue: bool,
     intake: intake::Intake,
     frontier: frontier::Frontier,
     names: names::Names,
@@ -171,6 +173,7 @@ impl Engine for Flow {
         self.model.plans.follow_pace(self.is_fresh);
         self.whole_from_ns = if all.is_some() { now_ns } else { self.whole_from_ns };
         self.unpaid_spans = all.as_ref().map_or(self.unpaid_spans, Vec::len).saturating_sub(changes.admitted.len());
+        self.has_other_queue = self.queued.backlog.is_standing() || round.workers.has_queue(now_ns);
         self.take_in(window, all.as_deref().unwrap_or(&changes.admitted), horizon);
         self.note_bypassed(finished);
         self.breadth = Breadth::of(self.intake.events.len(), elapsed_ns, horizon.effort);

@@ -3,7 +3,7 @@
 use rand::Rng;
 use reqpath_records::Span;
 
-use crate::process::{Handler, Outcome, Process, assert_at_least, assert_nine_in_ten, ms, serve_shop};
+use crate::process::{Handler, Process, assert_at_least, assert_nine_in_ten, ms, serve_shop};
 
 fn assert_nine_in_ten_are_right(gap_ms: f64, per_second: f64, seconds: f64, floor: f64, handle: impl Fn(&mut Handler)) {
     let mut process = Process::new(1);
@@ -74,46 +74,8 @@ fn known_issue_background_calls_beside_requests_that_only_wait_are_left_alone() 
     assert_nine_in_ten(crate::honesty::waiting_beside_background_work(0).link().percent(), 1.0);
 }
 
-/// Requests queue their one call for a single worker, and then work for 40 ms more.
-fn with_one_worker(seed: u64) -> Process {
-    let (mut process, free_ns) = (Process::new(seed), std::cell::Cell::new(0));
-    process.serve("GET /page", 80.0, 0.0..8.0, |handler| {
-        handler.now_ns = handler.now_ns.max(free_ns.get());
-        handler.call("query", 7.0).local.port = 1;
-        free_ns.set(handler.now_ns);
-        handler.now_ns += ms(handler.process.rng.random_range(40.0..42.0));
-    });
-    process
-}
-
-fn percent_right_if_sure(outcome: &Outcome) -> f64 {
-    outcome.percent_right(|call| outcome.links.get(&call.id).is_some_and(|(_, link)| link.confidence >= 0.9))
-}
-
-#[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_sure_links_are_right_before_a_workers_queue_is_found() {
-    assert_nine_in_ten(percent_right_if_sure(&with_one_worker(2).link()), 56.0);
-}
-
-#[test]
-#[should_panic(expected = "is below 90%")]
-fn known_issue_a_process_that_has_yet_to_find_its_workers_queue_is_flagged() {
-    let process = with_one_worker(0);
-    if process.link().percent_right_during(2.0..8.0) < 90.0 {
-        assert_nine_in_ten(100.0 * process.flagged_share_from(2.0), 35.0);
-    }
-}
-
 #[test]
 #[should_panic(expected = "is below 90%")]
 fn known_issue_sure_requests_have_their_hedges_at_500_at_once() {
-    let mut process = Process::new(1);
-    process.serve("GET /page", 2500.0, 0.0..3.0, |handler| {
-        let sent_ns = handler.call("query", 200.0).start_ns + ms(250.0) + handler.process.about_ns(1.0);
-        if sent_ns < handler.now_ns {
-            handler.now_ns = handler.now_ns.min(handler.send_at(sent_ns, "query", 200.0).last_ns());
-        }
-    });
-    assert_nine_in_ten(process.link().percent_exact_if_sure_from(0.0), 68.0);
+    assert_nine_in_ten(crate::hedges::in_a_crowd().link().percent_exact_if_sure_from(0.0), 85.0);
 }

@@ -36,3 +36,4 @@ mod twins;
 mod unplanned;
 mod waiting;
 mod waits;
+mod workers;

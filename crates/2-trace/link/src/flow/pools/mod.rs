@@ -127,8 +127,8 @@ impl Pools {
         }
     }
 
-    /// Returns its turn, if the output has waited in one. A saturated process keeps a steady number of calls out, which is no limit.
-    pub fn note_output(&mut self, node: &Node, graph: &Graph, is_saturated: bool) -> Option<Turn> {
+    /// Returns its turn, if the output has waited in one. A process that is short of cores or workers keeps a steady number of calls out, which is no limit.
+    pub fn note_output(&mut self, node: &Node, graph: &Graph, has_other_queue: bool) -> Option<Turn> {
         self.busy_ns += (node.at_ns - std::mem::replace(&mut self.sent_ns, node.at_ns)).clamp(0, SILENCE_NS_MAX);
         self.near.clear();
         self.has_served = false;
@@ -145,7 +145,7 @@ impl Pools {
         let waited_ns = inputs.get(pool.head).map_or(0, |head| pool.full_ns - head.at_ns).max(0);
         let was_idle = self.busy_ns - pool.full_busy_ns > PROMPT_NS + (IDLE_SHARE_MIN * waited_ns as f32) as i64;
         pool.open += usize::from(last.is_none() || freed.is_some_and(|gate| gate.missing == 0));
-        let has_grown = is_saturated || pool.open > pool.limit || node.at_ns - pool.full_ns > LIMIT_NS_MAX;
+        let has_grown = has_other_queue || pool.open > pool.limit || node.at_ns - pool.full_ns > LIMIT_NS_MAX;
         if has_grown {
             (pool.limit, pool.fills, pool.full_ns, pool.full_busy_ns) = (pool.open, 0, node.at_ns, self.busy_ns);
         }

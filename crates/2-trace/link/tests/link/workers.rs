@@ -1,0 +1,69 @@
+//! Requests that queue a call for one of a few workers, and go on working after it.
+
+use std::ops::Range;
+
+use rand::Rng;
+use reqpath_records::Kind;
+
+use crate::process::{EPOCH_NS, Process, assert_at_least, ms};
+
+struct Scene {
+    workers: usize,
+    per_second: f64,
+    /// Of the requests: those that need a call.
+    share: f64,
+    work_ms: Range<f64>,
+    takes_newest: bool,
+}
+
+const PLAIN: Scene = Scene { workers: 1, per_second: 80.0, share: 1.0, work_ms: 40.0..42.0, takes_newest: false };
+
+impl Scene {
+    fn run(&self, seed: u64) -> Process {
+        let (mut process, mut at_ns, mut waiting) = (Process::new(seed), EPOCH_NS, Vec::new());
+        while at_ns < EPOCH_NS + ms(8e3) {
+            at_ns -= ms(1e3 / self.per_second * process.rng.random::<f64>().ln());
+            let work_ns = ms(process.rng.random_range(self.work_ms.clone()));
+            let request = process.add(Kind::Server, "GET /page", at_ns, at_ns + work_ns);
+            waiting.extend(process.rng.random_bool(self.share).then_some((request, at_ns, work_ns)));
+        }
+        let mut workers = Vec::from_iter((1..=self.workers as u16).map(|port| (EPOCH_NS, port)));
+        while let Some((free_ns, port)) = workers.iter_mut().min().filter(|_| !waiting.is_empty()) {
+            let newest = waiting.partition_point(|it| it.1 < *free_ns).saturating_sub(1);
+            let (request, asked_ns, work_ns) = waiting.remove(if self.takes_newest { newest } else { 0 });
+            let start_ns = asked_ns.max(*free_ns) + process.about_ns(0.15);
+            *free_ns = start_ns + process.about_ns(7.0);
+            process.add_call(request, "query", start_ns, *free_ns).local.port = *port;
+            process.spans[request].end_ns = Some(*free_ns + work_ns);
+        }
+        process
+    }
+}
+
+#[test]
+fn calls_that_queue_for_a_worker_are_right_and_sure() {
+    for process in (0..4).map(|seed| PLAIN.run(seed)) {
+        let outcome = process.link();
+        assert_at_least(outcome.percent_right_during(2.0..8.0), 97.0);
+        assert_at_least(outcome.percent_sure_from(2.0), 90.0);
+    }
+}
+
+#[test]
+fn where_nothing_shows_whose_turn_it_was_the_links_are_not_sure_and_the_process_is_flagged() {
+    for scene in [
+        Scene { takes_newest: true, ..PLAIN },
+        Scene { takes_newest: true, work_ms: 10.0..80.0, ..PLAIN },
+        Scene { per_second: 160.0, share: 0.5, ..PLAIN },
+        Scene { workers: 3, per_second: 280.0, ..PLAIN },
+    ] {
+        let mut percent = 0.0;
+        for process in (0..4).map(|seed| scene.run(seed)) {
+            let outcome = process.link();
+            let is_sure = |id| outcome.links.get(&id).is_some_and(|(_, link)| link.confidence >= 0.9);
+            percent += outcome.percent_right(|call| is_sure(call.id)) / 4.0;
+            assert!(outcome.percent_right_during(2.0..8.0) >= 90.0 || process.flagged_share_from(2.0) > 0.9);
+        }
+        assert_at_least(percent, 90.0);
+    }
+}
