@@ -16,3 +16,17 @@ The median of spans per CPU second fell by 10%, which is within the old runs' ra
 In two runs of three the tail was much longer, and busy instances lost a point. That is not traced. A guess: a busy host falls behind, and is then linked with less effort.
 
 Not measured: each mend by itself, the agent's cost, and availability under faults.
+
+## Looking for the tail
+
+One run each at 0.03 of the peak, on three nodes that shared four cores with the load, under `perf`. The second commit has the same mends as above.
+
+| | `1cf00ac1` | With the mends |
+| --- | --- | --- |
+| Spans per CPU second | 71,355 | 76,125 |
+| Time to final: p50; p99 | 0.69; 1.15 s | 0.83; 1.47 s |
+| Links right on busy instances | 99.74% | 99.76% |
+
+Claims take about 2% of the nodes' CPU, and no other function of theirs grew by over 0.3%. The 0.3 s at p99 is their wait, which they need.
+A run with other work on the same cores had the symptoms of the long tail: a p99 of 9.8 s, and 98.7% on busy instances. Offline, an effort of 0.5 alone costs `busy` 1 to 2.5 points.
+So the lost point follows from nodes that are short of time. Why two runs of three were, at ten times this load, is still not known.
