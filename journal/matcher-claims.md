@@ -97,3 +97,14 @@ Three changes followed, and that count was not taken again.
 **`LACKING_PER_DOUBT`** had been tuned on a check. On ten inputs that no check uses, the requests' mean log loss was 0.0676, 0.0677 and 0.0681 at 0.125, 0.25 and 0.5. It stays at the more cautious of the first two.
 **The discount of slight doubts** in `Exactness` was tried in six forms on the same inputs. The traces' mean error was 4.0 to 4.3, so it stays too.
 **The flow's weights** still hold a value that was set while watching a check. They were not fitted again.
+
+## Sure and exact traces
+
+Of users' requests, those whose trace is complete, rated 0.9 or more, and exact. It is the shop's kept recording, by `reconstruct --live`, after claims and the mends of A37 to A39.
+
+| | Sure and exact, %: `1cf00ac1`; after | Exact if sure, % | Traces' calibration error |
+| --- | --- | --- | --- |
+| With shared values | 64.1; 62.2 | 97.6; 97.9 | 4.2; 4.3 |
+| From timing alone | 4.8; 4.8 | 98.9; 98.9 | 7.4; 8.1 |
+
+The links' ratings did not change. The fall comes from the doubt that requests now take for calls which they may lack, in traces that were rated too low already. The mixed stack has no recording, and was not measured.

@@ -4,7 +4,7 @@
 
 **How it showed.** Requests queue one call for a single worker, and work for 40 ms after it. In Go, 6 to 55% of the sure links were wrong, rated 0.99, and the process was mostly not flagged.
 
-**Cause.** A call that has waited leaves just after another's return. The engines learned that some requests make several calls and others none. Their pools need two connections, and a prompt answer to each return.
+**First cause.** A call that has waited leaves just after another's return. The engines learned that some requests make several calls and others none. Their pools need two connections, and a prompt answer to each return.
 
 **Fix.** `workers.rs` follows such queues with no matching. The search times a call from the input that has waited longest. After either engine, a link that takes a turn for a next step is doubted,
 and so is a request that waited and got no call.
@@ -18,6 +18,18 @@ and so is a request that waited and got no call.
 
 The second row assumes no order, which seemed safer. But the calls that it left alone still taught the wrong plan. Four recordings of asyncio kept 99 to 100%.
 A fall of sure traces on `marrowgate` was first put down to false queues. It came from [A39's mend](A39-hedges-and-parallel-calls.md), but the tests against chance that it led to stayed.
+
+**Second cause, and in Go the main one.** On very busy cores the real service still had up to 56% of its sure links wrong. The same recordings got 98 to 100% once their thread ids were removed, even before `workers.rs`.
+The search takes a thread's calls for those of its next response, unless threads answer requests out of order. Here requests end in order on any threads, so that proof could not fail.
+Now a thread that responds while its own call is out counts against such names.
+
+| Three recordings on busy cores | Links right, % |
+| --- | --- |
+| Before | 55, 64, 68 |
+| With `workers.rs` | 96, 65, 77 |
+| And this proof | 97, 99, 99 |
+
+The four earlier recordings then had 100%. I had built the queue on a generated scene without threads, and should have tried the real recordings without theirs first.
 
 **Tests.** `tests/link/workers.rs`.
 

@@ -204,6 +204,11 @@ impl Board {
                 worker.sends_for_others |= worker.answered_ns == 0 && span.start_ns < worker.returned_ns;
                 worker.returned_ns = span.last_ns();
                 worker.calls.push_back((slot, span.id));
+                // It has responded while its call was out. Where requests end in order, nothing else shows that threads are shared.
+                if worker.answered_ns > span.start_ns && !span.went_unanswered() {
+                    let lane = &mut self.lanes[usize::from(self.events[slot as usize].class.0)];
+                    lane.overruled[Witness::Worker as usize].add_fading(1.0, 1.0, MEMORY_CALLS);
+                }
                 continue;
             }
             if worker.started_ns != 0 {
