@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::Rng;
 use reqpath_records::Kind;
 
-use crate::process::{EPOCH_NS, Process, assert_at_least, ms};
+use crate::process::{EPOCH_NS, Process, assert_at_least, assert_nine_in_ten, ms};
 
 struct Scene {
     workers: usize,
@@ -78,4 +78,10 @@ fn threads_that_all_requests_share_name_none() {
         }
         assert_at_least(process.link().percent_right_during(3.0..8.0), 97.0);
     }
+}
+
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_calls_that_queue_for_several_workers_are_right() {
+    assert_nine_in_ten(Scene { workers: 3, per_second: 280.0, ..PLAIN }.run(0).link().percent(), 55.0);
 }
