@@ -38,3 +38,4 @@ The four earlier recordings then had 100%. I had built the queue on a generated 
 **Left.** Three workers get 62 to 73% of their links, and a worker that half of the requests use 23 to 50%. Both are flagged. In one seed of four, three workers had 13% of their few sure links wrong.
 More than eight workers, or one that calls several peers in turn, are not followed.
 On cores so starved that it served a third to three quarters of its requests, the real Go service had 2, 2, 3, 11, 12 and 31% of its sure links wrong in six runs. Those were not traced.
+In a generated scene, shared threads still cost one seed 8 points: `known_issue_threads_that_all_requests_share_name_none`.
