@@ -7,4 +7,6 @@
 **Cause.** The kernel had given 9 of the 16 clients to one worker, which keeps 8 connections. That happens in about 3% of runs. The ninth connection closed after one call, before any look could find its socket.
 The agent counts such a call as a guess. With 3 kept connections, 11 of 12 runs failed so, and each of the 40 calls was the only one on its connection, and was counted.
 
-**Fix.** The check was wrong: it is meant for kept connections, and `owners.py` judges brief ones. Without probes nginx now keeps 16. The assertion is the same, and 12 of 12 runs passed. With probes nothing has changed.
+**Fix.** The check was wrong. Without probes it now excuses a call with no worker, but only one that is alone on its connection and counted as a guess.
+
+**Tried.** Letting nginx keep 16 connections passed 12 of 12 runs. But that eased the workload, as an independent model pointed out.

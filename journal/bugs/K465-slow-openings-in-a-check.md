@@ -10,11 +10,11 @@
 
 **A second reliance on time.** In 1 of 10 runs a `curl` that lives for a second was not read, which the check needs to show that an agent was at work. The cause was not found.
 In 60 more tries on busy cores it was read within 50 to 250 ms. A guess: to place a uprobe the kernel waits for other processes' locks, and those were starved.
-That one `curl` now goes on until it is read, for up to 30 s. So a process that is never read still fails the check, but one that is read late does not.
+Three `curl`s now run in turn. Each must be read within 30 s, and two within their first 20 calls. So one late placing passes, which did not before. No bound on each is free of timing.
 
 **A short span (WB23).** In 2 of 14 runs one of Java's unread calls was not joined to its server's span, both times for the response of 200 KB. A pause of 250 ms ended an unread call, even within a record,
 as when its client is slow to read. Such a pause now ends nothing, and one after a full record must last a second: `a_long_response_goes_on_past_a_pause_within_a_record_or_after_a_full_one`.
 That this was the cause in those runs is an inference.
 
 **A spare connection.** In 1 of 14 runs the client on rustls had a `handshake` with no outcome beside all its calls. The manual gives that to a connection that is closed unused, as a pool may do with one
-that has lost a race. The check now passes over such a span if its connection has no other at either end. That run's packets were not kept, so that it was such a connection is an inference too.
+that has lost a race. The check now passes over such a span of that client alone, if its connection has no other at either end. That run's packets were not kept, so that it was such a connection is an inference too.

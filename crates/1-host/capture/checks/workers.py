@@ -5,6 +5,7 @@ no sizes to find a worker, so they are the truth.
 """
 
 import json
+import re
 import sys
 import time
 from collections import Counter
@@ -129,18 +130,21 @@ def a_managers_app_is_frozen(hosts: dict[str, Host]) -> None:
 
 def nginx_workers(hosts: dict[str, Host]) -> None:
     host, spans = hosts["app"], hosts["app"].folder / "spans.jsonl"
-    # A worker with more clients than it keeps connections makes brief ones, whose worker only probes can tell.
-    site = f"upstream rows {{ server backend:9000; keepalive {8 if HAS_PROBES else 16}; }}"
-    site += " server { listen 8000 reuseport; location / {"
+    site = "upstream rows { server backend:9000; keepalive 8; } server { listen 8000 reuseport; location / {"
     site += " proxy_pass http://rows; proxy_http_version 1.1; proxy_set_header Connection ''; } }"
     nginx, agent = start_nginx(host, 8000, site, workers=4), host.start_agent(REQPATH, "--out", spans)
     hosts["users"].run("h2load", "--h1", "--clients", 16, "--rps", 10, "--requests", 160, "http://app:8000/")
-    agent.stop()
+    guesses = sum(map(int, re.findall(r"(\d+) connections_with_guessed_owner", agent.stop())))
     nginx.stop()
     served, called = (
         Counter(s.get("thread") for s in read_spans(spans) if s["kind"] == k) for k in ("server", "client")
     )
-    expect((called, served.total(), None in served, len(served) > 1), (served, 160, False, True), "each worker's spans")
+    expect((served.total(), None in served, len(served) > 1), (160, False, True), f"the workers' requests in {served}")
+    # A worker with more clients than it keeps connections makes brief ones, whose worker only probes always tell.
+    calls = [span for span in read_spans(spans) if span["kind"] == "client"]
+    uses = Counter(call["local"] for call in calls)
+    brief = 0 if HAS_PROBES else min(guesses, sum("thread" not in it and uses[it["local"]] == 1 for it in calls))
+    expect((called - served, called.total()), (+Counter({None: brief}), 160), f"calls beyond each worker's in {served}")
 
 
 def a_dead_callee(hosts: dict[str, Host]) -> None:

@@ -193,9 +193,11 @@ class Run:
         """A client's spans, and its server's."""
         ends = {connection(span) for span in spans if span["service"] == name}
         timely = [span for span in spans if since_ns <= span["start_ns"] < until_ns and not is_slow_opening(span)]
-        # A pool may close a spare connection that it has never used. Its span has no outcome, and is its only one.
-        counts = Counter(map(connection, spans))
-        timely = [it for it in timely if (it["method"], it["error"], counts[connection(it)]) != ("handshake", None, 1)]
+        if name.startswith("rustls-"):
+            # Its pool may close a connection unused. That has one span, and its server's agent has seen no request.
+            counts = Counter(map(connection, spans))
+            spare = ("client", "handshake", None, 1)
+            timely = [it for it in timely if (it["kind"], it["method"], it["error"], counts[connection(it)]) != spare]
         return [[span for span in timely if span["kind"] == kind and connection(span) in ends] for kind in SIDES]
 
     def traces(self) -> list[list[Span]]:
@@ -324,22 +326,28 @@ def last_start_ns(records: Path) -> int:
     return int(json.loads(run("tail", "-n", 2, records).splitlines()[0])["start_ns"])
 
 
+def count_curls_unread_calls(done: Run) -> int:
+    """A new one asks 20 times a second, until it is read."""
+    since_ns = time.time_ns()
+    curl = done.stack.client.start("curl", "curl", "--insecure", "--rate", "20/s", "https://outside/orders/[1-600]")
+
+    def methods() -> list[str]:
+        return [span["method"] for span in done.spans() if span["service"] == "curl" and span["start_ns"] > since_ns]
+
+    wait_for("curl to be read", lambda: len(found := methods()) >= 20 and ORDER[0] in found, 30)
+    curl.stop()
+    return methods().index(ORDER[0])
+
+
 def a_server_outside_the_namespaces_is_left_alone(done: Run) -> None:
     command = ("env", "OTEL_SERVICE_NAME=outside", *SERVERS["threads"], 443)
     outside = done.stack.outside.serve("outside", 443, *command, cwd=done.folder)
-    curl = done.stack.client.start("curl", "curl", "--insecure", "--rate", "20/s", "https://outside/orders/[1-600]")
-
-    def is_over() -> bool:
-        methods = [span["method"] for span in done.spans() if span["service"] == "curl"]
-        return (len(methods) >= 20 and ORDER[0] in methods) or curl.child.poll() is not None
-
-    wait_for("curl to be read", is_over)
-    curl.stop()
+    unread = sorted(count_curls_unread_calls(done) for _ in range(3))
     done.settle()
     expect([has_uprobes(outside), has_uprobes(done.servers["threads"])], [False, True], "uprobes outside and inside")
     expect([span for span in done.spans() if span["service"] == "outside"], [], "its spans")
-    named = [span for span in done.spans() if span["service"] == "curl" and span["method"] == ORDER[0]]
-    expect(bool(named), True, "whether curl was read")
+    # Placing a uprobe can wait for any process of the machine, so one of them may be late.
+    expect(unread[1] < 20, True, f"whether most curls were read within their first 20 calls: {unread}")
 
 
 def the_uprobes_go_with_the_agents(done: Run) -> None:
