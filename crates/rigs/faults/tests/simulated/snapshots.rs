@@ -506,7 +506,8 @@ fn revert_after_the_owners_loss(seconds: u32) {
         cluster.servers.iter().filter(is_owner).for_each(Server::kill);
         sleep(seconds * SECOND).await;
         agent.run(cluster, 8, &mut made).await?;
-        sleep(5 * SECOND).await;
+        // Sooner after the loss, the host's book may still be on its way to the next owner.
+        sleep(if seconds < 10 { 5 * SECOND } else { SECOND }).await;
         Ok(made - cluster.leader().unwrap().status().await?.ledger.stored)
     };
     assert!(scenario.run_bare(script).unwrap() == 0, "new spans pass for repeats");
