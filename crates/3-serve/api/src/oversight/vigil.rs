@@ -20,6 +20,8 @@ pub(super) struct Vigil {
     harmed_until_ms: i64,
     /// The end of the last step in which any harm of its culprit was seen.
     clear_since_ms: i64,
+    /// Since when another service has clearly been accused at every look.
+    rival_since_ms: Option<i64>,
 }
 
 /// One of an incident's figures at one look.
@@ -85,7 +87,7 @@ impl Accused {
 
 impl Vigil {
     pub fn new(now_ms: i64) -> Self {
-        Vigil { seen_ms: now_ms, harmed_until_ms: now_ms, clear_since_ms: now_ms }
+        Vigil { seen_ms: now_ms, harmed_until_ms: now_ms, clear_since_ms: now_ms, rival_since_ms: None }
     }
 
     /// It grows for as long as nothing is seen, so that few requests can tell too.
@@ -99,6 +101,8 @@ impl Vigil {
         // Errors that it has always had are not this incident's.
         let is_own = |it: &&Accused| it.charge.service == declared.service;
         let own = look.accused.iter().find(is_own).filter(|it| it.last_hot.is_some() || declared.harmed.is_empty());
+        let rival = look.accused.iter().find(|it| it.is_clear && !is_own(it));
+        self.rival_since_ms = rival.map(|_| self.rival_since_ms.unwrap_or(now_ms));
         let all = Vec::from_iter(declared.harmed.iter().zip(checks));
         let is_mended = is_mended(&all);
         let is_anothers = |(harmed, check): &Figure| {
@@ -124,7 +128,7 @@ impl Vigil {
             let charge = own.and_then(|own| revised(&charge, own, is_first)).unwrap_or(charge);
             return (charge != *declared).then(|| Turn::Revised(Box::new(charge)));
         }
-        let has_rival = !look.is_blind && look.accused.iter().any(|it| it.is_clear);
+        let has_rival = !look.is_blind && self.rival_since_ms.is_some_and(|it| now_ms - it >= GIVES_WAY_AFTER_MS);
         let (after_ms, reason) = match () {
             // A backlog has no such figures, and nor has what was never better. Another's trouble takes their all-clear away.
             () if declared.harmed.is_empty() && has_rival => (GIVES_WAY_AFTER_MS, EndReason::NoLongerSeen),
@@ -177,7 +181,7 @@ mod tests {
 
     #[test]
     fn an_incident_outlasts_pauses_and_doubts_and_gives_way_once_no_look_holds_it() {
-        assert_eq!(ended_at(&"A....a????????????ABBBB".repeat(5)), None);
+        assert_eq!(ended_at(&"A....a????????BBBB".repeat(5)), None);
         assert_eq!(ended_at("AA......"), Some((6, true)));
         assert_eq!(
             ["?", "B", "b"].map(|letter| ended_at(&letter.repeat(40))),
