@@ -79,3 +79,16 @@ fn known_issue_background_calls_beside_requests_that_only_wait_are_left_alone() 
 fn known_issue_sure_requests_have_their_hedges_at_500_at_once() {
     assert_nine_in_ten(crate::hedges::in_a_crowd().link().percent_exact_if_sure_from(0.0), 85.0);
 }
+
+/// As in a storm, where the process reacts slowly and only some calls hold a value of their request.
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_shared_values_bring_a_slow_crowd_to_nine_in_ten() {
+    let mut process = Process::new(1);
+    process.gap_ms = 8.0;
+    serve_shop(&mut process, 1000.0, 0.0..3.0);
+    for span in &mut process.spans {
+        span.shares = process.truth.get(&span.id).copied().flatten().filter(|_| process.rng.random_bool(0.25));
+    }
+    assert_nine_in_ten(process.link().percent_right_during(1.5..3.0), 64.0);
+}

@@ -297,3 +297,36 @@ fn a_rule_that_turns_wrong_after_its_audit_is_soon_overruled() {
     later.for_each(|span| observe(span, newest.get(&span.id).copied()));
     assert_at_least(process.link().percent_right_during(30.0..40.0), 90.0);
 }
+
+/// One request in four sends a call this long after its response.
+fn with_late_calls(per_second: f64, lag_ms: f64) -> Process {
+    let mut process = Process::new(15);
+    process.serve("GET /page", per_second, 0.0..20.0, |handler| {
+        handler.call("query", 20.0);
+        if handler.chance(0.25) {
+            handler.send_at(handler.now_ns + ms(lag_ms), "audit", 5.0);
+        }
+    });
+    observed(process, 1.0)
+}
+
+#[test]
+#[should_panic(expected = "pass for background work")]
+fn known_issue_an_observed_call_whose_request_is_forgotten_is_no_background_work() {
+    let is_disowned = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
+    let disowned = with_late_calls(350.0, 10_000.0).link().fragments.iter().filter(is_disowned).count();
+    assert!(disowned == 0, "{disowned} pass for background work");
+}
+
+/// As after FastAPI's `BackgroundTasks`, whose work the agent drops at the response.
+#[test]
+#[should_panic(expected = "pass for background work")]
+fn known_issue_a_late_call_that_probes_do_not_follow_is_linked_by_timing() {
+    let mut process = with_late_calls(200.0, 0.8);
+    for span in &mut process.spans {
+        (span.facts.start_lag_us, span.facts.end_lag_us) = (Some(0), Some(0));
+        observe(span, span.facts.observed.filter(|_| span.method.as_str() != "audit"));
+    }
+    let percent = process.link().percent_right(|call| call.method.as_str() == "audit");
+    assert!(percent >= 90.0, "{percent}% are linked, and others pass for background work");
+}

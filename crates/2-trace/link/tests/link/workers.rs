@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::Rng;
 use reqpath_records::Kind;
 
-use crate::process::{EPOCH_NS, Process, assert_at_least, assert_nine_in_ten, ms};
+use crate::process::{EPOCH_NS, Outcome, Process, assert_at_least, assert_nine_in_ten, ms};
 
 struct Scene {
     workers: usize,
@@ -87,4 +87,33 @@ fn known_issue_threads_that_all_requests_share_name_none() {
 #[should_panic(expected = "is below 90%")]
 fn known_issue_calls_that_queue_for_several_workers_are_right() {
     assert_nine_in_ten(Scene { workers: 3, per_second: 280.0, ..PLAIN }.run(0).link().percent(), 55.0);
+}
+
+/// Requests queue their one call for a single worker, and then work for 40 ms more.
+fn with_one_worker(seed: u64) -> Process {
+    let (mut process, free_ns) = (Process::new(seed), std::cell::Cell::new(0));
+    process.serve("GET /page", 80.0, 0.0..8.0, |handler| {
+        handler.now_ns = handler.now_ns.max(free_ns.get());
+        handler.call("query", 7.0).local.port = 1;
+        free_ns.set(handler.now_ns);
+        handler.now_ns += ms(handler.process.rng.random_range(40.0..42.0));
+    });
+    process
+}
+
+fn percent_right_if_sure(outcome: &Outcome) -> f64 {
+    outcome.percent_right(|call| outcome.links.get(&call.id).is_some_and(|(_, link)| link.confidence >= 0.9))
+}
+
+#[test]
+fn sure_links_are_right_before_a_workers_queue_is_found() {
+    assert_at_least(percent_right_if_sure(&with_one_worker(2).link()), 90.0);
+}
+
+#[test]
+fn a_process_that_has_yet_to_find_its_workers_queue_is_flagged() {
+    let process = with_one_worker(0);
+    if process.link().percent_right_during(2.0..8.0) < 90.0 {
+        assert_at_least(100.0 * process.flagged_share_from(2.0), 90.0);
+    }
 }
