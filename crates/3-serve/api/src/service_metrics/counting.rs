@@ -88,3 +88,25 @@ fn note(listeners: &mut Listeners, sheet: &Sheet, now_s: i64) {
     listeners
         .extend(sheet.listeners.iter().filter(|(_, seen)| !seen.is_empty()).map(|&(listener, _)| (listener, now_s)));
 }
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::Kind;
+    use reqpath_store::figures::{Beyond, Figures, Site};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "its calls now count for a bare address")]
+    fn known_issue_a_dead_service_keeps_its_address_while_it_is_called() {
+        let (address, mut listeners) = ("10.0.0.1:80".parse().unwrap(), Listeners::new());
+        let listener = Listener { address, service: "cart".into(), seen_by: "web".into() };
+        note(&mut listeners, &Sheet { listeners: vec![(listener, vec![1.0])], ..Sheet::default() }, 0);
+        let beyond = Beyond::MissingAt(address);
+        let call = Site { service: "web".into(), method: "connect".into(), kind: Kind::Client, beyond };
+        let calls =
+            Sheet { sites: vec![(call, vec![Figures { spans: 9.0, ..Figures::default() }])], ..Sheet::default() };
+        (1..120).for_each(|minute| note(&mut listeners, &calls, 60 * minute));
+        assert!(listeners.contains_key(&listener), "its calls now count for a bare address");
+    }
+}
