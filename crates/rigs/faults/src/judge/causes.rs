@@ -51,7 +51,7 @@ mod tests {
     #[should_panic(expected = "lack their causes")]
     fn known_issue_a_new_matcher_takes_no_detached_call_for_sure_background_work() {
         let mut breaches = Breaches::default();
-        for seed in [1_000_004, 1_000_007] {
+        for seed in [16, 45, 65] {
             let (_, history) = Scenario { strikes: Vec::new(), ..Scenario::drawn(seed) }.run().unwrap();
             check(&history.record(), 0, &mut breaches);
         }
