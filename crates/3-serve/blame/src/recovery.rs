@@ -187,12 +187,12 @@ impl Evidence {
                 own + gauge.open.amount < SOME * Change { now, usual }.excess()
             });
         let hot = period.filter(|step| recovery == Recovery::Harmed && is_hot(step));
-        // A lone step may hold only the last moment of the full harm.
+        // A lone step may hold only the last moment of the full harm, and chance can halve a step's.
         let rest = hot.iter().map(|step| gauge.measure.at(step).rate()).fold(now.rate(), f64::max);
         let has_eased = ill != Ill::Slow
             && hot.len() > 1
             && gauge.open.amount == 0.0
-            && rest < HALF * (harmed.usual + harmed.risen_to);
+            && rest - harmed.usual < SOME * (harmed.risen_to - harmed.usual);
         Reading { recovery, hot, is_anothers, rest: has_eased.then_some(rest) }
     }
 
