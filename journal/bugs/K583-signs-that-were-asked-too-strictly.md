@@ -17,3 +17,6 @@ The same tester found K587 and K588.
 | A dead consumer that had worked every 15 s kept the all-clear | Rounds with no idle step between them counted as one | A round is what it made up for, with its last step's messages | `rounds_that_fill_every_step_are_not_taken_for_one` |
 | A mild slowdown's incident ended minutes late | A tiny share of stalls had to be proven gone | That share is kept only if stalls can hold most of the added time | `a_few_stalls_beside_a_mild_slowdown_do_not_prolong_it` |
 | That consumer's incident ended while it was dead | The looks that follow an incident skip its time, and so the missed rounds | They allow for no rest | `that_of_a_consumer_on_a_timer_lasts_until_it_is_back` |
+
+**Left.** K586's fix is not enough. In the tester's case 13, 9, 17 and 0 of 30 overviews still lose the all-clear with four seeds, and with the first seed 13 did before.
+A guess: its tail is too rare for one such request to be expected. `known_issue_nor_do_those_that_are_too_rare_to_be_expected` shows that case.

@@ -133,3 +133,14 @@ async fn the_slow_requests_that_there_always_are_do_not_make_one_pause_recur() {
     });
     assert_eq!(headline(&traces, Cluster::default(), 120).await, "Calm");
 }
+
+#[tokio::test]
+#[should_panic(expected = "they pass for further pauses")]
+async fn known_issue_nor_do_those_that_are_too_rare_to_be_expected() {
+    let traces = play(760..1000, |tick| {
+        let paused = vec![hop("web", "GET /items", 400); if tick == 9_450 { 25 } else { 0 }];
+        let stray = [8_200, 9_600, 9_900].contains(&tick).then(|| hop("web", "GET /items", 300));
+        paused.into_iter().chain(vec![hop("web", "GET /items", 100); 5]).chain(stray)
+    });
+    assert_eq!(headline(&traces, Cluster::default(), 120).await, "Calm", "they pass for further pauses");
+}
