@@ -46,7 +46,7 @@ pub struct Scenario {
     known_issue: Option<(&'static str, u64)>,
 }
 
-/// A37: as the matcher starts amid a crowd, 2 to 4 of 200,000 traces are rated over 0.99 without one of their calls.
+/// A37: amid a crowd, a hurried matcher rates up to 4 of 200,000 traces over 0.99 without one of their calls.
 const OVERRATED: Option<(&str, u64)> = Some((LACKS_UNMATCHED_CALL, 15));
 
 macro_rules! scenario {
