@@ -88,3 +88,16 @@ fn spans_that_are_missing_before_a_hosts_first_known_batch_are_dated_from_the_ba
     book.date_first_loss(book.losses.undated_until_ns.unwrap(), "h".into(), &state.hosts);
     assert_eq!(seconds(&book.loss_periods()), [[0, 905]]);
 }
+
+#[test]
+#[should_panic(expected = "the hole marks no request")]
+fn known_issue_one_missing_batch_is_a_hole_even_if_its_agent_declares_no_coverage() {
+    let (mut books, mut later) = (Books::of_all(), dated(2));
+    let watermark_ns = 900 * SECOND_NS + SECOND_NS / 2;
+    later.batches[0] = BatchArrival::new(2, 10, watermark_ns, Taken::Stored { bytes: 0..1, watermark_ns });
+    [dated(0), later].into_iter().for_each(|shipped| books.ship(shipped));
+    assert_eq!(books.ledger("h").dropped, 10);
+    let batches = [900 * SECOND_NS, watermark_ns].map(|time_ns| Batch::empty("host".into(), time_ns));
+    let linked = link(books.book("h"), &batches, |_| Default::default());
+    assert!(linked.progress.uncovered.iter().any(|it| it.lapse == Lapse::Missing), "the hole marks no request");
+}
