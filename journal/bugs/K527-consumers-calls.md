@@ -42,9 +42,37 @@ The first column's runs were replayed while the code was written. The second's w
 **Cost.** A consumer that has been behind since it was first seen is no longer sure, though it may be right. Nor is a pool that takes over 5 ms to begin, where messages come that close:
 on overloaded cores one with no skips had 22% of its calls unproven, and 9% wrong. Work that always goes on, and for once does not, may have no end.
 
+## The rest
+
+The recordings are of small consumers in Node, Python and Java, each with 3,300 to 3,600 calls, from packets alone on overloaded cores. The other rows are generated, with three seeds.
+
+| How it showed | Cause | Fix | Sure links that are wrong, before | After |
+| --- | --- | --- | --- | --- |
+| A pool's threads overtake each other | First calls went in order, and were doubted only after 5 ms of work | `overtaking.rs` weighs each swap by the lags, and takes back the earlier call's sureness before it leaves | Six threads, 250 a second: 18% | 0, with 39% sure |
+| The same without probes | All calls have one thread | Two writes within 5 µs show that there are several | Java, batches of four: 409 of 2,474 | 51 of 399, most before that first showed |
+| An event loop pauses for 0.6 s (K527) | The one live chain took the call, however badly it fitted | A call at a random time is a rival. Messages that may go on unseen are marked | 6 to 10% of calls | 0.2 to 1.8% |
+| The agent begins amid a backlog | Calls for messages that it never saw went to later ones | `unseen.rs`: the order is sure only once the consumer is seen to wait or keep up | Up to 7,309 of 7,309 | At most 18 |
+| Skips begin within a backlog (K528) | Calm times made it forget earlier skips, and nothing was taken back | Skips in backlogs have their own habit. A rest with messages still waiting takes back the calls that have not left | All, in each backlog | Only in the first, before its last 250 ms |
+
+The test of the fourth row found one more: after such a start no method had the habit of opening a message, and all calls went to one message for 20 s. A method that follows deliveries now regains that habit.
+
+Node's and Python's recordings kept their links, and lost at most 7 sure ones.
+
+**Not taken,** on paper. Doubting every batch of an event loop too: Node kept its order in all of 1,242 close pairs.
+
+**Cost.** A Java pool that gets batches has 12% of its links sure, against 76%. Of all its links 76% are right, as before. A generated pool of six at 80 a second has 94% sure, against 100%.
+
+## Two truths
+
+| Records | One truth | The other |
+| --- | --- | --- |
+| A consumer that has never skipped works through a backlog | It takes each message | It passes over some. That shows only when it rests, and its calls have left the host by then |
+| A consumer's first message has a call, and 0.9 s later there is another (A52) | Its work paused | A timer made the second. `work_may_come_before_or_after_the_acknowledgement` has just that |
+
+To wait for the answer would hold the host's watermark, and so every trace. Both keep a test that is expected to fail.
+
 **Left.**
 
-- A pool's threads overtake each other between taking a message and calling. That makes 1 to 2% of sure links wrong, and 8% on badly overloaded cores.
-- A filter that is behind when it is first seen can have sure and wrong links for its first few hundred messages.
-- A link is decided as its call comes. Later calls would often settle it. An unproven link has half its confidence, and not its own chance.
-- A long pause is not learned from its first dozen cases, nor in an event loop that works on other messages meanwhile. Both have tests that are expected to fail.
+- Python's threads never write at once. With batches on overloaded cores, 143 of 2,803 sure links were wrong.
+- An unproven link has half its confidence, and not its own chance.
+- A long pause is not learned from its first dozen cases, nor in an event loop that works on other messages meanwhile.

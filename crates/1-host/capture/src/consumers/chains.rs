@@ -111,13 +111,15 @@ struct Outcomes {
     sequels: Vec<Sequel>,
     followed: f32,
     ended: f32,
+    /// Of those that followed: the calls that nothing seems to have set off.
+    unprompted: f32,
 }
 
 impl Outcomes {
     fn fade(&mut self) {
         let kept = (STEP_CASES / (self.followed + self.ended)).min(1.0);
         self.sequels.iter_mut().for_each(|sequel| sequel.cases *= kept);
-        (self.followed, self.ended) = (self.followed * kept, self.ended * kept);
+        [&mut self.followed, &mut self.ended, &mut self.unprompted].into_iter().for_each(|cases| *cases *= kept);
     }
 }
 
@@ -146,6 +148,15 @@ impl Steps {
         sequels.sort_by(|a, b| b.cases.total_cmp(&a.cases));
         (outcomes.followed, outcomes.ended) = (outcomes.followed + 1.0, (outcomes.ended - f32::from(is_late)).max(0.0));
         outcomes.fade();
+    }
+
+    pub fn note_unprompted(&mut self, step: Step, chance: f32) {
+        self.0.get_or_insert_with(step, Outcomes::default).unprompted += chance;
+    }
+
+    /// That work which seems to end there goes on after a pause, with a call that passes for another message's.
+    pub fn chance_of_unseen_sequel(&self, step: Step) -> f32 {
+        self.0.get(step).map_or(0.0, |it| it.unprompted / (it.followed + it.ended + 1.0))
     }
 
     /// How well the call fits as the next of that chain.

@@ -9,9 +9,11 @@
 mod chains;
 mod lag;
 mod order;
+mod overtaking;
 mod placing;
 #[cfg(test)]
 mod tests;
+mod unseen;
 
 use std::collections::BTreeMap;
 
@@ -20,12 +22,16 @@ use reqpath_records::{Exchange, Instance, Kind, MILLISECOND_NS, Name, Protocol, 
 
 use self::chains::{PAUSE_NS_MAX, Step, Steps, Thread};
 use self::order::Order;
-use self::placing::Method;
+use self::overtaking::Overtaking;
+use self::placing::{Method, SURE};
+use self::unseen::UnseenBacklog;
 use crate::recent::Recent;
 
 /// Work that has paused for this long is over, unless the like of it always goes on. The watermark waits meanwhile, so
 /// longer would delay every trace.
 const QUIET_NS: i64 = 250 * MILLISECOND_NS;
+/// A delivery that comes this long after a thread's last call found it idle.
+const IDLE_NS: i64 = 2 * MILLISECOND_NS;
 /// Work begins at least this long before its first call, and ends as long after its last.
 const TURN_NS: i64 = 10_000;
 /// A message that is still not taken up by then has no end.
@@ -48,9 +54,9 @@ struct Habit {
 }
 
 impl Habit {
-    fn add(&mut self, is_so: bool) {
+    fn add(&mut self, is_so: impl Into<f32>) {
         self.cases = HABIT_CASES.min(self.cases + 1.0);
-        self.share += (f32::from(is_so) - self.share) / self.cases;
+        self.share += (is_so.into() - self.share) / self.cases;
     }
 
     fn is_settled(self) -> bool {
@@ -77,12 +83,25 @@ struct Message {
     /// A call that went to another may be its own.
     is_in_doubt: bool,
     step: Option<Step>,
+    /// Of its first call.
+    thread: u32,
 }
 
 impl Message {
     fn new(span: Span) -> Self {
         let ([ready_ns, sure_ns, last_ns], [is_busy, is_named, is_in_doubt]) = ([span.last_ns(); 3], [false; 3]);
-        Message { span, ready_ns, begun_ns: None, sure_ns, last_ns, is_busy, is_named, is_in_doubt, step: None }
+        Message {
+            span,
+            ready_ns,
+            begun_ns: None,
+            sure_ns,
+            last_ns,
+            is_busy,
+            is_named,
+            is_in_doubt,
+            step: None,
+            thread: 0,
+        }
     }
 }
 
@@ -105,6 +124,8 @@ struct Consumer {
     messages: BTreeMap<u64, Message>,
     places: HashMap<SpanId, u64>,
     order: Order,
+    overtaking: Overtaking,
+    unseen: UnseenBacklog,
     threads: Recent<u32, Thread, THREADS_KEPT>,
     steps: Steps,
     /// Calls that name their messages count apart.
@@ -207,6 +228,7 @@ impl Consumers {
         ended.retain(|span| !(is_message(span) && is_held(span)));
         let mut held_ns = settled_ns;
         for consumer in self.consumers.values_mut() {
+            consumer.review_rest(settled_ns, &mut self.claims);
             held_ns = held_ns.min(consumer.release(settled_ns, self.passed_ns, ended, open));
         }
         self.passed_ns = self.passed_ns.max(held_ns);
@@ -364,7 +386,8 @@ impl Consumer {
             self.names.add(message.is_named);
             self.calls.add(!is_waiting);
             message.step.into_iter().for_each(|step| self.steps.note_end(step));
-            span.facts.observed_by = message.is_in_doubt.then_some(Rule::Unproven);
+            let may_go_on = message.step.is_some_and(|step| self.steps.chance_of_unseen_sequel(step) > 1.0 - SURE);
+            span.facts.observed_by = (message.is_in_doubt || may_go_on).then_some(Rule::Unproven);
             self.places.remove(&span.id);
             let has_end = !goes_on && message.last_ns >= passed_ns;
             ended.push(if has_end { Span { end_ns: Some(message.last_ns), ..span } } else { span.reopened() });

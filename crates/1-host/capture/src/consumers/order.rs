@@ -39,18 +39,27 @@ struct Guess {
     chance: f32,
     cases: f32,
     skips: f32,
+    /// The same within a backlog, where it may drop what is stale or superseded. Calm times do not make it forget that.
+    backlog_skips: f32,
     /// By cue.
     lags: [Lag; 3],
 }
 
 impl Guess {
-    fn move_to(&mut self, place: u64) {
+    fn move_to(&mut self, place: u64, newest: u64) {
         for passed in (self.place + 1).max(place.saturating_sub(SKIP_CASES as u64))..=place {
             self.cases = SKIP_CASES.min(self.cases + 1.0);
             self.skips += (f32::from(passed < place) - self.skips) / self.cases;
+            if is_backlog(passed, newest) {
+                self.backlog_skips += (f32::from(passed < place) - self.backlog_skips) / SKIP_CASES;
+            }
         }
         self.place = place;
     }
+}
+
+fn is_backlog(place: u64, newest: u64) -> bool {
+    place + REACH <= newest
 }
 
 struct Move {
@@ -72,7 +81,14 @@ pub(super) struct Order {
 
 impl Default for Order {
     fn default() -> Self {
-        let first = Guess { place: 0, chance: 1.0, cases: 1.0, skips: FIRST_SKIPS, lags: Default::default() };
+        let first = Guess {
+            place: 0,
+            chance: 1.0,
+            cases: 1.0,
+            skips: FIRST_SKIPS,
+            backlog_skips: 0.0,
+            lags: Default::default(),
+        };
         Order { deliveries: VecDeque::new(), forgotten: 0, guesses: vec![first] }
     }
 }
@@ -94,6 +110,11 @@ impl Order {
         self.deliveries.get(place.checked_sub(self.forgotten + 1)? as usize).copied()
     }
 
+    /// When the first message came after that time.
+    pub fn next_delivery_ns(&self, after_ns: i64) -> Option<i64> {
+        Some(self.delivery(self.newest_at(after_ns) + 1)?.1)
+    }
+
     fn newest_at(&self, at_ns: i64) -> u64 {
         self.forgotten + self.deliveries.partition_point(|(_, ready_ns)| *ready_ns <= at_ns) as u64
     }
@@ -112,15 +133,15 @@ impl Order {
         self.guesses[0].skips > RARE_SKIPS_MAX
     }
 
-    /// How long an idle consumer usually works on a message before its first call.
-    pub fn lead_ns(&self) -> i64 {
-        self.guesses[0].lags[Cue::Delivery as usize].typical_ns()
+    /// How long an idle consumer works on a message before its first call.
+    pub fn lead(&self) -> Lag {
+        self.guesses[0].lags[Cue::Delivery as usize]
     }
 
     /// For a frontier that a shared value has shown.
     pub fn settle(&mut self, place: u64) {
         let mut guess = *self.guesses.iter().find(|guess| guess.place == place).unwrap_or(&self.guesses[0]);
-        guess.move_to(place);
+        guess.move_to(place, place);
         self.guesses = vec![Guess { chance: 1.0, ..guess }];
     }
 
@@ -138,11 +159,11 @@ impl Order {
         merged.sort_by(|a, b| b.1.total_cmp(&a.1));
         // That the consumer has caught up is the one guess that the next calls can bear out, however unlikely it is yet.
         let (newest, (likely, others)) = (self.newest_at(at_ns), merged.split_at(GUESSES_MAX.min(merged.len())));
-        let caught_up = others.iter().filter(|(best, _)| best.place + REACH > newest);
+        let caught_up = others.iter().filter(|(best, _)| !is_backlog(best.place, newest));
         let kept = likely.iter().chain(caught_up).copied().filter(|(_, chance)| *chance >= CHANCE_MIN);
         self.guesses = Vec::from_iter(kept.map(|(best, chance)| {
             let mut guess = Guess { chance, ..self.guesses[best.guess] };
-            guess.move_to(best.place);
+            guess.move_to(best.place, newest);
             guess.lags[best.cue as usize].add(best.lag_ns);
             guess
         }));
@@ -161,11 +182,12 @@ impl Order {
             let next = guess.place.max(self.forgotten) + 1;
             let between = next + REACH..(newest + 1).saturating_sub(REACH).max(next + REACH);
             let waker = between.contains(&waker).then_some(waker);
+            let skips = if is_backlog(next, newest) { guess.skips.max(guess.backlog_skips) } else { guess.skips };
             for place in (next..between.start.min(newest + 1)).chain(waker).chain(between.end..=newest) {
                 let (_, ready_ns) = self.delivery(place).expect("it lies between the first and the newest");
                 let cue = if ready_ns > free_ns { Cue::Delivery } else { Cue::EndOfWork };
-                let by_habit = guess.skips.powi((place - next) as i32) * (1.0 - guess.skips);
-                let by_slip = if place + REACH > newest || waker == Some(place) { SLIP_CHANCE } else { 0.0 };
+                let by_habit = skips.powi((place - next) as i32) * (1.0 - skips);
+                let by_slip = if !is_backlog(place, newest) || waker == Some(place) { SLIP_CHANCE } else { 0.0 };
                 add(place, cue, ready_ns.max(free_ns), opens * (by_habit + by_slip));
             }
         }

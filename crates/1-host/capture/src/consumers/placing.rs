@@ -3,40 +3,64 @@
 use reqpath_records::{MILLISECOND_NS, Rule, SECOND_NS, Span, SpanId};
 
 use super::chains::{Chain, LastCall, PAUSE_NS_MAX, Thread};
-use super::{Claim, Claims, Consumer, Habit, QUIET_NS, Scene, handled_ns};
+use super::overtaking::Opening;
+use super::unseen::has_waited;
+use super::{Claim, Claims, Consumer, Habit, IDLE_NS, Message, QUIET_NS, Scene, handled_ns};
 
 /// A link with a lower chance is reported as unproven.
-const SURE: f32 = 0.9;
+pub(super) const SURE: f32 = 0.9;
 /// A message with this chance of a call that went to another may lack it.
 const RIVAL_CHANCE_MIN: f32 = 0.05;
-/// A delivery that comes this long after a thread's last call found it idle.
-const IDLE_NS: i64 = 2 * MILLISECOND_NS;
-/// Messages that are worked on together for this long before their first calls may overtake each other.
-const OVERTAKING_NS_MIN: i64 = 5 * MILLISECOND_NS;
 const OVERLAP_MEMORY_NS: i64 = 10 * SECOND_NS;
 /// Even a method that has always opened a message may be called again for the same one.
 const OPENS_MAX: f32 = 0.999_999;
 const STRAY_SHARE_MAX: f32 = 0.1;
 const GUESSED_MAX: usize = 256;
+/// The share of a method's calls that no reply sets off: at first, and at least.
+const FIRST_UNPROMPTED: f32 = 0.5;
+const UNPROMPTED_MIN: f32 = 0.01;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Method {
     opens: Habit,
+    /// Where a message has come in a pause before it, it is soon after that message.
+    wakes: Habit,
     /// It is called while there is no message to work on.
     strays: Habit,
     /// It is called at even intervals, as by a timer.
     keeps_time: Habit,
+    /// It fits no reply of its thread better than a call at a random time would.
+    unprompted: Habit,
     called_ns: i64,
     interval_ns: i64,
+    mean_interval_ms: Habit,
 }
 
 impl Method {
     fn note(&mut self, at_ns: i64, opens: Option<bool>, strays: bool) {
         let interval_ns = at_ns - self.called_ns;
         self.keeps_time.add((interval_ns - self.interval_ns).abs() < interval_ns / 50);
+        if self.strays.cases > 0.0 {
+            self.mean_interval_ms.add(interval_ns.min(PAUSE_NS_MAX) as f32 / MILLISECOND_NS as f32);
+        }
+        if strays {
+            self.unprompted.add(true);
+        }
         (self.called_ns, self.interval_ns) = (at_ns, interval_ns);
         self.strays.add(strays);
         opens.into_iter().for_each(|opens| self.opens.add(opens));
+    }
+
+    /// The chance that none of the chains, which a call fits this well in all, has set it off.
+    fn weigh_unprompted(&mut self, fit: f32) -> f32 {
+        if self.mean_interval_ms.share <= 0.0 {
+            return 0.0;
+        }
+        let share = if self.unprompted.cases > 0.0 { self.unprompted.share } else { FIRST_UNPROMPTED };
+        let at_random = share.max(UNPROMPTED_MIN) / self.mean_interval_ms.share;
+        let chance = at_random / (at_random + fit);
+        self.unprompted.add(chance);
+        chance
     }
 }
 
@@ -47,6 +71,7 @@ struct Candidate {
     place: u64,
     last: LastCall,
     is_named: bool,
+    fit: f32,
     chance: f32,
 }
 
@@ -77,8 +102,7 @@ impl Consumer {
         // Whether it opens the next message, if the times leave no doubt.
         let opens = match (current, next_ns) {
             (Some(current), Some(ready_ns)) => {
-                let idle_ns = ready_ns.saturating_sub(self.worked_until_ns(current.place, &current.last));
-                (idle_ns > IDLE_NS.max(call.start_ns - ready_ns)).then_some(true)
+                has_waited(self.worked_until_ns(current.place, &current.last), ready_ns, call.start_ns).then_some(true)
             }
             (Some(_), None) => {
                 let has_next = self.order.delivery(frontier + 1).is_some_and(|(_, ready_ns)| ready_ns <= call.start_ns);
@@ -86,7 +110,17 @@ impl Consumer {
             }
             (None, next_ns) => next_ns.map(|_| true),
         };
+        let waking = current.and_then(|current| {
+            let free_ns = self.worked_until_ns(current.place, &current.last);
+            let ready_ns = self.order.next_delivery_ns(free_ns).filter(|ready_ns| *ready_ns <= call.start_ns)?;
+            (call.start_ns - free_ns > 2 * IDLE_NS).then(|| has_waited(free_ns, ready_ns, call.start_ns))
+        });
         let method = self.methods.get_or_insert_with((call.method, named.is_some()), Method::default);
+        // The count may have been lost, and then the next message tells nothing.
+        let opens = opens.or(waking.and_then(|wakes| {
+            method.wakes.add(wakes);
+            (wakes && method.wakes.is_settled()).then_some(true)
+        }));
         let (known, is_idle) = (*method, current.is_none() && next_ns.is_none());
         let is_expected = current.is_some_and(|it| self.steps.expects(&it.last, call));
         let strays = known.strays.share > 0.5 && !is_expected;
@@ -120,7 +154,7 @@ impl Consumer {
         };
         let free_ns = self.threads.get(call.thread).map_or(i64::MIN, |thread| thread.free_ns(call.start_ns));
         match self.order.advance(call.start_ns, free_ns, opens) {
-            opens if opens > 0.5 => self.begin(call, belongs * opens, claims),
+            opens if opens > 0.5 => self.begin(call, free_ns, belongs * opens, claims),
             opens => self.go_on(call, &candidates, habit.is_none().then_some(belongs * (1.0 - opens)), claims),
         }
     }
@@ -145,10 +179,11 @@ impl Consumer {
             place: chain.place,
             last: chain.last,
             is_named: chain.guessed.is_none(),
-            chance: self.steps.weigh(&chain.last, call),
+            fit: self.steps.weigh(&chain.last, call),
+            chance: 0.0,
         }));
-        let total: f32 = candidates.iter().map(|it| it.chance).sum();
-        candidates.iter_mut().for_each(|it| it.chance /= total);
+        let total: f32 = candidates.iter().map(|it| it.fit).sum();
+        candidates.iter_mut().for_each(|it| it.chance = it.fit / total);
         candidates.sort_by(|a, b| b.chance.total_cmp(&a.chance));
         candidates
     }
@@ -171,23 +206,66 @@ impl Consumer {
     }
 
     /// Begins a chain for the message at the frontier.
-    fn begin(&mut self, call: &Span, opens: f32, claims: &mut Claims) {
+    fn begin(&mut self, call: &Span, free_ns: i64, opens: f32, claims: &mut Claims) {
         let (place, chance) = self.order.frontier();
         let Some((message, ready_ns)) = self.order.delivery(place) else { return };
         self.note_overlap(call, place);
-        let (mut chance, mut rivals) = (chance * opens, Vec::from_iter(self.order.rivals()));
-        let lead_ns = self.order.lead_ns();
-        if lead_ns >= OVERTAKING_NS_MIN && call.start_ns < self.parallel_until_ns {
-            let is_close =
-                |other: &u64| self.order.delivery(*other).is_some_and(|it| (it.1 - ready_ns).abs() < lead_ns);
-            let close = Vec::from_iter([place - 1, place + 1].into_iter().filter(is_close));
-            chance /= (1 + close.len()) as f32;
-            rivals.extend(close.into_iter().map(|other| (other, chance)));
+        let rivals = Vec::from_iter(self.order.rivals().filter(|_| chance * opens < SURE));
+        rivals.into_iter().for_each(|(rival, chance)| self.doubt(rival, chance));
+        let mut in_order = 1.0;
+        let overtaken = self.overtaking.weigh(Opening::new(call, place, ready_ns, free_ns), self.order.lead());
+        let is_parallel = call.start_ns < self.parallel_until_ns;
+        for (other, odds) in overtaken.into_iter().filter(|_| is_parallel) {
+            self.discount(other.thread, other.place, 1.0 / (1.0 + odds), claims);
+            in_order /= 1.0 + odds;
         }
-        self.messages.entry(place).and_modify(|it| it.is_in_doubt = false);
-        rivals.into_iter().filter(|_| chance < SURE).for_each(|(rival, chance)| self.doubt(rival, chance));
+        self.messages.entry(place).and_modify(|it| (it.is_in_doubt, it.thread) = (false, call.thread));
+        let chance = chance * opens * in_order * self.unseen.weigh(free_ns, ready_ns, call.start_ns);
         let chain = Chain { message, place, chance, guessed: Some(Vec::new()), last: LastCall::new(call, None) };
         self.extend(chain, call, rule_for(chance), claims);
+    }
+
+    /// For news that a message's calls so far may be another's. Those that have not left the host are no longer sure.
+    fn discount(&mut self, thread: u32, place: u64, factor: f32, claims: &mut Claims) {
+        let chain = self.threads.get_mut(thread).and_then(|it| it.0.iter_mut().rfind(|chain| chain.place == place));
+        let Some(Chain { chance, guessed: Some(calls), .. }) = chain else { return };
+        *chance *= factor;
+        for &call in calls.iter().filter(|_| *chance < SURE) {
+            claims.get_mut(call).into_iter().for_each(|claim| claim.rule = Some(Rule::Unproven));
+        }
+    }
+
+    /// A consumer that rests between two messages though more were waiting is held up, or else has passed over some.
+    /// Then all its calls since it was last seen to wait may be shifted.
+    pub(super) fn review_rest(&mut self, now_ns: i64, claims: &mut Claims) {
+        let (frontier, _) = self.order.frontier();
+        let taken = || self.messages.range(..=frontier).rev().filter(|(_, it)| it.begun_ns.is_some());
+        let is_at_work = |it: &Message| {
+            it.is_busy
+                || now_ns.saturating_sub(it.last_ns) < QUIET_NS
+                || it.step.is_some_and(|it| self.steps.goes_on(it))
+        };
+        if self.is_stalled || now_ns == i64::MAX || self.order.skips() || taken().any(|(_, it)| is_at_work(it)) {
+            return;
+        }
+        let was_behind = |(place, it): &(&u64, &Message)| {
+            self.order.delivery(*place + 1).is_some_and(|(_, ready_ns)| Some(ready_ns) < it.begun_ns)
+        };
+        for (thread, place) in Vec::from_iter(taken().take_while(was_behind).map(|(place, it)| (it.thread, *place))) {
+            self.discount(thread, place, 0.5, claims);
+        }
+    }
+
+    /// A thread with several messages in hand may be going on with one whose work has paused for too long to be followed.
+    fn chance_of_prompt(&mut self, call: &Span, candidates: &[Candidate]) -> f32 {
+        let is_expected = candidates.iter().any(|it| self.steps.expects(&it.last, call));
+        let fit = if is_expected { f32::INFINITY } else { candidates.iter().map(|it| it.fit).sum() };
+        let method = self.methods.get_mut((call.method, false)).filter(|_| call.start_ns < self.overlaps_until_ns);
+        let unprompted = method.map_or(0.0, |method| method.weigh_unprompted(fit));
+        if self.methods.get((call.method, false)).is_some_and(|method| method.keeps_time.share < 0.5) {
+            self.steps.note_unprompted(candidates[0].last.step, unprompted);
+        }
+        1.0 - unprompted
     }
 
     /// Takes the chance that the call opens no message. If nothing is known of that, the link is left to the matcher.
@@ -197,9 +275,10 @@ impl Consumer {
             self.chains(call)[rival.index].chance *= 1.0 - rival.chance;
             self.doubt(rival.place, if best.chance < SURE { rival.chance } else { 0.0 });
         }
+        let follows = best.chance * self.chance_of_prompt(call, candidates);
         let mut chain = self.chains(call).remove(best.index);
-        chain.chance *= best.chance * chance.unwrap_or(1.0);
-        chain.guessed.iter_mut().filter(|_| best.chance < SURE).for_each(Vec::clear);
+        chain.chance *= follows * chance.unwrap_or(1.0);
+        chain.guessed.iter_mut().filter(|_| follows < SURE).for_each(Vec::clear);
         self.follow(&mut chain, call);
         let rule = rule_for(chain.chance).filter(|_| chance.is_some() || chain.chance < SURE);
         self.extend(chain, call, rule, claims);

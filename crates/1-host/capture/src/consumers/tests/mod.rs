@@ -204,8 +204,7 @@ fn either_of_two_messages_may_have_had_the_one_chain_of_a_consumer_that_skips() 
 }
 
 #[test]
-#[should_panic(expected = "it is surely another message's")]
-fn known_issue_a_consumer_that_begins_to_skip_within_a_backlog_is_not_surely_shifted() {
+fn a_consumer_that_begins_to_skip_within_a_backlog_is_not_surely_shifted() {
     let mut script = Script::default();
     (1..=140).for_each(|number| script.deliver(number, [50 * number.min(101) as i64; 2]));
     (1..=100).for_each(|number| script.work(50 * number, None));
@@ -216,6 +215,33 @@ fn known_issue_a_consumer_that_begins_to_skip_within_a_backlog_is_not_surely_shi
         last.observed == Some(SpanId(140)) || last.observed_by != Some(Rule::Message),
         "it is surely another message's"
     );
+}
+
+/// Twice, 1,000 messages are worked on as they come, and then every other one of a backlog of 200.
+fn sure_calls_around_backlogs(times_ms: std::ops::Range<i64>) -> usize {
+    let (mut script, mut number) = (Script::default(), 100_000);
+    for from_ms in [0, 60_000] {
+        for turn in 0..1200 {
+            number += 1;
+            script.deliver(number, [from_ms + 50 * turn.min(1000); 2]);
+            if turn < 1000 || turn % 2 == 1 {
+                script.work(from_ms + 50 * turn.min(1000) + (turn - 1000).max(0) / 2 * 15, None);
+            }
+        }
+    }
+    let within = script.play(115_000).into_iter().filter(|it| times_ms.contains(&(it.start_ns / MS)));
+    within.filter(|it| it.facts.observed_by == Some(Rule::Message)).count()
+}
+
+#[test]
+fn a_consumer_that_has_skipped_within_one_backlog_is_not_sure_in_the_next_however_late() {
+    assert_eq!([65_000..110_000, 110_000..115_000].map(sure_calls_around_backlogs), [3 * 900, 0]);
+}
+
+#[test]
+#[should_panic(expected = "they are surely other messages'")]
+fn known_issue_the_first_long_backlog_with_skips_is_not_surely_shifted() {
+    assert!(sure_calls_around_backlogs(50_000..55_000) == 0, "they are surely other messages'");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use reqpath_records::Endpoint;
 
 use super::*;
 
@@ -14,9 +15,15 @@ pub struct Workload {
     pub per_second: f64,
     /// The first so many come at a tenth of that rate.
     pub early: u64,
+    /// Or all at once.
+    pub backlog: u64,
+    /// The agent misses what began before this.
+    pub seen_from_ms: i64,
     /// How many messages it works on at once, and whether each has a thread.
     pub workers: usize,
     pub has_threads: bool,
+    /// Each has a connection, and may write to it at the same moment as another.
+    pub has_cores: bool,
     pub methods: &'static [&'static str],
     pub named: Option<usize>,
     pub skips: f64,
@@ -31,8 +38,11 @@ pub struct Workload {
 pub const SERIAL: Workload = Workload {
     per_second: 30.0,
     early: 0,
+    backlog: 0,
+    seen_from_ms: 0,
     workers: 1,
     has_threads: false,
+    has_cores: false,
     methods: &["GET /items", "GET /prices"],
     named: None,
     skips: 0.0,
@@ -60,7 +70,7 @@ impl Workload {
         let resumed = |at_ns: i64| at_ns + (self.pause_ms * MS - (at_ns + 4000 * MS) % (8000 * MS)).max(0);
         for number in 1..=MESSAGES_MIN.max((self.per_second * SECONDS) as u64) {
             let per_second = self.per_second / if number <= self.early { 10.0 } else { 1.0 };
-            ready_ns += (-random.random::<f64>().ln() * 1e9 / per_second) as i64;
+            ready_ns += (-random.random::<f64>().ln() * 1e9 / per_second) as i64 * i64::from(number > self.backlog);
             let worker = (0..self.workers).min_by_key(|worker| free_ns[*worker]).unwrap();
             let mut at_ns = ready_ns.max(free_ns[worker]) + TURN_NS;
             let methods = if random.random_bool(self.skips) { &[] } else { self.methods };
@@ -71,6 +81,7 @@ impl Workload {
                 at_ns = call.start_ns + random.random_range(3 * MS..13 * MS);
                 (call.end_ns, call.req_bytes) = (Some(at_ns), number as _);
                 call.thread = if self.has_threads { worker as u32 } else { 0 };
+                call.local = Endpoint::new([10, 0, 0, 1].into(), if self.has_cores { worker as u16 } else { 0 });
                 call.shares = (self.named == Some(index)).then_some(SpanId(number));
             }
             free_ns[worker] = at_ns;
@@ -78,6 +89,7 @@ impl Workload {
             let message = script.0.last_mut().unwrap();
             (message.start_ns, message.end_ns) = (ready_ns, Some(if self.acknowledges { at_ns } else { ready_ns }));
         }
+        script.0.retain(|span| span.start_ns >= self.seen_from_ms * MS);
         script
     }
 
@@ -145,7 +157,42 @@ fn a_message_that_is_acknowledged_with_no_call_takes_none_of_those_that_await_th
 }
 
 #[test]
-#[should_panic(expected = "sure links are wrong")]
-fn known_issue_an_event_loop_that_always_pauses_for_long_keeps_its_messages_apart() {
+fn an_event_loop_that_always_pauses_for_long_keeps_its_messages_apart() {
     Workload { gap_ms: 600.0, per_second: 6.0, ..EVENT_LOOP }.check(0.0, 0.0);
+}
+
+#[test]
+fn so_does_a_busier_one_that_pauses_for_seconds_after_naming_its_message() {
+    let workload = Workload { gap_ms: 2000.0, per_second: 15.0, workers: 100, named: Some(0), ..EVENT_LOOP };
+    assert!((4..=6).all(|seed| workload.score(seed).surely_wrong < 0.015));
+    let messages = Vec::from_iter(workload.script(4).play(40_000).into_iter().filter(is_message));
+    let sure = messages.iter().filter(|message| message.facts.observed_by.is_none()).count();
+    assert!(sure < messages.len() / 10, "{sure} of {} are sure without their later calls", messages.len());
+}
+
+#[test]
+fn threads_that_overtake_each_other_are_sure_only_where_they_could_not() {
+    let unnamed = Workload { has_cores: true, ..EVENT_LOOP };
+    for (pool, per_second, wrong_max, sure_min) in [(POOL, 80.0, 0.002, 0.65), (unnamed, 250.0, 0.05, 0.3)] {
+        let score = Workload { lead_ms: 3.0, per_second, ..pool }.score(1);
+        assert!(score.surely_wrong <= wrong_max && score.sure >= sure_min, "{score:?}");
+    }
+}
+
+#[test]
+fn a_consumer_that_is_behind_with_messages_from_before_the_agent_is_not_sure_until_it_has_caught_up() {
+    for (workload, capacity) in [(SERIAL, 59.0), (EVENT_LOOP, 357.0)] {
+        let behind = Workload { backlog: 300, seen_from_ms: 100, ..workload };
+        for (seed, skips) in (1..=6).zip([0.0, 0.3].into_iter().cycle()) {
+            let score = Workload { per_second: 1.1 * capacity / (1.0 - skips), skips, ..behind }.score(seed);
+            assert!(score.surely_wrong < 0.005, "{score:?}");
+        }
+        Workload { per_second: 0.5 * capacity, backlog: 100, ..behind }.check(0.6, 0.6);
+    }
+}
+
+#[test]
+fn a_busy_event_loop_that_is_never_idle_is_sure_because_it_keeps_up() {
+    let busy = Workload { per_second: 2000.0, workers: 100, lead_ms: 0.02, methods: &["set"], ..EVENT_LOOP };
+    Workload { seen_from_ms: 28_000, ..busy }.check(0.95, 0.95);
 }
