@@ -21,6 +21,10 @@ impl<Key: Copy + Eq + Hash, Value, const KEPT: usize> Recent<Key, Value, KEPT> {
         self.young.get(&key).or_else(|| self.old.get(&key))
     }
 
+    pub fn values(&self) -> impl Iterator<Item = &Value> {
+        self.young.values().chain(self.old.values())
+    }
+
     /// Counts as a use.
     pub fn get_mut(&mut self, key: Key) -> Option<&mut Value> {
         self.refresh(key);

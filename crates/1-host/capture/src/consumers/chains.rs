@@ -29,9 +29,15 @@ const ENDED_SHARE_MAX: f32 = 0.02;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Step {
     method: Name,
-    position: u8,
+    pub position: u8,
     has_failed: bool,
     is_answered: bool,
+}
+
+impl Step {
+    pub fn may_be_retried_by(self, call: &Span) -> bool {
+        self.has_failed && self.method == call.method
+    }
 }
 
 pub(super) struct Chain {

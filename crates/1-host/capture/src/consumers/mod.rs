@@ -8,11 +8,14 @@
 
 mod chains;
 mod lag;
+mod lines;
 mod order;
 mod overtaking;
 mod placing;
+mod runs;
 #[cfg(test)]
 mod tests;
+mod topics;
 mod unseen;
 
 use std::collections::BTreeMap;
@@ -21,6 +24,7 @@ use foldhash::{HashMap, HashSet};
 use reqpath_records::{Exchange, Instance, Kind, MILLISECOND_NS, Name, Protocol, Rule, SECOND_NS, Span, SpanId};
 
 use self::chains::{PAUSE_NS_MAX, Step, Steps, Thread};
+use self::lines::Lines;
 use self::order::Order;
 use self::overtaking::Overtaking;
 use self::placing::{Method, SURE};
@@ -45,6 +49,8 @@ const METHODS_KEPT: usize = 256;
 /// A habit is an average over about this many cases, and is trusted beyond this share of them.
 const HABIT_CASES: f32 = 16.0;
 const HABIT_SHARE_MIN: f32 = 0.9;
+/// A rare exception is remembered over so many, since one is enough to shift a whole backlog.
+const EXCEPTION_CASES: f32 = 1024.0;
 
 /// How often something has lately been so.
 #[derive(Clone, Copy, Default)]
@@ -55,7 +61,11 @@ struct Habit {
 
 impl Habit {
     fn add(&mut self, is_so: impl Into<f32>) {
-        self.cases = HABIT_CASES.min(self.cases + 1.0);
+        self.add_among(is_so, HABIT_CASES);
+    }
+
+    fn add_among(&mut self, is_so: impl Into<f32>, cases_max: f32) {
+        self.cases = cases_max.min(self.cases + 1.0);
         self.share += (is_so.into() - self.share) / self.cases;
     }
 
@@ -85,6 +95,8 @@ struct Message {
     step: Option<Step>,
     /// Of its first call.
     thread: u32,
+    /// The first place of its run, once it is taken up.
+    run: u64,
 }
 
 impl Message {
@@ -101,6 +113,7 @@ impl Message {
             is_in_doubt,
             step: None,
             thread: 0,
+            run: 0,
         }
     }
 }
@@ -124,6 +137,7 @@ struct Consumer {
     messages: BTreeMap<u64, Message>,
     places: HashMap<SpanId, u64>,
     order: Order,
+    lines: Lines,
     overtaking: Overtaking,
     unseen: UnseenBacklog,
     threads: Recent<u32, Thread, THREADS_KEPT>,
@@ -132,12 +146,17 @@ struct Consumer {
     methods: Recent<(Name, bool), Method, METHODS_KEPT>,
     /// For a method that is called when all work seems over: it is the first call since that work.
     prompted: Recent<Name, Habit, METHODS_KEPT>,
+    /// By a message's method: the call that last opened one for certain.
+    openers: Recent<Name, Name, METHODS_KEPT>,
+    has_mixed_topics: bool,
     /// Its messages are named by their calls, or have calls at all. One that does not has yet to be taken up.
     names: Habit,
     calls: Habit,
     acknowledges_first: bool,
     /// Its calls come while an acknowledgement is due, so a message that is acknowledged with none needs none.
     acknowledges_last: Habit,
+    /// Other calls are out as it acknowledges by a call.
+    acknowledges_meanwhile: Habit,
     /// Until then one thread may be working on several messages at once, and until then the process.
     overlaps_until_ns: i64,
     parallel_until_ns: i64,
@@ -177,6 +196,10 @@ fn is_work(span: &Span) -> bool {
     span.kind == Kind::Client
         && !matches!(span.exchange(), Exchange::Wait | Exchange::Unread | Exchange::Stall)
         && (!is_to_broker || span.exchange() == Exchange::Send)
+}
+
+fn is_acknowledgement(call: &Span) -> bool {
+    call.facts.protocol == Some(Protocol::Redis) && call.method.as_str() == "XACK"
 }
 
 impl Consumers {
@@ -259,6 +282,8 @@ struct Scene<'a> {
     /// For each worker, its requests that are no messages.
     requests: HashMap<u32, Periods>,
     unacknowledged: Periods,
+    /// Its calls that are no acknowledgements.
+    work: Periods,
 }
 
 /// The starts of spans in order, each with the last end up to it.
@@ -279,8 +304,9 @@ impl Periods {
 
 impl<'a> Scene<'a> {
     fn of(spans: &[Span], open: &'a HashSet<SpanId>) -> Self {
-        let (messages, requests, unacknowledged) = Default::default();
-        let mut scene = Scene { open, messages, requests, unacknowledged };
+        let (messages, requests, unacknowledged, work) = Default::default();
+        let mut scene = Scene { open, messages, requests, unacknowledged, work };
+        spans.iter().filter(|span| is_work(span) && !is_acknowledgement(span)).for_each(|call| scene.work.push(call));
         for span in spans.iter().filter(|span| span.kind == Kind::Server) {
             if is_message(span) {
                 scene.messages.insert(span.id);

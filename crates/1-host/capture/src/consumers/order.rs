@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use reqpath_records::SpanId;
 
 use super::lag::Lag;
+use super::{EXCEPTION_CASES, Habit};
 
 const GUESSES_MAX: usize = 12;
 const CHANCE_MIN: f32 = 1e-12;
@@ -41,6 +42,7 @@ struct Guess {
     skips: f32,
     /// The same within a backlog, where it may drop what is stale or superseded. Calm times do not make it forget that.
     backlog_skips: f32,
+    rare_skips: Habit,
     /// By cue.
     lags: [Lag; 3],
 }
@@ -53,6 +55,9 @@ impl Guess {
             if is_backlog(passed, newest) {
                 self.backlog_skips += (f32::from(passed < place) - self.backlog_skips) / SKIP_CASES;
             }
+        }
+        if place > self.place {
+            self.rare_skips.add_among(place > self.place + 1, EXCEPTION_CASES);
         }
         self.place = place;
     }
@@ -87,6 +92,7 @@ impl Default for Order {
             cases: 1.0,
             skips: FIRST_SKIPS,
             backlog_skips: 0.0,
+            rare_skips: Habit::default(),
             lags: Default::default(),
         };
         Order { deliveries: VecDeque::new(), forgotten: 0, guesses: vec![first] }
@@ -108,6 +114,12 @@ impl Order {
 
     pub fn delivery(&self, place: u64) -> Option<(SpanId, i64)> {
         self.deliveries.get(place.checked_sub(self.forgotten + 1)? as usize).copied()
+    }
+
+    /// The places keep their times.
+    pub fn swap(&mut self, a: u64, b: u64) {
+        let [a, b] = [a, b].map(|place| (place - self.forgotten - 1) as usize);
+        (self.deliveries[a].0, self.deliveries[b].0) = (self.deliveries[b].0, self.deliveries[a].0);
     }
 
     /// When the first message came after that time.
@@ -182,7 +194,8 @@ impl Order {
             let next = guess.place.max(self.forgotten) + 1;
             let between = next + REACH..(newest + 1).saturating_sub(REACH).max(next + REACH);
             let waker = between.contains(&waker).then_some(waker);
-            let skips = if is_backlog(next, newest) { guess.skips.max(guess.backlog_skips) } else { guess.skips };
+            let of_backlog = if is_backlog(next, newest) { guess.backlog_skips } else { 0.0 };
+            let skips = guess.skips.max(guess.rare_skips.share.min(FIRST_SKIPS)).max(of_backlog);
             for place in (next..between.start.min(newest + 1)).chain(waker).chain(between.end..=newest) {
                 let (_, ready_ns) = self.delivery(place).expect("it lies between the first and the newest");
                 let cue = if ready_ns > free_ns { Cue::Delivery } else { Cue::EndOfWork };

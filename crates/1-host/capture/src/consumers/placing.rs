@@ -4,8 +4,12 @@ use reqpath_records::{MILLISECOND_NS, Rule, SECOND_NS, Span, SpanId};
 
 use super::chains::{Chain, LastCall, PAUSE_NS_MAX, Thread};
 use super::overtaking::Opening;
+use super::runs::Passes;
+use super::topics::Topic;
 use super::unseen::has_waited;
-use super::{Claim, Claims, Consumer, Habit, IDLE_NS, Message, QUIET_NS, Scene, handled_ns};
+use super::{
+    Claim, Claims, Consumer, EXCEPTION_CASES, Habit, IDLE_NS, QUIET_NS, Scene, handled_ns, is_acknowledgement,
+};
 
 /// A link with a lower chance is reported as unproven.
 pub(super) const SURE: f32 = 0.9;
@@ -14,6 +18,8 @@ const RIVAL_CHANCE_MIN: f32 = 0.05;
 const OVERLAP_MEMORY_NS: i64 = 10 * SECOND_NS;
 /// Even a method that has always opened a message may be called again for the same one.
 const OPENS_MAX: f32 = 0.999_999;
+/// Whether a failed call is tried again is an even chance, which counts as this many cases.
+const UNSEEN_RETRIES: f32 = 0.2;
 const STRAY_SHARE_MAX: f32 = 0.1;
 const GUESSED_MAX: usize = 256;
 /// The share of a method's calls that no reply sets off: at first, and at least.
@@ -23,6 +29,11 @@ const UNPROMPTED_MIN: f32 = 0.01;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Method {
     opens: Habit,
+    /// It opens no message: for no known reason, and just after a like call has failed.
+    repeats: Habit,
+    retries: Habit,
+    pub topic: Topic,
+    pub passes: Passes,
     /// Where a message has come in a pause before it, it is soon after that message.
     wakes: Habit,
     /// It is called while there is no message to work on.
@@ -49,6 +60,16 @@ impl Method {
         (self.called_ns, self.interval_ns) = (at_ns, interval_ns);
         self.strays.add(strays);
         opens.into_iter().for_each(|opens| self.opens.add(opens));
+    }
+
+    /// For one that usually opens a message.
+    fn chance_of_opening(&self, may_be_retry: bool) -> f32 {
+        let Habit { cases, share } = self.retries;
+        match may_be_retry {
+            true => 1.0 - (cases * share + 0.5 * UNSEEN_RETRIES) / (cases + UNSEEN_RETRIES),
+            false if self.opens.cases < 3.0 => OPENS_MAX,
+            false => self.opens.share.min(1.0 - self.repeats.share).clamp(SURE, OPENS_MAX),
+        }
     }
 
     /// The chance that none of the chains, which a call fits this well in all, has set it off.
@@ -90,6 +111,9 @@ impl Consumer {
         if named.is_none() && (call.facts.observed.is_some() || scene.has_request(call, current.is_some())) {
             return;
         }
+        if named.is_none() && self.acknowledges_aside(call, scene) {
+            return;
+        }
         let is_unacknowledged = scene.unacknowledged.contains(call.start_ns);
         self.acknowledges_last.add(is_unacknowledged);
         let was_acknowledged = self.messages.last_key_value().is_some_and(|(_, it)| it.span.resp_bytes > 0);
@@ -124,7 +148,13 @@ impl Consumer {
         let (known, is_idle) = (*method, current.is_none() && next_ns.is_none());
         let is_expected = current.is_some_and(|it| self.steps.expects(&it.last, call));
         let strays = known.strays.share > 0.5 && !is_expected;
-        method.note(call.start_ns, opens.filter(|_| !strays), is_idle && named.is_none());
+        let may_be_retry = current.is_some_and(|it| it.last.before(call).0.may_be_retried_by(call));
+        match opens.filter(|_| !strays) {
+            Some(opens) if may_be_retry => method.retries.add(!opens),
+            Some(opens) if self.unseen.is_ruled_out() => method.repeats.add_among(!opens, EXCEPTION_CASES),
+            _ => {}
+        }
+        method.note(call.start_ns, opens.filter(|_| !strays && !may_be_retry), is_idle && named.is_none());
         // A value names no message if two hold it, as after a redelivery.
         let when_named = self.methods.get((call.method, true)).and_then(|method| method.opens.holds());
         let is_new = known.opens.cases < 3.0;
@@ -141,11 +171,15 @@ impl Consumer {
         // What is often called with no message in hand may have nothing to do with one that is.
         let belongs = if is_expected || known.strays.share < STRAY_SHARE_MAX { 1.0 } else { 0.5 };
         let habit = habit.or(opens.filter(|_| is_new || current.is_none_or(|it| it.is_named)));
+        let has_run_out = habit == Some(true) && opens == Some(false) && !may_be_retry;
+        if has_run_out {
+            self.discount_run(true, claims);
+        }
         let opens = match (habit, current) {
             _ if known.strays.share > 0.5 => return self.go_on(call, &candidates, Some(belongs), claims),
-            (Some(true), _) if is_new => OPENS_MAX,
-            (Some(true), _) => known.opens.share.clamp(SURE, OPENS_MAX),
+            (Some(true), _) => known.chance_of_opening(may_be_retry),
             (_, None) => return,
+            (Some(false), _) if self.place_in_pass(call, candidates[0].place, claims) => return,
             (Some(false), _) => return self.go_on(call, &candidates, Some(belongs), claims),
             (None, Some(current)) if current.is_named || known.opens.cases == 0.0 => {
                 return self.go_on(call, &candidates, None, claims);
@@ -153,10 +187,26 @@ impl Consumer {
             (None, Some(_)) => known.opens.share.clamp(1.0 - OPENS_MAX, OPENS_MAX),
         };
         let free_ns = self.threads.get(call.thread).map_or(i64::MIN, |thread| thread.free_ns(call.start_ns));
+        let is_in_line = if opens > 0.5 { self.line_up(call) } else { 1.0 };
         match self.order.advance(call.start_ns, free_ns, opens) {
-            opens if opens > 0.5 => self.begin(call, free_ns, belongs * opens, claims),
-            opens => self.go_on(call, &candidates, habit.is_none().then_some(belongs * (1.0 - opens)), claims),
+            opens if opens > 0.5 => self.begin(call, free_ns, belongs * opens * is_in_line, claims),
+            opens => self.go_on(
+                call,
+                &candidates,
+                (habit.is_none() || may_be_retry).then_some(belongs * (1.0 - opens)),
+                claims,
+            ),
         }
+    }
+
+    /// One that hands its messages to other threads and acknowledges them at once races their first calls, and opens none.
+    fn acknowledges_aside(&mut self, call: &Span, scene: &Scene) -> bool {
+        if !is_acknowledgement(call) {
+            return false;
+        }
+        self.acknowledges_meanwhile.add(scene.work.contains(call.last_ns()));
+        let comes_first = self.methods.get((call.method, false)).is_some_and(|it| it.opens.share > 1.0 - SURE);
+        comes_first && self.acknowledges_meanwhile.share > 1.0 - SURE
     }
 
     /// A chain's last call need not be the last of its message's to end.
@@ -188,7 +238,7 @@ impl Consumer {
         candidates
     }
 
-    fn chains(&mut self, call: &Span) -> &mut Vec<Chain> {
+    pub(super) fn chains(&mut self, call: &Span) -> &mut Vec<Chain> {
         &mut self.threads.get_or_insert_with(call.thread, Thread::default).0
     }
 
@@ -212,47 +262,27 @@ impl Consumer {
         self.note_overlap(call, place);
         let rivals = Vec::from_iter(self.order.rivals().filter(|_| chance * opens < SURE));
         rivals.into_iter().for_each(|(rival, chance)| self.doubt(rival, chance));
-        let mut in_order = 1.0;
+        let mut in_order = self.weigh_lines(call, place, [ready_ns, free_ns], claims);
         let overtaken = self.overtaking.weigh(Opening::new(call, place, ready_ns, free_ns), self.order.lead());
         let is_parallel = call.start_ns < self.parallel_until_ns;
         for (other, odds) in overtaken.into_iter().filter(|_| is_parallel) {
             self.discount(other.thread, other.place, 1.0 / (1.0 + odds), claims);
             in_order /= 1.0 + odds;
         }
-        self.messages.entry(place).and_modify(|it| (it.is_in_doubt, it.thread) = (false, call.thread));
+        let run = self.run_of(place);
+        self.messages.entry(place).and_modify(|it| (it.is_in_doubt, it.thread, it.run) = (false, call.thread, run));
         let chance = chance * opens * in_order * self.unseen.weigh(free_ns, ready_ns, call.start_ns);
         let chain = Chain { message, place, chance, guessed: Some(Vec::new()), last: LastCall::new(call, None) };
         self.extend(chain, call, rule_for(chance), claims);
     }
 
     /// For news that a message's calls so far may be another's. Those that have not left the host are no longer sure.
-    fn discount(&mut self, thread: u32, place: u64, factor: f32, claims: &mut Claims) {
+    pub(super) fn discount(&mut self, thread: u32, place: u64, factor: f32, claims: &mut Claims) {
         let chain = self.threads.get_mut(thread).and_then(|it| it.0.iter_mut().rfind(|chain| chain.place == place));
         let Some(Chain { chance, guessed: Some(calls), .. }) = chain else { return };
         *chance *= factor;
         for &call in calls.iter().filter(|_| *chance < SURE) {
             claims.get_mut(call).into_iter().for_each(|claim| claim.rule = Some(Rule::Unproven));
-        }
-    }
-
-    /// A consumer that rests between two messages though more were waiting is held up, or else has passed over some.
-    /// Then all its calls since it was last seen to wait may be shifted.
-    pub(super) fn review_rest(&mut self, now_ns: i64, claims: &mut Claims) {
-        let (frontier, _) = self.order.frontier();
-        let taken = || self.messages.range(..=frontier).rev().filter(|(_, it)| it.begun_ns.is_some());
-        let is_at_work = |it: &Message| {
-            it.is_busy
-                || now_ns.saturating_sub(it.last_ns) < QUIET_NS
-                || it.step.is_some_and(|it| self.steps.goes_on(it))
-        };
-        if self.is_stalled || now_ns == i64::MAX || self.order.skips() || taken().any(|(_, it)| is_at_work(it)) {
-            return;
-        }
-        let was_behind = |(place, it): &(&u64, &Message)| {
-            self.order.delivery(*place + 1).is_some_and(|(_, ready_ns)| Some(ready_ns) < it.begun_ns)
-        };
-        for (thread, place) in Vec::from_iter(taken().take_while(was_behind).map(|(place, it)| (it.thread, *place))) {
-            self.discount(thread, place, 0.5, claims);
         }
     }
 
@@ -305,6 +335,7 @@ impl Consumer {
             return;
         };
         self.note_overlap(call, place);
+        let run = self.run_of(place);
         let (frontier, is_alone) = (self.order.frontier().0, call.start_ns >= self.parallel_until_ns);
         if place >= frontier || (is_alone && chain.as_ref().is_some_and(|chain| chain.place == frontier)) {
             self.order.settle(place);
@@ -312,6 +343,7 @@ impl Consumer {
         let last = chain.map_or_else(|| LastCall::new(call, None), |chain| chain.last);
         self.extend(Chain { message: id, place, chance: 1.0, guessed: None, last }, call, claim.rule, claims);
         let message = self.messages.get_mut(&place).expect("it is held");
+        message.run = if message.run == 0 { run } else { message.run };
         message.is_in_doubt &= std::mem::replace(&mut message.is_named, true);
         message.begun_ns = begun_ns.into_iter().chain(message.begun_ns).min();
         if message.span.resp_bytes > 0 {
@@ -336,12 +368,12 @@ impl Consumer {
         self.messages.entry(place).and_modify(|message| message.is_in_doubt |= chance >= RIVAL_CHANCE_MIN);
     }
 
-    fn follow(&mut self, chain: &mut Chain, call: &Span) {
+    pub(super) fn follow(&mut self, chain: &mut Chain, call: &Span) {
         self.steps.note_sequel(&chain.last, call, !self.messages.contains_key(&chain.place));
         chain.last = LastCall::new(call, Some(chain.last));
     }
 
-    fn extend(&mut self, mut chain: Chain, call: &Span, rule: Option<Rule>, claims: &mut Claims) {
+    pub(super) fn extend(&mut self, mut chain: Chain, call: &Span, rule: Option<Rule>, claims: &mut Claims) {
         claims.insert(call.id, Claim { message: chain.message, rule });
         chain.guessed.iter_mut().filter(|it| it.len() < GUESSED_MAX).for_each(|guessed| guessed.push(call.id));
         if let Some(message) = self.messages.get_mut(&chain.place).filter(|message| message.begun_ns.is_none()) {

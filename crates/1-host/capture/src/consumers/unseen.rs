@@ -27,6 +27,10 @@ pub(super) fn has_waited(free_ns: i64, ready_ns: i64, called_ns: i64) -> bool {
 }
 
 impl UnseenBacklog {
+    pub fn is_ruled_out(&self) -> bool {
+        self.odds == 0.0
+    }
+
     /// Takes a message's first call, and gives the chance that there is no such backlog.
     pub fn weigh(&mut self, free_ns: i64, ready_ns: i64, called_ns: i64) -> f32 {
         self.odds *= if free_ns == i64::MIN {

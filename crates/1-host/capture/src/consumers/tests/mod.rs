@@ -1,3 +1,4 @@
+mod batches;
 mod workloads;
 
 use reqpath_records::Facts;

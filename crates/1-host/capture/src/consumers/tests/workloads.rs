@@ -62,6 +62,22 @@ pub struct Score {
     pub surely_wrong: f64,
 }
 
+impl Score {
+    pub fn of(script: &Script) -> Self {
+        let spans = script.play(script.0.iter().map(Span::last_ns).max().unwrap() / MS + 2000);
+        let calls = Vec::from_iter(spans.iter().filter(|span| span.kind == Kind::Client));
+        let share =
+            |is_so: &dyn Fn(&Span) -> bool| calls.iter().filter(|it| is_so(it)).count() as f64 / calls.len() as f64;
+        let is_right = |call: &Span| call.facts.observed == Some(SpanId(call.req_bytes.into()));
+        let is_sure = |call: &Span| call.facts.observed_by == Some(Rule::Message);
+        Score {
+            right: share(&is_right),
+            sure: share(&is_sure),
+            surely_wrong: share(&|it| is_sure(it) && !is_right(it)),
+        }
+    }
+}
+
 impl Workload {
     /// Each call has its message's number as its size.
     fn script(&self, seed: u64) -> Script {
@@ -94,18 +110,7 @@ impl Workload {
     }
 
     pub fn score(&self, seed: u64) -> Score {
-        let script = self.script(seed);
-        let spans = script.play(script.0.iter().map(Span::last_ns).max().unwrap() / MS + 2000);
-        let calls = Vec::from_iter(spans.iter().filter(|span| span.kind == Kind::Client));
-        let share =
-            |is_so: &dyn Fn(&Span) -> bool| calls.iter().filter(|it| is_so(it)).count() as f64 / calls.len() as f64;
-        let is_right = |call: &Span| call.facts.observed == Some(SpanId(call.req_bytes.into()));
-        let is_sure = |call: &Span| call.facts.observed_by == Some(Rule::Message);
-        Score {
-            right: share(&is_right),
-            sure: share(&is_sure),
-            surely_wrong: share(&|it| is_sure(it) && !is_right(it)),
-        }
+        Score::of(&self.script(seed))
     }
 
     #[track_caller]

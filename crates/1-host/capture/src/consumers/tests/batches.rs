@@ -1,0 +1,141 @@
+//! Consumers that get single messages at first, and then batches of up to 15.
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::workloads::Score;
+use super::*;
+
+struct Worker {
+    script: Script,
+    random: SmallRng,
+    now_ns: i64,
+}
+
+impl Worker {
+    fn call(&mut self, method: &str, number: u64) -> &mut Span {
+        let start_ns = self.now_ns + self.random.random_range(MS / 5..MS);
+        self.now_ns = start_ns + self.random.random_range(4 * MS..12 * MS);
+        let call = self.script.add(1_000_000 + self.script.0.len() as u64, Kind::Client, method, [0; 2]);
+        (call.start_ns, call.end_ns, call.req_bytes) = (start_ns, Some(self.now_ns), number as u32);
+        call
+    }
+
+    /// Deals the batch out to lines, each with its topic and the method of its one call.
+    fn work_in_lines(&mut self, batch: &[u64], lines: &[[&str; 2]]) {
+        let (mut free_ns, first) = (vec![self.now_ns; lines.len()], self.script.0.len() - batch.len());
+        for (index, &number) in (first..).zip(batch) {
+            let line = self.random.random_range(0..lines.len());
+            let [topic, method] = lines[line];
+            (self.script.0[index].method, self.now_ns) = (topic.into(), free_ns[line]);
+            free_ns[line] = self.call(method, number).last_ns();
+        }
+        self.now_ns = free_ns.into_iter().max().unwrap();
+    }
+}
+
+#[track_caller]
+fn check(right_min: f64, sure_min: f64, work: impl Fn(&mut Worker, &[u64])) {
+    for seed in 1..=5 {
+        let (mut worker, mut numbers) =
+            (Worker { script: Script::default(), random: SmallRng::seed_from_u64(seed), now_ns: 0 }, 1..);
+        for turn in 0..200 {
+            let size = if turn < 100 { 1 } else { worker.random.random_range(1..=15) };
+            let batch = Vec::from_iter(numbers.by_ref().take(size));
+            worker.now_ns = (worker.now_ns / MS + worker.random.random_range(5..150)) * MS;
+            batch.iter().for_each(|&number| worker.script.deliver(number, [worker.now_ns / MS; 2]));
+            work(&mut worker, &batch);
+        }
+        let score = Score::of(&worker.script);
+        assert!(score.surely_wrong <= 0.03, "sure links are wrong: {score:?}");
+        assert!(score.right >= right_min && score.sure >= sure_min, "{score:?}");
+    }
+}
+
+#[test]
+fn plain_work_with_loops_and_one_call_for_the_whole_batch_is_sure() {
+    check(0.99, 0.97, |worker, batch| {
+        for &number in batch {
+            worker.call("GET /prices", number);
+            (0..worker.random.random_range(0..3)).for_each(|_| _ = worker.call("GET /stock", number));
+        }
+        worker.call("XACK", batch[batch.len() - 1]);
+    });
+}
+
+#[test]
+fn a_second_pass_does_not_go_to_the_last_message() {
+    check(0.9, 0.5, |worker, batch| {
+        for method in ["GET /prices", "GET /stock"] {
+            batch.iter().for_each(|&number| _ = worker.call(method, number));
+        }
+    });
+}
+
+#[test]
+fn nor_is_one_sure_that_runs_backwards_over_some_messages() {
+    check(0.5, 0.5, |worker, batch| {
+        batch.iter().for_each(|&number| _ = worker.call("GET /prices", number));
+        batch.iter().rev().filter(|it| *it % 3 > 0).for_each(|&number| _ = worker.call("GET /stock", number));
+    });
+}
+
+#[test]
+fn nor_one_whose_calls_all_leave_together() {
+    check(0.9, 0.5, |worker, batch| {
+        for method in ["GET /prices", "GET /stock"] {
+            let mut answered_ns = 0;
+            for &number in batch {
+                let call = *worker.call(method, number);
+                (worker.now_ns, answered_ns) = (call.start_ns - MS / 6, call.last_ns().max(answered_ns));
+            }
+            worker.now_ns = answered_ns;
+        }
+    });
+}
+
+#[test]
+fn a_failed_call_shifts_none_whether_it_is_tried_again_or_not() {
+    for is_retried in [true, false] {
+        check(0.97, 0.9, |worker, batch| {
+            for &number in batch {
+                let fails = worker.random.random_bool(0.05);
+                worker.call("GET /prices", number).error = Some(fails);
+                (fails && is_retried).then(|| worker.call("GET /prices", number));
+            }
+        });
+    }
+}
+
+#[test]
+fn rare_repeats_and_skips_are_not_forgotten() {
+    for rare_calls in [0, 2] {
+        check(0.6, 0.2, |worker, batch| {
+            for &number in batch {
+                let calls = if worker.random.random_bool(0.04) { rare_calls } else { 1 };
+                (0..calls).for_each(|_| _ = worker.call("GET /prices", number));
+            }
+        });
+    }
+}
+
+#[test]
+fn two_subscriptions_keep_only_their_own_orders() {
+    check(0.95, 0.9, |worker, batch| worker.work_in_lines(batch, &[["a", "GET /prices"], ["b", "GET /stock"]]));
+    check(0.0, 0.1, |worker, batch| worker.work_in_lines(batch, &[["a", "GET /prices"], ["b", "GET /prices"]]));
+}
+
+#[test]
+fn workers_that_are_dealt_messages_by_key_are_not_sure_of_a_batch() {
+    check(0.0, 0.1, |worker, batch| worker.work_in_lines(batch, &[["a", "GET /prices"]; 4]));
+}
+
+#[test]
+fn an_acknowledgement_that_races_another_threads_first_call_takes_no_message_from_it() {
+    check(0.78, 0.7, |worker, batch| {
+        let delivered_ns = worker.now_ns;
+        worker.call("XACK", 0).facts.protocol = Some(Protocol::Redis);
+        worker.now_ns = delivered_ns;
+        batch.iter().for_each(|&number| worker.call("GET /prices", number).thread = 1);
+    });
+}
