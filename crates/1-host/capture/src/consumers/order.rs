@@ -45,6 +45,7 @@ struct Guess {
     rare_skips: Habit,
     /// By cue.
     lags: [Lag; 3],
+    last_lag_ns: i64,
 }
 
 impl Guess {
@@ -94,6 +95,7 @@ impl Default for Order {
             backlog_skips: 0.0,
             rare_skips: Habit::default(),
             lags: Default::default(),
+            last_lag_ns: 0,
         };
         Order { deliveries: VecDeque::new(), forgotten: 0, guesses: vec![first] }
     }
@@ -177,6 +179,7 @@ impl Order {
             let mut guess = Guess { chance, ..self.guesses[best.guess] };
             guess.move_to(best.place, newest);
             guess.lags[best.cue as usize].add(best.lag_ns);
+            guess.last_lag_ns = best.lag_ns;
             guess
         }));
         1.0 - stays / total
@@ -187,7 +190,7 @@ impl Order {
         for (index, guess) in self.guesses.iter().enumerate() {
             let mut add = |place, cue: Cue, since_ns, chance: f32| {
                 let lag_ns = at_ns.saturating_sub(since_ns);
-                let weight = guess.chance * chance * guess.lags[cue as usize].density(lag_ns);
+                let weight = guess.chance * chance * guess.lags[cue as usize].density_after(guess.last_lag_ns, lag_ns);
                 moves.push(Move { guess: index, place, cue, lag_ns, weight });
             };
             add(guess.place, Cue::OwnReply, free_ns, 1.0 - opens);

@@ -139,3 +139,31 @@ fn an_acknowledgement_that_races_another_threads_first_call_takes_no_message_fro
         batch.iter().for_each(|&number| worker.call("GET /prices", number).thread = 1);
     });
 }
+
+/// Kafka's fetches come at even intervals, so a late call can well fall just after the next.
+#[test]
+fn a_consumer_that_slows_before_its_call_falls_behind_and_does_not_pass_for_one_that_skips() {
+    for (per_second, fetch_ms, slow_ms) in [
+        (25.0, 101, 100..101),
+        (25.0, 101, 60..140),
+        (5.0, 1, 100..101),
+        (30.0, 1, 400..401),
+        (25.0, 500, 100..101),
+        (100.0, 1, 20..60),
+    ] {
+        let scores = Vec::from_iter((1..=10).map(|seed| {
+            let mut worker = Worker { script: Script::default(), random: SmallRng::seed_from_u64(seed), now_ns: 0 };
+            let mut sent_ms = 0.0;
+            for number in 1..=400 {
+                sent_ms -= worker.random.random::<f64>().ln() * 1000.0 / per_second;
+                let ready_ms = (sent_ms as i64 / fetch_ms + 1) * fetch_ms;
+                worker.script.deliver(number, [ready_ms; 2]);
+                let slow_ms = if number > 250 { worker.random.random_range(slow_ms.clone()) } else { 0 };
+                worker.now_ns = worker.now_ns.max(ready_ms * MS) + slow_ms * MS;
+                worker.call("GET /prices", number);
+            }
+            Score::of(&worker.script)
+        }));
+        assert!(scores.iter().all(|score| score.right > 0.95), "{scores:?}");
+    }
+}
