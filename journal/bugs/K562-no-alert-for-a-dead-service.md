@@ -13,4 +13,4 @@
 **Another lead, tried.** Prometheus warns of exemplars that are out of order. That happens when a series' newest trace has left the sample and an older, slower one has not.
 It keeps the newer exemplar, and every count. Nothing is wrong, so nothing changed.
 
-**What is left (K582).** The counters know a dead service's address for an hour, and a new leader looks back five minutes. Its calls then count for a bare address, and the alert ends.
+**What was left** is [K582](K582-dead-service-is-forgotten.md).

@@ -6,9 +6,11 @@ use std::collections::BTreeMap;
 use reqpath_blame::{Directory, Party};
 use reqpath_platform::tagged;
 use reqpath_records::Kind;
+use reqpath_store::figures::Listener;
 use reqpath_store::{Spread, Spreads};
 use serde::{Deserialize, Serialize};
 
+use super::listeners::Sighting;
 use crate::problem::Problem;
 
 /// Past these, a service's further operations or callees are counted as one. Past half as many again, so are services.
@@ -33,6 +35,9 @@ pub(super) struct Counters {
     /// The commits that were passed over, since their segments could not be read.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub owed: Vec<std::ops::Range<u64>>,
+    /// The listeners that are still called, and no longer seen.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missed: Vec<(Listener, Sighting)>,
 }
 
 pub(super) type Key = (String, String, bool);
@@ -86,6 +91,10 @@ impl Counters {
 
     pub fn encode(&self) -> Vec<u8> {
         tagged::encode_compressed(self)
+    }
+
+    pub fn last_added_s(&self) -> Option<i64> {
+        self.operations.values().map(|series| series.seen_s).max()
     }
 
     pub fn add(&mut self, spreads: &Spreads, directory: &Directory, now_s: i64) {

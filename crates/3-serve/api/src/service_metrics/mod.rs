@@ -7,6 +7,7 @@ mod counters;
 mod counting;
 mod exemplars;
 mod exposition;
+mod listeners;
 
 use std::sync::Arc;
 
