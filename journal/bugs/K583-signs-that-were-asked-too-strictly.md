@@ -19,4 +19,4 @@ The same tester found K587 and K588.
 | That consumer's incident ended while it was dead | The looks that follow an incident skip its time, and so the missed rounds | They allow for no rest | `that_of_a_consumer_on_a_timer_lasts_until_it_is_back` |
 
 **Left.** K586's fix is not enough. In the tester's case 13, 9, 17 and 0 of 30 overviews still lose the all-clear with four seeds, and with the first seed 13 did before.
-A guess: its tail is too rare for one such request to be expected. `known_issue_nor_do_those_that_are_too_rare_to_be_expected` shows that case.
+[A second fix](K586-one-pause-beside-a-rare-tail.md) followed.

@@ -55,5 +55,5 @@ async fn recur(
     let within = found.traces.iter().filter(|it| it.start_ns >= asked.since_ns()).count();
     let requests = if within == TRACES_MAX { stalls.requests } else { within as f64 };
     let recur = found.next.is_some() || stalls.recur(times_ns.collect());
-    Ok((recur && within > 1).then(|| Stalls { requests, ..*stalls }.unusual()))
+    Ok((recur && within > 1).then(|| stalls.unusual(requests)))
 }

@@ -1,5 +1,6 @@
 //! The last test of an all-clear: no share of bad requests has risen, at any entry or instance.
 
+use rand::prelude::*;
 use reqpath_api::v1::{Mood, OverviewQuery};
 use reqpath_records::Trace;
 
@@ -135,12 +136,35 @@ async fn the_slow_requests_that_there_always_are_do_not_make_one_pause_recur() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "they pass for further pauses")]
-async fn known_issue_nor_do_those_that_are_too_rare_to_be_expected() {
+async fn nor_do_those_that_are_too_rare_to_be_expected() {
     let traces = play(760..1000, |tick| {
         let paused = vec![hop("web", "GET /items", 400); if tick == 9_450 { 25 } else { 0 }];
         let stray = [8_200, 9_600, 9_900].contains(&tick).then(|| hop("web", "GET /items", 300));
         paused.into_iter().chain(vec![hop("web", "GET /items", 100); 5]).chain(stray)
     });
     assert_eq!(headline(&traces, Cluster::default(), 120).await, "Calm", "they pass for further pauses");
+}
+
+/// Of some drawn runs with 40 requests a second, a usual tail and pauses of half a second: how many keep the all-clear.
+async fn calm_runs(seeds: std::ops::Range<u64>, tail_share: f64, pauses: &[i64]) -> usize {
+    let mut calm = 0;
+    for seed in seeds {
+        let traces = play(800..1000, |tick| {
+            let random = &mut StdRng::seed_from_u64(seed << 20 | tick as u64);
+            let wait_ms =
+                pauses.iter().find(|&&end| (end - 5..end).contains(&tick)).map_or(0, |end| 100 * (end - tick));
+            [(); 4].map(|()| {
+                let own_ms = if random.random_bool(tail_share) { 250..700 } else { 80..120 };
+                hop("web", "GET /items", wait_ms + random.random_range(own_ms))
+            })
+        });
+        calm += usize::from(headline(&traces, Cluster::default(), [120, 300][seed as usize % 2]).await == "Calm");
+    }
+    calm
+}
+
+#[tokio::test]
+async fn beside_a_rare_tail_one_pause_keeps_it_and_three_do_not() {
+    assert!(calm_runs(100..110, 0.0007, &[9_100]).await >= 9);
+    assert_eq!(calm_runs(100..104, 0.0007, &[9_100, 9_400, 9_700]).await, 0);
 }

@@ -4,7 +4,7 @@ use reqpath_records::{Name, SECOND_NS};
 use reqpath_store::figures::{CLASS_BUCKETS, bucket_from_ns};
 
 use super::{Comparison, Sign, Unusual};
-use crate::change::{Change, Contrast, largest};
+use crate::change::{Change, Contrast, Sample, largest};
 use crate::flow::{Series, Track, tail_from_ns};
 use crate::harm::is_awaited;
 use crate::purpose::sounds_patient;
@@ -24,15 +24,16 @@ pub struct Stalls {
     pub is_behind: bool,
     pub from_ns: f64,
     pub requests: f64,
-    /// How many of those in its steps there would usually be.
-    pub usual: f64,
+    /// Their share since their onset, and before it.
+    change: Change,
     /// Those that they lie in since their onset, which may be before the period.
     pub steps: Steps,
 }
 
 impl Stalls {
-    pub fn unusual(&self) -> Unusual {
-        let sign = Sign::Stalling { requests: self.requests, from_ns: self.from_ns };
+    /// So many of them began in the period.
+    pub fn unusual(&self, requests: f64) -> Unusual {
+        let sign = Sign::Stalling { requests, from_ns: self.from_ns };
         Unusual { entry: Some((self.service, self.method)), sign }
     }
 
@@ -41,30 +42,38 @@ impl Stalls {
     pub fn recur(&self, mut times_ns: Vec<[i64; 2]>) -> bool {
         // One pause may have made the rise, and those that there always are would then pass for further ones.
         let met = |&[from_ns, end_ns]: &[i64; 2]| {
-            times_ns.iter().filter(|it| (from_ns..=end_ns.saturating_add(end_ns - from_ns)).contains(&it[0])).count()
+            let was_held =
+                |it: &&[i64; 2]| it[0] >= from_ns && (it[1] - from_ns) as f64 >= MOST * (end_ns - from_ns) as f64;
+            times_ns.iter().filter(was_held).filter(|it| has_met([from_ns, end_ns], **it)).count()
         };
-        let others = times_ns.len() - times_ns.iter().map(met).max().unwrap_or(0);
-        if self.usual >= 1.0 && (others as f64) < self.usual + LIKELY * self.usual.sqrt() {
+        let (all, largest) = (times_ns.len() as f64, times_ns.iter().map(met).max().unwrap_or(0) as f64);
+        let others = Change { now: Sample::count(all - largest, self.change.now.exposure), ..self.change };
+        let is_unheard_of = others.usual.amount == 0.0 && self.from_ns >= SECOND_NS as f64;
+        let deviations = if largest >= HALF * (all - others.expected()) { LIKELY } else { HINT };
+        if !is_unheard_of && !others.rose(1.0, deviations) {
             return false;
         }
         // A long request must not hide the short pauses that came and went while it was open.
-        times_ns.sort_unstable_by_key(|&[start_ns, end_ns]| end_ns.saturating_add(end_ns - start_ns));
-        let (mut pauses, mut busy_until_ns, mut length_ns) = (0, i64::MIN, 0);
-        for [start_ns, end_ns] in times_ns {
-            // The first request of a pause ends with it. The queue then takes about as long again, and its waits shorten.
-            let is_as_long = (MOST..1.0 / MOST).contains(&((end_ns - start_ns) as f64 / length_ns as f64));
-            if start_ns > busy_until_ns || end_ns > busy_until_ns && is_as_long {
-                (pauses, length_ns) = (pauses + 1, end_ns - start_ns);
-                busy_until_ns = end_ns.saturating_add(length_ns);
-            }
-        }
-        pauses
+        times_ns.sort_unstable_by_key(|&first| busy_until_ns(first));
+        times_ns.dedup_by(|request, first| has_met(*first, *request));
+        times_ns.len()
             >= match self.from_ns {
                 ns if ns >= SECOND_NS as f64 => 2,
                 ns if ns >= tail_from_ns(1) => 3,
                 _ => 8,
             }
     }
+}
+
+/// The first request of a pause ends with it. The queue then takes about as long again.
+fn busy_until_ns([start_ns, end_ns]: [i64; 2]) -> i64 {
+    end_ns.saturating_add(end_ns - start_ns)
+}
+
+/// Whether a request met the same pause as the first one, or its queue, whose waits shorten.
+fn has_met(first: [i64; 2], [start_ns, end_ns]: [i64; 2]) -> bool {
+    let is_as_long = (MOST..1.0 / MOST).contains(&((end_ns - start_ns) as f64 / (first[1] - first[0]) as f64));
+    start_ns <= busy_until_ns(first) && (end_ns <= busy_until_ns(first) || !is_as_long)
 }
 
 impl Evidence {
@@ -76,15 +85,14 @@ impl Evidence {
             let (now, is_poll) = (series.over(judged), series.is_patient && sounds_patient(series.method));
             for class in (0..now.tail_classes()).filter(|&class| now.in_tail(class) > 1.0) {
                 let many = comparisons.iter().filter(|_| class > 0 && !is_poll).filter_map(|it| {
-                    it.has_stalls(it.with_forerunners(flow, series).as_ref().unwrap_or(series), class).then_some((
-                        CLASS_BUCKETS * class,
-                        it.contrast.hot,
-                        0.0,
-                    ))
+                    let inherited = it.with_forerunners(flow, series);
+                    let track =
+                        Some(inherited.as_ref().unwrap_or(series)).filter(|track| it.has_stalls(track, class))?;
+                    Some((CLASS_BUCKETS * class, it.contrast.hot, track.stalls(class).rise(it.contrast)))
                 });
                 let more = is_awaited(series).then(|| more_stalls(series, class, test)).flatten();
-                let found = many.chain(more).map(|(bucket, steps, usual)| Stalls {
-                    usual,
+                let found = many.chain(more).map(|(bucket, steps, change)| Stalls {
+                    change,
                     service,
                     method: series.method,
                     is_behind: !self.is_entry(service, series),
@@ -99,9 +107,9 @@ impl Evidence {
     }
 }
 
-/// The bucket of a class from which their share has risen, in which steps, and how many those would usually have.
+/// The bucket of a class from which their share has risen, in which steps, and by how much.
 /// Twice a route's usual time may lie within the class.
-fn more_stalls(series: &Series, class: usize, test: ShareTest) -> Option<(usize, Steps, f64)> {
+fn more_stalls(series: &Series, class: usize, test: ShareTest) -> Option<(usize, Steps, Change)> {
     let (first, twice_ns) = (CLASS_BUCKETS * class, DOUBLED * series.quick_ns()?);
     let inner =
         (first + 1..first + CLASS_BUCKETS).filter(|&it| (twice_ns..DOUBLED * twice_ns).contains(&bucket_from_ns(it)));
@@ -110,7 +118,7 @@ fn more_stalls(series: &Series, class: usize, test: ShareTest) -> Option<(usize,
         let Contrast { hot, calm } = test.rise_over(&own, &series.near(bucket))?;
         let steps = test.timeline.recent().before(test.judged.last()? + 1);
         let steps = steps.after(calm.before(hot.first()?).last()?);
-        Some((bucket, steps, own.rise(Contrast { hot: steps, calm }).expected()))
+        Some((bucket, steps, own.rise(Contrast { hot: steps, calm })))
     })
 }
 
