@@ -42,5 +42,21 @@ False releases in three hours of such traffic with no release, asked for whole o
 
 **Tests.** `versions_that_share_the_connections_are_one_release` and those after it.
 
-**Cost and what is left.** Four quick tries of one version pass for turns: of their 8 releases, 3 were listed in an hour, where `1cf00ac1` listed all.
-A period with few turns still has false releases. Each has a test that is expected to fail. Telling them apart needs the instances' lifetimes, not only their requests.
+**Cost.** Four quick tries of one version passed for turns: of their 8 releases, 3 were listed in an hour, where `1cf00ac1` listed all. A period with few turns still had false releases.
+
+## Lifetimes
+
+| Cause | Fix, in `releases/absences.rs` |
+| --- | --- |
+| Turns were counted only within the period | A service that may have had a release is read again, from an hour before the period to half an hour after |
+| Any absence counted as a turn | Only one that an instance of the version outlasted. One that served another version meanwhile, or is new, was started |
+| A lone user's 20 requests counted as 20 chances | Where versions change only between bursts and some instance took a turn, bursts are counted |
+
+All 16 cells of the table above are now 0, with each of three seeds.
+
+**Tests.** `four_quick_tries_of_one_version_are_all_listed` and those after it. Their traffic had all versions on one instance, which no agent records of versions side by side. Each version now has its own.
+
+**Cost.** A few more roll-ups in a period with a release. One with turns also reads those by instance, one for each 20 minutes.
+
+**Left.** Traces hold an instance's name, and not its start. If both versions are started again under their old names, four tries look like one client that moves between them.
+With a user each ten minutes, up to 4 false releases remain in three hours.

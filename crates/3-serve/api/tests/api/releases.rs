@@ -1,20 +1,35 @@
-use reqpath_records::{Labels, MILLISECOND_NS, SECOND_NS, Trace};
+use reqpath_records::{Instance, Labels, MILLISECOND_NS, SECOND_NS, Trace};
 use serde_json::json;
 
 use crate::support::{Cluster, Request, START_NS, Server, lot};
 
+/// Each version has an instance of its own.
 fn request(at_ms: i64, callee: &'static str, namespace: &str, version: &str) -> Trace {
     let number = lot((at_ms, callee, namespace)) >> 8;
     let mut trace = Request { at_ms, callee, ..Request::USUAL }.trace(number);
     trace.spans[2].span.facts.labels = Labels::new([("namespace", namespace), ("version", version)]);
+    on_instance(&format!("{namespace}-{version}"), trace)
+}
+
+fn on_instance(name: &str, mut trace: Trace) -> Trace {
+    let instance = &mut trace.spans[2].span.instance;
+    *instance = Instance::new(instance.host(), instance.service(), name.into());
     trace
 }
 
 /// Of the six hours before the start, with their seconds.
-async fn listed(mut traces: Vec<Trace>, filter: &str) -> Vec<String> {
+async fn listed(traces: Vec<Trace>, filter: &str) -> Vec<String> {
+    listed_by(&serving(traces).await, [-6 * 3600, 0], filter).await
+}
+
+async fn serving(mut traces: Vec<Trace>) -> Server {
     traces.sort_by_key(|trace| trace.id);
-    let (server, end_s) = (Server::with(&traces, Cluster::default()).await, START_NS / SECOND_NS);
-    let answer = server.json(&format!("/api/v1/releases?since={}&until={end_s}{filter}", end_s - 6 * 3600), 200).await;
+    Server::with(&traces, Cluster::default()).await
+}
+
+async fn listed_by(server: &Server, seconds: [i64; 2], filter: &str) -> Vec<String> {
+    let [since, until] = seconds.map(|second| START_NS / SECOND_NS + second);
+    let answer = server.json(&format!("/api/v1/releases?since={since}&until={until}{filter}"), 200).await;
     assert_eq!(answer["coverage"]["partial_because"], json!([]));
     let releases: Vec<reqpath_api::v1::Release> = serde_json::from_value(answer["releases"].clone()).unwrap();
     let second = |at_ms: i64| (at_ms - START_NS / MILLISECOND_NS) / 1000;
@@ -74,13 +89,17 @@ async fn a_version_that_took_turns_and_was_withdrawn_is_released_again() {
     assert_eq!(listed(traces.collect(), "").await, ["cart 2 -9000", "cart 2 -3000"]);
 }
 
-/// Each version runs for 70 s, and then version 1 for as long.
+/// Each version runs for 70 s, and then version 1 for as long: in one instance, and in a new one each time.
 async fn assert_each_is_listed(tries: &[&str]) {
     let plan = Vec::from_iter((-1_500..).step_by(70).zip(tries.iter().flat_map(|&new| [new, "1"])));
     let version = |at: i64| plan.iter().rfind(|(since, _)| *since <= at).map_or("1", |it| it.1);
     let traces = (-2_000..0).map(|at| request(at * 1000, "cart", "prod", version(at)));
     let expected = Vec::from_iter(plan.iter().map(|(at, version)| format!("cart {version} {at}")));
-    assert_eq!(listed(traces.collect(), "").await, expected, "not every try is listed");
+    for is_new in [false, true] {
+        let name = |at: i64| plan.partition_point(|(since, _)| is_new && *since <= at).to_string();
+        let traces = (-2_000..).zip(traces.clone()).map(|(at, trace)| on_instance(&name(at), trace));
+        assert_eq!(listed(traces.collect(), "").await, expected, "not every try is listed");
+    }
 }
 
 #[tokio::test]
@@ -90,16 +109,61 @@ async fn tries_in_quick_succession_each_have_their_roll_back() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "not every try is listed")]
-async fn known_issue_four_quick_tries_of_one_version_are_all_listed() {
+async fn four_quick_tries_of_one_version_are_all_listed() {
     assert_each_is_listed(&["2"; 4]).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "a turn is listed")]
-async fn known_issue_the_turns_of_a_few_users_are_no_releases() {
+async fn the_turns_of_a_few_users_are_no_releases() {
     let users = (-600..).step_by(120).zip(["1", "2", "2", "1", "2"]);
     let traces =
         users.flat_map(|(at, version)| (0..20).map(move |n| request(at * 1000 + n * 300, "cart", "prod", version)));
     assert_eq!(listed(traces.collect(), "").await, [""; 0], "a turn is listed");
+}
+
+/// Three hours of users who each make 20 requests on one connection, to one of the versions that run at that second.
+fn users(seed: u64, apart_s: u64, running: impl Fn(i64) -> &'static str) -> Vec<Trace> {
+    let users = (-10_800..-10).filter(|&at| lot((seed, at)).is_multiple_of(apart_s));
+    let visit = |at: i64| {
+        let (versions, lot) = (running(at), lot((seed, at, "version")) as usize);
+        let version = &versions[lot % versions.len()..][..1];
+        (0..20).map(move |n| request(at * 1000 + n * 301, "cart", "prod", version))
+    };
+    users.flat_map(visit).collect()
+}
+
+async fn listed_in_pieces(server: &Server, length_s: i64) -> Vec<String> {
+    let mut all = Vec::new();
+    for since_s in (-10_800..0).step_by(length_s as usize) {
+        all.extend(listed_by(server, [since_s, since_s + length_s], "").await);
+    }
+    all
+}
+
+#[tokio::test]
+async fn short_periods_list_the_one_release_among_few_users_and_no_turn() {
+    for (apart_s, later) in [(30, "1112"), (90, "12"), (200, "2")] {
+        let server = serving(users(7, apart_s, |at| if at < -5_000 { "1" } else { later })).await;
+        let listed = listed_in_pieces(&server, 300).await;
+        assert!(listed.len() == 1 && listed == listed_in_pieces(&server, 10_800).await, "{later}: {listed:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_service_that_works_in_batches_has_its_release_and_its_roll_back() {
+    let batches = (-840..).step_by(120).zip(["1", "1", "1", "2", "2", "1", "1"]);
+    let requests = |(at, version): (i64, &'static str)| {
+        (0..20).map(move |n| request(at * 1000 + n * 300, "cart", "prod", version))
+    };
+    let traces = batches.flat_map(requests).map(|trace| on_instance("only", trace));
+    assert_eq!(listed(traces.collect(), "").await, ["cart 2 -480", "cart 1 -240"]);
+}
+
+/// One client that moves between two running versions leaves the same records.
+#[tokio::test]
+#[should_panic(expected = "they pass for turns")]
+async fn known_issue_quick_tries_whose_instances_get_their_old_names_are_all_listed() {
+    let is_new = |at: i64| (-1_500..-940).contains(&at) && (at + 1_500) % 140 < 70;
+    let traces = (-2_000..0).map(|at| request(at * 1000, "cart", "prod", if is_new(at) { "2" } else { "1" }));
+    assert_eq!(listed(traces.collect(), "").await.len(), 8, "they pass for turns");
 }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use reqpath_records::{Labels, MILLISECOND_NS, Name};
+use reqpath_records::{Instance, Labels, MILLISECOND_NS, Name};
 use reqpath_store::{
     About, OPERATION_GRAIN_NS, Partial, REQUEST_GRAIN_NS, ROLLUP_MEMBER_STEPS_MAX, ROLLUP_STEPS_MAX, RollupQuery,
 };
@@ -26,13 +26,19 @@ const CELLS_MAX: usize = 500_000;
 pub(super) struct Served {
     pub service: Name,
     pub version: Name,
+    /// If they are read by instance.
+    pub instance: Option<Instance>,
     pub step: Period,
     pub requests: u64,
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Timeline<'a> {
     pub sources: &'a Sources,
     pub labels: &'a [(String, String)],
+    /// All if there are none.
+    pub services: &'a BTreeSet<&'a str>,
+    pub by_instance: bool,
     pub unread: &'a Unread,
 }
 
@@ -45,9 +51,11 @@ struct Doubt {
 
 impl Timeline<'_> {
     /// By service, version and time. Only the steps in `wanted` are made shorter.
-    pub async fn read(&self, service: Option<&str>, seen: Period, wanted: Period) -> Result<Vec<Served>, Problem> {
+    pub async fn read(&self, seen: Period, wanted: Period) -> Result<Vec<Served>, Problem> {
         let (seen, step_ns) = seen.in_steps(FIRST_STEPS);
+        let service = self.services.first().copied().filter(|_| self.services.len() == 1);
         let mut cells = self.cells(service, seen, step_ns).await?;
+        cells.retain(|cell| self.services.is_empty() || self.services.contains(cell.service.as_str()));
         let mut looks = 0;
         loop {
             let mut doubts = self.doubts(&cells, wanted);
@@ -72,10 +80,15 @@ impl Timeline<'_> {
         }
     }
 
-    /// The shortest step in milliseconds, and the most steps of one roll-up. Only those by instance know labels.
+    /// Only roll-ups by instance know labels.
+    fn about(&self) -> About {
+        if self.labels.is_empty() && !self.by_instance { About::Versions } else { About::Members }
+    }
+
+    /// The shortest step in milliseconds, and the most steps of one roll-up.
     fn limits(&self) -> (i64, i64) {
-        let (grain_ns, steps_max) = match self.labels {
-            [] => (REQUEST_GRAIN_NS, ROLLUP_STEPS_MAX),
+        let (grain_ns, steps_max) = match self.about() {
+            About::Versions => (REQUEST_GRAIN_NS, ROLLUP_STEPS_MAX),
             _ => (OPERATION_GRAIN_NS, ROLLUP_MEMBER_STEPS_MAX),
         };
         (grain_ns / MILLISECOND_NS, steps_max as i64)
@@ -132,22 +145,24 @@ impl Timeline<'_> {
     }
 
     async fn cells(&self, service: Option<&str>, period: Period, step_ns: i64) -> Result<Vec<Served>, Problem> {
-        let about = if self.labels.is_empty() { About::Versions } else { About::Members };
         let (service, labels) = (service.map(String::from), self.labels.to_vec());
-        let query = RollupQuery { about, service, labels, step_ns, ..whole(period, false) };
+        let query = RollupQuery { about: self.about(), service, labels, step_ns, ..whole(period, false) };
         let rollup = self.sources.traces.rollup(&query).await?.noting(self.unread);
-        let mut sums =
-            BTreeMap::from_iter(rollup.versions.iter().map(|it| ((it.service, it.version, it.step), it.requests)));
+        let mut sums = BTreeMap::from_iter(
+            rollup.versions.iter().map(|it| ((it.service, it.version, it.step, None), it.requests)),
+        );
         for cell in &rollup.members {
             if let Some(version) = cell.member.label(Labels::VERSION) {
-                let key = (cell.member.instance.service(), Name::new(version), cell.step);
+                let instance = cell.member.instance;
+                let key = (instance.service(), Name::new(version), cell.step, self.by_instance.then_some(instance));
                 *sums.entry(key).or_default() += cell.requests.count();
             }
         }
         let at_ms = |step: usize| (rollup.from_ns + step as i64 * rollup.step_ns) / MILLISECOND_NS;
-        let served = |((service, version, step), requests)| Served {
+        let served = |((service, version, step, instance), requests)| Served {
             service,
             version,
+            instance,
             step: Period { since_ms: at_ms(step), until_ms: at_ms(step + 1) },
             requests,
         };
