@@ -12,4 +12,8 @@
 
 **Test.** `a_consumers_work_that_came_without_facts_is_no_request`.
 
-**What is left.** Nodes that are not yet upgraded count as before. A long poll has no name of its own, so until the order its length counts as latency.
+**Long polls** lose their mark too, and counted as latency. A span with no facts now waits if its command always does, such as `BLPOP` or Kafka's `poll`
+(`a_long_poll_that_came_without_facts_has_no_latency`).
+
+**What is left.** Nodes that are not yet upgraded count as before. `XREAD` and `getMore` wait only by their arguments, so until the order a wait and a slow query leave the same span.
+Taking all of them for waits would hide slow queries.

@@ -1,24 +1,12 @@
 //! What a method's or a service's name says of its purpose.
 
 use reqpath_records::{Exchange, Name};
-use reqpath_store::figures::is_among;
+use reqpath_store::figures::{always_waits, is_among};
 pub use reqpath_store::figures::{is_probe, is_web};
 
 const WAITING_WORDS: [&str; 11] =
     ["events", "listen", "longpoll", "poll", "sse", "stream", "streaming", "subscribe", "updates", "wait", "watch"];
-const BLOCKING_COMMANDS: [&str; 11] = [
-    "BLMOVE",
-    "BLMPOP",
-    "BLPOP",
-    "BRPOP",
-    "BRPOPLPUSH",
-    "BZMPOP",
-    "BZPOPMAX",
-    "BZPOPMIN",
-    "WAIT",
-    "XREAD",
-    "XREADGROUP",
-];
+const MAY_BLOCK: [&str; 3] = ["WAIT", "XREAD", "XREADGROUP"];
 
 const ERROR_WORDS: [&str; 15] = [
     "blocked",
@@ -62,7 +50,7 @@ pub fn topic(method: Name, exchange: Exchange) -> Option<&'static str> {
 
 /// A read of a queue, which lasts until there is work.
 pub(crate) fn is_blocking(method: Name) -> bool {
-    BLOCKING_COMMANDS.contains(&method.as_str())
+    always_waits(method) || MAY_BLOCK.contains(&method.as_str())
 }
 
 /// Whether it is named like a long poll or a stream. `GET /events` may also be a plain list.

@@ -246,12 +246,23 @@ async fn no_id_is_denied_while_one_quiet_host_records_none() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the id is denied")]
-async fn known_issue_no_id_is_denied_after_a_quiet_hosts_upgrade() {
+async fn no_id_is_denied_after_a_quiet_hosts_upgrade() {
     let mut traces = fleet(canary, |_, _, usual| usual);
     traces.iter_mut().flat_map(|it| &mut it.spans).for_each(|it| it.span.facts.protocol = Some(Protocol::Http1));
     traces[2].spans[2].span.facts = Default::default();
     assert_eq!(ask(&traces, "traces?id=order-1").await["absence"]["cause"], "out_of_reach", "the id is denied");
+}
+
+#[tokio::test]
+async fn nor_if_it_is_one_of_hundreds_that_have_no_labels() {
+    let mut traces = traffic(600..1000, |_, usual| usual);
+    for (number, trace) in traces.iter_mut().enumerate() {
+        trace.spans.iter_mut().for_each(|it| it.span.facts.protocol = Some(Protocol::Http1));
+        trace.spans[2].span.instance = Instance::named(&format!("h{}", number % 400), "cart", "cart-1");
+    }
+    assert_eq!(ask(&traces, "traces?id=order-1").await["absence"]["cause"], "never_seen");
+    traces[1_699].spans[2].span.facts = Default::default();
+    assert!(ask(&traces, "traces?id=order-1").await["absence"]["explanation"].as_str().unwrap().contains(" h99 "));
 }
 
 #[tokio::test]

@@ -55,13 +55,30 @@ async fn a_consumers_work_that_came_without_facts_is_no_request() {
     assert_eq!([&totals["requests"]["calls"], &totals["loose_calls"]], [400, 200]);
 }
 
-/// Only a fact says that this `poll` waited for work.
 #[tokio::test]
-#[should_panic(expected = "the wait counts as latency")]
-async fn known_issue_a_long_poll_that_came_without_facts_has_no_latency() {
+async fn a_long_poll_that_came_without_facts_has_no_latency() {
     let mut traces = traffic(900..910, |_, usual| Request { callee: "kafka", callee_ms: 500, ..usual });
     traces.iter_mut().flat_map(|trace| &mut trace.spans[1..]).for_each(|placed| placed.span.method = "poll".into());
     let page = Server::with(&traces, Cluster::default()).await.json("/api/v1/services/kafka", 200).await;
     assert_eq!(page["requests"]["traffic"]["calls"], 100);
     assert!(page["requests"]["traffic"]["p50_ns"].as_i64().unwrap_or(0) == 0, "the wait counts as latency");
+}
+
+async fn has_latency(method: &str) -> bool {
+    let mut traces = traffic(900..910, |_, usual| Request { callee_ms: 500, ..usual });
+    traces.iter_mut().flat_map(|trace| &mut trace.spans[1..]).for_each(|placed| placed.span.method = method.into());
+    let page = Server::with(&traces, Cluster::default()).await.json("/api/v1/services/cart", 200).await;
+    page["requests"]["traffic"]["p50_ns"].as_i64() > Some(0)
+}
+
+#[tokio::test]
+async fn nor_has_a_blocking_pop_though_other_commands_do() {
+    assert!(!has_latency("BRPOP").await && has_latency("RPOP").await && has_latency("GET /poll").await);
+}
+
+/// Only a fact tells it from the next batch of a slow query.
+#[tokio::test]
+#[should_panic(expected = "the wait counts as latency")]
+async fn known_issue_a_change_stream_that_came_without_facts_has_no_latency() {
+    assert!(!has_latency("getMore orders").await, "the wait counts as latency");
 }

@@ -25,6 +25,21 @@ const PROBE_WORDS: [&str; 17] = [
 const PROBE_PREFIXES: [&str; 10] =
     ["", "actuator", "admin", "api", "internal", "management", "q", "status", "v1", "v2"];
 
+/// Redis's and Kafka's that wait whatever their arguments are.
+const WAITS: [&str; 11] = [
+    "BLMOVE",
+    "BLMPOP",
+    "BLPOP",
+    "BRPOP",
+    "BRPOPLPUSH",
+    "BZMPOP",
+    "BZPOPMAX",
+    "BZPOPMIN",
+    "JoinGroup",
+    "SyncGroup",
+    "poll",
+];
+
 /// In any case.
 pub fn is_among(word: &str, words: &[&str]) -> bool {
     words.iter().any(|known| known.eq_ignore_ascii_case(word))
@@ -42,6 +57,11 @@ pub fn is_probe(method: Name) -> bool {
         Some(("OPTIONS", path)) => matches!(path, "/" | "*"),
         _ => matches!(method.as_str(), "PING" | "/grpc.health.v1.Health/Check" | "/grpc.health.v1.Health/Watch"),
     }
+}
+
+/// A read of a queue, which lasts until there is work.
+pub fn always_waits(method: Name) -> bool {
+    WAITS.contains(&method.as_str())
 }
 
 /// HTTP or gRPC, and not a database's command.

@@ -9,7 +9,7 @@ use reqpath_records::{Endpoint, Exchange, Kind, Name, PlacedSpan, TraceId, Troub
 use serde::{Deserialize, Serialize};
 
 pub use answer::Answer;
-pub use methods::{is_among, is_probe, is_web};
+pub use methods::{always_waits, is_among, is_probe, is_web};
 
 /// Hidden answers are told apart by size: short ones, as errors are, to the byte, and others more coarsely.
 const EXACT_BYTES_MAX: u32 = 128;

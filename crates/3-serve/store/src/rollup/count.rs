@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::LazyLock;
 
-use crate::figures::{Answer, Beyond, Listener, Site, size_class};
+use crate::figures::{Answer, Beyond, Listener, Site, always_waits, size_class};
 use reqpath_records::{Endpoint, Exchange, Kind, Name, PlacedSpan, Reason, Span, Trace, Trouble};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -51,9 +51,12 @@ impl Origin {
     }
 }
 
-/// It lasts until there is work, which says nothing of its callee's speed.
-fn is_wait(placed: &PlacedSpan) -> bool {
-    placed.span.facts.exchange == Some(Exchange::Wait)
+/// It lasts until there is work, which says nothing of its callee's speed. One without facts has only its name.
+fn is_wait(PlacedSpan { span, .. }: &PlacedSpan) -> bool {
+    match span.facts.exchange {
+        Some(exchange) => exchange == Exchange::Wait,
+        None => span.facts.is_empty() && always_waits(span.method),
+    }
 }
 
 fn timed_ns(placed: &PlacedSpan) -> Option<i64> {

@@ -40,6 +40,11 @@ impl Requests {
         self.0.failed
     }
 
+    /// Those over HTTP or gRPC that were recorded with no facts, and so with no ids.
+    pub fn without_facts(&self) -> u64 {
+        self.0.amount
+    }
+
     /// To within 12% of the time.
     pub fn slower_than(&self, duration_ns: i64) -> u64 {
         let slower = self.0.latency.values_ns().filter(|&(value_ns, _)| value_ns > duration_ns as f64);
@@ -61,7 +66,9 @@ impl Cells {
         let facts = self.groups.entry(Group::for_all(Detail::Members, summary)).or_default();
         for placed in requests() {
             let duration_ns = placed.end_ns.map(|end_ns| end_ns.saturating_sub(placed.start_ns));
-            facts.entry(Fact::Member(placed.span.member())).or_default().count_one(placed.span.failed(), duration_ns);
+            let tally = facts.entry(Fact::Member(placed.span.member())).or_default();
+            tally.count_one(placed.span.failed(), duration_ns);
+            tally.amount += u64::from(placed.span.facts.is_empty() && placed.span.is_web());
         }
         let known = &mut self.scratch.versions;
         let versions = requests().filter_map(|placed| {

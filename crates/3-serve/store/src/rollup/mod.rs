@@ -82,9 +82,9 @@ enum Fact {
     /// Requests whose answers went to users. The histogram is of those answers' sorts.
     /// At a client's site with no method, it is of the callee's own durations. Earlier releases pass those over.
     Answers(Site),
-    /// The requests that it served.
+    /// The requests that it served. The amount is those over HTTP or gRPC that have no facts.
     Member(Member),
-    /// Likewise, for a service and a version.
+    /// The requests of a service in a version.
     Version(Name, Name),
 }
 
