@@ -6,6 +6,6 @@
 
 **Cause.** Books keep those periods in cluster time. The status turned them into dates by the present clocks, while traces keep the dates that they were sealed with.
 
-**Fix.** The catalog keeps its last 64 changes of the clocks, and each period goes by the clocks of its own time. The periods of long requests had the same mistake.
+**Fix.** The catalog keeps its last 64 changes of the clocks, and each period goes by the clocks of its own time. The periods of long requests had the same mistake, and so had the date of a step in `clocks`.
 
-**Test.** `a_period_of_loss_keeps_its_date_when_the_clocks_are_set_back`.
+**Tests.** `a_period_of_loss_keeps_its_date_when_the_clocks_are_set_back` and `so_does_the_step_of_a_hosts_clock`.

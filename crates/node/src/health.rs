@@ -118,8 +118,8 @@ impl Health for NodeHealth {
         let ahead_ns = self.catalog.ahead_ns();
         let against_wall_time = |report: ClockReport| {
             let offset_ns = report.offset_ns.saturating_add(ahead_ns);
-            let (far_off, stepped_ns) = (offset_ns.saturating_abs() > SECOND_NS, report.stepped_ns);
-            ClockReport { offset_ns, far_off, stepped_ns: stepped_ns.map(|ns| ns - ahead_ns), ..report }
+            let stepped_ns = report.stepped_ns.map(|ns| self.catalog.read(|state| state.wall_ns(ns, ahead_ns)));
+            ClockReport { offset_ns, far_off: offset_ns.saturating_abs() > SECOND_NS, stepped_ns, ..report }
         };
         Ok(reports.into_iter().map(against_wall_time).collect())
     }

@@ -91,6 +91,11 @@ impl State {
         self.now
     }
 
+    /// What the nodes' clocks showed at a cluster time. That is now `ahead_ns` ahead of them.
+    pub fn wall_ns(&self, time_ns: i64, ahead_ns: i64) -> i64 {
+        self.wall_times.at(time_ns, ahead_ns)
+    }
+
     /// Whether it has missed no more than a pulse or two.
     pub fn is_pulsing(&self, worker: &Worker) -> bool {
         let node = self.roster.nodes().get(&worker.node).filter(|node| node.incarnation == worker.incarnation);

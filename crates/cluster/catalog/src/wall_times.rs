@@ -20,6 +20,11 @@ impl WallTimes {
         self.0.push((time_ns, was_ahead_ns));
     }
 
+    /// `ahead_ns` is of the present clocks.
+    pub fn at(&self, time_ns: i64, ahead_ns: i64) -> i64 {
+        time_ns.saturating_sub(self.0.iter().find(|change| change.0 > time_ns).map_or(ahead_ns, |change| change.1))
+    }
+
     /// One across a change has a part by each of the clocks. `ahead_ns` is of the present ones.
     pub fn of(&self, periods: &[CaptureGap], ahead_ns: i64) -> Vec<CaptureGap> {
         let mut parts = Vec::new();

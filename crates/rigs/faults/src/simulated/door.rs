@@ -71,6 +71,12 @@ impl Server {
         timeout(READ_LIMIT, self.ask(async |node| node.health.status().await)).await?
     }
 
+    /// When hosts' clocks were seen to jump.
+    pub async fn clock_steps_ns(&self) -> Result<Vec<i64>> {
+        let reports = timeout(READ_LIMIT, self.ask(async |node| node.health.clocks().await)).await??;
+        Ok(reports.iter().filter_map(|report| report.stepped_ns).collect())
+    }
+
     pub async fn ingest(&self, shipment: &Shipment) -> Result<Ack> {
         let request = shipment.encode();
         self.world.network.upload(shipment.host.as_str(), &self.host.address, request.len()).await;

@@ -55,6 +55,19 @@ fn a_period_of_loss_keeps_its_date_when_the_clocks_are_set_back() {
 }
 
 #[test]
+fn so_does_the_step_of_a_hosts_clock() {
+    survive_with(&prompt(40, &[Strike::at_worst(Fault::AgentClockStep, 5 * SECOND, SECOND)]), async |rig| {
+        sleep(WARM).await;
+        let before = rig.cluster.any().clock_steps_ns().await?;
+        jump_all(rig, -120 * SECOND_NS);
+        sleep(WARM / 2).await;
+        let after = rig.cluster.any().clock_steps_ns().await?;
+        ensure!(!before.is_empty() && before == after, "{before:?} became {after:?}");
+        Ok(())
+    });
+}
+
+#[test]
 fn clocks_that_are_set_back_cost_nothing_and_a_lost_node_is_still_replaced() {
     for (nodes, back_ns) in [(3, YEAR_NS), (3, 2 * SECOND_NS), (5, 20 * SECOND_NS), (3, 50 * YEAR_NS)] {
         let scenario = Scenario { nodes, ..prompt(41, &[Strike::at_worst(Fault::Lost, WARM + 5 * SECOND, SECOND)]) };
