@@ -514,6 +514,11 @@ impl Assembler {
         self.fleet.horizon_ns
     }
 
+    /// The end of the oldest fragment whose trace is due, and that still waits for the other side of a call.
+    pub fn overdue_since_ns(&self) -> Option<i64> {
+        self.fleet.overdue.since_ns(self.fleet.now_ns)
+    }
+
     /// Accepted here or delivered to here, and not yet sealed or passed on.
     pub fn held_spans(&self) -> usize {
         self.shards.iter().map(|shard| shard.gatherer.spans).sum()

@@ -8,6 +8,7 @@ use reqpath_records::{KnownHost, MILLISECOND_NS, Name, SECOND_NS, Span};
 use crate::addresses::{Addresses, peer_of};
 use crate::coverage::{Coverage, FORGET_AFTER_NS, Hosts, Why};
 use crate::lost_calls::{LostCall, LostCalls};
+use crate::overdue::{Overdue, Waits};
 use crate::renumbering::{End, Renumbering};
 use crate::roles::Roles;
 use crate::routes::{RouteKey, RouteLesson, Routes};
@@ -67,6 +68,7 @@ pub(crate) struct Fleet {
     pub lost_calls: LostCalls,
     pub forgotten_calls: ForgottenCalls,
     pub renumbering: Renumbering,
+    pub overdue: Overdue,
     /// The horizon at which it will next forget what is out of use.
     pub tidy_ns: i64,
 }
@@ -81,6 +83,7 @@ pub(crate) struct Lessons {
     /// Requests that a monitored host sent and did not record.
     pub missing_calls: Vec<(Option<Name>, LostCall)>,
     pub unjoined_ends: Vec<End>,
+    pub overdue: Waits,
 }
 
 impl Fleet {
@@ -112,6 +115,7 @@ impl Fleet {
             lost_calls,
             forgotten_calls: ForgottenCalls::default(),
             renumbering: Renumbering::default(),
+            overdue: Overdue::default(),
             tidy_ns: never,
         }
     }
@@ -171,6 +175,7 @@ impl Fleet {
         lessons.routes.drain(..).step_by(stride).for_each(|lesson| self.routes.learn(lesson, self.horizon_ns));
         lessons.services.drain(..).step_by(stride).for_each(|sides| self.services.learn(sides, self.now_ns));
         lessons.unjoined_ends.drain(..).for_each(|end| self.renumbering.note_lone(end));
+        self.overdue.add(std::mem::take(&mut lessons.overdue), self.now_ns);
         for (name, call) in lessons.missing_calls.drain(..) {
             self.lost_calls.find(call);
             let Some(name) = name else { continue };
@@ -273,7 +278,7 @@ impl Fleet {
     pub fn may_have_missed_callee(&self, service: Name, from_ns: i64, until_ns: i64) -> bool {
         let holes = &self.coverage.survey.holes;
         let has_hole = |callee, why| holes.find(Hosts::Running(callee), why, from_ns, until_ns).is_some();
-        let whys = [Why::Lost, Why::Missing, Why::Paused, Why::Stopped, Why::Behind];
+        let whys = [Why::Lost, Why::Missing, Why::Namesake, Why::Paused, Why::Stopped, Why::Behind];
         self.services.callees(service).iter().any(|&callee| whys.into_iter().any(|why| has_hole(callee, why)))
     }
 }

@@ -321,7 +321,10 @@ impl Joining<'_> {
             return self.wait(slot, wait_ns);
         }
         let lone = LoneSpan::new(span, *fragment_end_ns, self.fleet);
-        let Some(edge) = lone.judge(is_past_deadline) else { return self.joiner.unsettled.push(slot) };
+        let Some(edge) = lone.judge(is_past_deadline) else {
+            self.joiner.lessons.overdue.note(*fragment_end_ns, self.fleet.now_ns.saturating_add(RECHECK_NS));
+            return self.joiner.unsettled.push(slot);
+        };
         self.joiner.lessons.missing_calls.extend(missing_call(&lone, span, self.post));
         self.joiner.lessons.unjoined_ends.extend(lone.unjoined_end());
         if let Edge::Pending(wait_ns) = edge {
@@ -490,13 +493,19 @@ impl Joining<'_> {
 
     fn wait(&mut self, slot: Slot, wait_ns: i64) {
         let waiting = &self.joiner.table[slot];
-        self.wait_within(slot, wait_ns, [waiting.deadline_ns, waiting.grace_ns]);
+        let alone_ns = (waiting.partner.is_none() && !waiting.is_open()).then_some(waiting.stub.fragment_end_ns);
+        self.wait_within(slot, wait_ns, [waiting.deadline_ns, waiting.grace_ns], alone_ns);
     }
 
+    /// `alone_ns` is the end of its fragment, if it has met nobody.
     #[inline]
-    fn wait_within(&mut self, slot: Slot, wait_ns: i64, [deadline_ns, grace_ns]: [i64; 2]) {
+    fn wait_within(&mut self, slot: Slot, wait_ns: i64, [deadline_ns, grace_ns]: [i64; 2], alone_ns: Option<i64>) {
         let left_ns = deadline_ns.saturating_sub(self.fleet.horizon_ns).max(grace_ns.saturating_sub(self.fleet.now_ns));
-        self.ring_after(slot, if left_ns > 0 { wait_ns.min(left_ns) } else { wait_ns });
+        let wait_ns = if left_ns > 0 { wait_ns.min(left_ns) } else { wait_ns };
+        if let Some(ended_ns) = alone_ns {
+            self.joiner.lessons.overdue.note(ended_ns, self.fleet.now_ns.saturating_add(wait_ns));
+        }
+        self.ring_after(slot, wait_ns);
     }
 
     fn sleep(&mut self, slot: Slot) {

@@ -28,6 +28,7 @@ mod lore;
 mod losses;
 mod lost_calls;
 mod mail;
+mod overdue;
 mod pairing;
 mod parentless;
 mod placement;

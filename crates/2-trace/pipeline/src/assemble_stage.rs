@@ -202,9 +202,10 @@ impl Stage {
             assembler.gather_again(&origins);
             received.into_iter().try_for_each(|(from, message)| assembler.receive(from, message))?;
             let step = assembler.step(now_ns, horizon_ns);
-            anyhow::Ok((step, kept_hosts, assembler.least_horizon_ns(), assembler.held_spans()))
+            let times_ns = (assembler.least_horizon_ns(), assembler.overdue_since_ns());
+            anyhow::Ok((step, kept_hosts, times_ns, assembler.held_spans()))
         };
-        let (mut step, kept_hosts, slowest_ns, held_spans) = lane.with_assembler(work).await?;
+        let (mut step, kept_hosts, (slowest_ns, overdue_since_ns), held_spans) = lane.with_assembler(work).await?;
         let (took, lag_ms) = (began.elapsed(), now_ns.saturating_sub(slowest_ns) / MILLISECOND_NS);
         let sent_bytes: usize = step.outgoing.iter().map(|(_, message)| message.len()).sum();
         tracing::trace!(?took, lag_ms, sent_bytes, sealed = step.sealed.len(), "assembled");
@@ -220,6 +221,7 @@ impl Stage {
         let mut assembled = lane.assembled.lock();
         (assembled.view, assembled.horizon_ns) = (new_view.unwrap_or(assembled.view), horizon_ns);
         (assembled.slowest_ns, assembled.held_spans) = (slowest_ns, held_spans as u64);
+        assembled.overdue_since_ns = overdue_since_ns;
         assembled.hosts = kept_hosts.unwrap_or(std::mem::take(&mut assembled.hosts));
         if !flushes.is_empty() {
             let flushed = context.exchange.flush();

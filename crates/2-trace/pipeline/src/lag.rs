@@ -17,9 +17,12 @@ impl Book {
     pub fn overdue(&self, now_ns: i64) -> Option<CaptureGap> {
         let offset_ns = self.former_clocks.left_off_before(None).map_or(0, |(_, anchor)| anchor.offset_ns);
         let survivors = self.survivors.iter().filter(|span| !self.sealed.contains(span.ordinal));
-        let batch = self.linked.iter().find(|batch| self.sealed.count_missing(batch.ordinals.clone()) > 0);
-        let from_ns =
-            survivors.map(|span| span.start_ns.saturating_sub(offset_ns)).chain(batch.map(Stored::reach_ns)).min()?;
+        let batch = self.batches().find(|batch| self.sealed.count_missing(batch.ordinals.clone()) > 0);
+        // A capture that is far behind cuts its batches long after their spans, and a checkpoint's do not say how long.
+        let newest = self.unlinked.back().or(self.linked.back()).filter(|_| self.watermark_ns > 0);
+        let late_ns = newest.map_or(0, |batch| batch.cut_ns.saturating_sub(self.watermark_ns));
+        let batch_ns = batch.map(|batch| batch.reach_ns().min(batch.cut_ns.saturating_sub(late_ns)));
+        let from_ns = survivors.map(|span| span.start_ns.saturating_sub(offset_ns)).chain(batch_ns).min()?;
         (from_ns < now_ns - FINAL_WITHIN_NS).then_some(CaptureGap { from_ns, until_ns: now_ns })
     }
 
@@ -42,10 +45,12 @@ impl Book {
 }
 
 impl Lane {
-    /// Of the traces that wait for another seat or for their commit.
-    pub fn lag(&self, now_ns: i64) -> Lag {
+    /// Adds the traces that wait for another seat or for their commit.
+    pub fn lag(&self, of_books: Lag, now_ns: i64) -> Lag {
         let age_ns = now_ns - self.sealing.oldest_horizon_ns().unwrap_or_else(|| self.assembled.lock().slowest_ns);
         let is_fleet_cut_off = self.context.catalog.read(State::is_fleet_cut_off);
-        Lag { backlog_ns: age_ns, cluster_ns: if is_fleet_cut_off { 0 } else { age_ns } }
+        let overdue_ns = self.assembled.lock().overdue_since_ns.map_or(0, |ns| now_ns.saturating_sub(ns));
+        let lag = of_books.max(Lag { backlog_ns: age_ns.max(overdue_ns), cluster_ns: age_ns });
+        if is_fleet_cut_off { Lag { cluster_ns: 0, ..lag } } else { lag }
     }
 }

@@ -60,6 +60,8 @@ pub(crate) struct Assembled {
     pub view: u64,
     pub horizon_ns: i64,
     pub slowest_ns: i64,
+    /// See [`Assembler::overdue_since_ns`].
+    pub overdue_since_ns: Option<i64>,
     pub held_spans: u64,
     /// Those of which it keeps fragments that no receipt covers.
     pub hosts: Vec<Name>,

@@ -74,7 +74,7 @@ impl Pipeline {
             if let Some(books) = Some(main.books.lock()).filter(|books| is_done(books)) {
                 let now_ns = self.0.catalog.now_ns();
                 let accounts = Accounts::of(&books, position, now_ns);
-                return Accounts { lag: accounts.lag.max(main.lag(now_ns)), ..accounts };
+                return Accounts { lag: main.lag(accounts.lag, now_ns), ..accounts };
             }
             if began.elapsed() > ANSWER_LIMIT || !is_patient && self.has_blobs_out_of_reach() {
                 return Accounts::default();

@@ -24,6 +24,8 @@ pub(crate) enum Why {
     Stopped,
     Paused,
     Missing,
+    /// One of several agents under its name is silent.
+    Namesake,
     Lost,
     /// It has a backlog that deadlines wait for.
     Awaited,

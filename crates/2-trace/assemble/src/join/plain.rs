@@ -93,7 +93,7 @@ impl Joining<'_> {
         if is_kept {
             let row = Row::Plain(PlainWaiting { stub: *stub, end_hashes: ends.hashes, deadline_ns });
             let slot = self.joiner.table.insert_row(stub.core.seq, row);
-            self.wait_within(slot, FIRST_CHECK_NS, [deadline_ns, grace_ns]);
+            self.wait_within(slot, FIRST_CHECK_NS, [deadline_ns, grace_ns], Some(stub.fragment_end_ns));
         }
         is_kept
     }
@@ -125,7 +125,7 @@ impl Joining<'_> {
             && !self.fleet.has_passed(deadline_ns)
             && let Some(wait_ns) = LoneSpan::wait_for_owner_ns(&stub.span, stub.fragment_end_ns, self.fleet)
         {
-            return self.wait_within(slot, wait_ns, [deadline_ns, i64::MIN]);
+            return self.wait_within(slot, wait_ns, [deadline_ns, i64::MIN], Some(stub.fragment_end_ns));
         }
         self.joiner.table.unpack(slot, |_| *stub);
         self.examine(slot);

@@ -45,7 +45,7 @@ pub(super) struct Announcement {
     pub host: Name,
     view: u64,
     first: usize,
-    before: Option<BatchEnd>,
+    pub before: Option<BatchEnd>,
     needs_anchor: bool,
     batches: Vec<Stored>,
     survivors: Vec<Span>,
@@ -137,11 +137,15 @@ impl Book {
             spans - batch.spans() < STEP_SPANS_MAX
         };
         let batches = Vec::from_iter(self.own_batches().skip(joined.ahead()).take_while(has_room).cloned());
+        let left_off = || {
+            let (watermark_ns, anchor) = self.former_clocks.left_off_before(self.unlinked.front())?;
+            Some(BatchEnd { watermark_ns, anchor: Some(anchor), last: false })
+        };
         let announcement = (!batches.is_empty()).then(|| Announcement {
             host,
             view: joined.view,
             first: joined.announced,
-            before: joined.ends[1],
+            before: joined.ends[1].or_else(left_off),
             needs_anchor: joined.has_had_anchor,
             batches,
             survivors: if joined.announced == 0 { self.survivors.clone() } else { Vec::new() },

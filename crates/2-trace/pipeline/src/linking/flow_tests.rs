@@ -162,3 +162,20 @@ fn an_express_linker_disowns_what_began_before_its_slice_or_is_the_main_lanes() 
     let batches = [(1, 500), (2, 1500), (3, 1900), (4, 2100)];
     assert_eq!(batches.map(|(watermark_s, start_ms)| is_disowned(watermark_s, start_ms)), [true, true, true, false]);
 }
+
+#[test]
+fn a_next_owner_that_announces_before_its_first_step_knows_where_the_host_left_off() {
+    let (mut book, now) = (shipped_through(NOW_NS, with_backlog()), at(NOW_NS));
+    let anchor = Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
+    let last = Batch { anchor, ..Batch::empty("host".into(), 50 * SECOND_NS) };
+    book.former_clocks.follow(crate::books::Dated::of(&book.unlinked.pop_front().unwrap(), &last).unwrap());
+    let announcement = book.announce("host".into(), NOW_NS, now).unwrap();
+    assert_eq!(announcement.before.map(|end| end.watermark_ns), Some(last.watermark_ns));
+}
+
+#[test]
+fn a_capture_that_is_far_behind_is_overdue_from_its_spans_time_and_not_from_their_cut() {
+    let mut book = with_backlog();
+    book.watermark_ns = book.unlinked.back().unwrap().cut_ns - 30 * SECOND_NS;
+    assert_eq!(book.overdue(NOW_NS).map(|period| period.from_ns), Some(70 * SECOND_NS));
+}
