@@ -81,20 +81,26 @@ impl Book {
         self.work.patience.leapt_ns.is_some_and(|ns| now.read_at.uptime_ns - ns < SILENT_AFTER_NS)
     }
 
-    fn follow_agent(&mut self, now: Moment, fleet_shipped_ns: i64) {
+    fn follow_agent(&mut self, now: Moment, fleet_shipped_ns: Option<i64>) {
         let seen @ (uptime_ns, shipped_ns, is_live) =
             (now.read_at.uptime_ns, self.shipped_ns(), self.is_live(now.read_at));
-        let is_cut_off = now.is_fleet_cut_off && !is_live && uptime_ns - self.heard.uptime_ns < FLEET_AWAITED_NS;
+        let is_expected = !is_live && uptime_ns - self.heard.uptime_ns < FLEET_AWAITED_NS;
+        let (is_cut_off, is_near_horizon) =
+            (now.is_fleet_cut_off && is_expected, shipped_ns > now.slowest_ns - WAIT_NS);
         let is_excused = is_cut_off || self.was_just_refused(now.read_at);
         let (position_ns, patience) = (self.position_ns(), &mut self.work.patience);
-        let before = patience.seen.replace(seen).unwrap_or((self.heard.uptime_ns, shipped_ns, is_live));
+        // The fleet counts as cut off only once its new owners have said that they wait for it.
+        let begins_afresh = is_expected && is_near_horizon && fleet_shipped_ns.is_none();
+        let waited_since_ns = if begins_afresh { uptime_ns } else { self.heard.uptime_ns };
+        let before = patience.seen.replace(seen).unwrap_or((waited_since_ns, shipped_ns, is_live));
+        let fleet_shipped_ns = fleet_shipped_ns.unwrap_or(now.read_at.time_ns);
         let lost_ns = ((uptime_ns - before.0) / 4 * 5).saturating_sub(shipped_ns.saturating_sub(before.1).max(0));
         let trails = shipped_ns < now.slowest_ns.min(fleet_shipped_ns - WAIT_NS) && !is_excused;
         patience.debt_ns = if trails { patience.debt_ns.saturating_add(lost_ns).clamp(0, 2 * PATIENCE_NS) } else { 0 };
         if is_live && !before.2 && uptime_ns - patience.heard_ns > WAIT_NS {
             (patience.debt_ns, patience.gathering) = (0, Some((uptime_ns + GATHER_NS, position_ns)));
         }
-        if is_cut_off && shipped_ns > now.slowest_ns - WAIT_NS {
+        if is_cut_off && is_near_horizon {
             patience.cut_off_ns = Some(uptime_ns);
         }
         let looked_ns = std::mem::replace(&mut patience.looked_ns, now.read_at.time_ns);
@@ -144,7 +150,7 @@ pub(super) fn survey(books: &mut Books, unloaded: &[Name], fleet_shipped_ns: Opt
     let (mut pacing, mut positions_ns, mut shipped_ns, mut delays_ns) = (Pacing::default(), vec![], vec![], vec![]);
     let is_catching_up = now.time_ns - now.slowest_ns > BEHIND_NS;
     for (&host, book) in &mut books.hosts {
-        book.follow_agent(now, fleet_shipped_ns.unwrap_or(now.read_at.time_ns));
+        book.follow_agent(now, fleet_shipped_ns);
         let (backlog, is_live) = (book.backlog(now), book.is_live(now.read_at));
         let is_awaited = backlog.as_ref().is_some_and(|backlog| backlog.is_awaited);
         // Hosts that fall silent must still meet their deadlines, but those that an outage has silenced get time to return.

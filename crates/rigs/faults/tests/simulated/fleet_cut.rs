@@ -197,14 +197,44 @@ fn agents_on_slow_links_are_no_fleet_that_is_cut_off() {
     assert!(longest < 20 * SECOND, "a trace waited {longest:?}");
 }
 
+#[test]
+fn a_restart_of_all_nodes_amid_such_a_cut_parts_no_request() {
+    part_no_request_with(&[25, 40], async |rig| restart_nodes(rig, 10 * SECOND, SECOND).await);
+}
+
+#[test]
+fn nor_does_a_restart_of_one_node_after_another() {
+    part_no_request_with(&[30, 40], async |rig| {
+        for server in &rig.cluster.servers {
+            sleep(5 * SECOND).await;
+            server.kill();
+            sleep(SECOND).await;
+            server.release();
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "traces are in pieces")]
+fn known_issue_a_leap_of_the_clocks_by_an_hour_parts_no_long_request() {
+    part_no_request_with(&[25], async |rig| {
+        sleep(10 * SECOND).await;
+        rig.cluster.servers.iter().for_each(|server| server.jump_clock(3600 * SECOND_NS));
+    });
+}
+
 fn part_no_request(cuts_s: &[u32]) {
+    part_no_request_with(cuts_s, async |_| ());
+}
+
+fn part_no_request_with(cuts_s: &[u32], meanwhile: impl AsyncFn(&Rig) + Sync) {
     for (seed, cut) in (79..).zip(cuts_s.iter().map(|&seconds| seconds * SECOND)) {
         let mut scenario = lasting(WARM + cut + 15 * SECOND, seed);
         scenario.options.load = 3.0;
         let (_, history) = survive_with(&scenario, async |rig: &Rig| {
             sleep(WARM).await;
             rig.fleet.uplink.set_cut(true);
-            sleep(cut).await;
+            futures::join!(sleep(cut), meanwhile(rig));
             assert!(rig.cluster.any().status().await?.lag_ms < 3000, "the cluster takes the blame");
             rig.fleet.uplink.set_cut(false);
             Ok(())
