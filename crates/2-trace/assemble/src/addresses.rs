@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::net::IpAddr;
 
-use reqpath_records::{Endpoint, Name, Span};
+use reqpath_records::{Endpoint, Name, SECOND_NS, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
@@ -12,6 +12,8 @@ use crate::warm::Depth;
 
 /// The latest are kept. With this many hosts at once, an address such as a container bridge's says nothing about who is behind it.
 const TENURES_MAX: usize = 8;
+/// A few batches. A host really keeps an address for longer.
+const GLIMPSE_NS_MAX: i64 = SECOND_NS;
 
 #[derive(Clone, Default)]
 pub(crate) struct Addresses {
@@ -106,6 +108,14 @@ impl Addresses {
     pub fn holders(&self, at: Endpoint, time_ns: i64) -> impl Iterator<Item = Name> + Clone {
         let tenures = self.tenures.get(at.octets).into_iter().flatten();
         tenures.filter(move |tenure| (tenure.from_ns..=tenure.until_ns).contains(&time_ns)).map(|tenure| tenure.host)
+    }
+
+    /// Whether a host claimed the address within a period, and lost it at once.
+    pub fn was_only_glimpsed(&self, at: Endpoint, from_ns: i64, until_ns: i64) -> bool {
+        let is_glimpse = |it: &Tenure| {
+            (from_ns..=until_ns).contains(&it.claimed_ns) && it.until_ns.saturating_sub(it.claimed_ns) < GLIMPSE_NS_MAX
+        };
+        self.tenures.get(at.octets).is_some_and(|tenures| tenures.iter().any(is_glimpse))
     }
 
     pub fn forget_before(&mut self, time_ns: i64) {

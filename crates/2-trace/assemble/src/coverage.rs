@@ -24,7 +24,7 @@ use crate::warm::{CHUNK, Depth, warm_in_depth};
 use crate::{Clocks, WAIT_NS};
 
 /// A host that is silent this long is taken to be dead, and an agent that has stopped not to be restarting.
-const GIVEN_UP_AFTER_NS: i64 = 120 * SECOND_NS;
+pub(crate) const GIVEN_UP_AFTER_NS: i64 = 120 * SECOND_NS;
 pub(crate) const FORGET_AFTER_NS: i64 = 3600 * SECOND_NS;
 /// A late agent still ships every quarter of a second.
 const QUIET_NS: i64 = SECOND_NS;
@@ -324,12 +324,17 @@ impl Coverage {
     /// Of this seat's hosts and of all silent ones, each with whether it is silent.
     pub fn records(&self, roles: &Roles) -> impl Iterator<Item = (HostRecord, bool)> {
         let kept = self.hosts.iter().filter(|(_, host)| host.is_own || self.is_quiet(host));
-        kept.filter_map(|(name, host)| Some((self.record(name, host, roles)?, self.is_quiet(host))))
+        kept.filter_map(|(name, host)| Some((self.record(name, host, roles)?, self.has_silent_agent(name, host))))
+    }
+
+    fn has_silent_agent(&self, name: Name, host: &Host) -> bool {
+        self.is_quiet(host) || self.lapses.has_missed_a_namesake(name)
     }
 
     /// Of this seat's hosts that the other seats would otherwise know less of.
     pub fn records_to_tell(&self, roles: &Roles) -> Vec<HostRecord> {
-        let untold = self.hosts.iter().filter(|(_, it)| it.is_own && (it.told.is_none() || self.is_quiet(it)));
+        let untold =
+            self.hosts.iter().filter(|&(name, it)| it.is_own && (it.told.is_none() || self.has_silent_agent(name, it)));
         untold.filter_map(|(name, host)| self.record(name, host, roles)).collect()
     }
 
@@ -399,10 +404,10 @@ impl Coverage {
         self.told(name).map_or(i64::MIN, |told| told.linked_ns)
     }
 
-    /// Whether its agent declares what it covers, and had begun by then.
+    /// Whether its agent declares what it covers, and had begun to report by then.
     pub fn declares(&self, name: Name, time_ns: i64) -> bool {
         let host = self.host(name).filter(|host| host.listing.is_some_and(|it| it.since_ns < time_ns));
-        host.and_then(|host| host.told).is_some_and(|told| told.is_declared)
+        host.is_some_and(|host| host.first_report_ns < time_ns && host.told.is_some_and(|told| told.is_declared))
     }
 
     /// What the host has left uncovered, its agent's stop included.

@@ -10,7 +10,7 @@ use reqpath_records::{ClockAnchor, Exchange, FINAL_WITHIN_NS, Kind, MILLISECOND_
 use crate::WAIT_NS;
 use crate::addresses::peer_of;
 use crate::connections::Connection;
-use crate::coverage::{Hole, Hosts, Why};
+use crate::coverage::{GIVEN_UP_AFTER_NS, Hole, Hosts, Why};
 use crate::fleet::{Fleet, MARGIN_NS};
 use crate::lost_calls::LostCall;
 use crate::reasons::Gap;
@@ -179,14 +179,15 @@ impl<'a> LoneSpan<'a> {
         // A leap of cluster time moves this span's time, but not that of a host which has not been heard since.
         let began_by_ns = self.began_by_ns().min(self.fragment_end_ns.saturating_add(MARGIN_NS));
         let has_stopped = |&host: &Name| coverage.stopped_ns(host).is_some_and(|ns| ns < began_by_ns);
-        let misses_namesake =
-            |host| coverage.lapses.of_namesakes(host, &self.fleet.clocks).any(|it| it.overlaps(from_ns, until_ns));
-        let is_silent = |host: &Name| has_stopped(host) || misses_namesake(*host);
+        let is_silent = |host: &Name| has_stopped(host) || self.misses_namesake(*host);
         if let Some(host) = self.owner.filter(is_silent).filter(|_| !self.needs_no_callee()) {
             return unless_it_comes(Gap::AgentSilent(host));
         }
         if !self.is_indirect() {
             return None;
+        }
+        if self.may_be_at_a_namesake() {
+            return unless_it_comes(Gap::PeerUnproven(None));
         }
         let behind = |peer, why| self.find_hole(peer, why, from_ns, began_by_ns.saturating_add(MARGIN_NS));
         if let Some(hole) = behind(self.peer, Why::Behind).or_else(|| behind(self.peer, Why::GivenUp)) {
@@ -208,12 +209,17 @@ impl<'a> LoneSpan<'a> {
         let of_others = |why| self.find_hole(self.peer, why, from_ns, until_ns);
         let hole = of_named
             .max_by_key(|hole| (hole.until_ns.min(until_ns).saturating_sub(hole.from_ns.max(from_ns)), hole.host))
-            .or_else(|| [Why::Paused, Why::Lost, Why::Missing, Why::Stopped].into_iter().find_map(of_others))?;
+            .or_else(|| {
+                [Why::Paused, Why::Lost, Why::Missing, Why::Namesake, Why::Stopped].into_iter().find_map(of_others)
+            })?;
+        // Otherwise the trace would say that this host made the request, which may well be a user's.
+        let is_a_guess = self.span.kind == Kind::Server && self.peer == Peer::New;
+        let absent = if is_a_guess { Gap::PeerUnproven(None) } else { Gap::AgentSilent(hole.host) };
         match hole.why {
             Why::Lost => Some(Edge::Broken(Gap::AgentDropped(hole.host))),
-            Why::Missing => Some(Edge::Broken(Gap::PeerUnproven(None))),
-            Why::Paused => Some(Edge::Broken(Gap::AgentSilent(hole.host))),
-            _ => unless_it_comes(Gap::AgentSilent(hole.host)),
+            Why::Missing | Why::Namesake => Some(Edge::Broken(Gap::PeerUnproven(None))),
+            Why::Paused => Some(Edge::Broken(absent)),
+            _ => unless_it_comes(absent),
         }
     }
 
@@ -226,6 +232,8 @@ impl<'a> LoneSpan<'a> {
         let mut counterparts = self.fleet.roles.counterparts(self.span).iter();
         match (peer, why) {
             (Peer::Front, Why::Behind | Why::Awaited) => Some(of_any_host),
+            // A new process judges these before it has heard of any address or service.
+            (Peer::New, Why::Namesake) if self.ended_ns() < self.fleet.view_began_ns()[0] => Some(of_any_host),
             (Peer::Front, _) => {
                 let replicas = self.route.into_iter().flat_map(|route| &route.services);
                 replicas.filter_map(running).next().or_else(|| find(Hosts::Unfamiliar))
@@ -234,7 +242,7 @@ impl<'a> LoneSpan<'a> {
                 .find_map(running)
                 .or_else(|| find(Hosts::Unfamiliar))
                 .or_else(|| as_callee(Hosts::NotServing)),
-            (Peer::New, Why::Paused | Why::Lost | Why::Missing) => {
+            (Peer::New, Why::Paused | Why::Lost | Why::Missing | Why::Namesake) => {
                 counterparts.filter(|it| self.is_likely(**it)).find_map(running)
             }
             (Peer::Foreign, Why::Behind) => {
@@ -279,6 +287,7 @@ impl<'a> LoneSpan<'a> {
             _ if let Some(host) = self.absent_claimant() => self.fleet.coverage.blame(host),
             _ if self.may_be_forgotten() || self.may_have_outlived_its_call() || !self.is_due() => apart(),
             _ if self.may_have_passed_for_outside() || self.other_claimant_behind().is_some() => apart(),
+            Some(owner) if !is_call && self.may_send_again(owner) => apart(),
             None if !self.is_contested() => Gap::PeerUnproven(None),
             owner if is_call => Gap::CalleeMissing(owner),
             owner => Gap::CallerMissing(owner),
@@ -332,10 +341,35 @@ impl<'a> LoneSpan<'a> {
         self.owner.filter(|&host| self.fleet.coverage.holes_of(host, &self.fleet.clocks).any(is_loss))
     }
 
-    fn has_hole(&self, host: Name) -> bool {
+    fn is_near(&self, hole: Hole) -> bool {
         let (from_ns, until_ns) = self.period_ns();
-        let (from_ns, until_ns) = (from_ns.saturating_sub(MARGIN_NS), until_ns.saturating_add(MARGIN_NS));
-        self.fleet.coverage.holes_of(host, &self.fleet.clocks).any(|hole| hole.overlaps(from_ns, until_ns))
+        hole.overlaps(from_ns.saturating_sub(MARGIN_NS), until_ns.saturating_add(MARGIN_NS))
+    }
+
+    fn has_hole(&self, host: Name) -> bool {
+        self.fleet.coverage.holes_of(host, &self.fleet.clocks).any(|hole| self.is_near(hole))
+    }
+
+    /// One of several agents under that name was silent about then, by the clock of another.
+    fn misses_namesake(&self, host: Name) -> bool {
+        let mut holes = self.fleet.coverage.holes_of(host, &self.fleet.clocks);
+        holes.any(|hole| hole.why == Why::Namesake && self.is_near(hole))
+    }
+
+    /// Its batches of then have not come, though later ones have. A repeat or a backlog may yet bring them.
+    fn may_send_again(&self, host: Name) -> bool {
+        let (mut holes, (from_ns, until_ns)) =
+            (self.fleet.coverage.holes_of(host, &self.fleet.clocks), self.period_ns());
+        holes.any(|hole| hole.why == Why::Missing && hole.overlaps(from_ns, until_ns))
+    }
+
+    /// An agent that has only greeted loses its address with the next batch of another under its name.
+    fn may_be_at_a_namesake(&self) -> bool {
+        let (from_ns, until_ns) = self.period_ns();
+        let from_ns = from_ns.saturating_sub(GIVEN_UP_AFTER_NS);
+        self.owner.is_none()
+            && self.has_other_side()
+            && self.fleet.addresses.was_only_glimpsed(peer_of(self.span), from_ns, until_ns)
     }
 
     /// Another host that claims the address, and may yet report the other side.
@@ -467,6 +501,8 @@ impl<'a> LoneSpan<'a> {
         let is_late = self.fragment_end_ns.saturating_add(2 * WAIT_NS) < fleet.horizon_ns;
         let given_up_ns = self.period_ns().0.min(self.fragment_end_ns).saturating_add(WAIT_NS);
         deadline_ns < view_ns
+            // Nothing waits for a silent namesake.
+            || ended_ns < view_ns && self.misses_namesake(self.span.instance.host())
             || is_late && given_up_ns < fleet.horizon_ns.saturating_sub(GAP_KEPT_NS)
             || self.was_unknown() && (ended_ns < view_ns || deadline_ns < fleet.horizon_ns)
     }
@@ -559,6 +595,7 @@ impl<'a> LoneSpan<'a> {
             _ if !self.has_other_side() || self.peer == Peer::Unmonitored => return None,
             _ if matches!(self.peer, Peer::Host(_)) && !self.may_be_forwarded() => return None,
             _ if self.would_be_alone_anyway() => return None,
+            Edge::Broken(_) if self.may_be_at_a_namesake() => return None,
             Edge::Outside => (self.is_proof_news() && !self.may_have_been_lost()).then(|| self.period_ns().0),
             // Or a route with both kinds of peer would learn from its joins alone for as long as any host is late.
             Edge::Broken(Gap::PeerUnproven(Some(_))) if self.peer == Peer::Front && !self.expects_agent() => None,
@@ -576,7 +613,7 @@ impl<'a> LoneSpan<'a> {
     fn may_have_been_lost(&self) -> bool {
         let (holes, (from_ns, until_ns)) = (&self.fleet.coverage.survey.holes, self.period_ns());
         let has_hole = |hosts| {
-            [Why::Paused, Why::Missing, Why::Lost]
+            [Why::Paused, Why::Missing, Why::Namesake, Why::Lost]
                 .into_iter()
                 .any(|why| holes.find(hosts, why, from_ns, until_ns).is_some())
         };

@@ -32,10 +32,8 @@ impl Lapses {
         self.of(host).iter().map(move |period| hole_of(host, period, clocks))
     }
 
-    /// Those in which one of several agents under its name was silent. Missing batches otherwise concern all its processes.
-    pub fn of_namesakes(&self, host: Name, clocks: &Clocks) -> impl Iterator<Item = Hole> {
-        let periods = self.of(host).iter().filter(|period| period.lapse == Lapse::Missing && period.instance.is_some());
-        periods.map(move |period| hole_of(host, period, clocks))
+    pub(super) fn has_missed_a_namesake(&self, host: Name) -> bool {
+        self.of(host).iter().any(is_of_namesake)
     }
 
     pub fn has_any_before_a_jump(&self, host: Name, clocks: &Clocks) -> bool {
@@ -84,6 +82,11 @@ fn add(periods: &mut Vec<Uncovered>, period: Uncovered) {
     }
 }
 
+/// Such a period names no process that is heard.
+fn is_of_namesake(period: &Uncovered) -> bool {
+    period.instance.is_some_and(|it| it.service().as_str().is_empty())
+}
+
 fn present_anchor(host: Name, period: &Uncovered, clocks: &Clocks) -> ClockAnchor {
     ClockAnchor { offset_ns: clocks.offset_ns(host, period.until_ns), uncertainty_ns: clocks.uncertainty_ns(host) }
 }
@@ -95,6 +98,7 @@ fn hole_of(host: Name, period: &Uncovered, clocks: &Clocks) -> Hole {
         host,
         why: match period.lapse {
             Lapse::Paused => Why::Paused,
+            Lapse::Missing if is_of_namesake(period) => Why::Namesake,
             Lapse::Missing => Why::Missing,
             Lapse::Dropped => Why::Lost,
         },

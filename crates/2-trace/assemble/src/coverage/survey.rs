@@ -173,7 +173,7 @@ impl Coverage {
             (std::mem::take(&mut self.survey.holes), std::mem::take(&mut self.lapses.changed));
         let [indexed_ns, indexed_from_ns] = self.survey.indexed_ns;
         let is_fresh = self.now_ns.saturating_sub(indexed_ns) < REINDEX_EVERY_NS && indexed_from_ns <= stale_ns;
-        index.retain(|why| is_fresh && matches!(why, Why::Paused | Why::Missing | Why::Lost));
+        index.retain(|why| is_fresh && matches!(why, Why::Paused | Why::Missing | Why::Namesake | Why::Lost));
         if !is_fresh {
             (lapsed, self.survey.indexed_ns) = (self.lapses.hosts_since(stale_ns).collect(), [self.now_ns, stale_ns]);
         }

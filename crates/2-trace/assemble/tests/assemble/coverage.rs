@@ -544,3 +544,14 @@ fn a_silent_host_is_suspected_of_a_users_request_if_such_calls_of_its_own_have_n
     assert_eq!(outline(&[silent_call_among_users([lone(call(2, 2, 200, 1000, 1010)[0])])]), ["3 peer_unproven:h2"]);
     assert_unmarked(&silent_call_among_users(joined));
 }
+
+#[test]
+fn a_request_from_a_new_address_does_not_name_a_caller_only_because_that_was_restarting() {
+    let fragments = vec![lone(call(2, 2, 200, 1000, 1010)[0]), request(call(1, 250, 1, 10_000, 14_000)[1], &[])];
+    let pause = Uncovered::declared(START_NS + 11_900 * MILLISECOND_NS, START_NS + 12 * SECOND_NS).as_pause();
+    let inputs = shipped(fragments, |it| {
+        it.uncovered.extend((it.host == host_name(2) && it.watermark_ns == pause.until_ns).then_some(pause));
+        true
+    });
+    assert_eq!(marked(&assemble_inputs(inputs)), ["3 peer_unproven"]);
+}

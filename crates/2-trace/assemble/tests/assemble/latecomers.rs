@@ -1,7 +1,10 @@
 //! Spans that come long after their time, or to a seat that knows little.
 
 use reqpath_assemble::{Assembler, Backlog, ForgottenCalls, Holder};
-use reqpath_records::{Endpoint, Fragment, SECOND_NS, SECTORS, Seat, Span, SpanId, Trace, View};
+use reqpath_records::{
+    ClockAnchor, Endpoint, Fragment, Instance, KnownHost, Lapse, MILLISECOND_NS, SECOND_NS, SECTORS, Seat, Span,
+    SpanId, Trace, Uncovered, View,
+};
 
 use crate::cluster::Cluster;
 use crate::coverage::trace_of;
@@ -133,5 +136,137 @@ fn a_long_request_whose_call_may_be_forgotten_does_not_pass_for_a_users() {
     cluster.finish();
     for trace in &cluster.sealed {
         assert_eq!(trace.is_complete(), trace.root().span.seq >= 20, "{:?}", outline(&cluster.sealed));
+    }
+}
+
+/// Host 2 greets in second 1.
+fn greeted(address: Endpoint, until_ns: i64) -> KnownHost {
+    KnownHost {
+        name: host_name(2),
+        since_ns: at_ns(1),
+        gone_ns: None,
+        addresses: vec![(address.ip(), i64::MIN, until_ns)],
+    }
+}
+
+#[test]
+fn an_agent_that_crashed_before_its_first_batch_does_not_vouch_for_that_time() {
+    let [_, server] = call(1, 2, 1, 4500, 4510);
+    for (first_report_s, expected) in [(2, "3"), (7, "3 caller_missing:h2")] {
+        let traces = play(0..20, |seat, second| {
+            if second == 1 {
+                seat.know(greeted(server.peer, i64::MAX));
+            }
+            report(seat, 1, second, (second == 5).then(|| request(server, &[])));
+            let (_, mut linked) = batch(2, at_ns(second), Vec::new());
+            linked.progress.is_declared = true;
+            seat.accept(&[&linked][..usize::from(second >= first_report_s)]);
+        });
+        assert_eq!(outline(&traces), [expected]);
+    }
+}
+
+#[test]
+fn a_namesake_that_has_only_greeted_is_not_taken_for_a_machine_with_no_agent() {
+    let [client, server] = call(1, 2, 1, 4500, 4510);
+    for (kept_ms, comes_s, expected) in [(200, 10, "2 3"), (200, 99, "3 peer_unproven"), (2000, 99, "3")] {
+        let traces = play(0..20, |seat, second| {
+            if second == 1 {
+                seat.know(greeted(server.peer, at_ns(1) + kept_ms * MILLISECOND_NS));
+            }
+            report(seat, 1, second, (second == 5).then(|| request(server, &[])));
+            report(seat, 2, second, (second == comes_s).then(|| lone(client)));
+        });
+        assert_eq!(outline(&traces), [expected]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a damaged trace is complete")]
+fn known_issue_a_namesake_that_has_only_greeted_is_missed_behind_a_virtual_ip() {
+    let [client, server] = behind_nat(call(1, 1, 2, 4500, 4510));
+    let traces = play(0..20, |seat, second| {
+        if second == 1 {
+            seat.know(greeted(server.local, at_ns(1) + 200 * MILLISECOND_NS));
+        }
+        report(seat, 1, second, (second == 5).then(|| lone(client)));
+        report(seat, 2, second, (second == 10).then(|| request(server, &[])));
+    });
+    assert!(!traces[0].is_complete() || traces.len() == 1, "a damaged trace is complete");
+}
+
+/// One of host 2's agents is silent from that time on.
+fn report_without_a_namesake(seat: &mut Assembler, since_ns: i64, second: i64, fragment: Option<Fragment>) {
+    let (_, mut linked) = batch(2, at_ns(second), Vec::from_iter(fragment));
+    let instance = Some(Instance::named("h2", "", ""));
+    let hole = Uncovered { lapse: Lapse::Missing, instance, ..Uncovered::declared(since_ns, at_ns(second)) };
+    linked.progress.anchor = Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
+    linked.progress.uncovered.extend((since_ns < hole.until_ns).then_some(hole));
+    seat.accept(&[&linked]);
+}
+
+#[test]
+fn a_namesakes_last_call_is_not_denied_because_the_others_clock_is_a_little_behind() {
+    let [_, server] = call(1, 2, 2, 4500, 4501);
+    let traces = play(0..20, |seat, second| {
+        let served = (second == 5).then(|| request(server, &[]));
+        report_without_a_namesake(seat, server.start_ns + 90 * MILLISECOND_NS, second, served);
+    });
+    assert_eq!(outline(&traces), ["3 agent_silent:h2 caller_missing:h2"]);
+}
+
+/// The seat begins in second 20, before the call's deadline.
+#[test]
+fn a_namesake_that_returns_does_not_deny_a_call_that_an_earlier_seat_let_go() {
+    let [client, server] = call(1, 1, 2, 15_000, 15_010);
+    let traces = play(20..40, |seat, second| {
+        seat.know(KnownHost { name: host_name(1), ..greeted(client.local, i64::MAX) });
+        report(seat, 1, second, None);
+        report_without_a_namesake(seat, at_ns(5), second, (second == 25).then(|| request(server, &[])));
+    });
+    assert_eq!(outline(&traces), ["3 caller_apart"]);
+}
+
+#[test]
+fn a_new_seat_doubts_a_new_address_beside_a_silent_namesake_whose_services_it_never_met() {
+    let [client, _] = behind_nat(call(1, 1, 2, 18_000, 18_010));
+    for (silent_since_s, expected) in [(5, "2 peer_unproven"), (30, "2")] {
+        let traces = play(20..40, |seat, second| {
+            report(seat, 1, second, (second == 21).then(|| lone(client)));
+            report_without_a_namesake(seat, at_ns(silent_since_s), second, None);
+        });
+        assert_eq!(outline(&traces), [expected]);
+    }
+}
+
+#[test]
+fn a_call_is_not_denied_while_a_repeat_may_yet_bring_its_batch() {
+    let [_, server] = call(1, 2, 1, 4500, 4510);
+    for (lapse, expected) in [(Lapse::Missing, "3 caller_apart"), (Lapse::Dropped, "3 caller_missing:h2")] {
+        let traces = play(0..20, |seat, second| {
+            seat.know(greeted(server.peer, i64::MAX));
+            report(seat, 1, second, (second == 7).then(|| request(server, &[])));
+            let (_, mut linked) = batch(2, at_ns(second), Vec::new());
+            let hole = Uncovered { lapse, ..Uncovered::declared(at_ns(3), at_ns(6)) };
+            linked.progress.uncovered.extend((second == 6).then_some(hole));
+            seat.accept(&[&linked]);
+        });
+        assert_eq!(outline(&traces), [expected]);
+    }
+}
+
+#[test]
+fn a_seat_tells_of_a_span_that_still_waits_when_its_trace_is_due() {
+    let [client, _] = call(1, 1, 2, 4000, 4010);
+    for (comes_s, is_ever_overdue) in [(5, false), (11, true), (20, true)] {
+        let mut overdue_s = Vec::new();
+        let traces = play(0..40, |seat, second| {
+            seat.know(greeted(client.peer, i64::MAX));
+            report(seat, 1, second, (second == comes_s).then(|| lone(client)));
+            overdue_s.extend(seat.overdue_since_ns().filter(|&ns| ns <= client.last_ns()).map(|_| second));
+        });
+        let sealed_s = (traces[0].id.assembled_ns() - START_NS) / SECOND_NS;
+        assert!((comes_s.max(14) + 1..=sealed_s).all(|second| overdue_s.contains(&second)), "{overdue_s:?}");
+        assert!(overdue_s.is_empty() != is_ever_overdue && overdue_s.iter().all(|&second| second <= sealed_s + 2));
     }
 }

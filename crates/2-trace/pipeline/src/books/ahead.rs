@@ -124,6 +124,13 @@ impl Book {
         self.ahead.as_ref().map_or(self.next_ordinal..self.next_ordinal, |ahead| ahead.reserved.clone())
     }
 
+    /// How many a stream's lost spans may take while it has more to come. None were kept for what it had shipped before it
+    /// was overtaken.
+    pub(super) fn spare_ordinals(&self, origin: Origin, spans_to_come: u64) -> u64 {
+        let ahead = self.ahead.as_ref().filter(|ahead| ahead.awaits(origin));
+        ahead.map_or(u64::MAX, |it| (it.reserved.end - it.reserved.start).saturating_sub(spans_to_come))
+    }
+
     /// For the next spans of a stream.
     pub(super) fn number(&mut self, origin: Origin, spans: u64, horizon_ns: i64) -> Range<u64> {
         if let Some(Ahead { reserved, .. }) = self.ahead.as_mut().filter(|ahead| ahead.awaits(origin)) {

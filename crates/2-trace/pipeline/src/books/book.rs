@@ -209,6 +209,7 @@ impl Book {
         entered @ Entered { at, horizon_ns, .. }: Entered,
     ) {
         let mut spans_before = arrival.report.acknowledged;
+        let spans_cut = spans_before.saturating_add(arrival.report.in_flight);
         let mut missing = self.account.hear(arrival.stream, std::mem::take(&mut arrival.report), at.time_ns);
         let follows_gap =
             arrival.batches.first().is_some_and(|first| first.number > self.account.next_number(origin.stream));
@@ -217,7 +218,8 @@ impl Book {
             spans_before += left_out;
             missing += self.account.count_missing(origin.stream, spans_before, at.time_ns);
         }
-        self.pass_over(origin, missing, horizon_ns);
+        let spare = self.spare_ordinals(origin, spans_cut.saturating_sub(spans_before));
+        self.pass_over(origin, missing.min(spare), horizon_ns);
         for mut batch in std::mem::take(&mut arrival.batches) {
             let was_given_up = self.account.was_given_up(arrival.stream, &batch, spans_before, at.time_ns);
             spans_before = spans_before.saturating_add(batch.spans.into());

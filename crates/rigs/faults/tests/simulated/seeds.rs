@@ -38,8 +38,7 @@ fn recoveries_amid_a_backlog_and_long_restores_lose_only_what_was_given_up() {
 }
 
 #[test]
-#[should_panic(expected = "a reason denies a stored call")]
-fn known_issue_no_reason_denies_a_stored_call_after_a_write_off_amid_a_backlog() {
+fn no_reason_denies_a_stored_call_after_a_write_off_amid_a_backlog() {
     survive_all([Scenario::RECOVERIES_FROM].into_iter());
 }
 

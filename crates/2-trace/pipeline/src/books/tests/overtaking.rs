@@ -204,3 +204,23 @@ fn an_agent_that_names_no_parting_still_overtakes() {
     assert_eq!((books.ordinals("h"), losses_s(&mut books)), (vec![0, 10, 20, 30, 40], vec![]));
     assert!(books.book("h").suspects.forks.is_empty());
 }
+
+#[test]
+fn a_backlog_stays_before_its_present_though_its_beginning_was_in_a_lost_pack() {
+    for (lost_batches, ordinals) in [(1, &[0, 10, 20][..]), (2, &[0, 10])] {
+        let mut books = Books::of_all();
+        books.enter(pack(), at(0.0), None);
+        books.ship(dated(990, ahead(0..1, 30 - 10 * lost_batches)));
+        books.ship(backlog(lost_batches));
+        assert!(books.book("h").unlinked.iter().is_sorted_by_key(|batch| batch.cut_ns));
+        assert_eq!((&*books.ordinals("h"), books.ledger("h").dropped), (ordinals, 10 * lost_batches));
+    }
+}
+
+#[test]
+fn a_pack_that_is_lost_after_the_overtaking_keeps_its_ordinals() {
+    let mut books = overtaken();
+    books.enter(pack(), at(0.0), None);
+    books.ship(backlog(2));
+    assert_eq!(books.ordinals("h"), [0, 20, 30]);
+}
