@@ -67,8 +67,14 @@ impl Gate {
         self.keys.as_deref()
     }
 
-    pub async fn handle(&self, caller: IpAddr, mut request: Request) -> Response {
-        let mut response = match self.pass(caller, &mut request).await {
+    pub async fn handle(&self, caller: IpAddr, request: Request) -> Response {
+        self.handle_noting(caller, request, || {}).await
+    }
+
+    /// Tells of a valid credential before the body is read.
+    pub(crate) async fn handle_noting(&self, caller: IpAddr, mut request: Request, on_role: impl FnOnce()) -> Response {
+        let role = self.role_of(request.headers()).inspect(|_| on_role());
+        let mut response = match self.pass(caller, role, &mut request).await {
             Ok(response) => response,
             Err(refusal) => {
                 REFUSED_REQUESTS.fetch_add(1, Relaxed);
@@ -81,9 +87,8 @@ impl Gate {
         response
     }
 
-    async fn pass(&self, caller: IpAddr, request: &mut Request) -> Result<Response, Refusal> {
+    async fn pass(&self, caller: IpAddr, role: Option<Role>, request: &mut Request) -> Result<Response, Refusal> {
         self.check_source(request)?;
-        let role = self.role_of(request.headers());
         let (needed, limits) = self.rules_for(request);
         let is_allowed = role.is_some_and(|role| role == needed || role == Role::Operator);
         let limits = if is_allowed { limits } else { &self.strangers };

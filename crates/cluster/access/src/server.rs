@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,9 +12,9 @@ use axum::body::Body;
 use axum::http::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use reqpath_platform::{Place, Places};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -59,27 +59,21 @@ impl Server {
     /// Serves the routes behind a [`Gate`].
     pub async fn serve(mut self, router: Router) -> Infallible {
         let (gate, mut connections) = (Arc::new(Gate::new(router, self.keys)), JoinSet::new());
-        let places = Arc::new(Semaphore::new(self.connections_max));
+        let mut places = Places::new(self.connections_max);
         loop {
             while connections.try_join_next().is_some() {}
-            let place = places.clone().acquire_owned().await.expect("it is never closed");
             let (socket, address) = axum::serve::Listener::accept(&mut self.listener).await;
-            connections.spawn(connect(gate.clone(), Caller { address: address.ip(), place }, socket));
+            let (gate, caller) = (gate.clone(), places.take(address.ip()).await);
+            connections.spawn(async move { caller.unless_evicted(connect(&gate, &caller, socket)).await });
         }
     }
 }
 
-struct Caller {
-    address: IpAddr,
-    /// One of the connections that the node has descriptors for.
-    place: OwnedSemaphorePermit,
-}
-
-async fn connect(gate: Arc<Gate>, caller: Caller, mut socket: TcpStream) -> io::Result<()> {
+async fn connect(gate: &Gate, caller: &Place, mut socket: TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(TAKEN_WITHIN))?;
-    let Some(tls) = gate.keys().map(|keys| keys.https()) else { return answer(&gate, caller, socket).await };
+    let Some(tls) = gate.keys().map(|keys| keys.https()) else { return answer(gate, caller, socket).await };
     let mut first = [0];
     timeout(HANDSHAKE_WITHIN, socket.peek(&mut first)).await??;
     if first != [TLS_HANDSHAKE_BYTE] {
@@ -87,16 +81,15 @@ async fn connect(gate: Arc<Gate>, caller: Caller, mut socket: TcpStream) -> io::
         socket.shutdown().await?;
         return timeout(HANDSHAKE_WITHIN, tokio::io::copy(&mut socket, &mut tokio::io::sink())).await?.map(drop);
     }
-    answer(&gate, caller, timeout(HANDSHAKE_WITHIN, tls.accept(BufReader::with_capacity(READ_BYTES, socket))).await??)
+    answer(gate, caller, timeout(HANDSHAKE_WITHIN, tls.accept(BufReader::with_capacity(READ_BYTES, socket))).await??)
         .await
 }
 
-async fn answer(gate: &Gate, caller: Caller, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
-    let caller = &caller;
+async fn answer(gate: &Gate, caller: &Place, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
     let service = hyper::service::service_fn(|request: hyper::Request<_>| async move {
-        let mut response = gate.handle(caller.address, request.map(Body::new)).await;
+        let mut response = gate.handle_noting(caller.address, request.map(Body::new), || caller.keep()).await;
         // Agents are never idle, so those that wait for a place would wait for ever.
-        if caller.place.semaphore().available_permits() == 0 {
+        if caller.are_all_taken() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         Ok::<_, Infallible>(response)
@@ -141,8 +134,7 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "a silent caller keeps its place")]
-    async fn known_issue_a_caller_gets_a_place_beside_ones_that_say_nothing() {
+    async fn a_caller_gets_a_place_beside_ones_that_say_nothing() {
         let server = Server { connections_max: 1, ..Server::bind("127.0.0.1:0", None).await.unwrap() };
         let address = server.address().unwrap();
         tokio::spawn(server.serve(Router::new()));
@@ -150,6 +142,27 @@ mod tests {
             (TcpStream::connect(address).await.unwrap(), TcpStream::connect(address).await.unwrap());
         caller.write_all(b"GET / HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
         timeout(HEAD_WITHIN / 20, caller.read_u8()).await.expect("a silent caller keeps its place").unwrap();
+    }
+
+    #[tokio::test]
+    async fn callers_that_never_finish_their_heads_make_way_and_a_known_one_does_not() {
+        let server = Server { connections_max: 4, ..Server::bind("127.0.0.1:0", None).await.unwrap() };
+        let address = server.address().unwrap();
+        tokio::spawn(server.serve(Router::new()));
+        let ask = async |socket: &mut BufReader<TcpStream>| {
+            socket.write_all(b"GET / HTTP/1.1\r\nhost: localhost\r\n\r\n").await.unwrap();
+            let mut head = String::new();
+            while timeout(HEAD_WITHIN / 2, socket.read_line(&mut head)).await.unwrap().unwrap() > 2 {}
+            assert!(head.starts_with("HTTP/1.1 404"));
+        };
+        let dial = async || BufReader::new(TcpStream::connect(address).await.unwrap());
+        let (mut known, mut slow) = (dial().await, Vec::new());
+        ask(&mut known).await;
+        for _ in 0..8 {
+            slow.push_mut(dial().await).write_all(b"GET / HT").await.unwrap();
+        }
+        ask(&mut dial().await).await;
+        ask(&mut known).await;
     }
 
     #[tokio::test(start_paused = true)]
@@ -164,8 +177,8 @@ mod tests {
         for (head, status, count) in cases {
             let ((mut caller, stream), before) = (tokio::io::duplex(1 << 20), REFUSED_REQUESTS.load(Relaxed));
             caller.write_all(head.as_bytes()).await.unwrap();
-            let place = Arc::new(Semaphore::new(2)).try_acquire_owned().unwrap();
-            assert!(answer(&gate, Caller { address: [127, 0, 0, 1].into(), place }, stream).await.is_err());
+            let place = Places::new(2).take([127, 0, 0, 1].into()).await;
+            assert!(answer(&gate, &place, stream).await.is_err());
             let mut said = String::new();
             caller.read_to_string(&mut said).await.unwrap();
             assert_eq!((&said[..said.len().min(12)], REFUSED_REQUESTS.load(Relaxed) - before), (status, count));

@@ -21,8 +21,8 @@ use serde::{Deserialize, Serialize};
 
 pub use disk::Disk;
 pub use local::{
-    LocalDisk, LocalMachine, PeerTls, TRAFFIC, TcpNetwork, is_dialled_by_node, is_reading_thread, listen, note_path,
-    reading_threads,
+    LocalDisk, LocalMachine, PeerTls, Place, Places, TRAFFIC, TcpNetwork, is_dialled_by_node, is_reading_thread,
+    listen, note_path, reading_threads,
 };
 pub use network::{Class, Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
 pub use task::{owned, spawn};

@@ -10,11 +10,12 @@ use parking_lot::{Mutex, RwLock};
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::gate::{Gate, Pass};
+use super::places::{Place, Places};
 use super::tcp::runtime_for;
 use super::tls::Security;
 use super::wire::{self, CALLS_MAX, Frame, Kind, Stream};
@@ -38,13 +39,12 @@ type Wanted = Mutex<HashMap<u64, oneshot::Sender<()>>>;
 impl Server {
     /// Dropping this future closes every connection that it accepted.
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let strangers = Arc::new(Semaphore::new(STRANGERS_MAX));
-        let mut connections = JoinSet::new();
-        while let Ok(stranger) = strangers.clone().acquire_owned().await {
+        let (mut strangers, mut connections) = (Places::new(STRANGERS_MAX), JoinSet::new());
+        loop {
             while connections.try_join_next().is_some() {}
             match listener.accept().await {
                 Ok((socket, peer)) => {
-                    let served = self.clone().greet_and_serve(socket, stranger);
+                    let served = self.clone().greet_and_serve(socket, strangers.take(peer.ip()).await);
                     connections.spawn(async move {
                         served.await.unwrap_or_else(|cause| tracing::debug!(%peer, %cause, "connection closed"));
                     });
@@ -57,18 +57,19 @@ impl Server {
         }
     }
 
-    async fn greet_and_serve(self: Arc<Self>, mut socket: TcpStream, stranger: OwnedSemaphorePermit) -> io::Result<()> {
+    async fn greet_and_serve(self: Arc<Self>, mut socket: TcpStream, stranger: Place) -> io::Result<()> {
         wire::tune(&socket)?;
         // Greeting first tells a peer of another version why it is turned away.
         wire::send_greeting(&mut socket, (Service::Consensus, Class::Control)).await?;
-        let (service, class) = timeout(GREETING_LIMIT, wire::read_greeting(&mut socket)).await??;
+        let (service, class) =
+            timeout(GREETING_LIMIT, stranger.unless_evicted(wire::read_greeting(&mut socket))).await??;
         // A socket is polled by the runtime that it is registered with, so it has to move along with its task.
         let (socket, runtime, mut task) = (socket.into_std()?, runtime_for(service, &self.runtime), JoinSet::new());
         let served = async move {
             let mut security = self.security.clone();
             let socket = TcpStream::from_std(socket)?;
             let pass = self.gate.pass(&socket, class);
-            let stream = timeout(GREETING_LIMIT, security.accept(socket)).await??;
+            let stream = timeout(GREETING_LIMIT, stranger.unless_evicted(security.accept(socket))).await??;
             drop(stranger);
             self.serve((stream, pass), service, security).await
         };
