@@ -29,10 +29,4 @@ For K402 a probe on the client's host could see `shutdown` in place of `close`. 
 
 ## Not two truths: fixes that were weighed and not built
 
-**WB28, a public key on a machine with no id.** A key from the boot's id, kept in a file, would be secret. But a container that is made anew after a reboot would lose it while its traces stay,
-and a new agent would disagree with an old node. Both would answer that a stored id was never seen. Stored data must first say which key it was hashed under.
-
-**A76, callers that use up a node's connections.** At the limit a node could close the oldest connection that has shown no credential for a second. A node that is short of CPU and descriptors would then
-close its own agents' handshakes, and make itself more work. A limit for each address would hit fleets behind one.
-
 **K407, a chunked write of over 4 MiB.** Its call says that it has no outcome, which is true. The probe could copy a write's last bytes too, but the chunks between would still be unread.

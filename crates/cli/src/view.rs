@@ -1,11 +1,12 @@
 //! `reqpath view`: the UI and the API over a trace file.
 
 use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use reqpath_access::{ClientCredentials, Server, machine_hash_key};
+use reqpath_access::{ClientCredentials, MachineKeys, Server};
 use reqpath_api::HashKeys;
 use reqpath_api::text::counted;
 use reqpath_records::files::FileError;
@@ -36,7 +37,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         .context("cannot read a trace file, as `export` or `reconstruct` writes it")?;
     ensure!(traces > 0, "{} holds no traces", args.traces.display());
     let credentials = args.credentials.as_deref().map(ClientCredentials::load).transpose()?;
-    let keys = HashKeys::new(credentials.map(|it| it.hash_key()).into_iter().chain([machine_hash_key()]));
+    let MachineKeys { keys, since_ns } = MachineKeys::present();
+    let written_ns = args.traces.metadata()?.mtime().saturating_mul(reqpath_records::SECOND_NS);
+    let since_ns = since_ns.filter(|since_ns| credentials.is_none() && written_ns < *since_ns);
+    let keys = HashKeys::new(credentials.map(|it| it.hash_key()).into_iter().chain(keys)).since(since_ns);
     let router = keys.give_to(reqpath_api::router_without_cluster(Arc::new(store)));
     println!("Serving {} at http://{}/ until interrupted.", counted(traces, "trace"), server.address()?);
     match server.serve(router).await {}

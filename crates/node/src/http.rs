@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use futures::FutureExt;
-use reqpath_access::{Keys, READY_PATH, Server, machine_hash_key};
+use reqpath_access::{KeySource, Keys, MachineKeys, READY_PATH, Server};
 use reqpath_api::{HashKeys, Problem};
 use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
@@ -32,7 +32,7 @@ const BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
 struct Front {
     catalog: Catalog,
     transfers: Arc<Transfers>,
-    keys: Option<Arc<Keys>>,
+    keys: KeySource,
     started: OnceLock<(Node, Router)>,
 }
 
@@ -60,8 +60,12 @@ pub async fn serve(
     let kubernetes = kubernetes.map(|(api, _)| api);
     let keys = config.credentials.as_deref().map(|file| Keys::follow(file, &config.peer_address)).transpose()?;
     let network = TcpNetwork::bind_with(&config.peer_listen, keys.as_ref().map(|keys| keys.peers())).await?;
-    let hash_keys = HashKeys::new(keys.as_ref().map_or_else(|| vec![machine_hash_key()], |keys| keys.hash_keys()));
     let server = Server::bind(&config.listen, keys.clone()).await?;
+    let keys = match keys {
+        Some(keys) => KeySource::Credentials(keys),
+        None => KeySource::Machine(MachineKeys::present().remembered(&disk).await),
+    };
+    let hash_keys = HashKeys::new(keys.hash_keys()).since(keys.since_ns());
     let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: Arc::new(disk) };
     let catalog = Node::open_catalog(&platform, &config);
     let transfers = Arc::new(Transfers::new(catalog.clone(), &config));

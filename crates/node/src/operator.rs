@@ -1,6 +1,5 @@
 //! What an operator can tell a running cluster to do.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -8,7 +7,7 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use ipnet::IpNet;
-use reqpath_access::{Keys, Vault};
+use reqpath_access::{KeySource, Vault};
 use reqpath_catalog::{
     Catalog, Command, OversightCommand, ProposeError, RaiseError, Receiver, Rejection, Reply, RetentionOrder,
     SettingsCommand, State as Cluster,
@@ -107,12 +106,9 @@ pub enum Outcome {
 pub type Refusal = (StatusCode, String);
 
 /// Served before the node has started too, since that is when an override is needed.
-pub(crate) fn routes(catalog: Catalog, keys: Option<Arc<Keys>>) -> Router {
-    let handle = async |State((catalog, keys)): State<(Catalog, Option<Arc<Keys>>)>, Json(order)| match keys
-        .and_then(|keys| keys.vault())
-    {
-        Some(vault) => obey_with(&vault, &catalog, order).await.map(Json),
-        None => obey(&catalog, order).await.map(Json),
+pub(crate) fn routes(catalog: Catalog, keys: KeySource) -> Router {
+    let handle = async |State((catalog, keys)): State<(Catalog, KeySource)>, Json(order)| {
+        obey_with(&keys.vault(), &catalog, order).await.map(Json)
     };
     Router::new().route(PATH, post(handle)).with_state((catalog, keys))
 }

@@ -13,11 +13,19 @@ use crate::{Problem, pasted};
 
 /// Several, since credentials from before there was a key imply one for each token.
 #[derive(Clone, Default)]
-pub struct HashKeys(Arc<[HashKey]>);
+pub struct HashKeys {
+    keys: Arc<[HashKey]>,
+    pub(crate) since_ns: Option<i64>,
+}
 
 impl HashKeys {
     pub fn new(keys: impl IntoIterator<Item = HashKey>) -> Self {
-        HashKeys(keys.into_iter().collect())
+        HashKeys { keys: keys.into_iter().collect(), since_ns: None }
+    }
+
+    /// The ids of earlier traces may be under other keys.
+    pub fn since(self, since_ns: Option<i64>) -> Self {
+        HashKeys { since_ns, ..self }
     }
 
     pub fn give_to(self, routes: Router) -> Router {
@@ -27,17 +35,17 @@ impl HashKeys {
     /// Whether an instance's evidence names a key that is none of these.
     pub(crate) fn lack(&self, evidence: &[(Name, Name)]) -> bool {
         let differs = |(kind, own): (Name, Name)| evidence.iter().any(|said| said.0 == kind && said.1 != own);
-        self.0.iter().map(HashKey::evidence).all(differs)
+        self.keys.iter().map(HashKey::evidence).all(differs)
     }
 
     pub(crate) fn of_id(&self, id: &str) -> Result<Vec<Fingerprint>, Problem> {
         if id.trim().is_empty() {
             return Err(Problem::invalid("`id` is empty"));
-        } else if self.0.is_empty() {
+        } else if self.keys.is_empty() {
             return Err(Problem::invalid("this server has no key, so it cannot search by id"));
         }
         let spellings = pasted::spellings(id);
-        let hashes = self.0.iter().flat_map(|key| spellings.iter().map(|id| key.of_id(id.as_bytes())));
+        let hashes = self.keys.iter().flat_map(|key| spellings.iter().map(|id| key.of_id(id.as_bytes())));
         Ok(BTreeSet::from_iter(hashes).into_iter().collect())
     }
 }

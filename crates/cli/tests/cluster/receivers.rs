@@ -34,8 +34,7 @@ fn a_backup_lacks_the_receivers_passwords() {
 }
 
 #[test]
-#[should_panic(expected = "the password is in it")]
-fn known_issue_a_backup_of_a_cluster_without_credentials_lacks_its_receivers_passwords() {
+fn a_backup_of_a_cluster_without_credentials_lacks_its_receivers_passwords() {
     let mut cluster = Cluster::new(1);
     cluster.start();
     assert!(!is_password_in_backup(cluster.dir(), &format!("--from {}", cluster.urls())), "the password is in it");

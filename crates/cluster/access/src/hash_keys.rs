@@ -1,16 +1,105 @@
 //! Where the [`HashKey`] comes from.
 
-use reqpath_records::HashKey;
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use reqpath_platform::{Disk, tagged};
+use reqpath_records::{HashKey, SECOND_NS};
 
 use crate::files::{ClientCredentials, NodeCredentials, Role, digest};
+use crate::{Keys, Vault};
+
+const MACHINE_ID: &str = "/etc/machine-id";
+/// It is random, and the same in all containers.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+const BOOTS_FILE: &str = "boot-keys";
 
 /// For programs without credentials. Such a cluster is on loopback, so its agents and nodes share a machine.
 pub fn machine_hash_key() -> HashKey {
-    key_in("/etc/machine-id")
+    key_in(MACHINE_ID)
 }
 
 fn key_in(machine_id: &str) -> HashKey {
-    HashKey::derive(std::fs::read(machine_id).unwrap_or_default().trim_ascii())
+    HashKey::derive(&id_in(machine_id).or_else(|| id_in(BOOT_ID)).unwrap_or_default())
+}
+
+fn id_in(file: &str) -> Option<Vec<u8>> {
+    Some(std::fs::read(file).ok()?.trim_ascii().to_vec()).filter(|id| !id.is_empty() && id != b"uninitialized")
+}
+
+fn boot_ns() -> Option<i64> {
+    let counters = std::fs::read_to_string("/proc/stat").ok()?;
+    Some(counters.lines().find_map(|line| line.strip_prefix("btime "))?.parse::<i64>().ok()? * SECOND_NS)
+}
+
+/// The keys that programs without credentials have had here. A machine with no id has another after each boot.
+#[derive(Clone)]
+pub struct MachineKeys {
+    /// The present one is first.
+    pub keys: Vec<HashKey>,
+    /// Before this there may have been others.
+    pub since_ns: Option<i64>,
+}
+
+impl MachineKeys {
+    pub fn present() -> Self {
+        Self::of(MACHINE_ID)
+    }
+
+    fn of(machine_id: &str) -> Self {
+        // What earlier releases stored is under this, even if it is no secret.
+        let plain = HashKey::derive(std::fs::read(machine_id).unwrap_or_default().trim_ascii());
+        match key_in(machine_id) {
+            key if key == plain => Self { keys: vec![key], since_ns: None },
+            key => Self { keys: vec![key, plain], since_ns: boot_ns() },
+        }
+    }
+
+    /// Adds those of the boots that this data folder has seen, and notes the present one there.
+    pub async fn remembered(mut self, disk: &dyn Disk) -> Self {
+        let file = disk.read(BOOTS_FILE).await;
+        let is_unread = file.as_ref().is_err_and(|cause| cause.kind() != ErrorKind::NotFound);
+        let mut boots: Vec<(i64, HashKey)> = file.ok().and_then(|it| tagged::decode(&it).ok()).unwrap_or_default();
+        if let Some(boot_ns) = self.since_ns.filter(|_| !is_unread && boots.iter().all(|it| it.1 != self.keys[0])) {
+            boots.push((boot_ns, self.keys[0]));
+            // A full disk does not stop a node.
+            _ = disk.write(BOOTS_FILE, vec![tagged::encode(&boots).into()]).await;
+        }
+        for (boot_ns, key) in boots {
+            self.since_ns = self.since_ns.map(|since_ns| since_ns.min(boot_ns));
+            self.keys.extend(Some(key).filter(|key| !self.keys.contains(key)));
+        }
+        self
+    }
+}
+
+/// Where a node has its keys from.
+#[derive(Clone)]
+pub enum KeySource {
+    Credentials(Arc<Keys>),
+    Machine(MachineKeys),
+}
+
+impl KeySource {
+    /// Each key that stored data may be under.
+    pub fn hash_keys(&self) -> Vec<HashKey> {
+        match self {
+            Self::Credentials(keys) => keys.hash_keys(),
+            Self::Machine(machine) => machine.keys.clone(),
+        }
+    }
+
+    /// Earlier data may be under others.
+    pub fn since_ns(&self) -> Option<i64> {
+        if let Self::Machine(machine) = self { machine.since_ns } else { None }
+    }
+
+    pub fn vault(&self) -> Vault {
+        match self {
+            Self::Credentials(keys) => keys.vault(),
+            Self::Machine(machine) => Vault::new(&machine.keys[..1]),
+        }
+    }
 }
 
 /// For files from before there was a key. A shipper's token and a node's digest of it are all that both sides know.
@@ -25,6 +114,12 @@ impl ClientCredentials {
 }
 
 impl NodeCredentials {
+    /// One of these outlasts changes of credentials. An old file from the middle of a change does not say which.
+    pub(crate) fn lasting_keys(&self) -> Vec<HashKey> {
+        let agents = self.token_digests.iter().filter(|(_, role)| **role == Role::Agent);
+        self.hash_key.map_or_else(|| agents.map(|(digest, _)| implied_by(digest)).collect(), |key| vec![key])
+    }
+
     /// Each key that a shipper may have.
     pub(crate) fn hash_keys(&self) -> Vec<HashKey> {
         let shippers = self.token_digests.iter().filter(|(_, role)| **role != Role::Reader);
@@ -63,9 +158,41 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "anyone can derive it")]
-    fn known_issue_a_machine_with_no_id_has_a_secret_key() {
+    fn a_machine_with_no_id_has_a_secret_key() {
         assert_ne!(key_in("/dev/null"), HashKey::derive(b""), "anyone can derive it");
+    }
+
+    #[tokio::test]
+    async fn a_node_on_such_a_machine_keeps_the_keys_of_earlier_boots_and_releases() {
+        let folder = tempfile::tempdir().unwrap();
+        let (disk, earlier) = (reqpath_platform::LocalDisk::open(&folder).unwrap(), HashKey::derive(b"a boot"));
+        MachineKeys { keys: vec![earlier], since_ns: Some(5) }.remembered(&disk).await;
+        for _ in 0..2 {
+            let MachineKeys { keys, since_ns } = MachineKeys::of("/dev/null").remembered(&disk).await;
+            assert_eq!((keys, since_ns), (vec![key_in("/dev/null"), HashKey::derive(b""), earlier], Some(5)));
+        }
+        let id = folder.path().join("id").display().to_string();
+        for (text, key) in [("uninitialized\n", key_in("/dev/null")), ("0a1b\n", HashKey::derive(b"0a1b"))] {
+            std::fs::write(&id, text).unwrap();
+            assert_eq!(MachineKeys::of(&id).keys[0], key);
+        }
+        assert_eq!(MachineKeys::of(&id).since_ns, None);
+    }
+
+    #[test]
+    fn what_a_file_without_a_key_encrypts_is_read_after_any_change_of_credentials() {
+        let (mut authority, folder) = (Authority::new().unwrap(), tempfile::tempdir().unwrap());
+        let path = folder.path().join("authority");
+        for _ in 0..3 {
+            let old = NodeCredentials { hash_key: None, ..authority.issue_node("a").unwrap() };
+            let stored = Vault::new(&old.lasting_keys()).encrypt("http://a/CANARY");
+            authority.save(&path).unwrap();
+            std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("hash_key =", "#")).unwrap();
+            let mut later = Authority::load(&path).unwrap();
+            (0..6).for_each(|_| _ = later.rotate().unwrap());
+            assert!(!stored.contains("CANARY") && Vault::new(&keys(&later).1).decrypt(&stored).is_some());
+            authority.rotate().unwrap();
+        }
     }
 
     #[test]

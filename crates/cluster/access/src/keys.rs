@@ -66,9 +66,8 @@ impl Keys {
         self.current.read().file.hash_keys()
     }
 
-    /// `None` for a file from before there was a key that outlasts changes of credentials.
-    pub fn vault(&self) -> Option<crate::Vault> {
-        self.current.read().file.hash_key.map(crate::Vault::new)
+    pub(crate) fn vault(&self) -> crate::Vault {
+        crate::Vault::new(&self.current.read().file.lasting_keys())
     }
 
     pub(crate) fn https(&self) -> TlsAcceptor {

@@ -17,7 +17,7 @@ mod vault;
 pub use authority::{Authority, Rotation, is_host};
 pub use files::{ClientCredentials, NodeCredentials, Role, line_of};
 pub use gate::{Gate, READY_PATH, REFUSED_REQUESTS, TRANSFER_PATH};
-pub use hash_keys::machine_hash_key;
+pub use hash_keys::{KeySource, MachineKeys, machine_hash_key};
 pub use keys::{Keys, install_crypto};
 pub use server::Server;
 pub use vault::Vault;

@@ -1,10 +1,9 @@
 //! How a notice reaches its receiver.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use reqpath_access::{Keys, Vault};
+use reqpath_access::{KeySource, Vault};
 use reqwest::{Client, Response, Url};
 use serde_json::Value;
 
@@ -29,14 +28,13 @@ pub trait Courier: Send + Sync + 'static {
     }
 }
 
-pub(super) struct HttpCourier(pub Option<Arc<Keys>>);
+pub(super) struct HttpCourier(pub KeySource);
 
 #[async_trait]
 impl Courier for HttpCourier {
     fn address(&self, stored: &str) -> Result<String, String> {
-        let other_key = "its address was given under other credentials. Run `reqpath cluster notify` again";
-        let keys = self.0.as_ref().map(|keys| keys.hash_keys()).unwrap_or_default();
-        Vault::decrypt(&keys, stored).ok_or_else(|| other_key.into())
+        let other_key = "its address was given under other credentials, or with none on another machine. Run `reqpath cluster notify` again";
+        Vault::new(&self.0.hash_keys()).decrypt(stored).ok_or_else(|| other_key.into())
     }
 
     async fn deliver(&self, letter: Letter) -> Result<(), String> {

@@ -12,7 +12,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_access::Keys;
+use reqpath_access::KeySource;
 use reqpath_platform::owned;
 use reqpath_store::Traces;
 use tokio::runtime::Handle;
@@ -30,7 +30,7 @@ use crate::sources::Sources;
 const RESTART_PAUSE: Duration = Duration::from_secs(5);
 
 /// It works only while this node leads.
-pub async fn oversee(traces: Arc<dyn Traces>, health: Arc<dyn Health>, keys: Option<Arc<Keys>>) -> Infallible {
+pub async fn oversee(traces: Arc<dyn Traces>, health: Arc<dyn Health>, keys: KeySource) -> Infallible {
     // On readers' threads a panic does not end the node.
     oversee_on(THREADS.handle().clone(), Arc::new(HttpCourier(keys)), traces, health).await
 }

@@ -220,6 +220,14 @@ impl Sources {
     /// No id of a host is ever found whose agent has another key than this node.
     async fn unless_under_another_key(&self, absence: Absence, keys: &HashKeys) -> Absence {
         let denies = matches!(absence.cause, AbsenceCause::NeverSeen | AbsenceCause::NeverSeenOrExpired);
+        if denies && keys.since_ns.is_some() {
+            let earlier =
+                Search { filter: Filter { until_ns: keys.since_ns, ..Filter::default() }, limit: 1, after: None };
+            if !self.traces.search(&earlier).await.is_ok_and(|it| it.noting(&Unread::default()).traces.is_empty()) {
+                let cause = "this machine has no id, so traces from before its boot may have ids under another key";
+                return Absence::out_of_reach(&[cause.into()]);
+            }
+        }
         let Some(health) = self.health().ok().filter(|_| denies) else { return absence };
         let reports = in_time(health.instances()).await.unwrap_or_default();
         reports.iter().find(|report| keys.lack(&report.evidence)).map_or(absence, |report| {

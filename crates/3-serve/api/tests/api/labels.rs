@@ -311,3 +311,14 @@ async fn failures_that_were_always_there_are_still_confined_and_have_their_earli
     assert_eq!(overview["finding"]["confined_to"]["version"], "2");
     assert!(overview["failures"][0]["baseline_per_second"].as_f64().unwrap() > 1.6);
 }
+
+#[tokio::test]
+async fn no_id_is_denied_beside_traces_from_before_the_first_key() {
+    let mut traces = fleet(canary, |_, _, usual| usual);
+    traces.iter_mut().flat_map(|it| &mut it.spans).for_each(|it| it.span.facts.protocol = Some(Protocol::Http1));
+    for (since_ns, cause) in [(0, "never_seen"), (traces[99].spans[0].span.start_ns, "out_of_reach")] {
+        let router = reqpath_api::router(Arc::new(MemoryTraces::new(&traces)), Arc::new(Cluster::default()));
+        let server = Server::of(HashKeys::new([key()]).since(Some(since_ns)).give_to(router)).await;
+        assert_eq!(server.json("/api/v1/traces?id=order-1", 200).await["absence"]["cause"], cause);
+    }
+}
