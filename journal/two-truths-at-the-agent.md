@@ -11,7 +11,7 @@ These are arguments from the protocols and the code. Nothing here was measured, 
 | WB24 | An event loop writes a large request, wants no answer, and closes a little later | It waits for the answer, and gives up | Given up, since its callee has stopped reading in both |
 | A59 | An event loop connects, and waits for a greeting that never comes | It holds a spare connection, and watches it for a close | Spare, but on port 3306 or after a greeting. The other choice would fail every idle connection of a pool |
 | A75 | `/walrus` is a route that 49 users call | It is the page of the only user whom they visit | A route |
-| WB27 | `kowalski_orders` was named by a programmer, as `pgbench_accounts` was | It was made for a tenant | A name. Hiding every unlisted first word would merge most products' tables and topics |
+| WB27 | `initech_orders` was named by a programmer, as `pgbench_accounts` was | It was made for a tenant | A name. Hiding every unlisted first word would merge most products' tables and topics |
 
 For WB24 and A59 a probe could tell a thread that blocks in `read` from one that does not. That was not built.
 

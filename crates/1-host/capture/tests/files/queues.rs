@@ -356,7 +356,13 @@ fn known_issue_a_dead_letter_is_not_joined_to_its_send() {
 }
 
 #[test]
-#[should_panic(expected = "it is kept")]
-fn known_issue_a_tenants_name_that_begins_a_topic_is_hidden() {
+fn a_tenants_name_that_begins_a_topic_is_hidden() {
     assert!(!played(&[(CLIENT, &publish("kowalski_orders", "a"))]).calls()[0].contains("kowalski"), "it is kept");
+}
+
+/// It has the shape of `pgbench_accounts`.
+#[test]
+#[should_panic(expected = "it is kept")]
+fn known_issue_a_firms_name_that_begins_a_topic_is_hidden() {
+    assert!(!played(&[(CLIENT, &publish("initech_orders", "a"))]).calls()[0].contains("initech"), "it is kept");
 }

@@ -3,6 +3,8 @@
 //! Such a name is built from a part that a programmer chose, which may be in no dictionary, and parts that may be
 //! values. So one part may be any word, and the others must be words that could be a route's.
 
+use std::sync::LazyLock;
+
 use crate::listed;
 use crate::routes::dictionary;
 use crate::routes::vocabulary::{self, Class, Follows};
@@ -19,9 +21,13 @@ const INFRASTRUCTURE: &str = "com net org edu gov arpa addr lan corp svc consul 
 /// What follows these is somebody's name, as after a route's `users`.
 const GROUPS: &str = "tenant org team room workspace";
 
+/// Given and family names that are no words, in order.
+static PEOPLE: LazyLock<Vec<&[u8]>> =
+    LazyLock::new(|| include_str!("people.txt").split_whitespace().map(str::as_bytes).collect());
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Spelling {
-    /// Its first part may be any word.
+    /// Its first part may be any word but a person's name.
     Resource,
     /// No part may be, since a key can be a value as a whole.
     Key,
@@ -54,7 +60,7 @@ pub(crate) fn write_identifier(text: &[u8], spelling: Spelling, out: &mut String
             && !matches!(spelling, Spelling::Host | Spelling::ClusterHost)
             && !is_joined
             && !is_action(part);
-        let is_value = is_handle || (is_scrap && is_joined);
+        let is_value = is_handle || (is_scrap && is_joined) || (spelling == Spelling::Resource && names_person(part));
         let is_kept =
             !is_value && (is_word(part, free.contains(&offset), follows_owner) || is_numbered(part, spelling));
         let word = str::from_utf8(part).ok().filter(|_| is_kept && out.len() - start < BYTES_MAX);
@@ -84,6 +90,10 @@ fn own_label(host: &[u8], is_in_cluster: bool) -> std::ops::Range<usize> {
     };
     let start = labels[..index].iter().map(|label| label.len() + 1).sum();
     start..start + labels[index].len()
+}
+
+fn names_person(part: &[u8]) -> bool {
+    vocabulary::words(part).any(|word| PEOPLE.binary_search(&&word.to_ascii_lowercase()[..]).is_ok())
 }
 
 fn is_action(part: &[u8]) -> bool {
@@ -118,13 +128,15 @@ mod tests {
         let resources = "pgbench_accounts ORDER_ITEMS orders.created.v2 __consumer_offsets user_profiles \
             orders_2027_01=orders_{id} orders_alice=orders_{id} user.walrus.inbox=user.{id}.inbox \
             tenant_acme_orders=tenant_{id}_orders amq.gen-JzTY20BRgKO-a_HjmUJj0wLg=amq.{id} alice@example.com={id} \
-            jobs.0a1b2c3d-face-4abc-beef-444455556666.done=jobs.{id}.done hunter2={id} canary7={id} t1";
+            jobs.0a1b2c3d-face-4abc-beef-444455556666.done=jobs.{id}.done hunter2={id} canary7={id} t1 \
+            alice_orders={id}_orders NGUYEN.INVOICES={id}.INVOICES GarciaOrders={id} django_session kafka.lag stock";
         let hosts = "api.stripe.com marrowgate marrowgate.prod.svc.cluster.local www.bbc.co.uk rates.shop.internal \
             alice.example.com={id}.example.com 10-0-0-7.pod.example.org={id}.pod.example.org \
             7.0.0.10.in-addr.arpa={id}.in-addr.arpa marrowgate.service.consul alice.svc.example.com={id}.svc.example.com \
             alice.example.com.svc.cluster.local={id}.example.com.svc.cluster.local \
             alice.example.com.shop.svc.cluster.local={id}.example.com.shop.svc.cluster.local \
             alice.example.com.service.consul={id}.example.com.service.consul";
+        assert!(PEOPLE.is_sorted());
         let code = "GetOrderV2 o_orderkey Order_8812=Order_{id}";
         for (spelling, cases) in [(Spelling::Resource, resources), (Spelling::Host, hosts), (Spelling::Code, code)] {
             for (text, expected) in cases.split(' ').map(|case| case.split_once('=').unwrap_or((case, case))) {

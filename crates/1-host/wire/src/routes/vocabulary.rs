@@ -97,7 +97,7 @@ fn is_separator(byte: &u8) -> bool {
     matches!(byte, b'-' | b'_' | b'.' | b':')
 }
 
-pub(super) fn words(segment: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn words(segment: &[u8]) -> impl Iterator<Item = &[u8]> {
     segment.split(is_separator).flat_map(|part| part.chunk_by(|a, b| a.is_ascii_uppercase() || !b.is_ascii_uppercase()))
 }
 
