@@ -32,4 +32,6 @@ So an agent ships the old form until the cluster has finished its upgrade: `the_
 A channel that is closed over a publish fails its last one, which was either the cause or dropped after it. The span becomes `one_way`, since nodes of any release look for a failed `send` at its broker.
 Tests: `an_unconfirmed_publish_that_is_returned_fails` and the next.
 
-**Left.** There is no outcome if the refusal comes after the span's batch has left, or 256 publishes later. Nor for confirmed ones beyond 2,048 that are open, or a NATS publish that its user may not make.
+**NATS, later.** Its `-ERR` names the subject that a user may not publish to, and now fails that send in the same way, with 403: `a_publish_that_nats_forbids_fails_whether_or_not_it_awaits_a_reply`.
+
+**Left.** There is no outcome if the refusal comes after the span's batch has left, or 256 publishes later. Nor for confirmed ones beyond 2,048 that are open.

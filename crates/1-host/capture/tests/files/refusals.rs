@@ -97,3 +97,13 @@ fn known_issue_an_unconfirmed_publish_that_is_returned_after_its_batch_has_left_
     let found = recording.answer(returned(b"\0\x04jobs", "a")).read();
     assert_eq!(found.calls(), ["send jobs 312 failed"], "the refusal is lost");
 }
+
+#[test]
+fn a_publish_that_nats_forbids_fails_whether_or_not_it_awaits_a_reply() {
+    let refusal = |what, subject| format!("-ERR 'Permissions Violation for {what} to \"{subject}\"'\r\n");
+    let refusals = [refusal("Publish", "jobs"), refusal("Subscription", "news"), refusal("Publish", "mail")].concat();
+    let sent = b"PUB jobs 0\r\n\r\nPUB mail _INBOX.a 0\r\n\r\nPUB news 0\r\n\r\n";
+    let mut calls = played(&[(CLIENT, sent), (SERVER, refusals.as_bytes())]).calls();
+    calls.sort();
+    assert_eq!(calls, ["send jobs 403 failed", "send mail 403 failed", "send news 0 ended"]);
+}

@@ -17,6 +17,7 @@ pub(crate) mod proxy;
 mod redis;
 mod smtp;
 pub(crate) mod tls;
+mod unconfirmed;
 pub(crate) mod unknown;
 
 use reqpath_records::Protocol;

@@ -2,7 +2,6 @@
 //! acknowledgement. Where the channel uses none, they end with their last byte.
 
 mod frame;
-mod unconfirmed;
 
 use reqpath_records::{Outcome, Protocol};
 use rustc_hash::FxHashMap;
@@ -11,7 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use self::frame::{
     BASIC, CHANNEL, CONFIRM, CONNECTION, CONTENT_BODY, CONTENT_HEADER, Frame, HEADER_BYTES, METHOD, Request,
 };
-use self::unconfirmed::Unconfirmed;
+use super::unconfirmed::Unconfirmed;
 use crate::calls::Calls;
 use crate::cursor::Cursor;
 use crate::parser::{Head, Match, Parser, Recognise, Sample, Step};

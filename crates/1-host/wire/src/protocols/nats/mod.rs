@@ -7,6 +7,7 @@ use reqpath_records::{Exchange, Outcome, Protocol, SECOND_NS};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::replies::Replies;
+use super::unconfirmed::Unconfirmed;
 use crate::call::Lapse;
 use crate::calls::{Calls, Handover};
 use crate::cursor::{Cursor, require};
@@ -21,6 +22,7 @@ const TLS_HANDSHAKE: u8 = 22;
 /// A consumer's long poll, and its flow control.
 const POLLS: [&[u8]; 2] = [b"$JS.API.CONSUMER.MSG.NEXT.", b"$JS.FC."];
 const API: &[u8] = b"$JS.API.";
+const FORBIDDEN: &[u8] = b"-ERR 'Permissions Violation for Publish to \"";
 
 /// Nothing shows that a client has given up. JetStream waits as long for an acknowledgement, unless told otherwise.
 const REPLY_WAIT_NS: i64 = 30 * SECOND_NS;
@@ -30,6 +32,7 @@ pub(super) struct Nats {
     /// By role, the tag of the call that ends with the passing message.
     ending: [Option<u64>; 2],
     replies: Replies,
+    sent: Unconfirmed,
     /// A route between servers opens as a client's connection does, but has operations of its own.
     has_had_message: bool,
 }
@@ -87,6 +90,9 @@ fn judge(call: &mut Call, headers: &[u8], payload: &[u8]) {
 impl Nats {
     fn operation(&mut self, role: Role, head: &Head, calls: &mut Calls) -> Result<u64, Step> {
         let (line_bytes, message) = operation(role, head.bytes)?;
+        if let Some(rest) = head.bytes[..line_bytes as usize].strip_prefix(FORBIDDEN) {
+            self.sent.refuse(0, rest.split(|byte| *byte == b'"').next().map(xxh3_64), 403, calls);
+        }
         let Some(Message { subject, reply_to, header_bytes, bytes }) = message else { return Ok(line_bytes) };
         self.has_had_message = true;
         let read_bytes = bytes.min(header_bytes + KEYED_BYTES);
@@ -113,6 +119,9 @@ impl Nats {
                 Role::Server => (calls.begin_process(subject, head.at), Role::Client),
             };
             call.add_bytes(Role::Client, length);
+            if role == Role::Client {
+                self.sent.add(0, xxh3_64(subject), call.number);
+            }
             match inbox {
                 Some(inbox) => {
                     (call.tag, call.lapse) =
@@ -171,6 +180,6 @@ impl Parser for Nats {
     }
 
     fn heap_bytes(&self) -> usize {
-        self.replies.heap_bytes()
+        self.replies.heap_bytes() + self.sent.heap_bytes()
     }
 }

@@ -1,6 +1,8 @@
-//! Publishes that await no confirmation. They have ended by the time their broker refuses them.
+//! Publishes that await no confirmation. Most have ended by the time their broker refuses them.
 
 use std::collections::VecDeque;
+
+use reqpath_records::Outcome;
 
 use crate::calls::Calls;
 
@@ -28,10 +30,13 @@ impl Unconfirmed {
     pub fn refuse(&mut self, channel: u16, hash: Option<u64>, code: u16, calls: &mut Calls) {
         let index =
             self.0.iter().rposition(|send| send.channel == channel && hash.is_none_or(|hash| send.hash == hash));
-        calls
-            .findings
-            .late_refusals
-            .extend(index.and_then(|index| self.0.remove(index)).map(|send| (send.number, code)));
+        let Some(Send { number, .. }) = index.and_then(|index| self.0.remove(index)) else { return };
+        let Some(index) = calls.open.iter().position(|call| call.number == number && call.lapse.is_some()) else {
+            return calls.findings.late_refusals.push((number, code));
+        };
+        // It awaits a reply that will not come.
+        calls.open[index].fail(code, Outcome::Rejected);
+        calls.finish(index);
     }
 
     pub fn forget(&mut self, channel: u16) {
