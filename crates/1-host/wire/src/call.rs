@@ -69,6 +69,8 @@ pub struct Call {
     pub(crate) is_no_last_word: bool,
     /// Its `end_ns` and `resp_bytes` before the latest part of its response, if that may be the server's goodbye.
     pub(crate) before_goodbye: Option<(i64, u32)>,
+    /// All of its response so far may be a session ticket, so silence does not show that it has ended.
+    pub(crate) may_be_unanswered: bool,
     pub(crate) is_behind_shifted: bool,
     pub(crate) ticket: Option<Ticket>,
 }

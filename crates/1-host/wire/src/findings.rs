@@ -161,6 +161,7 @@ impl Findings {
             awaits_trailers: false,
             is_no_last_word: false,
             before_goodbye: None,
+            may_be_unanswered: false,
             is_behind_shifted: false,
             ticket: None,
         }

@@ -381,8 +381,19 @@ fn any_other_lone_ticket_is_known_by_its_size_once_it_has_shown_itself() {
 }
 
 #[test]
+fn a_call_whose_only_answer_may_be_a_ticket_has_no_end_unless_its_client_goes_on() {
+    let mut recording = Recording::midway();
+    full_handshake(&mut recording, 40_000, &[1300]).ask(data(100)).answer(data(1200)).wait_ms(3000);
+    full_handshake(&mut recording, 40_001, &[1300]).ask(data(100)).answer(data(1100)).ask(data(100)).answer(data(90));
+    full_handshake(&mut recording, 40_002, &[1300]).ask(data(100)).answer([data(1000), data(90)].concat());
+    full_handshake(&mut recording, 40_003, &[1300]).ask(data(100)).answer(data(900)).send(CLIENT, Flag::Fin, b"");
+    let calls = recording.wait_ms(3000).send(SERVER, Flag::Fin, b"").read().calls();
+    assert_eq!(calls, ["TLS 0 endless", "TLS 0 ended", "TLS 0 ended", "TLS 0 ended", "TLS 0 ended"]);
+}
+
+#[test]
 #[should_panic(expected = "a ticket is taken for a response")]
-fn known_issue_a_lone_ticket_of_a_new_size_makes_a_slow_call_look_instant() {
+fn known_issue_a_lone_ticket_of_a_new_size_costs_a_slow_call_its_end() {
     assert_eq!(durations_ms_with_lone_tickets(false), [1500; 3], "a ticket is taken for a response");
 }
 
@@ -430,10 +441,18 @@ fn the_padded_finished_of_java_ends_its_flight_and_is_no_call() {
     }
 }
 
-/// These are also the records of a flight in one record, and then a request in three.
 #[test]
-#[should_panic(expected = "a certificate's proof is taken for a request")]
-fn known_issue_a_flight_with_a_certificate_in_a_packet_for_each_record_begins_the_first_call() {
+fn a_proof_and_a_finished_are_no_call_though_a_request_in_two_other_records_is() {
+    let mut idle = hellos(&[], b"\0\x2b\0\x02\x03\x04");
+    idle.answer([data(55), data(844), data(297), data(85)].concat()).ask(record(20, &[1]));
+    idle.ask(data(600)).ask(data(112)).ask(data(85)).answer(data(1200)).wait_ms(2000);
+    idle.ask(data(96)).wait_ms(29).answer(data(73));
+    assert_eq!(idle.read().durations_ms(Kind::Client), [30]);
+    assert_eq!(calls_of_java(&[&[1160], &[298], &[85]]).read().durations_ms(Kind::Client), [21, 30]);
+}
+
+#[test]
+fn a_flight_with_a_certificate_in_a_packet_for_each_record_begins_the_first_call() {
     let durations_ms = calls_of_java(&[&[844], &[297], &[85], &[96]]).read().durations_ms(Kind::Client);
     assert_eq!(durations_ms, [20, 30], "a certificate's proof is taken for a request");
 }

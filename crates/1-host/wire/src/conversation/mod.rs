@@ -431,7 +431,8 @@ impl Conversation {
                 .into_iter()
                 .for_each(|call| call.settle(now_ns.max(call.end_ns.unwrap_or(now_ns)), QUIET_NS));
         }
-        findings.finished.extend(self.open.pop_front_if(settled));
+        let ended = |call: Call| Call { end_ns: call.end_ns.filter(|_| !call.may_be_unanswered), ..call };
+        findings.finished.extend(self.open.pop_front_if(settled).map(ended));
         for call in self.open.iter_mut().take_while(|call| now_ns - call.start_ns > REQUEST_NS_MAX) {
             if call.for_client || call.for_server {
                 findings.finished.push(Call { end_ns: None, error: None, ..*call });

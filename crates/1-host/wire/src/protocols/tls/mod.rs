@@ -35,6 +35,8 @@ const ALERT_BYTES: usize = 2 + OVERHEAD_BYTES;
 const FINISHED_BYTES: [usize; 2] = [4 + 32 + OVERHEAD_BYTES, 4 + 48 + OVERHEAD_BYTES];
 /// Java's `SSLSocket` may send this in a packet of its own, and its Finished in the next.
 const PADDED_EMPTY_CERTIFICATE_BYTES: usize = 8 + PADDING_BYTES + OVERHEAD_BYTES;
+/// The signatures of Ed25519, ECDSA and RSA. A certificate's proof is as much longer than an empty certificate.
+const SIGNATURE_BYTES: [usize; 10] = [64, 70, 71, 72, 102, 103, 104, 256, 384, 512];
 /// EncryptedExtensions and Finished.
 const RESUMED_FLIGHT_RECORDS: u8 = 2;
 /// Java's ticket holds the whole session. The first part of a slow response is mostly smaller.
@@ -90,6 +92,8 @@ pub(crate) struct Tls {
     /// The handshake has failed, so whatever the client still sends is no call.
     is_broken: bool,
     has_asked: bool,
+    /// The client's latest record followed a flight that showed no Finished, and has the size of Java's proof.
+    may_be_proving: bool,
     has_said_goodbye: bool,
     asks_in_two_bytes: bool,
     /// The client's Finished was Java's.
@@ -163,6 +167,8 @@ impl Tls {
                 (Phase::CipherChanged, false)
             }
             (Phase::Finishing { until_ns }, APPLICATION_DATA) if until_ns != now_ns => {
+                self.may_be_proving =
+                    SIGNATURE_BYTES.contains(&body_bytes.wrapping_sub(PADDED_EMPTY_CERTIFICATE_BYTES));
                 (Phase::Tickets { first: None }, !finished)
             }
             (Phase::Hello | Phase::CipherChanged | Phase::Finishing { .. }, APPLICATION_DATA) => {
@@ -175,6 +181,19 @@ impl Tls {
         self.phase = phase;
         self.is_tls13 |= matches!(phase, Phase::Tickets { .. });
         is_request
+    }
+
+    /// Java's `SSLSocket` may send a certificate, its proof and the Finished in a packet each. Only the last shows that.
+    fn take_back_proof(&mut self, body_bytes: usize, calls: &mut Calls) {
+        if std::mem::take(&mut self.may_be_proving)
+            && self.phase == (Phase::Tickets { first: None })
+            && self.alpn.is_padded_finished(body_bytes.saturating_sub(OVERHEAD_BYTES))
+        {
+            calls.take_back(|_| true);
+            calls.abandon_from(0);
+            self.turns.lose_turn();
+            (self.phase, self.has_asked) = (Phase::CipherChanged, false);
+        }
     }
 
     /// Whether a client's record is an alert, unless it may be the end of a request.
@@ -249,6 +268,12 @@ impl Tls {
         self.flight_records == 1 && self.alpn.takes_tickets
     }
 
+    /// Whether its only record since the handshake may be such a ticket.
+    fn may_have_sent_ticket(&self) -> bool {
+        self.may_send_lone_ticket()
+            && matches!(self.phase, Phase::Tickets { first: Some((JAVA_TICKET_BYTES_MIN.., _)) })
+    }
+
     /// Whether the server's first record after the handshake is a ticket.
     fn is_ticket(&self, body_bytes: usize, calls: &mut Calls) -> bool {
         let (server, tickets) = (calls.ends[Role::Server as usize], calls.findings.shared::<Tickets>());
@@ -295,11 +320,11 @@ impl Tls {
                 (!self.is_ticket(body_bytes, calls) && !calls.open.is_empty()).then_some(UNDECIDED_NS_MAX)
             }
             Phase::Tickets { first: Some((first_bytes, first_ns)) } => {
-                self.phase = Phase::Talking;
                 let is_later = calls.now_ns - first_ns > QUIET_NS;
-                if is_later && self.may_send_lone_ticket() && first_bytes >= JAVA_TICKET_BYTES_MIN {
+                if is_later && self.may_have_sent_ticket() {
                     calls.findings.shared::<Tickets>().note_size(calls.ends[Role::Server as usize], first_bytes);
                 }
+                self.phase = Phase::Talking;
                 // OpenSSL sends two tickets of one size. The first was taken for a response, so that is undone.
                 if first_bytes != body_bytes || body_bytes > 2048 || is_later {
                     return Some(QUIET_NS);
@@ -352,6 +377,9 @@ impl Parser for Tls {
             APPLICATION_DATA => self.alpn.read_hidden(role, body_bytes.saturating_sub(OVERHEAD_BYTES)),
             _ => {}
         }
+        if role == Role::Client {
+            self.take_back_proof(body_bytes, calls);
+        }
         let is_data = record[0] == APPLICATION_DATA && !is_alert;
         self.is_tls13 |= record[0] == APPLICATION_DATA && is_alert;
         let is_of_old_connection = is_data && self.alpn.http2 == Http2::Unseen;
@@ -399,6 +427,7 @@ impl Parser for Tls {
         if let Some((bytes, quiet_ns)) = self.passing.take_if(|_| role == Role::Server) {
             let before = calls.open.front().and_then(|call| Some((call.end_ns?, call.resp_bytes)));
             self.turns.response(bytes, quiet_ns, calls);
+            calls.open.front_mut().into_iter().for_each(|call| call.may_be_unanswered = self.may_have_sent_ticket());
             if let Some(call) = calls.open.front_mut().filter(|_| bytes == (HEADER_BYTES + ALERT_BYTES) as u64) {
                 call.before_goodbye = before;
             }
