@@ -7,10 +7,10 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use memmap2::Mmap;
 use object::{Object, ObjectSection, ObjectSegment, ObjectSymbol};
 use procfs::process::{MMapPath, Process};
 
+use super::mapping::Mapping;
 use crate::loader::Uprobe;
 
 pub(crate) type Elf<'a> = object::read::elf::ElfFile64<'a>;
@@ -40,7 +40,7 @@ pub(crate) struct Image {
     pub file: OpenFile,
     /// Where its first byte is mapped.
     pub start: u64,
-    bytes: Mmap,
+    bytes: Mapping,
 }
 
 impl Image {
@@ -63,8 +63,7 @@ impl Image {
             std::fs::metadata(&path).ok().filter(|file| file.is_file() && file.size() > 0)?;
             let file = Arc::new(File::open(&path).ok()?);
             let identity = file.metadata().map(|it| [it.dev(), it.ino()]).ok()?;
-            // SAFETY: a process runs this file, so nobody writes to it.
-            let bytes = unsafe { Mmap::map(&*file) }.ok()?;
+            let bytes = Mapping::of(&file)?;
             Some(Image { file: OpenFile { file, identity }, start: map.address.0, bytes })
         })
     }

@@ -5,6 +5,7 @@
 pub(crate) mod go;
 pub(crate) mod image;
 mod kafka;
+mod mapping;
 mod node;
 mod python;
 mod python_queue;
