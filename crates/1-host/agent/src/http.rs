@@ -88,7 +88,7 @@ pub fn http_client_with(credentials: &ClientCredentials) -> Result<Client, Box<d
 /// Talks only to the addresses it is given: it uses no proxy and follows no redirect.
 fn client_builder() -> ClientBuilder {
     reqpath_access::install_crypto();
-    let builder = Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
+    let builder = Client::builder().http1_only().no_proxy().redirect(reqwest::redirect::Policy::none());
     builder.connect_timeout(CONNECT_LIMIT).pool_idle_timeout(IDLE_LIMIT)
 }
 

@@ -118,8 +118,11 @@ impl S3Config {
     fn client(&self, endpoint: &Url) -> Result<Client, String> {
         #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let builder =
-            Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none()).connect_timeout(CONNECT_LIMIT);
+        let builder = Client::builder()
+            .http1_only()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .connect_timeout(CONNECT_LIMIT);
         let builder = match &self.ca_file {
             Some(path) => {
                 let pem = std::fs::read(path).map_err(|cause| format!("{}: {cause}", path.display()))?;
@@ -355,5 +358,17 @@ mod tests {
             removed = folder.remove(&ids) => assert!(removed.is_err()),
         }
         assert_eq!(deleted, 99);
+    }
+
+    #[tokio::test]
+    async fn only_http1_is_offered_so_that_a_time_limit_leaves_a_frozen_store() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("https://{}", listener.local_addr().unwrap());
+        let config = "endpoint = 'http://a'\nbucket = 'b'\naccess_key_id = 'a'\nsecret_access_key = 's'";
+        let client = toml::from_str::<S3Config>(config).unwrap().client(&"http://a".parse().unwrap()).unwrap();
+        tokio::spawn(client.get(url).send());
+        let mut hello = Vec::with_capacity(4096);
+        listener.accept().await.unwrap().0.read_buf(&mut hello).await.unwrap();
+        assert!(hello.windows(11).any(|bytes| bytes == b"\0\x09\x08http/1.1"));
     }
 }
