@@ -18,4 +18,4 @@
 Their answers were strays. Such an answer now makes its request a call named `unknown`, with its true times and outcome, and the watermark waits up to a second for it:
 `a_request_that_a_probe_knows_only_by_its_length_has_the_outcome_of_its_answer`. Waiting that long for the reader's copy was not taken: every splice that is spliced on would hold the watermark, answered or not.
 
-**Left.** The name: `known_issue_a_splice_that_is_read_late_has_no_bytes`. With a later answer or none, or in HTTP/2, there is still no span. Such traces are incomplete, but the caller can be accused.
+**Left.** The name: `known_issue_a_splice_that_is_read_late_has_no_bytes`. With a later answer or none, or in HTTP/2, there is still no span. Its bytes are counted and its traces incomplete (`such_a_request_is_a_counted_loss_if_no_answer_comes`), but the caller can be accused.

@@ -51,6 +51,7 @@ pub(crate) struct Harvest {
 pub(crate) struct Connection {
     pub ends: Ends,
     pub conversation: Conversation,
+    began_ns: i64,
     pub active_ns: i64,
     /// When the last bytes that were read in order were seen.
     read_ns: i64,
@@ -110,6 +111,7 @@ impl Connection {
         Connection {
             ends,
             conversation: Conversation::new(client, ends, first.syn),
+            began_ns: first.time_ns,
             active_ns: first.time_ns,
             read_ns: first.time_ns,
             copies: Copies::default(),
@@ -207,6 +209,17 @@ impl Connection {
             true => segment.reset && !self.awaits(segment.seq),
             false => !segment.reset && segment.ack.is_some_and(|ack| !self.awaits(ack)),
         }
+    }
+
+    /// For a segment that is about to be handled, whether it is a captured FIN with which the client closes first.
+    pub fn is_departure(&self, segment: &Segment, sender: Side) -> bool {
+        segment.fin && segment.window.is_some() && sender == self.conversation.client() && self.told_ended == [false; 2]
+    }
+
+    /// Whether it has been open for long, with no byte from either end and no span for that.
+    pub fn has_been_silent(&self, now_ns: i64, findings: &Findings) -> bool {
+        let is_unused = self.syn_seq.is_some() && self.last_speaker.is_none();
+        is_unused && now_ns - self.began_ns > SLOW_CONNECT_NS && !self.conversation.expects_greeting(findings)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -529,14 +542,20 @@ impl Connection {
     }
 
     /// Nor does one while the server's window is shut.
-    pub fn watch_backlog(&mut self, now_ns: i64, identity: &mut dyn Identity, findings: &mut Findings) {
-        let is_opaque = || self.conversation.open_calls().any(|call| call.opaque);
-        if self.backlog.wants_look()
-            && !self.is_client_probed()
-            && self.is_client_waiting()
-            && let Some(waited_ns) = self.backlog.handle_look(identity.queue(self.pair()), is_opaque(), now_ns)
-        {
+    pub fn watch_backlog(
+        &mut self,
+        [reported_ns, now_ns]: [i64; 2],
+        identity: &mut dyn Identity,
+        findings: &mut Findings,
+    ) {
+        if !self.backlog.wants_look() || self.is_client_probed() || !self.is_client_waiting() {
+            return;
+        }
+        let (queue, is_opaque) = (identity.queue(self.pair()), self.conversation.open_calls().any(|call| call.opaque));
+        if let Some(waited_ns) = self.backlog.handle_look(queue, is_opaque, now_ns) {
             self.conversation.end(Ending::Closed(self.conversation.client()), waited_ns, findings);
+        } else if queue.is_some_and(|queue| !queue.is_held && queue.is_stalled) {
+            self.conversation.lose_client(reported_ns, findings);
         }
     }
 

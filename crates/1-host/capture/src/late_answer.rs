@@ -87,7 +87,7 @@ pub(crate) fn refuse(id: SpanId, status: u16, ended: &mut [Span]) {
     }
 }
 
-fn latest(id: SpanId, ended: &mut [Span]) -> Option<&mut Span> {
+pub(crate) fn latest(id: SpanId, ended: &mut [Span]) -> Option<&mut Span> {
     ended.iter_mut().rev().take(LATEST_SPANS).find(|span| span.id == id)
 }
 

@@ -9,6 +9,7 @@ mod connection;
 mod consumers;
 mod copies;
 mod cutter;
+mod departures;
 mod doubts;
 pub mod file;
 mod identity;

@@ -8,7 +8,7 @@ mod tests;
 
 use foldhash::{HashMap, HashSet};
 use reqpath_records::{Breakdown, Endpoint, Kind, MILLISECOND_NS, Span};
-use reqpath_wire::{Call, Ending, Findings, Losses, Names, Side, UNDECIDED_NS_MAX};
+use reqpath_wire::{Call, Ending, Findings, Losses, Names, SLOW_CONNECT_NS, Side, UNDECIDED_NS_MAX};
 
 use self::events::{CLOCK_ERROR_NS, FORESIGHT_NS};
 use crate::closed::Closed;
@@ -16,6 +16,7 @@ use crate::connection::{Connection, Ends, Harvest, UNSENT_NS_MAX};
 use crate::consumers::Consumers;
 use crate::copies::{Place, Sighting, Sightings};
 use crate::cutter::Cutter;
+use crate::departures::Departures;
 use crate::doubts::Doubts;
 use crate::identity::{Identity, Owners};
 use crate::lookups::{DNS_PORT, Lookups};
@@ -32,7 +33,7 @@ use crate::{Options, Report, late_answer};
 const MEMORY_BYTES_MAX: usize = 40 << 20;
 const WARNED_SERVERS_MAX: usize = 100;
 /// A look at a socket is up to about this far ahead of the packets.
-const RING_LAG_NS: i64 = 100 * MILLISECOND_NS;
+pub(crate) const RING_LAG_NS: i64 = 100 * MILLISECOND_NS;
 /// A busy broker may be found with more unread bytes at a few looks in a row, but not at a dozen.
 const BROKER_STALLED_NS_MIN: i64 = 3000 * MILLISECOND_NS;
 
@@ -56,6 +57,7 @@ pub(crate) struct Tracker<I> {
     rejected: Closed<70>,
     unsent: Unsent,
     stranded: Stranded,
+    departures: Departures,
     /// When the attempts with these numbers were left. Their SYNs may still be waiting for a neighbour.
     abandoned: Recent<u32, i64, ATTEMPTS_MAX>,
     /// What began the connections whose other side has not shown: a SYN, by its number, or else data, by the number
@@ -119,6 +121,7 @@ impl<I: Identity> Tracker<I> {
             rejected: Closed::default(),
             unsent: Unsent::default(),
             stranded: Stranded::default(),
+            departures: Departures::default(),
             abandoned: Recent::default(),
             first_packets: HashMap::default(),
             sightings: Sightings::default(),
@@ -203,6 +206,7 @@ impl<I: Identity> Tracker<I> {
     }
 
     fn handle_segment(&mut self, segment: &Segment) {
+        self.departures.handle(segment, &mut self.cutter.waiting);
         let Some(place @ Place { ends, sender }) = self.locate(segment) else { return };
         self.sightings.add(segment, place);
         let connection = self.connections.get_mut(&ends).expect("it was just located");
@@ -222,6 +226,7 @@ impl<I: Identity> Tracker<I> {
         }
         self.harvest.findings.is_handshake_broken = false;
         events::reveal(connection, &mut self.observer, &mut self.identity, &mut self.harvest.findings);
+        let (is_departure, ended_spans) = (connection.is_departure(segment, sender), self.cutter.waiting.len());
         connection.handle(segment, sender, &mut self.identity, &mut self.harvest);
         if let Some(mark) = mark_of(segment, sender, connection, &mut self.harvest.findings)
             && (mark.for_server || self.marks_unknown_callers || connection.conversation.is_recognised())
@@ -231,6 +236,16 @@ impl<I: Identity> Tracker<I> {
             self.cutter.extend(spans.filter(|span| self.marks.admit(span)));
         }
         collector!(self).collect(connection);
+        if is_departure && !connection.conversation.is_request_unfinished() {
+            for span in self.cutter.waiting[ended_spans..].iter().filter(|span| span.kind == Kind::Client) {
+                self.departures.see_span(segment, span, || self.identity.queue(connection.pair()));
+            }
+            if connection.has_been_silent(segment.time_ns, &self.harvest.findings)
+                && let Some(client) = connection.owners(&mut self.identity).client
+            {
+                self.departures.see_silence(segment, client);
+            }
+        }
         for stream in self.harvest.findings.late_resets.drain(..) {
             if let Some(span) = connection.late_answer.see_reset(stream, &mut self.cutter.waiting) {
                 self.doubts.add([span.instance], span.start_ns, span.last_ns());
@@ -322,7 +337,11 @@ impl<I: Identity> Tracker<I> {
             events::reveal(connection, &mut self.observer, &mut self.identity, &mut self.harvest.findings);
             connection.watch_attempt(now_ns, &mut self.identity);
             connection.watch_unheard_call(now_ns, &mut self.identity, &mut self.harvest.findings);
-            connection.watch_backlog(now_ns, &mut self.identity, &mut self.harvest.findings);
+            connection.watch_backlog(
+                [self.cutter.watermark_ns(), now_ns],
+                &mut self.identity,
+                &mut self.harvest.findings,
+            );
             self.doubts.add(connection.client_with_unseen_calls(), self.cutter.watermark_ns(), now_ns);
             let is_kept = connection.tick(now_ns, &mut self.harvest);
             collector!(self).collect(connection);
@@ -368,6 +387,7 @@ impl<I: Identity> Tracker<I> {
         self.rejected.forget_old(now_ns);
         self.unsent.forget_old(now_ns);
         self.count_losses(now_ns);
+        undecided_ns = undecided_ns.min(self.departures.undecided_since_ns().unwrap_or(now_ns));
         self.annotate(now_ns + FORESIGHT_NS, &mut open);
         let signal_ns = self.observer.as_ref().and_then(Observer::undecided_since_ns);
         self.consumers.note_stalls(&stalls);
@@ -411,6 +431,10 @@ impl<I: Identity> Tracker<I> {
         let missed_bytes = std::mem::take(&mut self.harvest.missed_bytes);
         let unnamed_calls = self.harvest.findings.names.take_refused();
         let stranded = self.stranded.take_lost(now_ns);
+        for (client, left_ns) in self.departures.take_ungreeted(now_ns) {
+            self.doubts.add([client], left_ns - SLOW_CONNECT_NS, left_ns + 1);
+            self.cutter.count("ungreeted_connections", 1);
+        }
         self.doubts.take().into_iter().for_each(|loss| self.cutter.declare(loss));
         self.cutter.count("attempts_behind_silent_gateway", stranded);
         self.cutter.count("unparsed_bytes", unparsed_bytes);

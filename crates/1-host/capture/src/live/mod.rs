@@ -8,6 +8,7 @@ mod conntrack;
 mod environment;
 mod evidence;
 mod filter;
+mod hasty;
 mod holders;
 mod hops;
 mod interfaces;

@@ -18,7 +18,7 @@ use crate::unsent::Attempt;
 /// After this long Linux repeats a first SYN, so that timer tells an attempt's age.
 const FIRST_TIMER_NS: i64 = SECOND_NS;
 /// While a neighbour is silent. An attempt that begins after the last look is dated at the kernel's message.
-const LOOKS_APART_NS: i64 = 40 * MILLISECOND_NS;
+pub(super) const LOOKS_APART_NS: i64 = 40 * MILLISECOND_NS;
 /// Offsets into an answer: a header, `struct ndmsg` or `struct rtmsg`, and then the attributes.
 const ANSWER_INTERFACE: usize = HEADER_BYTES + 4;
 const ANSWER_STATE: usize = HEADER_BYTES + 8;
@@ -30,7 +30,7 @@ pub(super) struct Neighbours {
     sockets: Sockets,
     budget: Budget,
     /// Of the last look, if that found a silent neighbour.
-    silent_ns: Option<i64>,
+    pub silent_ns: Option<i64>,
 }
 
 impl Neighbours {

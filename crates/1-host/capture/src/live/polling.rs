@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use socket2::Socket;
 
 use super::clock::SteadyClock;
+use super::hasty::Hasty;
 use super::hops::Hops;
 use super::neighbours::Neighbours;
 use super::owners::HostOwners;
@@ -14,6 +15,7 @@ use crate::tracker::Tracker;
 
 pub(super) struct Polling {
     pub neighbours: Neighbours,
+    hasty: Hasty,
     pub hops: Hops,
     /// For the SYNs and for their answers.
     handshakes: [Socket; 2],
@@ -27,6 +29,7 @@ impl Polling {
         let handshakes = [open(false).map_err(refused)?, open(true).map_err(refused)?];
         owners.watch_handshakes(&handshakes).context("cannot watch handshakes")?;
         Ok(Polling {
+            hasty: Hasty::default(),
             neighbours: Neighbours::open().context("cannot look up neighbours")?,
             hops: Hops::open().context("cannot look up Unix sockets")?,
             handshakes,
@@ -41,7 +44,13 @@ impl Polling {
     }
 
     pub fn find_unsent_attempts(&mut self, tracker: &mut Tracker<HostOwners>, interfaces: &[u32], clock: SteadyClock) {
-        for (attempt, neighbour) in self.neighbours.waiting_attempts(interfaces, clock) {
+        let (silent_ns, attempts) = (self.neighbours.silent_ns, self.neighbours.waiting_attempts(interfaces, clock));
+        let (now_ns, holder_of) = (clock.now_ns(), |inode| tracker.identity.holder_of(inode));
+        let hasty = self.hasty.handle_look(attempts.iter().map(|(attempt, _)| attempt), holder_of, now_ns);
+        if silent_ns.or(self.neighbours.silent_ns).is_some() {
+            tracker.doubts.add(hasty, tracker.cutter.watermark_ns(), now_ns);
+        }
+        for (attempt, neighbour) in attempts {
             if neighbour == attempt.server.ip() {
                 tracker.see_unsent(&attempt, clock.now_ns());
             } else {

@@ -2,8 +2,11 @@ use reqpath_probe::{Action, Event, gone};
 use reqpath_records::{Instance, MILLISECOND_NS, SECOND_NS};
 
 use super::*;
-use crate::identity::{End, Pair};
+use crate::identity::{End, Pair, Queue};
 use crate::unsent::Attempt;
+
+/// A socket to this port is found closed with bytes in it, and one to the next open.
+const CLOSED_PORT: u16 = 8000;
 
 /// Every client is this host's, and its socket has gone.
 struct Clients;
@@ -15,6 +18,11 @@ impl Identity for Clients {
 
     fn is_dialling(&mut self, _: Pair) -> Option<bool> {
         Some(false)
+    }
+
+    fn queue(&mut self, pair: Pair) -> Option<Queue> {
+        let is_held = [false, true].get(usize::from(pair.server.port.wrapping_sub(CLOSED_PORT)));
+        is_held.map(|&is_held| Queue { bytes: 9000, is_held, is_stalled: true })
     }
 
     fn listens(&mut self, _: Endpoint) -> bool {
@@ -243,6 +251,46 @@ fn a_request_that_a_probe_knows_only_by_its_length_has_the_outcome_of_its_answer
     spans.extend(tracker.finish(3 * SECOND_NS).batch.spans);
     let calls = spans.iter().map(|it| (it.method.as_str(), it.status, it.req_bytes, it.last_ns() - it.start_ns));
     assert_eq!(Vec::from_iter(calls), [("unknown", 500, 90, 700 * MILLISECOND_NS)]);
+}
+
+#[test]
+fn such_a_request_is_a_counted_loss_if_no_answer_comes() {
+    let preface: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+    for earlier in [&b""[..], preface, b"GET / HTTP/1.1\r\n\r\n"] {
+        let options = Options::new("host".into());
+        let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+        let (client, seq) =
+            (Event { socket: 1, ports: [40_000, 80], is_hidden: true, ..Event::default() }, earlier.len() as u32);
+        let events = [
+            (Action::Connect, Event { seq: u32::MAX, ..client }, &[][..]),
+            (Action::Payload, Event { len: seq, ..client }, earlier),
+            (Action::Write, Event { seq, len: 90, ..client }, &[]),
+            (Action::Splice, Event { seq, len: 90, ..client }, &[]),
+        ];
+        for (action, event, payload) in events.into_iter().filter(|it| it.0 != Action::Payload || seq > 0) {
+            tracker.observer.get_or_insert_default().handle(&Event { action, time_ns: SECOND_NS, ..event }, payload);
+        }
+        let report = tracker.cut(2 * SECOND_NS);
+        assert_eq!(
+            (report.batch.coverage.unwrap().losses.len(), report.unseen.get("unparsed_bytes")),
+            (1, Some(&90)),
+            "{seq}"
+        );
+    }
+}
+
+#[test]
+fn an_upload_whose_socket_is_first_found_closed_ends_with_no_outcome() {
+    let upload = [&b"POST / HTTP/1.1\r\nContent-Length: 20000\r\n\r\n"[..], &[0; 20_000]].concat();
+    for (port, spans) in [(CLOSED_PORT, 1), (CLOSED_PORT + 1, 0)] {
+        let options = Options::new("host".into());
+        let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+        let sent =
+            Segment::of_socket([40_000, port].map(|port| Endpoint::new([10, 0, 0, 1].into(), port)), 1, SECOND_NS);
+        tracker.handle_segment(&Segment { payload: &upload, ack: Some(1), ..sent });
+        let ended = Vec::from_iter(tracker.cut(3 * SECOND_NS).batch.spans.iter().map(|span| (span.end_ns, span.error)));
+        assert_eq!(ended, vec![(Some(SECOND_NS), None); spans]);
+    }
 }
 
 /// The status and failure of a call that its server answers so and closes after 50 ms. Its client may half-close first.

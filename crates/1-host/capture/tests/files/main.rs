@@ -3,6 +3,7 @@
 mod attempts;
 mod copies;
 mod databases;
+mod departures;
 mod formats;
 mod http1;
 mod http2;

@@ -112,7 +112,7 @@ impl Conversation {
         };
     }
 
-    fn is_request_unfinished(&self) -> bool {
+    pub fn is_request_unfinished(&self) -> bool {
         let State::Reading { parser, framers: [client, _], .. } = &self.state else { return false };
         client.is_in_step() && (!client.is_between_units() || parser.is_request_unfinished())
     }
@@ -164,6 +164,20 @@ impl Conversation {
             }
         }
         calls.abandon_from(0);
+    }
+
+    /// The client has closed, and may have wanted no answer. So its spans end with its last bytes, and have no outcome.
+    pub fn lose_client(&mut self, reported_ns: i64, findings: &mut Findings) {
+        let end_ns = Some(self.last_request_ns.max(reported_ns));
+        for call in self.open.iter_mut().filter(|call| call.for_client) {
+            findings.finished.push(Call {
+                end_ns,
+                error: call.error.filter(|failed| *failed),
+                for_server: false,
+                ..*call
+            });
+            call.for_client = false;
+        }
     }
 
     /// The client's spans end now. The server's go on, as the server may still answer.
