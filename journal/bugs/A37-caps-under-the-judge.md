@@ -28,3 +28,25 @@ On four seeds the nine fell to one, which had traded a call and was rated 0.992,
 The test is `a_request_in_a_crowd_is_not_sure_without_a_call_that_its_method_always_makes`.
 
 From 0.99 to 0.997, 10 to 16 requests of a run are inexact where their ratings admit about 280. So the rest are calibrated, the judge still allows none, and the scenarios keep their mark.
+
+## Requests that had traded a call
+
+The band was calibrated only as a whole. Most of those that still lacked a call had been held up for 4 to 50 ms, and had then taken a neighbour's like call. Dozens of requests claim each unwanted call, so their shares were tiny.
+What singles them out is the number of *substitutes*: unwanted like calls that were sent about as soon after the same input, or returned in time for the same output.
+
+These are the requests over 0.99 of `busy`'s four crowded processes, on seeds 101 to 104, at efforts of 0.3 and 0.5.
+
+| Substitutes | 0 | 1 | 2 or 3 | 4 to 7 | More |
+| --- | --- | --- | --- | --- | --- |
+| Requests | 284,749 | 7,535 | 1,809 | 825 | 469 |
+| Inexact | 160 | 38 | 32 | 38 | 57 |
+| As their ratings admitted | 1,379 | 46 | 11 | 5 | 3 |
+
+Each substitute now counts for 0.6%. That is the mean over those runs (0.76%) and the same seeds at full effort (0.16%).
+The test is `a_held_up_request_in_a_crowd_is_doubted_for_the_unwanted_calls_that_could_replace_its_own`.
+
+**Tried in vain.** Multiplying the rating by that chance, where it now takes the lower of the two. The mean log loss on ten other inputs rose from 0.04966 to 0.04969, since most requests are rated too low.
+A long gap alone, or a substitute that a rival wants, marks no group that is rated too high.
+
+**Left.** Of the 11 requests over 0.99 whose call found no parent, 4 had one substitute or none. Such requests are inexact 0.07% of the time, so a true rating is over 0.99, and the judge allows not one miss there.
+Only a cap would pass it every time. Waiting for every rival that wants a like call would delay nearly half of a crowd's requests.

@@ -282,11 +282,13 @@ pub fn traces<'a>(hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>) -> Strin
 /// The last holds the bands of confidence against the truth.
 pub fn robbed<'a>(hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>, from_ns: i64) -> String {
     const BANDS: [f32; 5] = [0.997, 0.99, 0.97, 0.9, 0.0];
-    let (mut lines, mut bands) = (String::new(), [[0.0; 2]; BANDS.len()]);
+    let (mut lines, mut bands, mut log_loss) = (String::new(), [[0.0; 2]; BANDS.len()], Mean::default());
     for (host, outcome @ Outcome { fates, .. }) in hosts {
         let spoiled = outcome.spoiled(host);
         for (request, fate) in host.spans.iter().zip(fates).filter(|it| it.0.kind == Kind::Server) {
             let band = &mut bands[BANDS.partition_point(|&least| least > fate.confidence)];
+            let said = if spoiled.contains(&request.id) { 1.0 - fate.confidence } else { fate.confidence };
+            log_loss.add(-said.max(1e-3).ln());
             *band = [band[0] + f64::from(spoiled.contains(&request.id)), band[1] + f64::from(1.0 - fate.confidence)];
         }
         let places = FxHashMap::from_iter(host.spans.iter().enumerate().map(|(place, span)| (span.id, place)));
@@ -300,5 +302,6 @@ pub fn robbed<'a>(hosts: impl Iterator<Item = (&'a Host, &'a Outcome)>, from_ns:
             }
         }
     }
-    lines + &format!("  requests from {BANDS:?}, inexact and admitted: {bands:.0?}\n")
+    let log_loss = log_loss.percent() / 100.0;
+    lines + &format!("  requests from {BANDS:?}, inexact and admitted: {bands:.0?}, log loss {log_loss:.5}\n")
 }

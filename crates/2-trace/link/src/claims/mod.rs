@@ -31,8 +31,15 @@ const TWIN_GAPS: i64 = 4;
 const UNBID_NS_MAX: u64 = SECOND_NS as u64 / 2;
 /// In a crowd, so many requests fit a stray call well by chance for each that made one.
 const CHANCE_FITS: f32 = 7.0;
+/// In a crowd: the chance that a request has traded a call, for each unwanted one that could stand in for one of its own.
+const TRADES_PER_SUBSTITUTE: f32 = 0.006;
+const SUBSTITUTES_MAX: usize = 12;
 /// A call is forgotten this long after the last claim on it.
 const CLAIMED_NS_MAX: u64 = 30 * SECOND_NS as u64;
+
+fn is_crowd(window: &Window) -> bool {
+    window.undecided_requests().nth(CROWD_MIN).is_some()
+}
 
 /// A call, and the weights of its possible causes.
 struct Claimed {
@@ -135,7 +142,7 @@ impl Claims {
         if loose.is_empty() {
             return;
         }
-        let shortfalls = self.record.shortfalls();
+        let (shortfalls, is_crowd) = (self.record.shortfalls(), is_crowd(window));
         for mut fragment in window.fragments.split_off(first) {
             let mut claims = Vec::new();
             if let Fragment::Request { request, calls, confidence } = &mut fragment {
@@ -145,6 +152,8 @@ impl Claims {
                         *confidence = confidence.min(1.0 - risk);
                     }
                 }
+                let substitutes = if is_crowd { loose.substitutes_in(request, calls, reach_ns) } else { 0 };
+                *confidence = confidence.min(1.0 - TRADES_PER_SUBSTITUTE * substitutes.min(SUBSTITUTES_MAX) as f32);
                 let paused = loose.in_pauses_of(request, calls).map(|(call, fit)| (call, (fit, false)));
                 let others = loose.strays_in(request).chain(loose.twins_of(calls, reach_ns));
                 for (call, (fit, is_twin)) in
@@ -220,8 +229,7 @@ impl Claims {
         let now_ns = horizon.watermark_ns;
         let risk =
             |claim: &Claim| self.calls.get(&claim.call).map_or(0.0, |call| claim.risk(call, &self.record, now_ns));
-        let is_crowd = !self.held.is_empty() && window.undecided_requests().nth(CROWD_MIN).is_some();
-        let chance_fits = if is_crowd { CHANCE_FITS } else { 0.0 };
+        let chance_fits = if !self.held.is_empty() && is_crowd(window) { CHANCE_FITS } else { 0.0 };
         let stays = |it: &Claimant| {
             let Fragment::Request { request, confidence, .. } = &it.fragment else { return false };
             // A failed request goes in the same step as the calls that outlive it.

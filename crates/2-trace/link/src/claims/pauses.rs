@@ -18,6 +18,8 @@ const NEAREST_CALLS: usize = 16;
 const PARALLEL_FACTOR: f32 = 0.05;
 /// A process that has more within one request is rated by its losses.
 const STRAYS_MAX: usize = 64;
+/// A longer gap is a wait of the request's own, which its plan knows.
+const HELD_UP_NS_MAX: i64 = SECOND_NS / 10;
 /// So many are looked through for one that a request is short of.
 const SOUGHT_MAX: usize = 1024;
 
@@ -115,6 +117,32 @@ impl LooseCalls {
     /// Those within a request that no other wants.
     pub fn strays_in(&self, request: &Span) -> impl Iterator<Item = Loose> {
         first_within(&self.strays, request, STRAYS_MAX)
+    }
+
+    /// How often one of those could stand in for a like call of the request: it was sent about as soon after the same input,
+    /// or returned in time for the same output. A request that was held up has many, and its own times single out none.
+    pub fn substitutes_in(&self, request: &Span, calls: &[Call], reach_ns: i64) -> usize {
+        let own = |until_ns: i64| {
+            let begun = &calls[..calls.partition_point(|it| it.span.start_ns < until_ns)];
+            begun.iter().rev().take(NEAREST_CALLS).map(|it| &it.span)
+        };
+        let input_of =
+            |output_ns: i64| own(output_ns).filter(|it| it.last_ns() <= output_ns).max_by_key(|it| it.last_ns());
+        let count = |stray: Loose| {
+            let is_like = |it: &Span| it.method == stray.method && it.facts.observed.or(it.shares).is_none();
+            let input_ns = clamp_time(input_of(stray.start_ns).map_or(request.start_ns, Span::last_ns));
+            let later = &calls[calls.partition_point(|it| it.span.start_ns < input_ns.midpoint(stray.start_ns))..];
+            let mut answers = later.iter().take(NEAREST_CALLS).map(|it| &it.span).take_while(|it| {
+                clamp_time(it.start_ns) - input_ns < HELD_UP_NS_MAX
+                    && input_of(it.start_ns).is_none_or(|it| it.last_ns() <= input_ns)
+            });
+            let output = calls.get(calls.partition_point(|it| it.span.start_ns < stray.end_ns));
+            let output_ns = clamp_time(output.map_or(request.last_ns(), |it| it.span.start_ns));
+            let is_timely = |it: &Span| (output_ns - HELD_UP_NS_MAX..=stray.end_ns + reach_ns).contains(&it.last_ns());
+            usize::from(answers.any(is_like))
+                + usize::from(input_of(output_ns).is_some_and(|it| is_like(it) && is_timely(it)))
+        };
+        self.strays_in(request).map(count).sum()
     }
 
     /// Whether one of this method lies within a request, wanted or not.

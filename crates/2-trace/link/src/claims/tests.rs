@@ -72,3 +72,33 @@ fn it_holds_progress_back_until_it_is_announced_once() {
     assert_eq!([1, 2].map(|ns| claims.announce(request.start_ns + ns, &mut unfinished)), [i64::MAX; 2]);
     assert_eq!([unfinished, claims.announced().collect()], [[request]; 2]);
 }
+
+/// Its one call began after 20 ms. Ten like ones that nobody wants began from `strays_from_ms` on, and ended far from any message of its own.
+fn confidence_when_held_up(open_requests: i64, strays_from_ms: i64) -> f32 {
+    let at = |ms: i64| SECOND_NS + ms * MILLISECOND_NS;
+    let own = [span(Kind::Server, at(0), at(200) + 100_000), span(Kind::Client, at(20), at(200))];
+    let strays = (0..10).map(|ms| span(Kind::Client, at(strays_from_ms + ms) + 1, at(100)));
+    let open = Vec::from_iter((1..=open_requests).map(|ns| Span { end_ns: None, ..span(Kind::Server, ns, 0) }));
+    let (mut window, mut changes, mut claims) = (Window::default(), Changes::default(), Claims::default());
+    let finished = Vec::from_iter(own.into_iter().chain(strays));
+    window.admit(&Vec::from_iter(&finished), &Vec::from_iter(&open), &mut changes);
+    changes.admitted[2..12].iter().for_each(|&stray| window.note_wanted(stray, 0.0));
+    window.link(changes.admitted[1], changes.admitted[0], Inference { confidence: 0.999, runners_up: Box::default() });
+    window.release(changes.admitted[0], 0.998);
+    // The crowd's other requests have claimed them already.
+    for stray in &finished[2..] {
+        let [claimed_ns, sent_ns] = [at(0); 2];
+        let claimed =
+            Claimed { sent_ns, claimed_ns, claims: 1e6, rival: 0.0, no_request: 0.0, wanted: 0.0, misplaced: None };
+        claims.calls.insert(stray.id, claimed);
+    }
+    claims.follow(&mut window, 0, Horizon { watermark_ns: at(1500), is_final: false, effort: 1.0 }, 100_000);
+    let Some(Fragment::Request { confidence, .. }) = window.fragments.pop() else { panic!("it stayed") };
+    confidence
+}
+
+#[test]
+fn a_held_up_request_in_a_crowd_is_doubted_for_the_unwanted_calls_that_could_replace_its_own() {
+    assert!((0.9..0.96).contains(&confidence_when_held_up(40, 15)));
+    assert_eq!([confidence_when_held_up(40, 50), confidence_when_held_up(3, 15)], [0.998; 2]);
+}
