@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::text::{Text, parse_hex, serialize_as_text, with_hex};
 use crate::wire::{Reader, Writer};
-use crate::{DecodeError, Endpoint, Exchange, Labels, Name, Outcome, Protocol, Rule, Span, SpanId};
+use crate::{DecodeError, Endpoint, Exchange, Kin, Labels, Name, Outcome, Protocol, Rule, Span, SpanId};
 
 /// What an agent observed of a span beyond its packets' times and sizes. Each is absent where it is unknown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +34,9 @@ pub struct Facts {
     pub observed: Option<SpanId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub observed_by: Option<Rule>,
+    /// Not stored.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub observed_as: Option<Kin>,
     /// From `start_ns` to when the process read the request, or wrote it, which makes this negative.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub start_lag_us: Option<i32>,
@@ -64,7 +67,7 @@ impl Facts {
 
     /// Without those that only serve to build the tree.
     pub fn stored(self) -> Facts {
-        Facts { observed: None, made_lag_us: None, ..self }
+        Facts { observed: None, observed_as: None, made_lag_us: None, ..self }
     }
 }
 
@@ -93,7 +96,7 @@ macro_rules! repeating {
 }
 
 /// A field's tag is its place here.
-const REPEATING: [Repeating; 7] = [
+const REPEATING: [Repeating; 8] = [
     repeating!(protocol),
     repeating!(outcome),
     repeating!(exchange),
@@ -103,6 +106,7 @@ const REPEATING: [Repeating; 7] = [
     repeating!(labels, |out: &mut Writer, it: Labels| out.name(it.name()), |input, intern| Labels::of_name(intern(
         input.text()?
     )?)),
+    repeating!(observed_as),
 ];
 
 /// A field that differs from span to span, as a number. Both functions are given the span's id.

@@ -61,7 +61,7 @@ pub use trace_line::TraceLine;
 pub use trouble::Trouble;
 pub use uncovered::{BatchEnd, Lapse, Uncovered};
 pub use view::{KnownHost, SEATS, SECTORS, Seat, Seats, View};
-pub use vocabulary::{Exchange, Outcome, Protocol, Rule};
+pub use vocabulary::{Exchange, Kin, Outcome, Protocol, Rule};
 
 pub const MILLISECOND_NS: i64 = 1_000_000;
 pub const SECOND_NS: i64 = 1_000_000_000;

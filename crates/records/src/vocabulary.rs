@@ -137,3 +137,15 @@ vocabulary! {
         Unproven = 9 "unproven",
     }
 }
+
+vocabulary! {
+    /// What a call's observed parent is, unless it is a request that was open.
+    Kin {
+        /// A request that had been answered.
+        Answered = 1 "answered",
+        /// The start of a chain of calls, which may be background work.
+        Chain = 2 "chain",
+        /// None is named. Its task has outlived a request, and may work for that or for a later one.
+        Doubtful = 3 "doubtful",
+    }
+}

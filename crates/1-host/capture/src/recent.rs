@@ -25,6 +25,10 @@ impl<Key: Copy + Eq + Hash, Value, const KEPT: usize> Recent<Key, Value, KEPT> {
         self.young.values().chain(self.old.values())
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.young.is_empty() && self.old.is_empty()
+    }
+
     /// Counts as a use.
     pub fn get_mut(&mut self, key: Key) -> Option<&mut Value> {
         self.refresh(key);
@@ -46,10 +50,19 @@ impl<Key: Copy + Eq + Hash, Value, const KEPT: usize> Recent<Key, Value, KEPT> {
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(&Value) -> bool) {
-        for generation in [&mut self.young, &mut self.old] {
+        self.extract_if(|value| !is_kept(value), |_, _| {});
+    }
+
+    pub fn extract_if(&mut self, leaves: impl Fn(&Value) -> bool, mut take: impl FnMut(Key, Value)) {
+        for generation in [&mut self.old, &mut self.young] {
             generation.shrink_to(2 * generation.len());
-            generation.retain(|_, value| is_kept(value));
+            generation.extract_if(|_, value| leaves(value)).for_each(|(key, value)| take(key, value));
         }
+    }
+
+    /// Forgets what has not been used since the last time.
+    pub fn age(&mut self) {
+        self.old = std::mem::take(&mut self.young);
     }
 
     fn refresh(&mut self, key: Key) {

@@ -2,8 +2,9 @@
 //! while several messages wait. A message is marked too if it may lack such a call.
 //!
 //! Their threads and times fit both alike, so an engine that is sure of one has only its habit to go by.
+//! Nor is a call sure background work if its agent saw that it stems from a request.
 
-use reqpath_records::{Call, Fragment, Rule, Span, SpanId};
+use reqpath_records::{Call, Fragment, Kin, Parentless, Rule, Span, SpanId};
 
 use crate::share::Share;
 
@@ -30,19 +31,30 @@ impl Unproven {
                         *confidence = confidence.min(CONFIDENCE);
                     }
                     for call in calls {
-                        *confidence = confidence.min(self.discount(call, request.id));
+                        *confidence = confidence.min(self.discount(call, request.id, is_unproven(&call.span)));
                     }
                 }
-                Fragment::Detached { call, cause, .. } => _ = self.discount(call, *cause),
+                Fragment::Detached { call, cause, .. } => {
+                    // Timing takes a worker's next job for the rest of its last.
+                    let is_doubtful = call.span.facts.observed_as == Some(Kin::Doubtful);
+                    self.discount(call, *cause, is_doubtful || is_unproven(&call.span));
+                }
+                Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::Unproven) } => {
+                    match (call.facts.observed, call.facts.observed_as) {
+                        (_, Some(Kin::Doubtful)) => *why = Parentless::Unproven,
+                        (Some(_), None | Some(Kin::Answered)) => *why = Parentless::NotFound,
+                        _ => {}
+                    }
+                }
                 _ => {}
             }
         }
     }
 
     /// Gives the most that its request's confidence can be.
-    fn discount(&mut self, call: &mut Call, request: SpanId) -> f32 {
+    fn discount(&mut self, call: &mut Call, request: SpanId, is_unproven: bool) -> f32 {
         self.0.add(1.0, 0.0);
-        if !is_unproven(&call.span) || call.span.shares == Some(request) {
+        if !is_unproven || call.span.shares == Some(request) {
             return 1.0;
         }
         self.0.add(0.0, (1.0 - CONFIDENCE) * call.inference.confidence);

@@ -260,6 +260,7 @@ impl Consumers {
                 self.claims.get(span.id).filter(|claim| claim.rule.is_some() && span.kind == Kind::Client)
             {
                 (span.facts.observed, span.facts.observed_by) = (Some(claim.message), claim.rule);
+                span.facts.observed_as = None;
             }
         }
         for span in ended.iter().filter(|span| is_message(span)) {

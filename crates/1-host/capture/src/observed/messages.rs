@@ -138,8 +138,9 @@ impl Notes {
         let lag_us = |at_ns: i64, wire_ns: i64| i32::try_from((at_ns - wire_ns) / 1000).ok().filter(|_| at_ns != 0);
         span.facts.start_lag_us = lag_us(request_ns, span.start_ns);
         span.facts.end_lag_us = span.end_ns.and_then(|end_ns| lag_us(response_ns, end_ns));
-        (span.facts.observed, span.facts.observed_by) = link.filter(|(first, _)| *first != span.id).unzip();
-        span.facts.observed_by = link.map(|it| it.1).filter(|rule| *rule == Rule::Unproven).or(span.facts.observed_by);
+        span.facts.observed = link.map(|it| it.first).filter(|&first| first != span.id);
+        span.facts.observed_by = link.filter(|it| it.first != span.id || it.rule == Rule::Unproven).map(|it| it.rule);
+        span.facts.observed_as = link.and_then(|it| it.kin).filter(|_| span.kind == Kind::Client);
         // The other of the two goes on naming the worker.
         if writer != 0 {
             *if span.kind == Kind::Client { &mut span.thread } else { &mut span.end_thread } = writer;

@@ -97,7 +97,7 @@ impl Flow {
             None if traits.is_only_background() && !self.intake.is_unprobed(call) => None,
             Some(_) if traits.audit.error() > ERROR_MAX => return None,
             Some(request) if spell.requests.contains_key(&request) => Some(request),
-            other => Some(self.names.get(other?)?.request?),
+            _ => Some(self.names.request_of(call)?),
         };
         Some(PlainCall { slot, class, cause })
     }

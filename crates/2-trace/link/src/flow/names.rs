@@ -1,6 +1,6 @@
 //! Finds the spans that evidence names.
 
-use reqpath_records::{Span, SpanId};
+use reqpath_records::{Kin, Span, SpanId};
 use rustc_hash::FxHashMap;
 
 use super::graph::NodeId;
@@ -33,6 +33,12 @@ impl Names {
 
     pub fn is_abandoned(&self, request: SpanId) -> bool {
         self.get(request).is_some_and(|named| named.is_abandoned)
+    }
+
+    /// The request that a call names. One that was answered may be long forgotten, or have had another matcher.
+    pub fn request_of(&self, call: &Span) -> Option<SpanId> {
+        let other = call.facts.observed?;
+        if call.facts.observed_as == Some(Kin::Answered) { Some(other) } else { self.get(other)?.request }
     }
 
     pub fn get(&self, span: SpanId) -> Option<Named> {

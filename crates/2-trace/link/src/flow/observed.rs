@@ -7,7 +7,7 @@
 //! given to the wrong request often outlives it. So does one that was not awaited, but then nothing reacts to its reply.
 //! This only lowers confidences. A rule is given up when timing has better answers, which the crate's `audit` finds out.
 
-use reqpath_records::{Kind, Rule, Span, SpanId};
+use reqpath_records::{Kin, Kind, Rule, Span, SpanId};
 
 use super::Flow;
 use super::decide::Link;
@@ -39,6 +39,8 @@ pub struct Observation {
     /// Its request, which may have left.
     pub cause: Option<SpanId>,
     request: RequestId,
+    /// Its agent has followed its task beyond the response, so that it outlives its request proves nothing.
+    is_left_over: bool,
     /// When its reply came. The time at which that was read may be a guess, which proves nothing against a rule.
     pub replied_ns: i64,
     /// While that is not known: the first call of its group, the one before it, and in the first the last.
@@ -162,12 +164,13 @@ impl Flow {
 
     pub(super) fn observe_call(&mut self, id: NodeId, call: &Span) {
         let Some(other) = call.facts.observed.filter(|&other| other != call.id && !self.is_blind) else { return };
-        let named = self.names.get(other);
-        if let Some(cause) = named.and_then(|named| named.request) {
+        if let Some(cause) = self.names.request_of(call) {
+            self.graph.nodes[id].observed.is_left_over =
+                call.facts.observed_as == Some(Kin::Answered) && call.facts.observed_by != Some(Rule::LastRead);
             return self.give_cause(id, cause);
         }
         let nodes = &mut self.graph.nodes;
-        match named.map(|named| named.node).filter(|&node| nodes.has(node)) {
+        match self.names.get(other).map(|named| named.node).filter(|&node| nodes.has(node)) {
             Some(node) => {
                 let first = Some(nodes[node].observed.first).filter(|&first| nodes.has(first)).unwrap_or(node);
                 let previous = std::mem::replace(&mut nodes[first].observed.last, id).max(first);
@@ -234,7 +237,7 @@ impl Flow {
     pub(super) fn audit_input(&mut self, id: NodeId) {
         self.close_audit(false);
         let (graph, node) = (&self.graph, &self.graph.nodes[id]);
-        if let Some(cause) = node.observed.cause {
+        if let Some(cause) = node.observed.cause.filter(|_| !node.observed.is_left_over) {
             let responses = graph.clock.responses.wrapping_sub(node.sent.responses) as f32 * node.guess;
             let (audit, exposure) = (&mut self.model.classes[node.class].audit, responses / (1.0 + responses));
             audit.caught.add_fading(exposure, 0.0, MEMORY_CHANCES);
@@ -257,7 +260,9 @@ impl Flow {
         let has_trigger = others.map(|(_, edge)| edge.belief).sum::<f32>() > 0.5;
         // Work that goes on after its response reacts to its own replies.
         let goes_on = graph.nodes.get(suspect).is_some_and(|it| it.observed.cause == node.observed.cause);
-        self.close_audit(!has_trigger && !goes_on);
+        // Such work begins with no trigger.
+        let is_late = node.observed.cause.is_some() && !node.is_anchor;
+        self.close_audit(!has_trigger && !goes_on && !is_late);
     }
 
     fn close_audit(&mut self, was_reacted_to: bool) {

@@ -18,12 +18,14 @@ use crate::window::clamp_time;
 pub const NEAR_NS: i64 = 32 * SECOND_NS;
 /// Few classes of lone calls are late calls.
 const PRIOR: Prior = Prior {
-    lags_ns: &[(TRAILING_NS..NEAR_NS, 1.0), (NEAR_NS..86_400 * SECOND_NS, 0.5)],
+    lags_ns: &[(PROMPT_NS_MIN..TRAILING_NS, 0.3), (TRAILING_NS..NEAR_NS, 1.0), (NEAR_NS..86_400 * SECOND_NS, 0.5)],
     sharp_chance_max: 0.1,
     background: 0.8,
     odds: 0.01,
     odds_min: 1e-3,
 };
+/// The flow takes no call after a response, and beside observed calls a prompt one is left alone too.
+const PROMPT_NS_MIN: i64 = 50_000;
 const LESSONS_PER_ROUND_MAX: usize = 16;
 const MEMORY_ROUNDS: f32 = 200.0;
 const SEQUEL_SHARE_MIN: f32 = 0.3;

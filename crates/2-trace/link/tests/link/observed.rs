@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use reqpath_records::{Fragment, Kind, Parentless, Rule, Span, SpanId};
+use reqpath_records::{Fragment, Kin, Kind, Parentless, Rule, Span, SpanId};
 
 use crate::process::{EPOCH_NS, Process, assert_at_least, ms, serve_shop};
 
@@ -311,17 +311,41 @@ fn with_late_calls(per_second: f64, lag_ms: f64) -> Process {
 }
 
 #[test]
-#[should_panic(expected = "pass for background work")]
-fn known_issue_an_observed_call_whose_request_is_forgotten_is_no_background_work() {
+fn an_observed_call_whose_request_is_forgotten_is_no_background_work() {
     let is_disowned = |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::Background, .. });
     let disowned = with_late_calls(350.0, 10_000.0).link().fragments.iter().filter(is_disowned).count();
     assert!(disowned == 0, "{disowned} pass for background work");
 }
 
-/// As after FastAPI's `BackgroundTasks`, whose work the agent drops at the response.
 #[test]
-#[should_panic(expected = "pass for background work")]
-fn known_issue_a_late_call_that_probes_do_not_follow_is_linked_by_timing() {
+fn a_call_goes_to_the_answered_request_that_it_names_though_the_matcher_never_saw_that() {
+    let mut process = with_late_calls(400.0, 9_000.0);
+    let late = process.spans.iter_mut().filter(|span| span.method.as_str() == "audit");
+    late.for_each(|call| call.facts.observed_as = Some(Kin::Answered));
+    process.spans.retain(|span| span.method.as_str() == "audit" || span.last_ns() > EPOCH_NS + ms(8e3));
+    let outcome = process.link();
+    assert_at_least(outcome.percent_right(|call| call.method.as_str() == "audit"), 100.0);
+    outcome.assert_right_and_sure_from(9.0);
+}
+
+#[test]
+fn a_job_whose_calls_name_its_first_is_background_work_unless_its_agent_doubts_that() {
+    for (kin, expected) in [(Kin::Chain, Parentless::Background), (Kin::Doubtful, Parentless::Unproven)] {
+        let mut process = with_late_calls(50.0, 100.0);
+        for tick in 0..200 {
+            process.background("ping", EPOCH_NS + tick * ms(100.0));
+            let call = process.spans.last_mut().unwrap();
+            observe(call, (kin == Kin::Chain).then_some(SpanId(7)));
+            call.facts.observed_as = Some(kin);
+        }
+        let is_expected = |it: &&Fragment| matches!(it, Fragment::Lone { why, .. } if *why == expected);
+        assert_at_least(process.link().fragments.iter().filter(is_expected).count() as f64 / 2.0, 95.0);
+    }
+}
+
+/// As from a thread that a request starts.
+#[test]
+fn a_late_call_that_probes_do_not_follow_is_linked_by_timing() {
     let mut process = with_late_calls(200.0, 0.8);
     for span in &mut process.spans {
         (span.facts.start_lag_us, span.facts.end_lag_us) = (Some(0), Some(0));

@@ -10,6 +10,7 @@ use reqpath_probe::{Action, Event};
 use reqpath_records::Rule;
 
 use super::ledger::{Ledger, Work};
+use super::proof::Credit;
 use super::{Act, Follow, KEPT, Message};
 use crate::recent::Recent;
 
@@ -32,11 +33,15 @@ struct Task {
     /// It is older than the probes, and has not itself read or answered. It may be a listener whose other connections
     /// have yet to answer, so it is no branch's top.
     is_unknown: Cell<bool>,
+    /// A task that stems from it has read or answered.
+    has_heirs: Cell<bool>,
     /// Counting those of its descendants.
     answers: Cell<Answers>,
     /// Of the whole branch, if this is its top.
     work: Cell<Option<Work>>,
     answered_ns: Cell<i64>,
+    /// The request that it has itself answered last, and when that was read.
+    answered: Cell<Option<(Work, i64)>>,
 }
 
 impl Task {
@@ -54,21 +59,41 @@ impl Task {
         let mut aside = self.lineage().take_while(|task| task.answers.get() == Answers::None);
         aside.any(|task| task.made_ns < branch.answered_ns.get())
     }
+
+    /// The answered request whose task it is, or stems from. A task that was made after that read serves no other.
+    fn outlived(&self) -> Option<Work> {
+        let server = self.lineage().find(|task| task.answers.get() != Answers::None)?;
+        let (work, _) = server.answered.get().filter(|&(_, read_ns)| read_ns <= server.made_ns)?;
+        let task = (!std::ptr::eq(server, self)).then_some(self.made_ns);
+        (!server.has_heirs.get()).then_some(Work { task, ..work })
+    }
 }
 
 #[derive(Default)]
-pub(super) struct Ancestry(Recent<u64, Rc<Task>, KEPT>);
+pub(super) struct Ancestry {
+    tasks: Recent<u64, Rc<Task>, KEPT>,
+    /// That a task which stems from an answered request does not serve later ones.
+    keeps_apart: Credit,
+}
 
 impl Ancestry {
     fn task(&mut self, id: u64) -> Option<&Rc<Task>> {
         let old = || Rc::new(Task { is_unknown: true.into(), ..Task::default() });
-        (id != 0).then(|| &*self.0.get_or_insert_with(id, old))
+        (id != 0).then(|| &*self.tasks.get_or_insert_with(id, old))
+    }
+
+    fn note_response(&mut self, event: &Event, answered: Option<(Work, i64)>) {
+        let Some(task) = self.task(event.task) else { return };
+        let is_apart = task.outlived().is_none();
+        task.answered.set(answered);
+        self.keeps_apart.record(is_apart);
     }
 
     /// For a read or a write of a client's connection.
     fn branch_of(&mut self, event: &Event) -> Option<&Task> {
         let (task, own) = (self.task(event.task)?, Answers::Socket(event.socket));
         task.is_unknown.set(false);
+        task.lineage().skip(1).for_each(|maker| maker.has_heirs.set(true));
         for task in task.lineage() {
             task.answers.update(|answers| if [Answers::None, own].contains(&answers) { own } else { Answers::Several });
         }
@@ -85,10 +110,17 @@ impl Follow for Ancestry {
         for message in messages {
             let task = self.task(event.task).map(|task| task.made_ns);
             if act == Act::Respond {
+                let own = Work::of_request(message);
+                self.note_response(event, ledger.read_ns(&own).map(|read_ns| (own, read_ns)));
                 let branch = self.branch_of(event).inspect(|branch| branch.answered_ns.set(event.time_ns));
                 ledger.respond(message, branch.and_then(|it| it.work.take()).map(|work| Work { task, ..work }));
             } else if act == Act::TakeRequests {
                 self.branch_of(event).inspect(|branch| branch.work.set(Some(Work::of_request(message))));
+            } else if act == Act::Call
+                && self.keeps_apart.holds()
+                && let Some(work) = self.task(event.task).and_then(|task| task.outlived())
+            {
+                ledger.call(message, work);
             } else if act == Act::Call
                 && let Some(caller) = self.task(event.task)
                 && let Some(branch) = caller.branch().filter(|branch| !caller.is_left_over(branch))
@@ -106,7 +138,7 @@ impl Follow for Ancestry {
                     Rc::new(Task { depth, maker, made_ns: event.time_ns, ..Task::default() })
                 }
             };
-            self.0.insert(event.task, task);
+            self.tasks.insert(event.task, task);
         }
     }
 }

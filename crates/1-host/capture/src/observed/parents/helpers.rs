@@ -108,6 +108,8 @@ impl Class {
 pub(super) struct Helpers {
     /// By the first span of their work.
     helpers: Recent<SpanId, Vec<Helper>, KEPT>,
+    /// Likewise: the task and the class of their first calls.
+    calls: Recent<SpanId, Vec<(i64, Name)>, KEPT>,
     classes: Recent<Name, Class, NAMES_KEPT>,
     /// By route, the classes with which its helpers have begun.
     routes: Recent<Name, Vec<Name>, NAMES_KEPT>,
@@ -143,6 +145,8 @@ impl Helpers {
     }
 
     fn is_own(&mut self, call: &Message, work: &Work, task: i64, now_ns: i64) -> bool {
+        let calls = self.calls.get_or_insert_with(work.first, Vec::new);
+        calls.extend((calls.len() < HELPERS_MAX).then_some((task, call.method)));
         let helpers = self.helpers.get_or_insert_with(work.first, Vec::new);
         let Some(helper) = helpers.iter_mut().find(|helper| helper.task == task) else {
             let has_strayed = self.classes.get_mut(call.method).is_some_and(|class| {
@@ -175,6 +179,12 @@ impl Helpers {
 
     pub fn reply(&mut self, call: &Message) {
         self.unanswered.remove(call.id);
+    }
+
+    /// The classes of the calls that other tasks than this one have made for its work.
+    pub fn take_calls_beside(&mut self, work: Work) -> impl Iterator<Item = Name> {
+        let calls = self.calls.remove(work.first).into_iter().flatten();
+        calls.filter(move |&(task, _)| Some(task) != work.task).map(|(_, class)| class)
     }
 
     /// `work` is that of the task which wrote it.

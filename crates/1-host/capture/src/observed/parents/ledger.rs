@@ -1,12 +1,13 @@
 //! What one rule has said of one process: the work that each call belongs to, and whether responses bear that out.
 
 use reqpath_probe::Event;
-use reqpath_records::{Name, SpanId};
+use reqpath_records::{Kin, Name, SpanId};
 
 use super::helpers::Helpers;
+use super::leftovers::{Leftovers, Verdict};
 use super::openings::Openings;
 use super::proof::Proof;
-use super::{Act, KEPT, Message};
+use super::{Act, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
 
 /// All that is done for one request. Until that request is known, the first call stands for it.
@@ -40,20 +41,28 @@ struct Request {
     has_called: bool,
 }
 
+type Requests = Recent<SpanId, Request, KEPT>;
+
+fn is_answered(work: &Work, open: &Requests) -> bool {
+    work.unclaimed_since_ns.is_none() && open.get(work.first).is_none()
+}
+
 #[derive(Default)]
 pub(super) struct Ledger {
     pub proof: Proof,
     pub openings: Openings,
     pub helpers: Helpers,
+    leftovers: Leftovers,
     /// Of the latest event.
     now_ns: i64,
     /// Spans, each with the first of its work. The caller takes them.
-    pub links: Vec<[SpanId; 2]>,
+    pub links: Vec<(SpanId, SpanId, Option<Kin>)>,
     /// Calls that may as well be for the request before, each with the first of its likelier work.
     pub unproven: Vec<[SpanId; 2]>,
     /// Those that have no response yet.
-    requests: Recent<SpanId, Request, KEPT>,
-    claimed: Recent<SpanId, (), 1024>,
+    requests: Requests,
+    /// By the first call of a work: the request whose response has claimed it.
+    claimed: Recent<SpanId, (SpanId, Name), LINGERING_KEPT>,
 }
 
 impl Ledger {
@@ -64,7 +73,10 @@ impl Ledger {
     pub fn see(&mut self, event: &Event, act: Act, messages: &[Message]) {
         self.now_ns = event.time_ns;
         if matches!(act, Act::TakeReplies { .. }) {
-            messages.iter().for_each(|reply| self.helpers.reply(reply));
+            for reply in messages {
+                self.helpers.reply(reply);
+                self.leftovers.reply(reply, |work| !is_answered(work, &self.requests));
+            }
         } else if act == Act::Call {
             messages.iter().for_each(|call| self.helpers.see(call, event.time_ns));
         }
@@ -74,7 +86,11 @@ impl Ledger {
     }
 
     pub fn is_open(&self, work: &Work) -> bool {
-        self.requests.get(work.first).is_some()
+        self.awaits_response(work.first)
+    }
+
+    pub fn awaits_response(&self, request: SpanId) -> bool {
+        self.requests.get(request).is_some()
     }
 
     pub fn read_ns(&self, work: &Work) -> Option<i64> {
@@ -82,9 +98,25 @@ impl Ledger {
     }
 
     pub fn call(&mut self, call: &Message, work: Work) {
+        let claimer = work.unclaimed_since_ns.and_then(|_| self.claimed.get(work.first));
+        let work = claimer.map_or(work, |&(first, method)| Work { first, method, unclaimed_since_ns: None, ..work });
+        if is_answered(&work, &self.requests) {
+            return self.call_late(call, work);
+        }
         self.note_call(work);
+        self.leftovers.call_early(call, &work);
         if self.helpers.call(call, &work, self.now_ns) {
             self.link(call, work);
+        }
+    }
+
+    fn call_late(&mut self, call: &Message, work: Work) {
+        match self.leftovers.call_late(call, &work, self.requests.is_empty(), self.now_ns) {
+            _ if !self.proof.holds_for(&work) => {}
+            Verdict::Own => self.link(call, work),
+            Verdict::Doubtful => self.links.push((call.id, call.id, Some(Kin::Doubtful))),
+            Verdict::Resident if work.task.is_none() => self.links.push((call.id, work.first, Some(Kin::Chain))),
+            Verdict::Resident => {}
         }
     }
 
@@ -95,7 +127,7 @@ impl Ledger {
     /// If that gives no link, the matcher must not trust the call's thread either.
     pub fn call_after_response(&mut self, call: &Message, work: Work) {
         match self.proof.holds_for(&work) {
-            true => self.links.push([call.id, work.first]),
+            true => self.link(call, work),
             false => self.unproven.push([call.id; 2]),
         }
     }
@@ -109,6 +141,8 @@ impl Ledger {
     pub fn respond(&mut self, response: &Message, work: Option<Work>) {
         let fits = work.is_some_and(|work| self.fits(response, work));
         let Some(request) = self.requests.remove(response.id) else { return };
+        let own = work.filter(|_| fits).unwrap_or(Work::of_request(response));
+        self.leftovers.respond(response, self.helpers.take_calls_beside(own));
         self.helpers.respond(response, work.filter(|_| fits), request.read_ns, self.now_ns);
         let Some(work) = work else { return self.proof.record_unnamed(&Work::of_request(response)) };
         // Any rule is right about a request that is answered at once.
@@ -116,7 +150,9 @@ impl Ledger {
             self.proof.record([&Work::of_request(response), &work], fits);
         }
         if fits {
-            work.unclaimed_since_ns.into_iter().for_each(|_| self.claimed.insert(work.first, ()));
+            work.unclaimed_since_ns
+                .into_iter()
+                .for_each(|_| self.claimed.insert(work.first, (response.id, response.method)));
             self.link(response, work);
         }
     }
@@ -129,7 +165,12 @@ impl Ledger {
 
     pub fn link(&mut self, message: &Message, work: Work) {
         if self.proof.holds_for(&work) {
-            self.links.push([message.id, work.first]);
+            let kin = match work.unclaimed_since_ns {
+                _ if work.first == message.id => None,
+                Some(_) => Some(Kin::Chain),
+                None => (!self.is_open(&work)).then_some(Kin::Answered),
+            };
+            self.links.push((message.id, work.first, kin));
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A rule says which work a thread is doing as it writes. Every rule that can apply runs on every process, and is put
 //! to the test at each response, whose request is known. Only a rule that keeps passing gives links.
-//! Some mistakes pass that test, and have their own in `helpers`, `openings` and `between`.
+//! Some mistakes pass that test, and have their own in `helpers`, `leftovers`, `openings` and `between`.
 //!
 //! A further rule is a file here that implements [`Follow`], and a line in `rules`.
 
@@ -11,6 +11,7 @@ mod between;
 mod helpers;
 mod last_read;
 mod ledger;
+mod leftovers;
 mod openings;
 mod outbox;
 mod proof;
@@ -22,7 +23,7 @@ mod wakes;
 
 use foldhash::HashMap;
 use reqpath_probe::{Action, Event, POLLS_PER_TURN, Runtime, Traits};
-use reqpath_records::{Instance, Rule, SECOND_NS, SpanId};
+use reqpath_records::{Instance, Kin, Rule, SECOND_NS, SpanId};
 
 use self::ancestry::Ancestry;
 use self::last_read::LastRead;
@@ -44,7 +45,12 @@ const PROCESSES_MAX: usize = 4096;
 const IDLE_NS_MAX: i64 = 120 * SECOND_NS;
 
 /// Another span of the same request, and the rule that says so.
-pub(super) type Link = (SpanId, Rule);
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Link {
+    pub first: SpanId,
+    pub rule: Rule,
+    pub kin: Option<Kin>,
+}
 
 /// What a read or a write did with its messages.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -115,7 +121,10 @@ impl Parents {
         }
         let Some(process) = self.processes.get_mut(&event.pid) else { return };
         process.see(event, act, messages);
-        process.outbox.handle(event, act, messages, link);
+        let is_answered = |request| process.trials.iter().any(|(_, ledger)| !ledger.awaits_response(request));
+        let link_send =
+            &mut |send, it: Link| link(send, Link { kin: is_answered(it.first).then_some(Kin::Answered), ..it });
+        process.outbox.handle(event, act, messages, link_send);
         match event.action {
             Action::Produce | Action::Schedule => process.enqueue(event),
             Action::Rouse | Action::Roused => {}
@@ -157,15 +166,17 @@ impl Process {
                 .unproven
                 .drain(..)
                 .filter(|_| is_heard)
-                .for_each(|[span, first]| link(span, (first, Rule::Unproven)));
-            ledger.links.drain(..).filter(|_| is_heard).for_each(|[span, first]| link(span, (first, follower.rule())));
+                .for_each(|[span, first]| link(span, Link { first, rule: Rule::Unproven, kin: None }));
+            for (span, first, kin) in ledger.links.drain(..).filter(|_| is_heard) {
+                link(span, Link { first, rule: follower.rule(), kin });
+            }
         }
     }
 
     fn enqueue(&mut self, event: &Event) {
         let work = self.trials.iter_mut().find_map(|(follower, ledger)| {
             let work = follower.sender(event, ledger).filter(|it| ledger.is_open(it) && ledger.proof.holds_for(it))?;
-            Some((work.first, follower.rule()))
+            Some(Link { first: work.first, rule: follower.rule(), kin: None })
         });
         self.outbox.enqueue(event, work);
     }

@@ -2,18 +2,29 @@
 //! and gRPC, and for a Python server that makes a request's task as it reads the request, as uvicorn does.
 
 use std::collections::VecDeque;
+use std::num::NonZeroI64;
 
 use reqpath_probe::{Action, Event};
-use reqpath_records::Rule;
+use reqpath_records::{Name, Rule, SECOND_NS, SpanId};
 
 use super::ledger::{Ledger, Work};
-use super::proof::Proof;
+use super::proof::{Credit, Proof};
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
+
+/// Of the tasks whose requests have been answered. Most have ended, but no event shows that.
+const OUTLIVING_KEPT: usize = 2 * KEPT;
+/// One that does nothing is forgotten within twice this time.
+const OUTLIVING_NS: i64 = 120 * SECOND_NS;
 
 pub(super) struct Tasks {
     rule: Rule,
     works: Recent<u64, Work, KEPT>,
+    /// Those of answered requests move here, so that they push out no others.
+    outliving: Recent<u64, (SpanId, Name, Option<NonZeroI64>), OUTLIVING_KEPT>,
+    aged_ns: i64,
+    /// That a task which stems from an answered request does not serve later ones.
+    keeps_apart: Credit,
     /// The requests that a task has read together, and will make a task for in turn.
     dealt: Recent<u64, VecDeque<Work>, 1024>,
     /// By socket, the work of the task that has handed its next call over.
@@ -46,16 +57,53 @@ struct JustRead {
 
 impl Tasks {
     pub fn new(rule: Rule) -> Self {
-        let (works, dealt, handed_over, streams) = Default::default();
-        Tasks { rule, works, dealt, handed_over, streams, just_read: None, defers: false, last_read: [0; 2] }
+        let (works, outliving, dealt, handed_over, streams) = Default::default();
+        Tasks {
+            rule,
+            works,
+            outliving,
+            aged_ns: 0,
+            keeps_apart: Credit::TRUST,
+            dealt,
+            handed_over,
+            streams,
+            just_read: None,
+            defers: false,
+            last_read: [0; 2],
+        }
     }
 
-    /// A task may outlive its request, and go on to work for others.
     fn work_of(&mut self, task: u64, ledger: &Ledger) -> Option<Work> {
         self.works.get_mut(task).copied().filter(|work| ledger.is_open(work))
     }
 
+    /// Also if its request has been answered.
+    fn last_work_of(&mut self, task: u64) -> Option<Work> {
+        self.works.get_mut(task).copied().or_else(|| {
+            let (first, method, task) = *self.outliving.get_mut(task)?;
+            Some(Work { first, method, unclaimed_since_ns: None, task: task.map(i64::from) })
+        })
+    }
+
+    fn call(&self, call: &Message, work: Work, ledger: &mut Ledger) {
+        if self.keeps_apart.holds() || ledger.is_open(&work) {
+            ledger.call(call, work);
+        }
+    }
+
+    fn respond(&mut self, event: &Event, response: &Message, work: Option<Work>, ledger: &mut Ledger) {
+        let open = work.filter(|work| ledger.is_open(work));
+        if work.is_some() && ledger.awaits_response(response.id) {
+            self.keeps_apart.record(open.is_some());
+        }
+        ledger.respond(response, open);
+        if let Some(own) = self.works.get_mut(event.task).filter(|work| work.first == response.id) {
+            own.task = None;
+        }
+    }
+
     fn assign(&mut self, task: u64, work: Option<Work>) {
+        self.outliving.remove(task);
         match work.filter(|_| task != 0) {
             Some(work) => self.works.insert(task, work),
             None => _ = self.works.remove(task),
@@ -79,12 +127,12 @@ impl Tasks {
     }
 
     /// A socket's own writer works for nobody, whoever made it.
-    fn write(&mut self, event: &Event, message: &Message, ledger: &Ledger) -> Option<Work> {
+    fn write(&mut self, event: &Event, message: &Message) -> Option<Work> {
         if let Some(Half::Owned(work)) = self.streams.remove([event.socket, message.stream]) {
             return work;
         }
         let handed_over = self.handed_over.get_mut(event.socket).map(Option::take);
-        handed_over.unwrap_or_else(|| self.work_of(event.task, ledger))
+        handed_over.unwrap_or_else(|| self.last_work_of(event.task))
     }
 
     fn spawn(&mut self, event: &Event, ledger: &Ledger) {
@@ -93,17 +141,18 @@ impl Tasks {
                 && (read.round != event.round || *read.parser.get_or_insert(event.parent) != event.parent)
         };
         self.just_read.take_if(has_gone_on);
-        let read = self.just_read.as_ref().filter(|read| read.thread == event.thread).and_then(|read| read.work);
+        let read = self.just_read.as_ref().filter(|read| read.thread == event.thread).map(|read| read.work);
         let dealt = self.dealt.get_mut(event.parent).and_then(VecDeque::pop_front);
-        let work = dealt.or_else(|| self.work_of(event.parent, ledger)).or(read);
+        let work = dealt.or_else(|| self.work_of(event.parent, ledger));
+        let work = work.or_else(|| read.unwrap_or_else(|| self.last_work_of(event.parent)));
         self.assign(event.task, work.map(|work| work.passed_on(event)));
     }
 
     fn hand_over(&mut self, event: &Event, ledger: &mut Ledger) {
-        let (work, stream) = (self.work_of(event.task, ledger), [event.socket, event.seq]);
+        let (work, stream) = (self.last_work_of(event.task), [event.socket, event.seq]);
         self.handed_over.insert(event.socket, work.filter(|_| event.seq == 0));
         match self.streams.remove(stream) {
-            Some(Half::Written(call)) => work.into_iter().for_each(|work| ledger.call(&call, work)),
+            Some(Half::Written(call)) => work.into_iter().for_each(|work| self.call(&call, work, ledger)),
             _ if event.seq != 0 => self.streams.insert(stream, Half::Owned(work)),
             _ => {}
         }
@@ -116,7 +165,10 @@ impl Follow for Tasks {
     }
 
     fn pause(&mut self, ledger: &mut Ledger) {
-        self.works.retain(|work| ledger.is_open(work));
+        self.works.extract_if(
+            |work| !ledger.is_open(work),
+            |task, work| self.outliving.insert(task, (work.first, work.method, work.task.and_then(NonZeroI64::new))),
+        );
     }
 
     fn sender(&mut self, event: &Event, ledger: &mut Ledger) -> Option<Work> {
@@ -128,6 +180,10 @@ impl Follow for Tasks {
     }
 
     fn handle(&mut self, event: &Event, act: Act, messages: &[Message], ledger: &mut Ledger) {
+        if event.time_ns.abs_diff(self.aged_ns) > OUTLIVING_NS as u64 {
+            self.aged_ns = event.time_ns;
+            self.outliving.age();
+        }
         match event.action {
             Action::Spawn => return self.spawn(event, ledger),
             Action::HandOver => return self.hand_over(event, ledger),
@@ -143,9 +199,9 @@ impl Follow for Tasks {
             self.last_read = [event.thread, event.round];
         }
         for message in messages.iter().filter(|_| event.action == Action::Write) {
-            match (act, self.write(event, message, ledger)) {
-                (Act::Respond, work) => ledger.respond(message, work),
-                (_, Some(work)) => ledger.call(message, work),
+            match (act, self.write(event, message)) {
+                (Act::Respond, work) => self.respond(event, message, work, ledger),
+                (_, Some(work)) => self.call(message, work, ledger),
                 _ if message.stream != 0 => {
                     self.streams.insert([event.socket, message.stream], Half::Written(*message))
                 }

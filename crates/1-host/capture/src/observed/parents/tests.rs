@@ -14,6 +14,7 @@ struct Story {
     is_one_batch: bool,
     links: BTreeMap<u64, u64>,
     unproven: Vec<u64>,
+    kins: BTreeMap<u64, Kin>,
 }
 
 impl Story {
@@ -39,7 +40,8 @@ impl Story {
             follows_in_batch: self.is_one_batch,
             made_ns: self.made_ns,
         };
-        let link = &mut |from: SpanId, (to, rule): Link| {
+        let link = &mut |from: SpanId, Link { first: to, rule, kin }| {
+            self.kins.extend(kin.map(|kin| (from.0, kin)));
             self.unproven.extend((rule == Rule::Unproven).then_some(from.0));
             self.links.entry(from.0).or_insert(to.0);
         };
@@ -77,6 +79,11 @@ impl Story {
         self.task(task).act(Action::Spawn, Act::Other, 0)
     }
 
+    fn kins_from(&self, base: u64) -> Vec<(u64, Kin)> {
+        assert!(self.links.range(base..).all(|(from, to)| from / 10 == to / 10), "a call went to another request");
+        self.kins.range(base..).filter(|it| it.0 % 10 != 0).map(|(call, kin)| (call - base, *kin)).collect()
+    }
+
     /// Tells of two requests at a time, and gives the links of the last two as if those were 10 and 20.
     fn repeat(&mut self, times: u64, tell: impl Fn(&mut Self, u64, u64)) -> Vec<[u64; 2]> {
         let mut base = 0;
@@ -84,9 +91,17 @@ impl Story {
             (base, self.links) = (self.now.time_ns as u64, BTreeMap::new());
             tell(self, base + 10, base + 20);
         }
-        self.parents.pause(self.now.time_ns, &mut |from, (to, _)| _ = self.links.entry(from.0).or_insert(to.0));
+        self.parents.pause(self.now.time_ns, &mut |from, to| _ = self.links.entry(from.0).or_insert(to.first.0));
         self.links.range(base..).filter(|(from, to)| from != to).map(|(from, to)| [from - base, to - base]).collect()
     }
+}
+
+/// Each request of a Go server is told with the ids from a multiple of 1,000 on. Gives the last one's calls that name it
+/// or are in doubt, and fails if one names another.
+fn after_responses(times: u64, tell: impl Fn(&mut Story, u64)) -> Vec<(u64, Kin)> {
+    let mut story = Story::of(Runtime::Go);
+    (1..=times).for_each(|turn| tell(&mut story, 1000 * turn));
+    story.kins_from(1000 * times)
 }
 
 fn interleave(story: &mut Story, a: u64, b: u64) {
@@ -389,12 +404,58 @@ fn a_worker_that_is_started_on_demand_is_not_taken_for_its_starters_own() {
 
 #[test]
 fn a_task_that_outlives_its_request_does_not_call_for_the_next_of_its_connection() {
-    let links = Story::of(Runtime::Python).repeat(40, |story, a, _| {
+    let mut story = Story::of(Runtime::Python);
+    for a in (10..=400).step_by(10) {
         story.round().task(0).act_together(Action::Read, Act::TakeRequests, 7, &[a]);
-        story.round().task(3).write(a + 2).task(1).spawn(2).write(a + 1).spawn(3);
+        story.round().task(3).write(a - 8).task(1).spawn(2).write(a + 1).spawn(3);
         story.task(2).act_together(Action::Write, Act::Respond, 7, &[a]);
+    }
+    assert_eq!(Vec::from_iter(story.links.split_off(&392)), [(392, 390), (400, 401), (401, 401)]);
+}
+
+#[test]
+fn a_task_keeps_the_calls_that_follow_its_response() {
+    let links = Story::of(Runtime::Python).repeat(1, |story, a, b| {
+        story.round().task(0).read(a).spawn(a).task(0).read(b).spawn(b);
+        story.round().task(a).write(a).write(a + 1).task(b).write(b).spawn(b + 1).write(b + 1).task(a).write(a + 31);
     });
-    assert_eq!(links, [[10, 11]]);
+    assert_eq!(links, [[11, 10], [21, 20], [41, 10]]);
+    let links = Story::of(Runtime::Unknown).repeat(1, |story, a, b| {
+        story.thread(1).task(0).read(a).spawn(a).task(0).write(a).read(b).thread(2).task(a).write(a + 1);
+    });
+    assert_eq!(links, [[11, 10]]);
+}
+
+#[test]
+fn optional_late_jobs_that_overlap_keep_all_their_calls() {
+    let kins = after_responses(10, |story, a| {
+        story.task(1).read(a).spawn(2).task(1).write(a).read(a + 10).spawn(3).task(1).write(a + 10);
+        story.read(a + 20).write(a + 20).task(2).write(a + 1).task(3).write(a + 11).kins.clear();
+        story.task(2).write(a + 1);
+    });
+    assert_eq!(kins, [(1, Kin::Answered)]);
+}
+
+#[test]
+fn a_late_worker_that_is_started_on_demand_keeps_only_its_starters_call() {
+    let kins = after_responses(40, |story, a| {
+        story.task(1).read(a).spawn(2).task(1).write(a).task(2).write(a + 1);
+        story.task(1).read(a + 10).spawn(2).task(1).write(a + 10).read(a + 20).write(a + 20);
+        story.task(2).write(a + 11).write(a + 21);
+        if a % 4000 == 0 {
+            story.write(a + 22);
+        }
+    });
+    assert_eq!(kins, [(1, Kin::Answered), (11, Kin::Answered), (21, Kin::Doubtful), (22, Kin::Doubtful)]);
+}
+
+#[test]
+fn a_poller_that_a_request_has_started_soon_works_for_nobody() {
+    let kins = after_responses(100, |story, a| {
+        story.task(1).read(a).spawn(if a == 1000 { 9 } else { 2 }).task(1).write(a);
+        story.task(2).write(a + 1).task(9).spawn(3).write(a + 11);
+    });
+    assert_eq!(kins, [(1, Kin::Answered)]);
 }
 
 #[test]

@@ -82,7 +82,8 @@ impl Follow for Threads {
         let is_handed_requests = self.are_handed_requests && event.round == 0 && event.task == 0;
         let first = || Thread { rounds: [event.round; 2], is_handed_requests, ..Thread::default() };
         let thread = self.threads.get_or_insert_with(event.thread, first);
-        let of_item = self.items.get(event.task).copied().filter(|work| event.round == 0 && ledger.is_open(work));
+        let of_item =
+            self.items.get(event.task).copied().filter(|work| event.round == 0 && work.unclaimed_since_ns.is_none());
         if event.action == Action::Spawn {
             // A server whose calls are all made by a pool has nothing else to prove the rule by.
             let is_loop = event.round > 0 && event.runtime == Runtime::Python;
