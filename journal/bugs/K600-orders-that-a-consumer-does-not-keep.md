@@ -20,6 +20,8 @@ Each figure is one live run of the tester's script.
 That script showed one more. A reader that hands a batch to a pool and sends `XACK` at once raced the pool's first calls, and took their messages. Such an `XACK` is now left to the matcher.
 On recordings of a pool of four, right links rose from 33 to 94% with probes, and from 52 to 89% without.
 
+Where a pool made one message's three calls at once, each went to its thread's earlier message, and 62% were wrong. `fan_outs.rs` notices that one method is sent just after another by another thread. The threads then count as one.
+
 **Tried in vain.**
 
 - Taking a call for a second pass if its message had queued and none waited behind it. Those two were timed differently, so plain consumers passed for that, and one got 0.3% of its links.

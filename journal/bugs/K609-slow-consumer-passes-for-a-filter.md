@@ -11,4 +11,9 @@ The guess that it had begun to skip messages won, and no message seemed to wait.
 
 **Test.** `a_consumer_that_slows_before_its_call_falls_behind_and_does_not_pass_for_one_that_skips`. Before, 7 of its 60 runs had under 95% right. A live run that had stayed calm now has all of its 1,110 links right.
 
+Six new live runs all withheld the all-clear.
+
+**A second cause,** for lags over 250 ms. If the consumer was not yet known to call for each message, those were given up, and its calls passed for background work from then on.
+A late first call now shows that its messages are to be waited for. The test is `a_consumer_whose_messages_were_given_up_as_it_slowed_is_waited_for_again`.
+
 **Left.** A consumer whose first two slow calls both fall within about a millisecond of a delivery can still pass for one that skips.

@@ -7,6 +7,7 @@
 //! thread's `chains`, or opens a message in `order`. Which of the two a method does is learned while there is only one choice.
 
 mod chains;
+mod fan_outs;
 mod lag;
 mod lines;
 mod order;
@@ -24,6 +25,7 @@ use foldhash::{HashMap, HashSet};
 use reqpath_records::{Exchange, Instance, Kind, MILLISECOND_NS, Name, Protocol, Rule, SECOND_NS, Span, SpanId};
 
 use self::chains::{PAUSE_NS_MAX, Step, Steps, Thread};
+use self::fan_outs::FanOuts;
 use self::lines::Lines;
 use self::order::Order;
 use self::overtaking::Overtaking;
@@ -138,6 +140,8 @@ struct Consumer {
     places: HashMap<SpanId, u64>,
     order: Order,
     lines: Lines,
+    fan_outs: FanOuts,
+    has_merged_threads: bool,
     overtaking: Overtaking,
     unseen: UnseenBacklog,
     threads: Recent<u32, Thread, THREADS_KEPT>,
@@ -235,6 +239,7 @@ impl Consumers {
         for (instance, mut spans) in by_instance {
             spans.sort_unstable_by_key(|span| (span.start_ns, span.id));
             let consumer = self.consumers.get_mut(&instance).expect("its spans were chosen by it");
+            consumer.merge_threads(&mut spans);
             let scene = Scene::of(&spans, &open_ids);
             consumer.admit(&spans, &scene, from_ns..settled_ns, &mut room, &mut self.claims);
             consumer.messages.values_mut().for_each(|message| message.is_busy = false);
@@ -354,6 +359,17 @@ impl Consumer {
             self.places.insert(span.id, place);
         }
         self.called_ns = called_ns.unwrap_or(self.called_ns);
+    }
+
+    /// Once its threads are known to share messages, they count as one. What was learned from them apart is dropped.
+    fn merge_threads(&mut self, spans: &mut [Span]) {
+        if !self.fan_outs.cross_threads {
+            return;
+        }
+        if !std::mem::replace(&mut self.has_merged_threads, true) {
+            (self.threads, self.steps, self.methods, self.lines) = Default::default();
+        }
+        spans.iter_mut().for_each(|span| span.thread = 0);
     }
 
     fn works_first(&self) -> bool {

@@ -8,7 +8,8 @@ use super::runs::Passes;
 use super::topics::Topic;
 use super::unseen::has_waited;
 use super::{
-    Claim, Claims, Consumer, EXCEPTION_CASES, Habit, IDLE_NS, QUIET_NS, Scene, handled_ns, is_acknowledgement,
+    Claim, Claims, Consumer, EXCEPTION_CASES, HABIT_CASES, Habit, IDLE_NS, QUIET_NS, Scene, handled_ns,
+    is_acknowledgement,
 };
 
 /// A link with a lower chance is reported as unproven.
@@ -114,6 +115,10 @@ impl Consumer {
         if named.is_none() && self.acknowledges_aside(call, scene) {
             return;
         }
+        let free_ns = self.threads.get(call.thread).map_or(i64::MIN, |thread| thread.free_ns(call.start_ns));
+        if named.is_none() && !is_acknowledgement(call) {
+            self.fan_outs.note(call, free_ns);
+        }
         let is_unacknowledged = scene.unacknowledged.contains(call.start_ns);
         self.acknowledges_last.add(is_unacknowledged);
         let was_acknowledged = self.messages.last_key_value().is_some_and(|(_, it)| it.span.resp_bytes > 0);
@@ -123,15 +128,13 @@ impl Consumer {
         let (frontier, chance) = self.order.frontier();
         let next = self.messages.range(frontier + 1..).next();
         let next_ns = next.map(|(_, message)| message.ready_ns).filter(|ready_ns| *ready_ns <= call.start_ns);
+        let has_next = self.order.delivery(frontier + 1).is_some_and(|(_, ready_ns)| ready_ns <= call.start_ns);
         // Whether it opens the next message, if the times leave no doubt.
         let opens = match (current, next_ns) {
             (Some(current), Some(ready_ns)) => {
                 has_waited(self.worked_until_ns(current.place, &current.last), ready_ns, call.start_ns).then_some(true)
             }
-            (Some(_), None) => {
-                let has_next = self.order.delivery(frontier + 1).is_some_and(|(_, ready_ns)| ready_ns <= call.start_ns);
-                (chance >= SURE && !has_next).then_some(false)
-            }
+            (Some(_), None) => (chance >= SURE && !has_next).then_some(false),
             (None, next_ns) => next_ns.map(|_| true),
         };
         let waking = current.and_then(|current| {
@@ -145,7 +148,9 @@ impl Consumer {
             method.wakes.add(wakes);
             (wakes && method.wakes.is_settled()).then_some(true)
         }));
-        let (known, is_idle) = (*method, current.is_none() && next_ns.is_none());
+        // Its message may have been given up, as it took so long.
+        let is_late = has_next && method.opens.holds() == Some(true);
+        let (known, is_idle) = (*method, current.is_none() && next_ns.is_none() && !is_late);
         let is_expected = current.is_some_and(|it| self.steps.expects(&it.last, call));
         let strays = known.strays.share > 0.5 && !is_expected;
         let may_be_retry = current.is_some_and(|it| it.last.before(call).0.may_be_retried_by(call));
@@ -186,7 +191,6 @@ impl Consumer {
             }
             (None, Some(_)) => known.opens.share.clamp(1.0 - OPENS_MAX, OPENS_MAX),
         };
-        let free_ns = self.threads.get(call.thread).map_or(i64::MIN, |thread| thread.free_ns(call.start_ns));
         let is_in_line = if opens > 0.5 { self.line_up(call) } else { 1.0 };
         match self.order.advance(call.start_ns, free_ns, opens) {
             opens if opens > 0.5 => self.begin(call, free_ns, belongs * opens * is_in_line, claims),
@@ -272,6 +276,9 @@ impl Consumer {
         let run = self.run_of(place);
         self.messages.entry(place).and_modify(|it| (it.is_in_doubt, it.thread, it.run) = (false, call.thread, run));
         let chance = chance * opens * in_order * self.unseen.weigh(free_ns, ready_ns, call.start_ns);
+        if chance >= SURE && !self.messages.contains_key(&place) {
+            self.calls = Habit { cases: HABIT_CASES, share: 1.0 };
+        }
         let chain = Chain { message, place, chance, guessed: Some(Vec::new()), last: LastCall::new(call, None) };
         self.extend(chain, call, rule_for(chance), claims);
     }

@@ -95,6 +95,21 @@ fn nor_one_whose_calls_all_leave_together() {
 }
 
 #[test]
+fn calls_that_a_pool_makes_for_one_message_do_not_go_to_their_threads_earlier_messages() {
+    check(0.97, 0.95, |worker, batch| {
+        for &number in batch {
+            let (mut answered_ns, first) = (0, worker.random.random_range(0..4));
+            for (thread, method) in (first..).zip(["GET /prices", "GET /stock", "GET /users"]) {
+                let call = worker.call(method, number);
+                (call.thread, answered_ns) = (1 + thread % 4, call.last_ns().max(answered_ns));
+                worker.now_ns = call.start_ns;
+            }
+            worker.now_ns = answered_ns;
+        }
+    });
+}
+
+#[test]
 fn a_failed_call_shifts_none_whether_it_is_tried_again_or_not() {
     for is_retried in [true, false] {
         check(0.97, 0.9, |worker, batch| {
@@ -150,6 +165,8 @@ fn a_consumer_that_slows_before_its_call_falls_behind_and_does_not_pass_for_one_
         (30.0, 1, 400..401),
         (25.0, 500, 100..101),
         (100.0, 1, 20..60),
+        (1.0, 1, 1400..1401),
+        (3.0, 101, 600..900),
     ] {
         let scores = Vec::from_iter((1..=10).map(|seed| {
             let mut worker = Worker { script: Script::default(), random: SmallRng::seed_from_u64(seed), now_ns: 0 };

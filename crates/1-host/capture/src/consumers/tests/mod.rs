@@ -254,3 +254,15 @@ fn known_issue_work_goes_on_after_a_long_pause_with_no_acknowledgement_to_come()
     script.call("UPDATE", 1000, None);
     assert!(ends_ms(&script.play(2000))[0] >= Some(1004), "its work was cut short");
 }
+
+#[test]
+fn a_consumer_whose_messages_were_given_up_as_it_slowed_is_waited_for_again() {
+    let mut script = Script::default();
+    for number in 1..=60 {
+        script.deliver(number as u64, [900 * number + number * number % 97; 2]);
+        script.call("set", 900 * number + number * number % 97 + if number > 8 { 400 + number % 7 } else { 1 }, None);
+    }
+    let spans = script.play(60_000);
+    assert_eq!(parents(&spans), Vec::from_iter(1..=60));
+    assert_eq!(ends_ms(&spans)[59], Some(spans[119].last_ns() / MS));
+}
