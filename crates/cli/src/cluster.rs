@@ -8,7 +8,7 @@ use bytesize::ByteSize;
 use futures::future::join_all;
 use ipnet::IpNet;
 use reqpath_blobs::Archive;
-use reqpath_catalog::{Budget, Receiver, RetentionOrder};
+use reqpath_catalog::{Budget, LEVEL, RaiseError, Receiver, RetentionOrder};
 use reqpath_node::operator::{self, Order, Outcome};
 use reqpath_platform::NodeId;
 use reqwest::StatusCode;
@@ -283,10 +283,20 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Outcome::Exists => println!("{FOUNDED_ALREADY}"),
         Outcome::Done if matches!(order, Order::Found) => await_service(&remote).await?,
+        Outcome::Done if matches!(order, Order::FinishUpgrade) => confirm_level(&remote).await?,
         Outcome::Done | Outcome::Draining { .. } => {}
     }
     println!("Done.");
     Ok(())
+}
+
+/// A node of an earlier release obeys for its own level.
+async fn confirm_level(remote: &Remote) -> Result<()> {
+    let status = remote.client()?.partial_status().await?;
+    match status.nodes.iter().find(|node| node.level < Some(LEVEL)) {
+        Some(node) if status.level < LEVEL => bail!(RaiseError::NotUpgraded(NodeId(node.id))),
+        _ => Ok(()),
+    }
 }
 
 /// So that the next command finds the cluster serving.
