@@ -31,7 +31,9 @@ fn main() -> Result<()> {
 
 fn rustc(arguments: &str) -> String {
     let program = env::var("RUSTC").expect("cargo sets it");
-    let output = Command::new(program).args(arguments.split_whitespace()).output().expect("rustc runs");
+    // Its temporary files would otherwise lie in the source, where builds that run side by side take each other's.
+    let scratch = ["--out-dir".into(), env::var_os("OUT_DIR").expect("cargo sets it")];
+    let output = Command::new(program).args(scratch).args(arguments.split_whitespace()).output().expect("rustc runs");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8_lossy(&output.stdout).into_owned()
 }

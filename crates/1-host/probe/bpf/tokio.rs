@@ -1,7 +1,7 @@
 //! Tokio: the running task, who made it, and whom it wakes. A task is known by the address of its header.
 
 use crate::abi::{Action, Event, Layout, POLLS_PER_TURN, Runtime};
-use crate::watch::{Task, Thread};
+use crate::watch::Thread;
 use crate::{machine, program};
 
 #[inline(always)]
