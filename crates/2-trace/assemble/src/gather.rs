@@ -58,6 +58,8 @@ pub(crate) struct Gatherer {
     parentless: ParentlessCalls,
     sharing: Sharing,
     sweep_ns: Option<i64>,
+    /// How far the horizon has leapt with cluster time. No fragment has waited for that.
+    leapt_ns: i64,
     /// Only in a cluster.
     pub kept: Option<Kept>,
     /// Of the step that is being accepted.
@@ -461,7 +463,9 @@ impl Gatherer {
         if horizon_ns == i64::MIN || self.sweep_ns.is_some_and(|sweep_ns| horizon_ns < sweep_ns) {
             return;
         }
-        self.sweep_ns = Some(horizon_ns.saturating_add(SWEEP_EVERY_NS));
+        let due_ns = self.sweep_ns.replace(horizon_ns.saturating_add(SWEEP_EVERY_NS)).unwrap_or(horizon_ns);
+        self.leapt_ns = self.leapt_ns.saturating_add((horizon_ns.saturating_sub(due_ns) - UNCLAIMED_NS_MAX / 4).max(0));
+        let horizon_ns = horizon_ns.saturating_sub(self.leapt_ns);
         self.forget_abandoned(horizon_ns);
         for serial in self.shelf.sweep(horizon_ns, UNCLAIMED_NS_MAX) {
             let home = Home { place: post.place, serial };

@@ -215,8 +215,7 @@ fn nor_does_a_restart_of_one_node_after_another() {
 }
 
 #[test]
-#[should_panic(expected = "traces are in pieces")]
-fn known_issue_a_leap_of_the_clocks_by_an_hour_parts_no_long_request() {
+fn a_leap_of_the_clocks_by_an_hour_parts_no_long_request() {
     part_no_request_with(&[25], async |rig| {
         sleep(10 * SECOND).await;
         rig.cluster.servers.iter().for_each(|server| server.jump_clock(3600 * SECOND_NS));
