@@ -384,13 +384,17 @@ impl Joining<'_> {
             Some(_) => coverage.is_silent_for(host, WRITTEN_OFF_AFTER_NS),
             None => coverage.has_stalled(host),
         };
+        // In a backlog its agent may have stopped long after the partner was lost.
+        let has_gone_on = || {
+            coverage.reached_ns(host) > waiting.stub.fragment_end_ns.saturating_add(WAIT_NS) && self.has_vanished(open)
+        };
         // A callee that answered has ended, whatever its agent says.
         let is_overdue = cannot_fit && partner.end_ns.is_none() && !pair.client.failed();
         if cannot_fit && !is_overdue {
             self.let_go(held, Edge::Elsewhere, cause);
         } else if is_past_deadline && is_overdue {
             self.let_go(held, Edge::Broken(Gap::CalleeMissing(Some(host))), None);
-        } else if is_past_deadline && has_stalled() {
+        } else if is_past_deadline && has_stalled() && !has_gone_on() {
             self.let_go(held, Edge::Broken(coverage.blame(host)), cause);
         } else if is_past_deadline && self.has_vanished(open) {
             // One that has ended is stored.

@@ -270,3 +270,17 @@ fn a_seat_tells_of_a_span_that_still_waits_when_its_trace_is_due() {
         assert!(overdue_s.is_empty() != is_ever_overdue && overdue_s.iter().all(|&second| second <= sealed_s + 2));
     }
 }
+
+/// A backlog, in which host 1 lists a call as open, loses it in a restore, and says its farewell in second 30.
+#[test]
+fn an_agent_that_stopped_long_after_its_call_vanished_is_not_called_silent() {
+    let [client, server] = call(1, 1, 2, 4000, 4010);
+    let traces = play(40..60, |seat, second| {
+        let (_, mut linked) = batch(1, at_ns(if second == 40 { 4 } else { 30 }), Vec::new());
+        linked.unfinished.extend((second == 40).then_some(Span { end_ns: None, ..client }));
+        linked.progress.last = second == 41;
+        seat.accept(&[&linked][..usize::from(second <= 41)]);
+        report(seat, 2, second, (second == 40).then(|| request(server, &[])));
+    });
+    assert_eq!(outline(&traces), ["3 caller_missing:h1"]);
+}
