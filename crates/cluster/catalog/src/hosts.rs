@@ -83,6 +83,11 @@ impl Host {
         self.addresses.iter().filter(move |it| (it.1..it.2).contains(&time_ns)).map(|&(address, ..)| address)
     }
 
+    /// Those that only some of the machines under its name list, each with a recent time at which one did.
+    pub fn shared_addresses(&self) -> impl Iterator<Item = (IpAddr, i64)> {
+        self.shared.iter().map(|(&address, &renewed_ns)| (address, renewed_ns))
+    }
+
     /// How long before then a shared address was renewed.
     fn shared_age_ns(&self, address: IpAddr, time_ns: i64) -> Option<i64> {
         self.shared.get(&address).map(|&renewed_ns| time_ns.saturating_sub(renewed_ns))

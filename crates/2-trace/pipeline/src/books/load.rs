@@ -10,6 +10,7 @@ use reqpath_records::{Name, SECOND_NS, Seat};
 use super::{Book, Books, Kept, Read, read_packs, read_receipts, released, saved};
 use crate::Context;
 use crate::fetch::fetch_all;
+use crate::linking::Roll;
 use crate::receipt::SealedOrdinals;
 
 /// A batch may repeat one that was sealed this much earlier, which only a lost checkpoint knew.
@@ -102,9 +103,10 @@ async fn load_checkpoint(context: &Context, resume: &Resume, groups: &[(Group, u
         }
         &Start::Loss { next_ordinal } => context.catalog.read(|state| {
             let hosts = state.hosts.iter().filter(|&(name, _)| books.groups.contains_key(&Group::of(name)));
-            books
-                .hosts
-                .extend(hosts.map(|(name, host)| (name, Book::after_loss(host.ended.after_loss(), next_ordinal))));
+            for (name, host) in hosts {
+                let namesakes = Roll::of_addresses(host.shared_addresses());
+                books.hosts.insert(name, Book { namesakes, ..Book::after_loss(host.ended.after_loss(), next_ordinal) });
+            }
         }),
     }
     Ok(books)

@@ -309,6 +309,7 @@ impl Job {
             let mut linked = link(&mut self.linker.matcher, &batches, self.flushes, library);
             let first = batches.first().filter(|_| self.is_new);
             linked.progress.uncovered.extend(first.into_iter().flat_map(|it| self.linker.doubles.holes_before(it)));
+            linked.progress.uncovered.extend(self.linker.namesakes.seams());
             for hole in batches.last().into_iter().flat_map(|it| self.linker.namesakes.holes(it)) {
                 self.linker.blind_until_ns = self.linker.blind_until_ns.max(hole.until_ns);
                 linked.progress.uncovered.push(hole);

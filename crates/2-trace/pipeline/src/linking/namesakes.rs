@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 use std::mem::take;
 
-use reqpath_records::{Batch, Span, StreamId, Uncovered};
+use reqpath_records::{Batch, BatchEnd, Span, StreamId, Uncovered};
 
 use super::roll::{Roll, Run, machine};
 use super::work::SILENT_AFTER_NS;
@@ -25,11 +25,16 @@ pub(super) struct Namesakes {
     take_turns: bool,
     /// Those that took turns and fell behind with no farewell. The others cannot vouch for them.
     missed: Roll,
+    /// The watermark of the last batch, as the linker got it.
+    passed_ns: i64,
+    /// Between one agent's batches, which the linker cannot tell apart.
+    seams: Vec<Uncovered>,
 }
 
 #[derive(Default)]
 struct Agent {
     run: Run,
+    left_off: Option<BatchEnd>,
     /// Of the last batch that was passed on.
     passed_ns: i64,
     open: Vec<Span>,
@@ -70,6 +75,7 @@ impl Namesakes {
 
     /// For a host's next batches, each with its [source](Source). If it `flushes`, nothing is left waiting.
     pub fn merge_all(&mut self, sources: &[Source], batches: &mut Vec<Batch>, flushes: bool) {
+        self.seams.clear();
         sources.iter().zip(&mut *batches).for_each(|(&source, batch)| self.merge(source, batch));
         batches.extend(flushes.then(|| self.flush()).flatten());
     }
@@ -86,6 +92,11 @@ impl Namesakes {
         self.missed.holes(newest)
     }
 
+    /// What each agent has left uncovered in the batches that were last merged.
+    pub fn seams(&self) -> &[Uncovered] {
+        &self.seams
+    }
+
     fn merge(&mut self, source: Source, batch: &mut Batch) {
         let heard_ns = batch.watermark_ns;
         let is_apart = |agent: &mut Agent| heard_ns.abs_diff(agent.run.heard_ns) >= SILENT_AFTER_NS as u64;
@@ -99,7 +110,9 @@ impl Namesakes {
         self.take_turns &= !self.agents.is_empty();
         (agent.run.heard_ns, agent.run.has_stopped) = (heard_ns, batch.last);
         agent.run.machine = machine(&batch.addresses);
+        let left_off = agent.left_off.replace(BatchEnd::of(batch));
         if self.take_turns {
+            left_off.into_iter().for_each(|left_off| self.close_seam(left_off, batch));
             let (spans, open, lossy) = (take(&mut batch.spans), take(&mut batch.open), take(&mut batch.lossy));
             agent.waiting.push_back(Batch { spans, open, lossy, ..Batch::empty(batch.host, heard_ns) });
         } else {
@@ -115,6 +128,7 @@ impl Namesakes {
         self.missed.add(
             gone.iter().map(|agent| agent.run).filter(|run| took_turns && !run.has_stopped && run.heard_ns < heard_ns),
         );
+        self.missed.hear_addresses(batch);
         self.missed.forget_dead(heard_ns);
         self.missed.hear(run, self.take_turns);
         if self.take_turns {
@@ -123,6 +137,13 @@ impl Namesakes {
             self.agents[heard.len() - 1].run.company = self.missed.company(&heard);
             self.speak_for_all(batch);
         }
+        self.passed_ns = batch.watermark_ns;
+    }
+
+    /// A batch goes on from its own agent's last. The linker would hold it against another's, and find a restart.
+    fn close_seam(&mut self, left_off: BatchEnd, batch: &mut Batch) {
+        self.seams.extend(Uncovered::among(Some(left_off), std::slice::from_ref(batch)));
+        batch.coverage.iter_mut().for_each(|coverage| coverage.from_ns = self.passed_ns);
     }
 
     fn take_out(&mut self, (stream, cut_ns): Source) -> Agent {
@@ -155,6 +176,7 @@ impl Namesakes {
             agent.pass_on(i64::MAX, &mut batch);
             batch.open.extend_from_slice(&agent.open);
         }
+        self.passed_ns = batch.watermark_ns;
         Some(batch)
     }
 }
@@ -163,7 +185,7 @@ impl Namesakes {
 mod tests {
     use reqpath_link::{HostLinker, Library, Options};
     use reqpath_platform::tagged;
-    use reqpath_records::{Fragment, Instance, Kind, MILLISECOND_NS, SpanId};
+    use reqpath_records::{Coverage, Fragment, Instance, Kind, Lapse, MILLISECOND_NS, SpanId};
 
     use super::*;
     use crate::linking::tests::call;
@@ -342,6 +364,48 @@ mod tests {
             let with_hole = batches_with_a_hole(moves_at, true, |number| [Some(0), cut_off(number), None]);
             assert_eq!(Vec::from_iter(with_hole.into_iter().filter(|&number| number > 10)), Vec::from_iter(first..101));
         }
+    }
+
+    #[test]
+    fn agents_that_take_turns_leave_uncovered_only_the_batches_that_one_lacks() {
+        for late_by in [0, 1, 12] {
+            let (mut namesakes, mut batches) = (Namesakes::default(), Vec::new());
+            let in_turn = (20..60).flat_map(|number| [(0, number), (1, number - late_by)]);
+            for (agent, number) in in_turn.filter(|&shipped| shipped != (1, 40)) {
+                let [began_ns, from_ns] = [0, number - 1].map(|number| batch(agent, number).watermark_ns);
+                let coverage = Some(Coverage { began_ns, from_ns, ..Coverage::default() });
+                let mut batch = Batch { coverage, ..batch(agent, number) };
+                namesakes.merge((StreamId(agent), batches.len() as i64), &mut batch);
+                batches.push(batch);
+            }
+            assert_eq!(Uncovered::among(None, &batches[1..]), []);
+            let missing = Uncovered::declared(batch(1, 39).watermark_ns, batch(1, 40).watermark_ns);
+            assert_eq!(namesakes.seams(), [Uncovered { lapse: Lapse::Missing, ..missing }]);
+        }
+    }
+
+    #[test]
+    fn without_a_roll_each_shared_address_is_missed_until_a_batch_lists_it() {
+        let address = |agent: u64| [192, 0, 2, agent as u8].into();
+        let listed = (0..3).map(|agent| (address(agent), batch(agent, 0).watermark_ns));
+        let (mut namesakes, mut with_hole) = (Namesakes::after(Roll::of_addresses(listed)), Vec::new());
+        for number in 60..140 {
+            for agent in (0..3).filter(|&agent| agent != 1 || cut_off(number).is_some()) {
+                let mut batch = Batch { addresses: vec![address(agent)], ..batch(agent, number) };
+                namesakes.merge((StreamId(1 + agent), batch.watermark_ns), &mut batch);
+            }
+            with_hole.extend(namesakes.holes(&batch(0, number)).map(|_| number));
+        }
+        assert_eq!(with_hole, Vec::from_iter(60..100));
+    }
+
+    #[test]
+    #[should_panic(expected = "requests are parted")]
+    fn known_issue_namesakes_whose_backlogs_come_one_after_the_other_keep_their_requests_whole() {
+        let mut shipped = Vec::from_iter((0..140).flat_map(|number| [(number, 0), (number, 1)]));
+        shipped[40..200].sort_by_key(|&(_, agent)| agent);
+        let [whole, ..] = link_shipped(shipped.into_iter().map(|(number, agent)| (agent, batch(agent, number))), 0, 2);
+        assert!(whole >= link(0, 2)[0], "requests are parted");
     }
 
     #[test]

@@ -32,6 +32,9 @@ pub(super) struct Run {
     pub company: usize,
     /// It is missed only because the linker is new.
     pub is_inherited: bool,
+    /// Only if nothing else is known of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<IpAddr>,
 }
 
 /// The runs that are missed. A new linker misses all of them, until it has heard them take turns.
@@ -50,6 +53,22 @@ fn side_by_side(runs: &[Run]) -> usize {
 }
 
 impl Roll {
+    /// In place of one that was lost with its checkpoint. Each address is of one of the machines, and was listed at that cluster time.
+    pub fn of_addresses(listed: impl Iterator<Item = (IpAddr, i64)>) -> Self {
+        let run = |(address, ns)| Run { address: Some(address), cuts_ns: (ns, ns), heard_ns: ns, ..Run::default() };
+        let mut runs = Vec::from_iter(listed.map(run));
+        runs.sort_by_key(|run| run.heard_ns);
+        runs.truncate(MISSED_MAX / 2);
+        Roll(runs)
+    }
+
+    pub(super) fn hear_addresses(&mut self, batch: &Batch) {
+        self.0.retain(|missed| missed.address.is_none_or(|address| !batch.addresses.contains(&address)));
+        for missed in self.0.iter_mut().filter(|missed| missed.address.is_some()) {
+            missed.heard_ns = batch.anchor.map_or(missed.heard_ns, |it| missed.cuts_ns.1.saturating_add(it.offset_ns));
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
