@@ -45,5 +45,6 @@ A trace is final in 10 s, and ordinary traffic must stay complete. In each pair 
 | A host has no agent | Its agent runs, and has yet to reach any node | Complete |
 | A request during a loss makes its usual calls | It also made one that no such request had made, which was lost | Complete, at a confidence of 1 - 1/(n + 2) after n such requests |
 | A new connection to the database, while an unrelated agent is silent | That agent's host has just been put behind the address, for work that it never did | Complete |
+| A user opens a connection, while an unrelated agent is silent | That agent's host makes its service's first call through a NAT | Complete |
 | A host died over 2 minutes ago | It runs on without its agent, and has since been put behind an address that never led to its services | Complete |
 | In a file, a request with no other side is from the first pass of seconds that its clock repeated | It is from the second | `calls_missing`, at a confidence of 0 |

@@ -6,7 +6,7 @@
 
 **Cause.** The callers' host had a hole of 14 s of missing batches, and had reported past it. The hole's last second came after all, just after the callees were judged, most likely as the scene's repeat of a lost shipment.
 
-**Fix.** A callee whose caller's batches of then have not come says `caller_apart`. One whose caller has counted a loss still says `caller_missing`.
+**Fix.** A callee whose caller's batches of then have not come says `caller_apart`. One whose caller has counted a loss still says `caller_missing`. The six stay parted: only their reason is mended, to one that the judge does not audit.
 
 **A wrong first guess** found another way to the same disorder, and changed nothing in the seed. A book keeps ordinals free for the spans that a backlog has yet to bring. Lost spans from before the overtaking used those up,
 so the present was linked before the backlog's rest. They now take only what their stream does not need. Giving them none was rejected: if their pack is from after the overtaking, the last owner's receipts go by those ordinals.

@@ -1,11 +1,9 @@
-# Leads on the cluster that needed no change, or got none
+# Leads on the cluster
 
-All are from independent testers (models). Those that became fixes have files of their own.
-
-| Lead | What came of it |
+| Lead | Result |
 | --- | --- |
-| Blob requests name the node but not the cluster, so two clusters with the same ids at the same addresses might count each other's copies | By reading only. Off loopback the peer port needs a certificate of the cluster's own authority, and each `init` makes a new one. It takes two clusters from one `init`, which is K20 |
-| A member that is down is removed if stale DNS leads its name to another member | By reading only. The caller checks the name in the certificate, so the other member is not heard |
-| Nobody had run a cluster for an hour | Five nodes with TLS ran for 68 minutes at 75 spans a second with a retention of 25 minutes, and one was killed or paused for up to 40 s every 5 minutes. At the end the ledger had all 304,500 spans that were sent. The nodes that were never restarted went from 136 to about 170 MiB and stayed there, with about as many descriptors. The traces themselves were not checked |
-| A node that cannot call the leader, though it can call the others, stays out of service | True, and `/ready` says so; the majority serves. Handing over for one voter was not built: under load single surveys go unanswered, and each change of leader delays acknowledgements. `known_issue_a_node_that_cannot_call_the_leader_serves_under_another` |
-| A store that refuses only DELETE is not in the status | True. The node that cleans it logs each failed sweep and counts `failed_removals`. Nothing is lost, but the bucket grows. `store_fault` would be the wrong place, since it means that spans may have to wait |
+| L9 | Real, and [mended](L9-announcement-lacks-a-pause.md) |
+| L11, WB7, WB8 | Open. Each is [two truths with the same evidence](../coverage.md#two-truths-with-the-same-evidence). Two rules were weighed on paper. Doubting for any silent idle host would mark every user's request for 2 minutes. Doubting for a dead one would mark new connections to databases for an hour |
+| 153 parted callees in a storm on one core | Not repeated. A script on starved cores parted 338 with the same reasons, after a cut from which agents returned over several seconds. The horizon waits 3 s for the last, which is [K242](K242-cut-of-all-agents.md)'s limit and the likeliest cause of both |
+| L3, L7, L8 | Not tried, for want of time |
+| A69 | Not tried. A shorter wait would give up a checkpoint that a node may still bring back |
