@@ -224,3 +224,11 @@ fn a_pack_that_is_lost_after_the_overtaking_keeps_its_ordinals() {
     books.ship(backlog(2));
     assert_eq!(books.ordinals("h"), [0, 20, 30]);
 }
+
+#[test]
+fn a_loss_that_a_stream_counts_before_its_first_batch_is_taken_lies_within_its_backlog() {
+    let (mut books, mut first) = (Books::of_all(), arrival("h", 1, 0..0));
+    (first.report.captured, first.report.dropped) = (5, [("capture_overflow".into(), 5)].into());
+    books.ship(Arrival { backlog_since_ns: Some(970 * SECOND_NS), ..first });
+    assert_eq!(losses_s(&mut books), [[970, 1000]]);
+}
