@@ -14,7 +14,13 @@ const DRIFT_DIVISOR: i64 = 5_000;
 /// About what a clock that nobody sets gains or loses in a reboot.
 const GUESS_UNCERTAINTY_NS: i64 = 500 * MILLISECOND_NS;
 
-/// Nodes' readings of cluster time differ by less, and copying a machine takes longer.
+/// Nodes that are starved, or whose clocks are slewed, read cluster time up to this far apart, and calm ones up to that.
+const WOBBLE_NS_MAX: i64 = 100 * MILLISECOND_NS;
+const CALM_WOBBLE_NS: i64 = ClockAnchor::STEP_NS_MIN / 4;
+/// A move that lasts is believed, by one part in this many of the time that passes.
+const SETTLING_DIVISOR: i64 = 1_000;
+
+/// Calm nodes' readings of cluster time differ by less, and copying a machine takes longer.
 const STILL_NS_MIN: i64 = 20 * MILLISECOND_NS;
 
 /// Unix nanoseconds on the clock that times the host's spans.
@@ -53,11 +59,18 @@ impl ClusterTime {
         ClusterTime { uptime_ns, cluster_ns: ack.replied_ns.saturating_add(one_way_ns), uncertainty_ns: one_way_ns }
     }
 
-    /// Keeps the tighter estimate, unless they disagree: then cluster time itself has moved.
-    pub fn refine(self, newer: Self) -> Self {
+    /// Keeps the tighter estimate, unless they disagree: then cluster time itself has moved. A slow answer that only
+    /// just disagrees would move it by half its round trip.
+    pub fn refine(self, newer: Self, wobble: &mut Wobble) -> Self {
+        wobble.settle(newer.uptime_ns.saturating_sub(self.uptime_ns));
         let older = self.at(newer.uptime_ns);
-        let agree = older.cluster_ns.abs_diff(newer.cluster_ns) <= (older.uncertainty_ns + newer.uncertainty_ns) as u64;
-        if agree && older.uncertainty_ns < newer.uncertainty_ns { older } else { newer }
+        let moved_ns = newer.cluster_ns.saturating_sub(older.cluster_ns);
+        let unexplained_ns = (moved_ns.saturating_abs() - older.uncertainty_ns - newer.uncertainty_ns).max(0);
+        if unexplained_ns < (newer.uncertainty_ns - older.uncertainty_ns).min(WOBBLE_NS_MAX) {
+            return older;
+        }
+        wobble.note(moved_ns.signum() * unexplained_ns);
+        newer
     }
 
     /// Whether more cluster time has passed since this than uptime, as it has for a machine that was a snapshot meanwhile.
@@ -80,6 +93,30 @@ impl ClusterTime {
             cluster_ns: self.cluster_ns.saturating_add(elapsed_ns),
             uncertainty_ns: self.uncertainty_ns + elapsed_ns.saturating_abs() / DRIFT_DIVISOR,
         }
+    }
+}
+
+/// How far answers have lately moved the estimate in small steps. No node tells its own error, so anchors allow for this.
+/// Otherwise it would pass for a step of the host's clock.
+#[derive(Default)]
+pub(crate) struct Wobble {
+    moved_ns: i64,
+}
+
+impl Wobble {
+    fn settle(&mut self, elapsed_ns: i64) {
+        let settled_ns = elapsed_ns.max(0) / SETTLING_DIVISOR;
+        self.moved_ns -= self.moved_ns.clamp(-settled_ns, settled_ns);
+    }
+
+    fn note(&mut self, step_ns: i64) {
+        if step_ns.abs() < WOBBLE_NS_MAX {
+            self.moved_ns = (self.moved_ns + step_ns).clamp(-WOBBLE_NS_MAX, WOBBLE_NS_MAX);
+        }
+    }
+
+    pub fn widen(&self, anchor: ClockAnchor) -> ClockAnchor {
+        ClockAnchor { uncertainty_ns: anchor.uncertainty_ns + (self.moved_ns.abs() - CALM_WOBBLE_NS).max(0), ..anchor }
     }
 }
 

@@ -182,12 +182,13 @@ impl Sender {
     }
 
     async fn handle_ack(&mut self, Request { node, numbers, report, has_finished, sent }: Request, ack: &Ack) {
-        let took = sent.elapsed();
+        // In this order, a stall between the two only makes the round trip longer.
+        let (uptime_ns, took) = ((self.shared.boot.uptime_ns)(), sent.elapsed());
         self.nodes.answered(node, took, ack.owner_url.as_deref());
         let follows_break = self.answered_ns.is_none_or(|last_ns| last_ns.abs_diff(ack.replied_ns) > BREAK_NS_MIN);
         self.owes_finished = !has_finished && (self.owes_finished || follows_break);
         self.answered_ns = Some(ack.replied_ns);
-        let sample = ClusterTime::from_round_trip(took, (self.shared.boot.uptime_ns)(), ack);
+        let sample = ClusterTime::from_round_trip(took, uptime_ns, ack);
         let stream_is_done = report.ended && numbers.is_none() && {
             let spool = &mut self.shared.state.lock().spool;
             spool.is_oldest_due() && spool.due().is_empty()
@@ -200,7 +201,8 @@ impl Sender {
                 state.spool.learn_time(sample, (self.shared.clock)());
             }
             state.has_stood_still |= state.cluster_time.is_some_and(|known| known.has_stood_still(sample));
-            state.cluster_time = Some(state.cluster_time.map_or(sample, |known| known.refine(sample)));
+            state.cluster_time =
+                Some(state.cluster_time.map_or(sample, |known| known.refine(sample, &mut state.wobble)));
             state.spool.running().dating.time = state.cluster_time;
             let stream = state.spool.due();
             stream.confirmed = Some(report);

@@ -18,7 +18,7 @@ use reqpath_records::{
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-use crate::clock::{Boot, ClusterTime, Dating, HostClock};
+use crate::clock::{Boot, ClusterTime, Dating, HostClock, Wobble};
 use crate::coverage::Declarer;
 use crate::sender::Sender;
 use crate::split::{self, Piece};
@@ -107,6 +107,7 @@ pub(crate) struct Shared {
 pub(crate) struct State {
     pub spool: Spool,
     pub cluster_time: Option<ClusterTime>,
+    pub wobble: Wobble,
     /// The running stream begins with a greeting.
     pub has_greeted: bool,
     /// The latest answer took all that was sent, from a cluster that lets a stream overtake another.
@@ -191,6 +192,7 @@ impl Shipper {
         let state = State {
             spool,
             cluster_time: None,
+            wobble: Wobble::default(),
             has_greeted: false,
             may_overtake: false,
             has_stood_still: false,
@@ -391,7 +393,8 @@ impl Shipper {
 
     fn cut_now(&self) -> Cut {
         let (host_ns, uptime_ns) = ((self.shared.clock)(), (self.shared.boot.uptime_ns)());
-        let anchor = self.shared.state.lock().cluster_time.map(|time| time.anchor(uptime_ns, host_ns));
+        let State { cluster_time, wobble, .. } = &*self.shared.state.lock();
+        let anchor = cluster_time.map(|time| wobble.widen(time.anchor(uptime_ns, host_ns)));
         let time_ns = host_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
         Cut { time_ns: time_ns.clamp(-TIME_NS_MAX, TIME_NS_MAX), uptime_ns, anchor }
     }

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use reqpath_platform::NodeId;
@@ -14,8 +13,8 @@ use tokio::time::Instant;
 use crate::state::Applied;
 
 const SECOND_NS: i64 = 1_000_000_000;
-/// A reading is off by up to half its round trip, so a slow one replaces only an older one that it rules out.
-const ROUND_TRIP_TRUSTED: Duration = Duration::from_millis(50);
+/// An answer that takes this much longer than usual was held up on one of its two ways, and nothing tells on which.
+const HELD_UP_NS_MIN: i64 = SECOND_NS / 100;
 /// A voter that has been silent for this long no longer counts. Its clock may have been wrong, and put right since.
 const READING_LIFE_NS: i64 = 10 * SECOND_NS;
 /// Time stands still through corrections up to this size. A larger one means that most voters' clocks were set back.
@@ -40,6 +39,8 @@ pub(crate) struct Clock {
 struct Readings {
     by_node: BTreeMap<NodeId, i64>,
     read_at_ns: BTreeMap<NodeId, i64>,
+    /// The shortest round trip, which creeps up in case the way has become longer.
+    usual_ns: BTreeMap<NodeId, i64>,
     /// The age of the oldest reading that has been replaced since the median was settled.
     unread_ns: i64,
     /// Another node's median, for want of our own.
@@ -152,14 +153,9 @@ impl Clock {
         if Some(round_trip.start) < readings.ahead_since {
             return;
         }
-        if let Some(before_ns) = readings.read_at_ns.insert(node, read_at_ns) {
-            readings.unread_ns = readings.unread_ns.max(read_at_ns - before_ns);
-        }
-        let read_ns = wall_ns - read_at_ns;
-        let is_possible = |known_ns: &i64| u128::from(known_ns.abs_diff(read_ns)) <= taken.as_nanos() / 2;
-        if taken <= ROUND_TRIP_TRUSTED || !readings.by_node.get(&node).is_some_and(is_possible) {
-            readings.by_node.insert(node, read_ns);
-        }
+        let unread_ns = readings.read_at_ns.insert(node, read_at_ns).map_or(0, |before_ns| read_at_ns - before_ns);
+        readings.unread_ns = readings.unread_ns.max(unread_ns);
+        readings.take(node, wall_ns - read_at_ns, taken.as_nanos() as i64, unread_ns.max(0));
         readings.hearsay = median_ns.map(|ns| ns - read_at_ns).or(readings.hearsay);
     }
 
@@ -188,6 +184,17 @@ impl Floor {
 }
 
 impl Readings {
+    /// A reading that was held up moves the known one no further than it must, unless that clock has clearly been set.
+    fn take(&mut self, node: NodeId, read_ns: i64, round_trip_ns: i64, unread_ns: i64) {
+        let usual_ns = self.usual_ns.entry(node).or_insert(round_trip_ns);
+        *usual_ns = round_trip_ns.min(*usual_ns + unread_ns / DRIFT_DIVISOR);
+        let held_up_ns = round_trip_ns - *usual_ns;
+        let known_ns = self.by_node.entry(node).or_insert(read_ns);
+        let nearest_ns = read_ns + known_ns.saturating_sub(read_ns).clamp(-held_up_ns / 2, held_up_ns / 2);
+        let was_set = known_ns.abs_diff(nearest_ns) > (held_up_ns / 2 + unread_ns / SLEW_DIVISOR) as u64;
+        *known_ns = if held_up_ns < HELD_UP_NS_MIN || was_set { read_ns } else { nearest_ns };
+    }
+
     fn raise_floor(&mut self, time_ns: i64, noted_ns: i64, is_tight: bool) {
         let origin_ns = self.floor.map_or(i64::MIN, |floor| floor.less_drift(noted_ns)).max(time_ns - noted_ns);
         let is_tight = is_tight || self.floor.is_some_and(|floor| floor.is_tight);
@@ -216,6 +223,8 @@ impl Readings {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tokio::time::sleep;
 
     use super::*;
@@ -247,6 +256,21 @@ mod tests {
         }
         survey(&clock, prompt, |_, own_ns| true_ns(own_ns) - SECOND_NS).await;
         assert!(clock.now(|| 0).ahead_ns >= SECOND_NS);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn answers_that_are_held_up_on_one_way_hardly_move_the_median() {
+        for (gain_ppm, held_up_ms) in [(20_000, 450), (-20_000, 450), (100, 300), (0, 48)] {
+            let (clock, true_ns) = (Clock::new(), |own_ns: i64| own_ns - own_ns / 1_000_000 * gain_ppm);
+            for round in 0..40 {
+                let (taken_ms, way) = (if round % 3 == 2 { held_up_ms } else { 0 }, [-1, 1][round % 2]);
+                let shown_ns = |_, own_ns| true_ns(own_ns + way * taken_ms * 500_000);
+                survey(&clock, Duration::from_millis(taken_ms as u64), shown_ns).await;
+                let error_ms = (clock.median_ns().unwrap() - START_NS - true_ns(clock.elapsed_ns())) / 1_000_000;
+                assert!(error_ms.abs() <= 1 + gain_ppm.abs() / 1000, "{error_ms} ms off at {gain_ppm} ppm");
+                sleep(Duration::from_millis(500)).await;
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]

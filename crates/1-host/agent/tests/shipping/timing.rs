@@ -244,3 +244,24 @@ fn known_issue_it_knows_that_before_its_first_batch() {
         assert!(shipper.may_be_a_copy(), "it goes on with the original's ids");
     });
 }
+
+#[test]
+fn nodes_that_read_cluster_time_a_little_apart_do_not_pass_for_a_step_but_a_leap_shows() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        let shipper = rig.boot(ROOMY).await;
+        let errors_ms = [0, 0, 10, 20, 30, 40, 50, 0, -45, -45, 25, 25, 0, 60].into_iter().chain([60; 300]);
+        for (error_ms, round) in errors_ms.chain([260; 2]).zip(0..) {
+            rig.ingest().ahead_ns = error_ms * MILLISECOND_NS;
+            shipper.ship(batch(round..round + 1)).await;
+            wait_ms(250).await;
+        }
+        let anchors = Vec::from_iter(rig.ingest().batches.iter().map(|batch| batch.anchor.unwrap()));
+        let (leapt, before) = anchors.split_last().unwrap();
+        for near in before.windows(8) {
+            assert!(near.iter().all(|anchor| !anchor.has_jumped_from(near[0])), "{near:?}");
+        }
+        let settled = before[before.len() - 1];
+        assert!(settled.uncertainty_ns < 10 * MILLISECOND_NS && leapt.has_jumped_from(settled), "{settled:?}");
+    });
+}
