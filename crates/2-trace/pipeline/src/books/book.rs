@@ -95,6 +95,9 @@ pub(crate) struct Book {
     /// The latest [parting](BatchArrival::is_parting), and its stream as its agent calls it.
     pub(super) parting: Option<(StreamId, BatchId)>,
     pub(super) copies: Copies,
+    /// The newest branch, and when it was first heard.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) branched: Option<(StreamId, i64)>,
     /// Of the batches that have come since these were last collected.
     #[serde(skip)]
     pub(super) served: ServedByService,
@@ -187,6 +190,7 @@ impl Book {
     fn note_progress(&mut self, arrival: &Arrival, origin: Origin, Entered { position, at, .. }: Entered) {
         if arrival.stream != origin.stream && self.account.last_heard(arrival.stream).is_none() {
             self.suspects.note_fork(arrival, origin.stream, &self.account, at.time_ns);
+            self.branched = Some((arrival.stream, at.time_ns));
         }
         self.doubt.hear(arrival, &self.account, self.next_ordinal);
         self.losses.of_stream(origin, |losses| losses.hear(arrival, &self.account, at.time_ns));
@@ -246,7 +250,8 @@ impl Book {
                 None if self.ahead.as_ref().is_some_and(|ahead| !ahead.awaits(origin)) => self.end_ahead(horizon_ns),
                 None => {}
             }
-            self.losses.of_stream(origin, |losses| losses.take(arrival.stream, &batch, at.time_ns));
+            let is_branch = arrival.stream != origin.stream;
+            self.losses.of_stream(origin, |losses| losses.take(arrival.stream, is_branch, &batch, at.time_ns));
             self.losses.settle_aside(origin.stream, batch.number);
             self.store(&arrival, &batch, origin, entered);
         }
@@ -286,7 +291,7 @@ impl Book {
             stream: arrival.stream,
             late_ns: cut_ns.saturating_sub(watermark_ns).clamp(0, WAIT_NS),
             sent_after_ns: arrival.sent_after_ns(batch, at.time_ns),
-            marks: Marks::default(),
+            marks: self.first_marks(arrival.stream, cut_ns),
         };
         match self.suspects.forks.iter().any(|fork| fork.may_hold(arrival.stream, batch.began_ns)) {
             true => self.withhold(&batch.served),
@@ -305,6 +310,12 @@ impl Book {
             true => queue.push_back(stored),
             false => self.give_up(stored),
         }
+    }
+
+    /// Until its first answer, a machine that has gone back to a snapshot reckons cluster time on from there.
+    pub(super) fn first_marks(&self, stream: StreamId, cut_ns: i64) -> Marks {
+        let is_stale = |(branch, heard_ns)| branch == stream && cut_ns.saturating_add(CLOCK_SLACK_NS) < heard_ns;
+        Marks { has_stale_anchor: self.branched.is_some_and(is_stale), ..Marks::default() }
     }
 
     fn note_open(&mut self, age_ns: i64, at_ns: i64) {

@@ -97,7 +97,7 @@ impl Losses {
     }
 
     /// For a batch that is no repeat. Between two streams nothing was captured, or a spool was lost.
-    pub(super) fn take(&mut self, stream: StreamId, batch: &BatchArrival, now_ns: i64) {
+    pub(super) fn take(&mut self, stream: StreamId, is_branch: bool, batch: &BatchArrival, now_ns: i64) {
         let (until_ns, is_refused) = match batch.taken {
             Taken::Greeting if !batch.is_parting() || !self.has_hole && self.last_stream() == Some(stream) => return,
             Taken::Greeting => (batch.cluster_cut_ns().min(now_ns), false),
@@ -125,7 +125,8 @@ impl Losses {
         let own_ns = own.map(|own| std::mem::replace(&mut own.reached_ns, until_ns));
         if own_ns.is_none() && earlier != stream {
             let running = self.left.iter_mut().filter(|it| it.followed_ns <= it.reached_ns);
-            running.for_each(|it| it.followed_ns = until_ns);
+            // A branch's first batch has the snapshot's time, however much later its machine went back to that.
+            running.for_each(|it| it.followed_ns = if is_branch { now_ns } else { until_ns });
         }
         if has_hole || is_refused {
             self.hole_until_ns = Some(until_ns);

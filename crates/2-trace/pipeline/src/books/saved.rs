@@ -87,7 +87,8 @@ fn encode_tagged(forgotten: &Ledger, hosts: &[(Name, &Book)], horizon_ns: Option
 
 fn decode_tagged(part: &[u8]) -> Result<(Ledger, Vec<(Name, Book)>)> {
     let Part { forgotten, horizon_ns, hosts } = tagged::decode(part)?;
-    let restore = |Host { name, mut book, batches, streams, reports }: Host<Book>| {
+    let restore = |Host { name, mut book, mut batches, streams, reports }: Host<Book>| {
+        batches.iter_mut().for_each(|batch| batch.marks = book.first_marks(batch.stream, batch.cut_ns));
         (book.account.memo, book.work.reports) = (streams, reports);
         (name, Book { unlinked: batches.into(), former_horizon_ns: horizon_ns, ..book })
     };

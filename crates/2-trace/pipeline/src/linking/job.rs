@@ -423,6 +423,7 @@ pub(super) fn decode(stored: &Stored, bodies: &mut Bodies) -> Option<Batch> {
     let mut batch = Batch::decode_stored(&body).expect("ingest read this batch, and blobs are checksummed");
     batch.spans.iter_mut().zip(stored.ordinals.clone()).for_each(|(span, ordinal)| span.ordinal = ordinal);
     batch.label_spans();
+    batch.anchor.take_if(|_| stored.marks.has_stale_anchor);
     Some(batch)
 }
 

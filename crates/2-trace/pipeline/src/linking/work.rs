@@ -64,6 +64,8 @@ pub(crate) struct Marks {
     pub is_foreign: bool,
     /// The linker's lookahead has it.
     pub is_scanned: bool,
+    /// It is read without its anchor, and so waits for the next.
+    pub has_stale_anchor: bool,
 }
 
 impl Marks {

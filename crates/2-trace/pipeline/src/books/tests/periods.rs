@@ -101,3 +101,41 @@ fn known_issue_one_missing_batch_is_a_hole_even_if_its_agent_declares_no_coverag
     let linked = link(books.book("h"), &batches, |_| Default::default());
     assert!(linked.progress.uncovered.iter().any(|it| it.lapse == Lapse::Missing), "the hole marks no request");
 }
+
+/// Ships a batch that its agent takes to have been cut at some second, and that comes at another.
+fn ship_at(books: &mut Books, number: u64, cut_s: f64, at_s: f64) {
+    let (mut shipped, watermark_ns) = (arrival("h", 1, number..number + 1), at(cut_s).time_ns);
+    shipped.batches[0] = BatchArrival::new(number, 10, watermark_ns, Taken::Stored { bytes: 0..1, watermark_ns });
+    books.enter(pack(), at(at_s), Some(vec![shipped]));
+}
+
+/// The snapshot is of second 2, and its copy is first heard at second 16.
+fn branched() -> Books {
+    let mut books = Books::of_all();
+    (0..15).for_each(|number| ship_at(&mut books, number, number as f64, number as f64));
+    ship_at(&mut books, 3, 2.5, 16.0);
+    ship_at(&mut books, 4, 16.2, 16.3);
+    books
+}
+
+#[test]
+fn a_revert_leaves_a_period_up_to_its_first_answer_and_a_copy_leaves_none() {
+    let mut books = branched();
+    assert_eq!(seconds(&books.book("h").loss_periods()), [[1014, 1016]]);
+    (15..18).for_each(|number| ship_at(&mut books, number, number as f64, 17.0));
+    assert!(books.book("h").loss_periods().is_empty());
+}
+
+#[test]
+fn what_is_cut_before_that_answer_goes_by_the_next_anchor() {
+    for mut books in [branched(), branched().through_checkpoint_as(true)] {
+        let batches = Vec::from_iter((0..17).map(|index| {
+            let anchor = Some(ClockAnchor { offset_ns: index, uncertainty_ns: 1 });
+            Batch { anchor, ..Batch::empty("h".into(), START_NS + index) }
+        }));
+        let mut step = |batches| link(books.book("h"), batches, |_| Default::default());
+        assert!(!step(&batches[..15]).is_undated);
+        assert!(step(&batches[15..16]).is_undated, "it left by the snapshot's time");
+        assert!(!step(&batches[16..]).is_undated);
+    }
+}
