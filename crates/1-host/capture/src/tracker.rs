@@ -7,6 +7,8 @@ mod routing;
 mod tests;
 
 use foldhash::{HashMap, HashSet};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use reqpath_records::{Breakdown, Endpoint, Kind, MILLISECOND_NS, Span};
 use reqpath_wire::{Call, Ending, Findings, Losses, Names, SLOW_CONNECT_NS, Side, UNDECIDED_NS_MAX};
 
@@ -154,8 +156,9 @@ impl<I: Identity> Tracker<I> {
     }
 
     /// So that copies of a machine part ways. Calls that have begun keep their ids, and numbers their order.
-    pub fn draw_new_ids(&mut self) {
-        self.harvest.findings.skip_numbers(rand::random::<u64>() >> 18);
+    pub fn draw_new_ids(&mut self, now_ns: i64) {
+        // A generator's state would be the same in every copy.
+        self.harvest.findings.skip_numbers(SmallRng::seed_from_u64(now_ns as u64).random::<u64>() >> 18);
     }
 
     #[cfg(target_os = "linux")]

@@ -190,7 +190,7 @@ impl Capture {
                 sink(report)?;
             }
             if may_be_a_copy.swap(false, Ordering::Relaxed) {
-                self.tracker.draw_new_ids();
+                self.tracker.draw_new_ids(self.clock.now_ns());
             }
             self.read_block()?;
             if let Sockets::Polled(polling) = &mut self.sockets {

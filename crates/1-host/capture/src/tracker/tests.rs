@@ -151,7 +151,7 @@ fn so_has_one_behind_its_hosts_source_nat() {
 #[test]
 fn copies_of_a_machine_share_the_ids_of_their_earlier_calls_alone() {
     let options = Options::new("host".into());
-    let [one, other] = [(); 2].map(|()| {
+    let [one, other] = [SECOND_NS, SECOND_NS + 1].map(|answered_ns| {
         let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
         for port in [40_000, 40_001] {
             let (client, server) = (Endpoint::new([10, 0, 0, 1].into(), port), Endpoint::new([10, 0, 0, 9].into(), 80));
@@ -165,7 +165,7 @@ fn copies_of_a_machine_share_the_ids_of_their_earlier_calls_alone() {
                 payload: b"GET / HTTP/1.1\r\n\r\n",
                 ..syn
             });
-            tracker.draw_new_ids();
+            tracker.draw_new_ids(answered_ns);
         }
         let mut spans = tracker.finish(2 * SECOND_NS).batch.spans;
         spans.sort_by_key(|span| span.local.port);
