@@ -30,7 +30,7 @@ The test is `repeated_seconds_are_sorted_by_a_host_whose_own_clock_jumped_at_ano
 as complete without all their calls. Counting the repeated seconds as a loss was tried, and some still did, since a loss marks only a request with fewer calls than usual. Now every request of such a process in the
 repeated seconds is marked `calls_missing`. The test is `requests_of_repeated_seconds_that_cannot_be_sorted_are_marked_and_no_others`, which was seen to fail first.
 
-**Left.** Those requests are still split, and half are misdated: `known_issue_a_clock_that_is_set_back_into_records_with_no_other_side_is_corrected`.
+**Left.** No fix is possible for a request with no other side: made in the first pass or in the second, it gives the same line, and lines have no order. Those requests are still split, and half are misdated: `known_issue_a_clock_that_is_set_back_into_records_with_no_other_side_is_corrected`.
 
 **Out and back (open).** An independent tester (a model) put a clock an hour ahead for 5 s. About 1,200 of that host's 2,000 requests were then misdated and split, all marked. The guess is that eras are taken in the order of their
 raw times, which is not the order in which they happened. No fix was tried. `known_issue_a_clock_that_is_far_off_for_some_seconds_spoils_no_others` is expected to fail.

@@ -26,5 +26,5 @@ An agent of this release has dated them. For any other, what is let go without a
 The test is `a_request_that_cannot_be_dated_does_not_pass_as_in_time`. At first the batch that a new owner makes for a long request's spans counted as unanchored too, and such requests were falsely `late`.
 Only an agent's own batch counts now, as `a_ten_minute_request_outlives_every_node_and_does_not_pin_the_feed` shows.
 
-**Left.** An agent that restarts before any answer, or is of an earlier release, on a host that is new or whose models were dropped after 10 minutes of silence:
+**Left.** Later agents date every batch, also one from an earlier start or release. That leaves an agent of `f070e7d` or older, on a host that is new or whose models were dropped after 10 minutes of silence:
 `known_issue_a_new_hosts_spans_wait_for_its_first_anchor`.
