@@ -12,6 +12,14 @@
 **Fix.** A node knows each voter's usual round trip, and a reading that took longer moves the known one only as far as it must. An agent keeps its estimate against a slow answer that only just disagrees.
 It also adds the small moves of its estimate, up to 100 ms, to its anchors' uncertainty, and lets that fade by 1 ms a second. A step of the host's own clock does not move the estimate, which hangs on the uptime, so it shows as sharply as before.
 
+With each node also stopped again and again for 30 ms on average, in one run each:
+
+| Program | Hosts flagged, of 14 | Traces moved by over 120 ms | At most |
+| --- | --- | --- | --- |
+| `1cf00ac1` | 9 | 75 | 432 ms |
+| Before the fix | 9 | 80 | 294 ms |
+| With it | 0 | 0 | 51 ms |
+
 **Tried.** Only thought through: a larger least step, which would blind calm clusters too, and a field for the node's error in each answer, which a slewed node cannot know.
 
 **Cost.** If a virtual machine's clocks all stand still for under 100 ms, its calls show that within about 2 s, and its anchors no longer do.

@@ -9,6 +9,8 @@ The branch's calls were judged at the snapshot's time, for which their callees' 
 
 **Fix.** The period ends when the branch is first heard. The branch's batches that claim to be over a second older than that are read without their anchors. So they wait in the linker for the next anchor and go by it, as [a restarted agent's](unanchored-backlog-passes-as-prompt.md) do.
 
+In two more reverts, searches warned of all 12 lost requests, none was misdated, and no trace said `callee_missing`.
+
 **Tried.** Only thought through: letting the agent date them anew. It learns that it stood still only from the answer to the first of them.
 
 **Cost.** Those batches wait for about one more. A copy whose original runs on shows a period of loss until the original's next batch.
