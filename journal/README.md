@@ -193,5 +193,6 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [A flow that begins badly, and what the flow's cost is made of](matcher-recovery.md)
 - [Claims on undecided calls, in place of three caps](matcher-claims.md)
 - [Ratings and thread ids, once the flow leads](matcher-ratings.md)
+- [Are sure links and traces right?](sure-and-right.md)
 - [Calls that are parted from their requests](parted-calls.md)
 - [What a span costs from its fragment to its segment](span-to-segment.md)

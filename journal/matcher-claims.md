@@ -98,6 +98,22 @@ Three changes followed, and that count was not taken again.
 **The discount of slight doubts** in `Exactness` was tried in six forms on the same inputs. The traces' mean error was 4.0 to 4.3, so it stays too.
 **The flow's weights** still hold a value that was set while watching a check. They were not fitted again.
 
+## The constants on other inputs
+
+Each was varied alone, from timing, on seven inputs that no check uses: four simulated workloads on seeds 202 to 206, and three recordings of a real stack. The figure is the requests' mean log loss, by `replay --robbed`.
+
+| | Lower | As it is | Higher |
+| --- | --- | --- | --- |
+| `PARALLEL_FACTOR`: 0.015, 0.05, 0.5 | 0.05489 | 0.05489 | 0.05490 |
+| `CHANCE_FITS`: 3, 7, 15 | 0.05506 | 0.05489 | 0.05477 |
+| `LACKING_PER_DOUBT`: 0.125, 0.25, 0.5 | 0.05473 | 0.05489 | 0.05509 |
+
+These inputs agree with the direction in which the checks had moved each, so none is undone. They would go further with two, for a gain of 0.3% at most. Both stay at the more cautious value: at 15, no claim could make a crowd's request unsure.
+The inputs have few unprompted parallel calls, and so say little of the first.
+
+The base of the flow's last way for whole requests, which weighs crowding most, was lowered by the 0.15 that had been added for crowding. The loss of the one other starved recording fell from 0.1250 to 0.1242, and the check's error was 9.0 where it has 8.8.
+So the check does not rest on that edit. The weights are unchanged, as a new fit needs more starved recordings.
+
 ## Sure and exact traces
 
 Of users' requests, those whose trace is complete, rated 0.9 or more, and exact. It is the shop's kept recording, by `reconstruct --live`, after claims and the mends of A37 to A39.

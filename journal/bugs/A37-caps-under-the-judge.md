@@ -42,7 +42,7 @@ These are the requests over 0.99 of `busy`'s four crowded processes, on seeds 10
 | Inexact | 160 | 38 | 32 | 38 | 57 |
 | As their ratings admitted | 1,379 | 46 | 11 | 5 | 3 |
 
-Each substitute now counts for 0.6%. That is the mean over those runs (0.76%) and the same seeds at full effort (0.16%).
+Each substitute now counts for 0.6%. That is the mean over those runs (0.76%) and the same seeds at full effort (0.16%). The last column was counted as ten each.
 The test is `a_held_up_request_in_a_crowd_is_doubted_for_the_unwanted_calls_that_could_replace_its_own`.
 
 **Tried in vain.** Multiplying the rating by that chance, where it now takes the lower of the two. The mean log loss on ten other inputs rose from 0.04966 to 0.04969, since most requests are rated too low.

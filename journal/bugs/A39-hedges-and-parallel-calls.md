@@ -28,3 +28,6 @@ The second column is from before the three limits below.
 
 **Left.** The calls are doubted, and not linked. The requests of a cold crowd's first 0.4 s leave before any hedge is given up, so a quarter of those are sure without it.
 Requests with rare parallel calls are 96% exact and rated about 0.98. A crowd with a real job of its requests' own class, at a tenth of their calls and with no rhythm, is flagged.
+
+**Also tried in vain,** for the first 0.4 s: giving a crowd's requests in its first second the doubt of all calls that nobody wants yet. The test of A39 then passed.
+But any cold crowd has many such calls. Sure requests fell from over 95 to 80% in a plain one, and from about 60 to 54% where the capture began amid requests.

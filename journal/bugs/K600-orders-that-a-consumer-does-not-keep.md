@@ -19,8 +19,11 @@ Each figure is one live run of the tester's script.
 
 That script showed one more. A reader that hands a batch to a pool and sends `XACK` at once raced the pool's first calls, and took their messages. Such an `XACK` is now left to the matcher.
 On recordings of a pool of four, right links rose from 33 to 94% with probes, and from 52 to 89% without.
+Those lacked shared values, and live it stayed at 36%: most such calls name their message, and were exempt. A recording with the values now gets 98%.
 
-Where a pool made one message's three calls at once, each went to its thread's earlier message, and 62% were wrong. `fan_outs.rs` notices that one method is sent just after another by another thread. The threads then count as one.
+Where a pool made one message's three calls at once, each went to its thread's earlier message, and 62% were wrong. `fan_outs.rs` notices calls that are sent just after unlike ones of another thread. The threads then count as one.
+Real threads race, so any of the three can come first, and the first version got 22% right live. Whether a method opens a message is now learned apart by whether the work in hand has had it.
+A recording of that run gets 85%, with 18 of 597 sure links wrong. The same mends a first call that a cache can save.
 
 **Tried in vain.**
 

@@ -57,13 +57,21 @@ pub(super) struct LastCall {
     written_ns: i64,
     /// The end of time while it is open.
     pub answered_ns: i64,
+    /// Of its chain's first calls.
+    methods: [Name; POSITION_MAX as usize + 1],
 }
 
 impl LastCall {
     pub fn new(call: &Span, before: Option<LastCall>) -> Self {
         let position = before.map_or(0, |it| POSITION_MAX.min(it.step.position + 1));
         let step = Step { method: call.method, position, has_failed: false, is_answered: true };
-        LastCall { id: call.id, step, written_ns: handled_ns(call)[0], answered_ns: i64::MAX }
+        let mut methods = before.map_or([call.method; _], |it| it.methods);
+        methods[usize::from(position)] = call.method;
+        LastCall { id: call.id, step, methods, written_ns: handled_ns(call)[0], answered_ns: i64::MAX }
+    }
+
+    pub fn has_had(&self, call: &Span) -> bool {
+        self.methods.contains(&call.method)
     }
 
     pub fn end(&mut self, call: &Span) -> Step {

@@ -1,46 +1,34 @@
 //! Whether a consumer hands one message's calls to several threads. A call's thread then says nothing of its message.
 //!
-//! It shows in a method that is sent just after one other method, by another thread, and not after a reply to its own.
+//! It shows in calls that are sent just after an unlike one of another thread, and not just after a reply to their own.
 
-use reqpath_records::{MILLISECOND_NS, Name, Span};
+use reqpath_records::{MILLISECOND_NS, Span};
 
-use super::{HABIT_CASES, Habit, METHODS_KEPT};
-use crate::recent::Recent;
+use super::{Habit, IDLE_NS};
 
 const BESIDE_NS_MAX: i64 = 3 * MILLISECOND_NS;
-/// Of the time between the other method's calls. It is about the share of calls that come that close by chance.
+/// Of the mean time between calls. Fewer than this share of calls come that close by chance.
 const INTERVAL_SHARE_MAX: f32 = 0.2;
-/// The threads race, so the order of the two varies.
-const BESIDE_SHARE_MIN: f32 = 0.6;
-
-#[derive(Clone, Copy, Default)]
-struct Method {
-    called_ns: Option<i64>,
-    interval_ns: Habit,
-    partner: Option<Name>,
-    is_beside: Habit,
-}
+const BESIDE_SHARE_MIN: f32 = 0.3;
+const CASES: f32 = 48.0;
 
 #[derive(Default)]
 pub(super) struct FanOuts {
-    methods: Recent<Name, Method, METHODS_KEPT>,
     latest: Option<Span>,
+    interval_ns: Habit,
+    is_beside: Habit,
     pub cross_threads: bool,
 }
 
 impl FanOuts {
     /// Its thread had its last reply at `free_ns`.
     pub fn note(&mut self, call: &Span, free_ns: i64) {
-        let beside = self.latest.replace(*call).filter(|other| {
-            let interval_ns = self.methods.get(other.method).map_or(0.0, |it| it.interval_ns.share);
-            (other.thread != call.thread && other.method != call.method && other.start_ns > free_ns)
-                && call.start_ns - other.start_ns < BESIDE_NS_MAX.min((INTERVAL_SHARE_MAX * interval_ns) as i64)
-        });
-        let method = self.methods.get_or_insert_with(call.method, Method::default);
-        if let Some(called_ns) = method.called_ns.replace(call.start_ns) {
-            method.interval_ns.add((call.start_ns - called_ns) as f32);
-        }
-        method.is_beside.add(beside.is_some_and(|other| method.partner.replace(other.method) == Some(other.method)));
-        self.cross_threads |= method.is_beside.cases >= HABIT_CASES && method.is_beside.share > BESIDE_SHARE_MIN;
+        let Some(other) = self.latest.replace(*call) else { return };
+        let gap_ns = call.start_ns - other.start_ns;
+        self.interval_ns.add_among(gap_ns as f32, CASES);
+        let is_close = gap_ns < BESIDE_NS_MAX.min((INTERVAL_SHARE_MAX * self.interval_ns.share) as i64);
+        let is_unlike = other.thread != call.thread && other.method != call.method;
+        self.is_beside.add_among(is_close && is_unlike && free_ns < other.start_ns - IDLE_NS, CASES);
+        self.cross_threads |= self.is_beside.cases >= CASES && self.is_beside.share > BESIDE_SHARE_MIN;
     }
 }

@@ -33,6 +33,8 @@ pub(super) struct Method {
     /// It opens no message: for no known reason, and just after a like call has failed.
     repeats: Habit,
     retries: Habit,
+    /// Its `opens` and `repeats`, apart by whether the work in hand has yet to call it. That tells if calls come in any order.
+    by_case: [[Habit; 2]; 2],
     pub topic: Topic,
     pub passes: Passes,
     /// Where a message has come in a pause before it, it is soon after that message.
@@ -49,7 +51,7 @@ pub(super) struct Method {
 }
 
 impl Method {
-    fn note(&mut self, at_ns: i64, opens: Option<bool>, strays: bool) {
+    fn note(&mut self, at_ns: i64, strays: bool) {
         let interval_ns = at_ns - self.called_ns;
         self.keeps_time.add((interval_ns - self.interval_ns).abs() < interval_ns / 50);
         if self.strays.cases > 0.0 {
@@ -60,7 +62,19 @@ impl Method {
         }
         (self.called_ns, self.interval_ns) = (at_ns, interval_ns);
         self.strays.add(strays);
-        opens.into_iter().for_each(|opens| self.opens.add(opens));
+    }
+
+    fn note_opens(&mut self, opens: bool, case: usize, has_seen_all_messages: bool) {
+        let [opens_in_case, repeats_in_case] = &mut self.by_case[case];
+        [&mut self.opens, opens_in_case].into_iter().for_each(|habit| habit.add(opens));
+        if has_seen_all_messages {
+            [&mut self.repeats, repeats_in_case].into_iter().for_each(|habit| habit.add_among(!opens, EXCEPTION_CASES));
+        }
+    }
+
+    fn in_case(self, case: usize) -> Self {
+        let [opens, repeats] = self.by_case[case];
+        if opens.holds().is_some() { Method { opens, repeats, ..self } } else { self }
     }
 
     /// For one that usually opens a message.
@@ -112,7 +126,7 @@ impl Consumer {
         if named.is_none() && (call.facts.observed.is_some() || scene.has_request(call, current.is_some())) {
             return;
         }
-        if named.is_none() && self.acknowledges_aside(call, scene) {
+        if self.acknowledges_aside(call, scene) {
             return;
         }
         let free_ns = self.threads.get(call.thread).map_or(i64::MIN, |thread| thread.free_ns(call.start_ns));
@@ -154,12 +168,14 @@ impl Consumer {
         let is_expected = current.is_some_and(|it| self.steps.expects(&it.last, call));
         let strays = known.strays.share > 0.5 && !is_expected;
         let may_be_retry = current.is_some_and(|it| it.last.before(call).0.may_be_retried_by(call));
+        let case = usize::from(current.is_some_and(|it| !it.last.has_had(call)));
         match opens.filter(|_| !strays) {
             Some(opens) if may_be_retry => method.retries.add(!opens),
-            Some(opens) if self.unseen.is_ruled_out() => method.repeats.add_among(!opens, EXCEPTION_CASES),
-            _ => {}
+            Some(opens) => method.note_opens(opens, case, self.unseen.is_ruled_out()),
+            None => {}
         }
-        method.note(call.start_ns, opens.filter(|_| !strays && !may_be_retry), is_idle && named.is_none());
+        let known = known.in_case(case);
+        method.note(call.start_ns, is_idle && named.is_none());
         // A value names no message if two hold it, as after a redelivery.
         let when_named = self.methods.get((call.method, true)).and_then(|method| method.opens.holds());
         let is_new = known.opens.cases < 3.0;
@@ -209,7 +225,8 @@ impl Consumer {
             return false;
         }
         self.acknowledges_meanwhile.add(scene.work.contains(call.last_ns()));
-        let comes_first = self.methods.get((call.method, false)).is_some_and(|it| it.opens.share > 1.0 - SURE);
+        let methods = [false, true].map(|is_named| self.methods.get((call.method, is_named)));
+        let comes_first = methods.into_iter().flatten().any(|it| it.opens.share > 1.0 - SURE);
         comes_first && self.acknowledges_meanwhile.share > 1.0 - SURE
     }
 

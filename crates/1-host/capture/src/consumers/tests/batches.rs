@@ -1,6 +1,7 @@
 //! Consumers that get single messages at first, and then batches of up to 15.
 
 use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 
 use super::workloads::Score;
@@ -96,10 +97,12 @@ fn nor_one_whose_calls_all_leave_together() {
 
 #[test]
 fn calls_that_a_pool_makes_for_one_message_do_not_go_to_their_threads_earlier_messages() {
-    check(0.97, 0.95, |worker, batch| {
+    check(0.95, 0.9, |worker, batch| {
         for &number in batch {
             let (mut answered_ns, first) = (0, worker.random.random_range(0..4));
-            for (thread, method) in (first..).zip(["GET /prices", "GET /stock", "GET /users"]) {
+            let mut methods = ["GET /prices", "GET /stock", "GET /users"];
+            methods.shuffle(&mut worker.random);
+            for (thread, method) in (first..).zip(methods) {
                 let call = worker.call(method, number);
                 (call.thread, answered_ns) = (1 + thread % 4, call.last_ns().max(answered_ns));
                 worker.now_ns = call.start_ns;
@@ -107,6 +110,23 @@ fn calls_that_a_pool_makes_for_one_message_do_not_go_to_their_threads_earlier_me
             worker.now_ns = answered_ns;
         }
     });
+}
+
+#[test]
+fn a_first_call_that_a_cache_can_save_shifts_none() {
+    check(0.97, 0.9, |worker, batch| {
+        for &number in batch {
+            worker.random.random_bool(0.7).then(|| worker.call("GET /prices", number));
+            worker.call("GET /stock", number);
+        }
+    });
+}
+
+/// One that keeps the order leaves the same records.
+#[test]
+#[should_panic(expected = "sure links are wrong")]
+fn known_issue_a_consumer_that_sorts_each_batch_is_not_sure() {
+    check(0.1, 0.1, |worker, batch| batch.iter().rev().for_each(|&number| _ = worker.call("GET /prices", number)));
 }
 
 #[test]
