@@ -33,7 +33,6 @@ const UNBID_NS_MAX: u64 = SECOND_NS as u64 / 2;
 const CHANCE_FITS: f32 = 7.0;
 /// In a crowd: the chance that a request has traded a call, for each unwanted one that could stand in for one of its own.
 const TRADES_PER_SUBSTITUTE: f32 = 0.006;
-const SUBSTITUTES_MAX: usize = 12;
 /// A call is forgotten this long after the last claim on it.
 const CLAIMED_NS_MAX: u64 = 30 * SECOND_NS as u64;
 
@@ -153,7 +152,7 @@ impl Claims {
                     }
                 }
                 let substitutes = if is_crowd { loose.substitutes_in(request, calls, reach_ns) } else { 0 };
-                *confidence = confidence.min(1.0 - TRADES_PER_SUBSTITUTE * substitutes.min(SUBSTITUTES_MAX) as f32);
+                *confidence = confidence.min(1.0 - TRADES_PER_SUBSTITUTE * substitutes as f32);
                 let paused = loose.in_pauses_of(request, calls).map(|(call, fit)| (call, (fit, false)));
                 let others = loose.strays_in(request).chain(loose.twins_of(calls, reach_ns));
                 for (call, (fit, is_twin)) in
