@@ -167,6 +167,8 @@ struct Consumer {
     /// When it was last given a message, and when it last began a call.
     active_ns: i64,
     called_ns: i64,
+    /// Until when it has worked on a frontier that was reported already, and so kept the held messages waiting.
+    behind_until_ns: Option<i64>,
     /// It has stopped reading its messages.
     is_stalled: bool,
 }
@@ -381,6 +383,9 @@ impl Consumer {
         let chain = chains.and_then(|thread| thread.0.iter_mut().rfind(|chain| chain.last.id == call.id));
         let step = chain.map(|chain| chain.last.end(call));
         let Some(message) = self.places.get(&claim.message).and_then(|place| self.messages.get_mut(place)) else {
+            if self.order.delivery(self.order.frontier().0).is_some_and(|(id, _)| id == claim.message) {
+                self.behind_until_ns = self.behind_until_ns.max(Some(call.last_ns()));
+            }
             return;
         };
         message.last_ns = message.last_ns.max(handled_ns(call)[1] + TURN_NS);
@@ -398,7 +403,10 @@ impl Consumer {
         let (is_busy, worked_ns) = match self.is_stalled {
             // At the end of the capture they are left with no end.
             true => (true, if now_ns < i64::MAX { now_ns } else { passed_ns }),
-            false => (taken().any(|it| it.is_busy), taken().map(|it| it.last_ns).max().unwrap_or(i64::MIN)),
+            false => (
+                taken().any(|it| it.is_busy),
+                taken().map(|it| it.last_ns).chain(self.behind_until_ns).max().unwrap_or(i64::MIN),
+            ),
         };
         let awaits_calls = self.names.is_settled() || (self.calls.is_settled() && !self.order.skips());
         let mut held_ns = now_ns;

@@ -207,3 +207,23 @@ fn a_busy_event_loop_that_is_never_idle_is_sure_because_it_keeps_up() {
     let busy = Workload { per_second: 2000.0, workers: 100, lead_ms: 0.02, methods: &["set"], ..EVENT_LOOP };
     Workload { seen_from_ms: 28_000, ..busy }.check(0.95, 0.95);
 }
+
+/// Its calls then come soon after deliveries by chance, so that it seems for a moment to pass over its backlog.
+#[test]
+fn messages_wait_for_a_consumer_that_slows_to_about_the_pace_of_its_polls() {
+    for seed in 0..24 {
+        let (mut script, mut random, mut free_ms) = (Script::default(), SmallRng::seed_from_u64(seed), 0);
+        let (poll_ms, mut sent_ms) = ([105, 60][seed as usize % 2], 0);
+        for number in 1..=600 {
+            sent_ms += random.random_range(0..poll_ms * 4 / 5);
+            let ready_ms = (sent_ms / poll_ms + 1) * poll_ms;
+            script.deliver(number, [ready_ms; 2]);
+            let lead_ms = if number > 300 { poll_ms - random.random_range(0..8) } else { 1 };
+            script.call("GET /stock", ready_ms.max(free_ms) + lead_ms, None);
+            free_ms = ready_ms.max(free_ms) + lead_ms + 4;
+        }
+        let spans = script.play(free_ms + 2000);
+        let unworked = spans.iter().filter(|it| is_message(it) && it.facts.start_lag_us.is_none()).count();
+        assert!(unworked < 75, "{unworked} messages end with no work, at seed {seed}");
+    }
+}
