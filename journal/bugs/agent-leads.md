@@ -33,3 +33,14 @@ Each was run on the real programs, and none showed a fault.
 | A damaged spool | One changed byte cost one batch, 100 of 1,000 spans, as `malformed`. An unknown format stops the agent, which names the file |
 | A name or time past its limit | A file of records with one is refused at its line, before the shipper, whose own tests cover the drop. A name of 1,024 bytes is stored |
 | A node that is silent, refuses, redirects or answers nonsense | In 20 starts beside one, all spans were stored within 1.6 s. Neither the redirect's target nor the environment's proxy was called |
+
+## Leads on the probes and protocols
+
+| Lead | Result |
+| --- | --- |
+| A library that is cut short might end the agent | [Mended](K650-a-library-that-is-cut-short.md) |
+| The S3 client might never leave a frozen store | [Mended](K233-frozen-api-server.md) |
+| At 2,000 brief Unix connections a second, 41 of 70,000 answered calls had no outcome | None of 40,000 at about 1,900 a second, since [K223](K223-a-descriptor-is-not-its-socket.md) and [K230](K230-closed-unix-connections.md) |
+| `sendfile` on a Unix socket; a forked child that closes an inherited connection | 40 of 40 calls each are `ok` at both ends |
+| MongoDB's `bulkWrite` tells its errors after its cursor | It fails. `stores.rs` tests that |
+| A FastCGI script of 400 ms had a span of 791 ms, after nginx had closed | Not run again. By reading, the span ends with the end record, which PHP sends only when it is done with the request |
