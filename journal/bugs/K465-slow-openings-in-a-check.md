@@ -10,7 +10,7 @@
 
 **A second reliance on time.** In 1 of 10 runs a `curl` that lives for a second was not read, which the check needs to show that an agent was at work. The cause was not found.
 In 60 more tries on busy cores it was read within 50 to 250 ms. A guess: to place a uprobe the kernel waits for other processes' locks, and those were starved.
-Three `curl`s now run in turn. Each must be read within 30 s, and two within their first 20 calls. So one late placing passes, which did not before. No bound on each is free of timing.
+Three `curl`s now run in turn. Each must be read within its first 20 calls. At first two were enough, which a reviewer (a model) found weaker than the check had been.
 
 **A short span (WB23).** In 2 of 14 runs one of Java's unread calls was not joined to its server's span, both times for the response of 200 KB. A pause of 250 ms ended an unread call, even within a record,
 as when its client is slow to read. Such a pause now ends nothing, and one after a full record must last a second: `a_long_response_goes_on_past_a_pause_within_a_record_or_after_a_full_one`.

@@ -346,8 +346,7 @@ def a_server_outside_the_namespaces_is_left_alone(done: Run) -> None:
     done.settle()
     expect([has_uprobes(outside), has_uprobes(done.servers["threads"])], [False, True], "uprobes outside and inside")
     expect([span for span in done.spans() if span["service"] == "outside"], [], "its spans")
-    # Placing a uprobe can wait for any process of the machine, so one of them may be late.
-    expect(unread[1] < 20, True, f"whether most curls were read within their first 20 calls: {unread}")
+    expect(unread[-1] < 20, True, f"whether all curls were read within their first 20 calls: {unread}")
 
 
 def the_uprobes_go_with_the_agents(done: Run) -> None:
