@@ -16,7 +16,7 @@ Six new live runs all withheld the all-clear.
 **A second cause,** for lags over 250 ms. If the consumer was not yet known to call for each message, those were given up, and its calls passed for background work from then on.
 A late first call now shows that its messages are to be waited for. The test is `a_consumer_whose_messages_were_given_up_as_it_slowed_is_waited_for_again`.
 
-**A second cause.** Once the wrong guess had led for a moment, the true one came back with its messages reported. Work on those kept no later message waiting, so each ended unworked, for good:
+**A third cause.** Once the wrong guess had led for a moment, the true one came back with its messages reported. Work on those kept no later message waiting, so each ended unworked, for good:
 298 of 300 in a generated run. That work now counts: `messages_wait_for_a_consumer_that_slows_to_about_the_pace_of_its_polls`.
 
 **Left.** A consumer whose first two slow calls both fall within about a millisecond of a delivery can still pass for one that skips.

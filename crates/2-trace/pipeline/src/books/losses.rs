@@ -131,6 +131,12 @@ impl Losses {
         if has_hole || is_refused {
             self.hole_until_ns = Some(until_ns);
             self.note(own_ns.unwrap_or(reached_ns), until_ns);
+        } else if let Some(hole_ns) = self.hole_until_ns.filter(|ns| reached_ns.saturating_sub(*ns) < BATCH_NS_MAX)
+            && earlier == stream
+            && until_ns.saturating_sub(reached_ns) > BATCH_NS_MAX
+        {
+            // The hole may only have seemed to end, with batches that a reverted machine dated at its snapshot.
+            self.note(hole_ns, until_ns);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use reqpath_faults::simulated::{Aim, Fault, Rig, SECOND, Scenario, Strike};
 use reqpath_node::operator::Order;
+use reqpath_records::status::AgentState;
 use tokio::time::sleep;
 
 use crate::{WARM, closing_ledger, lasting, survive_with};
@@ -22,8 +23,9 @@ fn one_of_two_disks_can_be_lost_or_go_back() {
     }
 }
 
-/// Every disk goes back by so many seconds, and no order says so. Returns the acknowledged spans that are in no count.
-fn uncounted_after_all_go_back(seconds: u32) -> u64 {
+/// Every disk goes back by so many seconds, and no order says so. Returns the acknowledged spans that are in no count,
+/// and the agents' states.
+fn after_all_go_back(seconds: u32) -> (u64, Vec<AgentState>) {
     let script = async |rig: &Rig| {
         let servers = &rig.cluster.servers;
         sleep(5 * SECOND).await;
@@ -40,7 +42,19 @@ fn uncounted_after_all_go_back(seconds: u32) -> u64 {
     let ledger = closing_ledger(&history);
     assert!(ledger.in_traces < verdict.acknowledged_spans);
     let missing = ledger.dropped_by_reason.get(&"missing_after_acknowledgement".into()).unwrap_or(&0);
-    verdict.acknowledged_spans - ledger.in_traces - missing
+    let states = history.statuses().pop().unwrap().agents.iter().map(|agent| agent.state).collect();
+    (verdict.acknowledged_spans - ledger.in_traces - missing, states)
+}
+
+fn uncounted_after_all_go_back(seconds: u32) -> u64 {
+    after_all_go_back(seconds).0
+}
+
+/// So reads of the time since then are partial.
+#[test]
+fn agents_whose_ends_all_disks_have_forgotten_are_silent() {
+    let (_, states) = after_all_go_back(60);
+    assert!(!states.is_empty() && states.iter().all(|state| *state == AgentState::Silent), "{states:?}");
 }
 
 #[test]

@@ -345,3 +345,23 @@ fn during_an_upgrade_the_spans_that_a_branch_may_have_copied_are_counted() {
     let ledger = books.through_checkpoint_as(false).ledger("h");
     assert_eq!((ledger.stored, ledger.unseen), (40, [(Ledger::POSSIBLE_COPIES.into(), 12)].into()));
 }
+
+#[test]
+fn what_a_restored_cluster_and_a_reverted_agent_have_both_forgotten_is_a_period_of_loss() {
+    // The backup has two batches. A reverted machine dates its first batch just after its snapshot.
+    for snapshot in [4, 40] {
+        let mut books = Books::of_all();
+        let later = (1..200).map(|more| (snapshot + more, 100 + more, 100 + more));
+        for (number, cut_s, at_s) in [(0, 0, 0), (1, 1, 1), (snapshot, snapshot, 100)].into_iter().chain(later) {
+            let (mut shipped, watermark_ns) = (arrival("h", 1, number..number + 1), at(cut_s as f64).time_ns);
+            shipped.batches[0] =
+                BatchArrival::new(number, 10, watermark_ns, Taken::Stored { bytes: 0..1, watermark_ns });
+            books.enter(pack(), at(at_s as f64), Some(vec![shipped]));
+        }
+        let periods = books.book("h").losses.periods();
+        assert!(
+            periods.iter().any(|it| it.from_ns <= at(2.0).time_ns && it.until_ns >= at(100.0).time_ns),
+            "{periods:?}"
+        );
+    }
+}
