@@ -43,4 +43,4 @@ Each was run on the real programs, and none showed a fault.
 | At 2,000 brief Unix connections a second, 41 of 70,000 answered calls had no outcome | None of 40,000 at about 1,900 a second, since [K223](K223-a-descriptor-is-not-its-socket.md) and [K230](K230-closed-unix-connections.md) |
 | `sendfile` on a Unix socket; a forked child that closes an inherited connection | 40 of 40 calls each are `ok` at both ends |
 | MongoDB's `bulkWrite` tells its errors after its cursor | It fails. `stores.rs` tests that |
-| A FastCGI script of 400 ms had a span of 791 ms, after nginx had closed | Not run again. By reading, the span ends with the end record, which PHP sends only when it is done with the request |
+| A FastCGI script of 400 ms had a span of 791 ms, after nginx had closed | Not repeated: 20 such calls took 400 to 408 ms |
