@@ -14,3 +14,6 @@ and each eviction waits for the last one's task, which queues behind all other w
 **Tests.** `a_caller_gets_a_place_beside_ones_that_say_nothing`, `callers_that_never_finish_their_heads_make_way_and_a_known_one_does_not`, `only_the_oldest_stranger_of_a_crowd_makes_way`.
 
 **Cost.** A lock for each request. A flood can still fill the kernel's queue: by arithmetic, the peer port sheds 2,000 silent connections a second.
+
+**Left.** A tester (a model) filled both ports under an open-file limit of 1,024, and the node could not write its log. The 512 descriptors that were kept free were just the peer port's places.
+Now 1,024 are kept, but at most half of the limit. So by arithmetic it still happens under a limit of about 1,024. That was not run again.

@@ -22,8 +22,8 @@ use crate::gate::HEAD_BYTES_MAX;
 use crate::{Gate, Keys, REFUSED_REQUESTS};
 
 const CONNECTIONS_MAX: u64 = 16_384;
-/// Connections leave at least this many descriptors to files and peers.
-const FILES_KEPT_FREE: u64 = 512;
+/// Connections leave at least this many descriptors to files and peers. Strangers at the peer port can take half.
+const FILES_KEPT_FREE: u64 = 1024;
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(5);
 /// Also how long an idle connection is kept.
 const HEAD_WITHIN: Duration = Duration::from_secs(30);
