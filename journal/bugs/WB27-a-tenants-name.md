@@ -13,6 +13,8 @@ Left out are words of the route lists with their inflections, and 19 products an
 
 **Tests.** `a_tenants_name_that_begins_a_topic_is_hidden`, `values_are_hidden_and_what_a_programmer_chose_stays`.
 
-**Cost.** 160 KB. A prefix such as `oscar` or `london` is `{id}` too.
+**A fault of this fix.** The route lists lack words that are also names, so a tester (a model) saw `doctor` and `BlackList` hidden. The lower-case words of Debian's `wamerican` are now left out too, and three more products: 864 in all.
+
+**Cost.** About 150 KB. A prefix such as `oscar` or `london` is `{id}` too.
 
 **Left.** A firm's name, a rare one or one that is a word, and a host's registered domain: see [two truths](../two-truths-at-the-agent.md).

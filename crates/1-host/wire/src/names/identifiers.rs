@@ -129,7 +129,8 @@ mod tests {
             orders_2027_01=orders_{id} orders_alice=orders_{id} user.walrus.inbox=user.{id}.inbox \
             tenant_acme_orders=tenant_{id}_orders amq.gen-JzTY20BRgKO-a_HjmUJj0wLg=amq.{id} alice@example.com={id} \
             jobs.0a1b2c3d-face-4abc-beef-444455556666.done=jobs.{id}.done hunter2={id} canary7={id} t1 \
-            alice_orders={id}_orders NGUYEN.INVOICES={id}.INVOICES GarciaOrders={id} django_session kafka.lag stock";
+            alice_orders={id}_orders NGUYEN.INVOICES={id}.INVOICES GarciaOrders={id} django_session kafka.lag stock \
+            doctor BlackList";
         let hosts = "api.stripe.com marrowgate marrowgate.prod.svc.cluster.local www.bbc.co.uk rates.shop.internal \
             alice.example.com={id}.example.com 10-0-0-7.pod.example.org={id}.pod.example.org \
             7.0.0.10.in-addr.arpa={id}.in-addr.arpa marrowgate.service.consul alice.svc.example.com={id}.svc.example.com \
