@@ -9,3 +9,5 @@
 **Fix.** While agents take turns, each batch is held against its own agent's last. A run's first is still held against the host's, which shows a restart.
 
 **Test.** `agents_that_take_turns_leave_uncovered_only_the_batches_that_one_lacks`.
+
+**What the false marks had hidden.** In seed 50700016, three unanswered calls to a silent namesake's address passed as unobserved, since that is also their own host's. An agent is now expected there.

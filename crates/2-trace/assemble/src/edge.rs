@@ -303,6 +303,7 @@ impl<'a> LoneSpan<'a> {
             (_, Some(route), _) => {
                 !route.translated && self.is_contested() || !route.often_misses() || route.always_joined && is_patient
             }
+            (_, None, Some(owner)) if self.misses_namesake(owner) => true,
             (_, None, Some(owner)) if owner == self.span.instance.host() || self.may_be_forwarded() => false,
             (_, None, Some(owner)) => is_patient || self.fleet.coverage.has_stalled(owner),
             (_, None, None) => is_patient && self.is_contested(),

@@ -397,8 +397,10 @@ impl Joining<'_> {
         } else if is_past_deadline && has_stalled() && !has_gone_on() {
             self.let_go(held, Edge::Broken(coverage.blame(host)), cause);
         } else if is_past_deadline && self.has_vanished(open) {
-            // One that has ended is stored.
+            // One that has ended is stored. So may one be that a next owner met again in a list of open ones.
+            let may_be_sealed = waiting.stub.fragment_end_ns.saturating_add(WAIT_NS) < self.fleet.view_began_ns()[0];
             let gap = match (partner.kind, partner.end_ns) {
+                (Kind::Client, None) if may_be_sealed => Gap::CallerApart,
                 (Kind::Client, None) => Gap::CallerMissing(Some(host)),
                 (Kind::Server, None) => Gap::CalleeMissing(Some(host)),
                 (Kind::Client, Some(_)) => Gap::CallerApart,

@@ -272,15 +272,24 @@ fn a_seat_tells_of_a_span_that_still_waits_when_its_trace_is_due() {
 }
 
 /// A backlog, in which host 1 lists a call as open, loses it in a restore, and says its farewell in second 30.
-#[test]
-fn an_agent_that_stopped_long_after_its_call_vanished_is_not_called_silent() {
+fn callee_of_a_vanished_call(seated_s: i64) -> Vec<String> {
     let [client, server] = call(1, 1, 2, 4000, 4010);
-    let traces = play(40..60, |seat, second| {
+    let traces = play(seated_s..60, |seat, second| {
         let (_, mut linked) = batch(1, at_ns(if second == 40 { 4 } else { 30 }), Vec::new());
         linked.unfinished.extend((second == 40).then_some(Span { end_ns: None, ..client }));
         linked.progress.last = second == 41;
         seat.accept(&[&linked][..usize::from(second <= 41)]);
         report(seat, 2, second, (second == 40).then(|| request(server, &[])));
     });
-    assert_eq!(outline(&traces), ["3 caller_missing:h1"]);
+    outline(&traces)
+}
+
+#[test]
+fn an_agent_that_stopped_long_after_its_call_vanished_is_not_called_silent() {
+    assert_eq!(callee_of_a_vanished_call(0), ["3 caller_missing:h1"]);
+}
+
+#[test]
+fn nor_is_that_call_denied_if_an_earlier_seat_may_have_sealed_it() {
+    assert_eq!(callee_of_a_vanished_call(40), ["3 caller_apart"]);
 }
