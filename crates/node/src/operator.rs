@@ -119,11 +119,13 @@ async fn obey_with(vault: &Vault, catalog: &Catalog, order: Order) -> Result<Out
         Order::Notify { receivers, link } => notify(catalog, receivers, link, Some(vault)).await,
         Order::FinishUpgrade => {
             let outcome = obey(catalog, order).await?;
-            let (known, link) = catalog.read(|Cluster { oversight, .. }| {
-                (Vec::from_iter(oversight.notify.receivers.values().cloned()), oversight.notify.link.clone())
-            });
-            let has_secrets = known.iter().any(|it| vault.encrypt(it.url()) != it.url());
-            if has_secrets { notify(catalog, known, link, Some(vault)).await } else { Ok(outcome) }
+            let known = catalog.read(|state| state.oversight.notify.receivers.clone());
+            let encrypted = known.iter().map(|(&number, it)| (number, it.with_url(vault.encrypt(it.url()))));
+            let changed = Vec::from_iter(encrypted.filter(|(number, it)| known[number] != *it));
+            match changed.is_empty() || !catalog.has_fourth_level() {
+                true => Ok(outcome),
+                false => commit(catalog, Command::Oversight(OversightCommand::Encrypt(changed))).await,
+            }
         }
         order => obey(catalog, order).await,
     }

@@ -184,6 +184,8 @@ pub enum OversightCommand {
         link: Option<String>,
     },
     NameAddresses(Vec<(IpAddr, Option<String>)>),
+    /// From level 4: the receivers of these numbers stay the same, with their addresses encrypted.
+    Encrypt(Vec<(u32, Receiver)>),
 }
 
 impl Catalog {
@@ -283,6 +285,10 @@ impl Oversight {
                 *told = stage.max(*told);
             }
             OversightCommand::Notify { receivers, link } => self.notify_only(receivers, link),
+            OversightCommand::Encrypt(mut receivers) => {
+                receivers.retain(|(number, _)| self.notify.receivers.contains_key(number));
+                self.notify.receivers.extend(receivers);
+            }
             OversightCommand::NameAddresses(changes) => {
                 for (address, name) in changes {
                     match name {
@@ -378,6 +384,21 @@ mod tests {
             oversight.apply(command).unwrap();
         }
         assert_eq!(oversight.incidents[0].told, BTreeMap::from([(2, Stage::Begun)]));
+    }
+
+    #[test]
+    fn one_whose_address_is_encrypted_is_told_nothing_again() {
+        let hook = |path: &str| Receiver::Webhook(format!("http://a/{path}"));
+        let notify = OversightCommand::Notify { receivers: vec![hook("token")], link: None };
+        let encrypt = OversightCommand::Encrypt(vec![(1, hook("#1")), (2, hook("#removed"))]);
+        let mut oversight = Oversight::default();
+        for command in
+            [notify, declare(None, 1), OversightCommand::Told { id: 1, receiver: 1, stage: Stage::Begun }, encrypt]
+        {
+            oversight.apply(command).unwrap();
+        }
+        assert_eq!(oversight.notify.receivers, BTreeMap::from([(1, hook("#1"))]));
+        assert_eq!(oversight.incidents[0].told, BTreeMap::from([(1, Stage::Begun)]));
     }
 
     #[test]
