@@ -31,4 +31,14 @@ Of 1,866 drawn incidents, 7 ended early and 35 over 100 s late.
 | Few requests needed five minutes to show a tenth of the harm | One minute will do if half of it would have shown |
 | An incident with no figures waited a minute for an all-clear that another culprit took away | It gives way after 22 s, as documented |
 
-**Left.** If another fault leaves the culprit uncalled, nothing shows that it is well, and its incident takes five minutes to end.
+## Further ends
+
+| Seed | Cause | Now |
+| --- | --- | --- |
+| 6424 | A fifth of the failed calls were left, and with retries a twenty-fifth of the failed requests | Where retries hide failures, the calls' share is kept as a warning. While a tenth of its rise is left, the end takes a minute |
+| 7958 | A rare method that seemed well spoke for a busy one that was still over its limit | Many failures over the limit are never passed over |
+| 1049 | Another fault left the culprit uncalled, so nothing showed that it was well | A minute will do if another service clearly fails most requests of all its entries |
+| | That other fault's quick failures passed for the entry's usual time, and gave an all-clear | An entry that mostly fails proves nothing about time |
+| 7315, 7544 | Another's harm to an entry kept restarting the time in which the culprit's own figures are read, so few requests never proved it mended | They have their own time. That costs a second look while the two differ |
+
+**Left.** Beside another faint fault on a route with few requests, an end can still take over 100 s (seed 7383).

@@ -11,3 +11,5 @@ Earlier releases did not count them. For what they stored, 100 traces are drawn 
 **Tried in vain.** The sample, and then the newest trace of up to 32 hosts with no labels. That missed a quiet host that had since been upgraded, and any in a large fleet.
 
 **Tests.** `no_id_is_denied_while_one_quiet_host_records_none` and the two after it.
+
+**Left.** In what earlier releases stored, a host is still missed if its requests are in under about 1% of the period's traces.

@@ -13,4 +13,9 @@ The size of a round gives the rhythm, so one round in view is enough.
 
 **Test.** `a_consumer_on_a_timer_is_named_only_once_it_misses_a_round`.
 
-**Left.** A dead consumer of that kind is named only by an overview whose steps hold its last round and the two that it missed.
+## A dead one kept a short period's all-clear
+
+No step held its last round, so its queue looked like one whose consumer has no agent. Before an all-clear, such a queue's last processed message is now sought within a day,
+and the same test judges the time since then. The test is `a_dead_consumer_on_a_slow_timer_shows_in_a_short_period`.
+
+**Cost.** An overview that would be calm reads its roll-ups once more for each consumer at rest, up to 8. The watch does not, so a timer of minutes gets no incident.

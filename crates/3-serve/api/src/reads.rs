@@ -132,6 +132,11 @@ impl Reads {
         self.0.services(i64::MIN, i64::MAX).await.map(|it| Part { partial: it.partial, found: it.operations })
     }
 
+    pub async fn operations_in(&self, period: crate::Period) -> Read<Part<Vec<Operation>>> {
+        let found = self.0.services(period.since_ns(), period.until_ns()).await?;
+        Ok(Part { partial: found.partial, found: found.operations })
+    }
+
     // The rest are whole, or fail.
 
     pub async fn traces(&self, ids: &[TraceId]) -> Read<Vec<Trace>> {

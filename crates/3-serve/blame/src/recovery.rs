@@ -139,6 +139,14 @@ impl Evidence {
         // An entry's other ills may be another culprit's.
         let ills = ills.into_iter().filter(|&ill| ill == shown || harmed.iter().any(|it| it.indicator.ill == ill));
         let (ills, mut entries) = (Vec::from_iter(ills), self.entries_reaching(culprit.party));
+        // Retries get past most of a mild rest, so it shows far sooner in the calls than in the requests.
+        let calls = Track::sum(self.edges_to(culprit.party).map(|it| &*it.flow)).over(spell.hot).troubled(&FAILED);
+        if ills.contains(&Ill::Failed)
+            && !harmed.is_empty()
+            && calls.spans >= RISEN * spell.hot.sum(&self.failures_begun_at(culprit.party))
+        {
+            harmed.extend(risen(&own(None), Ill::FailedCalls));
+        }
         entries.sort_by_key(|(_, series)| std::cmp::Reverse(series.total(|it| it.spans) as u64));
         for (service, series) in entries {
             let entry = Subject::Entry(service, series.method);
@@ -157,7 +165,8 @@ impl Evidence {
         let (now, usual) =
             (gauge.over(period), Sample::count(harmed.usual * harmed.usual_requests, harmed.usual_requests));
         let is_above = |deviations| {
-            has_risen(ill, &Change { now, usual }, deviations) && (ill != Ill::Slow || now.rate() >= limit)
+            has_risen(ill, &Change { now, usual }, deviations)
+                && (!matches!(ill, Ill::Slow | Ill::FailedCalls) || now.rate() >= limit)
         };
         let is_clearly_below = |level: f64| match ill {
             Ill::Slow => now.exposure >= FEW / TENTH,
@@ -165,8 +174,8 @@ impl Evidence {
         };
         let recovery = match () {
             () if now.amount >= FEW && is_above(LIKELY) => Recovery::Harmed,
-            () if is_above(HINT) => Recovery::Raised,
-            () if now.rate() >= limit => Recovery::Quiet,
+            () if is_above(HINT) || ill != Ill::Slow && now.amount >= MANY && now.rate() >= limit => Recovery::Raised,
+            () if now.rate() >= limit || self.is_cut_short(&harmed.indicator) => Recovery::Quiet,
             () if is_clearly_below(limit) => Recovery::Back,
             () if is_clearly_below(HALF * (harmed.usual + harmed.risen_to)) && now.exposure >= PLENTY => {
                 Recovery::Ceased
@@ -194,6 +203,12 @@ impl Evidence {
             && gauge.open.amount == 0.0
             && rest - harmed.usual < SOME * (harmed.risen_to - harmed.usual);
         Reading { recovery, hot, is_anothers, rest: has_eased.then_some(rest) }
+    }
+
+    /// Whether it is an entry's time, and most of its requests fail. They may be quick because they skip the culprit.
+    fn is_cut_short(&self, Indicator { subject, ill }: &Indicator) -> bool {
+        let (&Subject::Entry(service, method), Ill::Slow | Ill::Stalled(_)) = (subject, ill) else { return false };
+        self.series(service, method).is_some_and(|it| it.failures().over(self.timeline.period).rate() >= MOST)
     }
 
     fn party_named(&self, name: &str) -> Option<Party> {

@@ -61,7 +61,7 @@ impl Measure {
         quantile(changes.map(|it| it.share_deviations()), 2.0 / 3.0).unwrap_or(0.0)
     }
 
-    /// The run of steps that has most beyond the share of them all.
+    /// The run of steps that has most beyond the share of them all, without a faint rest that would dilute it.
     fn bout(&self, steps: Steps) -> Steps {
         let (share, mut run) = (self.over(steps).rate(), (Steps::default(), 0.0));
         let runs = steps.iter().map(|step| {
@@ -69,7 +69,9 @@ impl Measure {
             run = (steps | Steps::from_iter([step]), sum + self.at(step).amount - share * self.at(step).exposure);
             run
         });
-        largest(runs, |it| it.1).unwrap_or_default().0
+        let run = largest(runs, |it| it.1).unwrap_or_default().0;
+        let clearness = |&hot: &Steps| self.change(Contrast { hot, calm: steps - hot }).deviations();
+        largest(run.iter().map(|last| run.before(last + 1)), clearness).unwrap_or_default()
     }
 
     fn without_burst(&self, steps: Steps) -> Steps {
@@ -115,8 +117,11 @@ impl ShareTest<'_> {
             let is_beyond_chance = |steps| {
                 let is_large = change(steps).now.rate() >= self.burst_share_min;
                 let change = change(if is_large { steps } else { share.without_burst(steps) });
-                let is_unheard_of = never_was && is_large && change.now.rate() >= SLIGHT;
-                let deviations = if is_unheard_of { among(HINT, TENTH * self.chances as f64) } else { deviations };
+                let deviations = match is_young && is_far && is_large && change.now.rate() >= SLIGHT {
+                    true if never_was => among(HINT, TENTH * self.chances as f64),
+                    true => among(LIKELY, TENTH * self.chances as f64) * usual.spread(calm).max(1.0),
+                    false => deviations,
+                };
                 change.now.amount >= SEVERAL && change.odds_rose(factor, deviations)
             };
             // What comes and goes is held against its own earlier bouts.
@@ -157,6 +162,23 @@ mod tests {
     fn a_steady_or_restless_share_seldom_rises() {
         assert!([0.002, 0.02, 0.3].into_iter().all(|chance| rises(|_, _| chance) <= 5));
         assert!(rises(|_, random| random.random_range(0.1..0.3)) <= 20);
+    }
+
+    /// The same with 20 requests in each of 14 steps, which are all that is stored and asked about.
+    fn rare_rises(chance: impl Fn(usize) -> f64) -> usize {
+        let random = &mut StdRng::seed_from_u64(1);
+        let timeline = &Timeline { seconds: vec![10.0; 14], period: (0..14).collect(), ..Timeline::default() };
+        let test = ShareTest { timeline, judged: timeline.period, chances: 4, burst_share_min: RARE };
+        let mut failed = |step| (0..20).filter(|_| random.random_bool(chance(step))).count() as f64;
+        let runs = (0..200).map(|_| Measure::of(&Vec::from_iter((0..14).map(&mut failed)), &[20.0; 14]));
+        runs.filter_map(|share| test.rise(&share)).count()
+    }
+
+    #[test]
+    fn a_rare_routes_bout_has_risen_though_its_short_past_had_failures() {
+        let steady = [0.004, 0.02, 0.06, 0.2].map(|chance| rare_rises(|_| chance));
+        let bouts = rare_rises(|step| [0.01, 0.2, 0.04][usize::from(step >= 4) + usize::from(step >= 7)]);
+        assert!(steady.iter().all(|&rises| rises <= 20) && bouts >= 185, "{steady:?} {bouts}");
     }
 
     #[test]

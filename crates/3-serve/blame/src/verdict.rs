@@ -104,10 +104,14 @@ impl Case<'_> {
         let timeline = &self.fleet.timeline;
         let is_news = |harm: &Harm| harm.spell.is_some() && harm.symptom != Symptom::FailedCalls;
         let latest = findings.iter().filter(|harm| is_news(harm)).filter_map(|harm| harm.hot().last()).max();
+        let seconds_between = |one, next| timeline.period.after(one).before(next).sum(&timeline.seconds);
         // What has ended fades, and so gives way to what has gone on since.
         let weight = |harm: &Harm| match (latest, harm.hot().last()) {
             (Some(latest), Some(last)) => {
-                let since_seconds = timeline.period.after(last).before(latest + 1).sum(&timeline.seconds);
+                // What comes and goes has not ended before it has outlasted its pauses.
+                let hot = harm.hot();
+                let pauses = hot.iter().zip(hot.iter().skip(1)).map(|(one, next)| seconds_between(one, next));
+                let since_seconds = seconds_between(last, latest + 1) - pauses.fold(0.0, f64::max);
                 harm.weight()
                     * SLIGHT.powf(
                         (since_seconds - UNSETTLED_SECONDS).max(0.0) / timeline.seconds[last].max(UNSETTLED_SECONDS),

@@ -11,14 +11,19 @@ use crate::sources::Sources;
 
 const STEPS_MAX: i64 = 300;
 
-/// `None` unless an entry's figures show it within this period.
-pub(super) async fn beginning_ms(sources: &Sources, harmed: &[Harmed], within: Period) -> Result<Option<i64>, Problem> {
-    let steps = excesses(sources, harmed, within).await?;
+/// `None` unless an entry's figures show it within this period. The harm of its first `anothers_ms` is another incident's.
+pub(super) async fn beginning_ms(
+    sources: &Sources,
+    harmed: &[Harmed],
+    within: Period,
+    anothers_ms: i64,
+) -> Result<Option<i64>, Problem> {
+    let steps = excesses(sources, harmed, within, anothers_ms).await?;
     Ok(last_of_harm(steps.into_iter().rev()).map(|step| step.since_ms))
 }
 
 pub(super) async fn end_ms(sources: &Sources, harmed: &[Harmed], within: Period) -> Result<Option<i64>, Problem> {
-    Ok(last_of_harm(excesses(sources, harmed, within).await?).map(|step| step.until_ms))
+    Ok(last_of_harm(excesses(sources, harmed, within, 0).await?).map(|step| step.until_ms))
 }
 
 /// The step up to which the excesses add up to most.
@@ -32,7 +37,12 @@ fn last_of_harm(steps: impl IntoIterator<Item = (Period, f64)>) -> Option<Period
 }
 
 /// For each step, how much nearer the busiest harmed entry was to its harm than to what is usual.
-async fn excesses(sources: &Sources, harmed: &[Harmed], within: Period) -> Result<Vec<(Period, f64)>, Problem> {
+async fn excesses(
+    sources: &Sources,
+    harmed: &[Harmed],
+    within: Period,
+    anothers_ms: i64,
+) -> Result<Vec<(Period, f64)>, Problem> {
     let entry = harmed.iter().find_map(|it| match it.indicator {
         Indicator { subject: Subject::Entry(service, method), ill: Ill::Failed | Ill::Slow } => {
             Some((service, method, it))
@@ -51,13 +61,22 @@ async fn excesses(sources: &Sources, harmed: &[Harmed], within: Period) -> Resul
         ..RollupQuery::default()
     };
     let rollup = sources.traces.rollup(&query).await?.noting(&Unread::default());
+    let first = &rollup.steps[..rollup.steps.len().min((anothers_ms * MILLISECOND_NS / rollup.step_ns) as usize)];
+    let anothers =
+        Vec::from_iter(rollup.failures.iter().filter(|it| it.steps[..first.len()].iter().sum::<f64>() > 1.0));
+    let sum = |of: fn(&Load) -> f64| first.iter().map(|step| of(&step.requests)).sum::<f64>();
+    let first_ns = sum(|it| it.count as f64 * it.mean_ns as f64) / sum(|it| it.count as f64).max(1.0);
+    let usual = if indicator.ill == Ill::Slow { usual.max(first_ns) } else { usual };
+    if risen_to <= usual {
+        return Ok(Vec::new());
+    }
     // At their logarithmic mean, both rates are as likely.
     let between = (risen_to - usual) / (risen_to / usual).ln();
-    let excess = |Load { count, failed, mean_ns, .. }| match indicator.ill {
+    let excess = |(step, Load { count, failed, mean_ns, .. }): (usize, Load)| match indicator.ill {
         Ill::Slow => count as f64 * (mean_ns as f64 - between),
-        _ => failed as f64 - count as f64 * between,
+        _ => failed as f64 - anothers.iter().map(|it| it.steps[step]).sum::<f64>() - count as f64 * between,
     };
     let at_ms = |step: i64| (rollup.from_ns + step * rollup.step_ns) / MILLISECOND_NS;
     let periods = (0..).map(|step| Period { since_ms: at_ms(step), until_ms: at_ms(step + 1) });
-    Ok(periods.zip(rollup.steps.iter().map(|step| excess(step.requests))).collect())
+    Ok(periods.zip(rollup.steps.iter().map(|step| step.requests).enumerate().map(excess)).collect())
 }

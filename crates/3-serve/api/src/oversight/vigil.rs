@@ -1,5 +1,7 @@
 //! When an incident is over: once the figures that it harmed are back. It reads no clock.
 
+use std::mem::discriminant;
+
 use reqpath_blame::Recovery;
 use reqpath_catalog::{Charge, EndReason, Ending, Harmed, Ill, Indicator, Subject};
 
@@ -12,6 +14,7 @@ const GIVES_WAY_AFTER_MS: i64 = REACHES_MS[0] + GRAIN_MS;
 /// Without an all-clear, an incident ends when it has not been seen for this long: with enough requests to tell, and without.
 const UNSEEN_FOR_MS: [i64; 2] = [60_000, 300_000];
 const MANY_REQUESTS: u64 = 100;
+const CUT_OFF_SHARE: f64 = 0.8;
 /// A database may harm every entry of a fleet. Its own figures and those of the busiest stand for the rest.
 pub(super) const HARMED_MAX: usize = 48;
 
@@ -20,6 +23,8 @@ pub(super) struct Vigil {
     harmed_until_ms: i64,
     /// The end of the last step in which any harm of its culprit was seen.
     clear_since_ms: i64,
+    /// The same without the harm of its entries, which may be another's.
+    culprit_clear_since_ms: i64,
     /// Since when another service has clearly been accused at every look.
     rival_since_ms: Option<i64>,
 }
@@ -45,7 +50,7 @@ fn is_of_time(indicator: &Indicator) -> bool {
     matches!(indicator.ill, Ill::Slow | Ill::Stalled(_))
 }
 
-fn is_at_entry(harmed: &Harmed) -> bool {
+pub(super) fn is_at_entry(harmed: &Harmed) -> bool {
     matches!(harmed.indicator.subject, Subject::Entry(..))
 }
 
@@ -64,13 +69,23 @@ fn have_reached(level: Recovery, figures: &[Figure]) -> bool {
 fn is_mended(figures: &[Figure]) -> bool {
     let (entries, own): (Vec<Figure>, Vec<_>) = figures.iter().partition(|it| is_at_entry(it.0));
     let accounts_for = |own: &Harmed, entry: &Harmed| {
-        own.indicator.ill == entry.indicator.ill && 2.0 * (own.risen_to - own.usual) >= entry.risen_to - entry.usual
+        discriminant(&own.indicator.ill) == discriminant(&entry.indicator.ill)
+            && 2.0 * (own.risen_to - own.usual) >= entry.risen_to - entry.usual
     };
     own.iter().any(|own| entries.iter().any(|entry| accounts_for(own.0, entry.0)))
         && have_reached(Recovery::Ceased, &own)
 }
 
 impl Accused {
+    /// Whether it fails most requests of every entry that an incident has harmed, so that few are left to reach that culprit.
+    fn cuts_off(&self, incident: &Charge) -> bool {
+        let is_failed = |entry: &Harmed| {
+            let failures = Indicator { ill: Ill::Failed, ..entry.indicator.clone() };
+            self.charge.harmed.iter().any(|it| it.indicator == failures && it.risen_to >= CUT_OFF_SHARE)
+        };
+        incident.harmed.iter().filter(|it| is_at_entry(it)).map(is_failed).min() == Some(true)
+    }
+
     fn explains(&self, indicator: &Indicator) -> bool {
         match &indicator.subject {
             Subject::Entry(..) => self.charge.harmed.iter().any(|Harmed { indicator: own, .. }| {
@@ -87,12 +102,24 @@ impl Accused {
 
 impl Vigil {
     pub fn new(now_ms: i64) -> Self {
-        Vigil { seen_ms: now_ms, harmed_until_ms: now_ms, clear_since_ms: now_ms, rival_since_ms: None }
+        Vigil {
+            seen_ms: now_ms,
+            harmed_until_ms: now_ms,
+            clear_since_ms: now_ms,
+            culprit_clear_since_ms: now_ms,
+            rival_since_ms: None,
+        }
     }
 
     /// It grows for as long as nothing is seen, so that few requests can tell too.
     pub fn period(&self, now_ms: i64) -> Period {
         Period { since_ms: since_ms(self.clear_since_ms.min(now_ms - REACHES_MS[0])), until_ms: now_ms }
+    }
+
+    /// That in which the culprit's own figures are read, if it is longer. A rare route's need the time to show that it is mended.
+    pub fn culprits_period(&self, now_ms: i64) -> Option<Period> {
+        let since_ms = since_ms(self.culprit_clear_since_ms.max(now_ms - UNSEEN_FOR_MS[1]));
+        (since_ms < self.period(now_ms).since_ms).then_some(Period { since_ms, until_ms: now_ms })
     }
 
     /// There is a check for each figure that the incident has harmed.
@@ -103,7 +130,10 @@ impl Vigil {
         let own = look.accused.iter().find(is_own).filter(|it| it.last_hot.is_some() || declared.harmed.is_empty());
         let rival = look.accused.iter().find(|it| it.is_clear && !is_own(it));
         self.rival_since_ms = rival.map(|_| self.rival_since_ms.unwrap_or(now_ms));
-        let all = Vec::from_iter(declared.harmed.iter().zip(checks));
+        // Beside harm to users, failed calls are only a warning, since retries may get past them for ever.
+        let is_of_calls = |it: &Harmed| it.indicator.ill == Ill::FailedCalls;
+        let is_warning = |it: &Figure| is_of_calls(it.0) && !declared.harmed.iter().all(is_of_calls);
+        let (warnings, all): (Vec<_>, Vec<_>) = declared.harmed.iter().zip(checks).partition(is_warning);
         let is_mended = is_mended(&all);
         let is_anothers = |(harmed, check): &Figure| {
             check.is_anothers
@@ -118,6 +148,9 @@ impl Vigil {
             let accused = own.map(|it| it.last_hot.map_or(now_ms, |step| step.until_ms));
             [self.harmed_until_ms, self.clear_since_ms] =
                 [hot.or(accused), hot.max(accused)].map(|it| it.unwrap_or(now_ms).min(now_ms));
+            let at_culprit = figures.iter().filter(|it| !is_at_entry(it.0)).filter_map(|(_, check)| check.last_hot);
+            let at_culprit = at_culprit.map(|step| step.until_ms).max().max(accused);
+            self.culprit_clear_since_ms = at_culprit.map_or(self.culprit_clear_since_ms, |it| it.min(now_ms));
             self.seen_ms = now_ms;
             let mut charge = declared.clone();
             for harmed in &mut charge.harmed {
@@ -136,11 +169,16 @@ impl Vigil {
                 (UNSEEN_FOR_MS[usize::from(look.requests < MANY_REQUESTS)], EndReason::NoLongerSeen)
             }
             () if !have_reached(Recovery::Back, &figures) || look.is_blind => {
-                (UNSEEN_FOR_MS[usize::from(!have_reached(Recovery::Ceased, &figures))], EndReason::NoLongerSeen)
+                let is_cut_off =
+                    has_rival && worst < Some(Recovery::Raised) && rival.is_some_and(|it| it.cuts_off(declared));
+                let is_told = is_cut_off || have_reached(Recovery::Ceased, &figures);
+                (UNSEEN_FOR_MS[usize::from(!is_told)], EndReason::NoLongerSeen)
             }
             () if !anothers.is_empty() => (GIVES_WAY_AFTER_MS, EndReason::NoLongerSeen),
             () => (CLEAR_FOR_MS, EndReason::AllClear),
         };
+        let is_warned = warnings.iter().any(|(_, check)| check.recovery == Recovery::Harmed);
+        let after_ms = after_ms.max(if is_warned { UNSEEN_FOR_MS[0] } else { 0 });
         (now_ms - self.seen_ms >= after_ms).then_some(Turn::Ended(Ending { until_ms: self.harmed_until_ms, reason }))
     }
 }

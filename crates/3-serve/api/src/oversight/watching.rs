@@ -6,14 +6,16 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use reqpath_catalog::{Catalog, Charge, Command, EndReason, Ending, Incident, Oversight, OversightCommand, Subject};
+use reqpath_catalog::{
+    Catalog, Charge, Command, EndReason, Ending, Ill, Incident, Oversight, OversightCommand, Subject,
+};
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 use reqpath_store::{Bounds, RollupQuery, SlowTraces, Traces};
 use tokio::time::{Instant, sleep};
 
 use super::dating;
-use super::judge::{Accused, GRAIN_MS, Look, REACHES_MS, Suspicion};
-use super::vigil::{Check, HARMED_MAX, Turn, Vigil};
+use super::judge::{self, Accused, GRAIN_MS, Look, REACHES_MS, Suspicion};
+use super::vigil::{Check, HARMED_MAX, Turn, Vigil, is_at_entry};
 use crate::problem::Problem;
 use crate::reads::Unread;
 use crate::sources::Sources;
@@ -42,6 +44,8 @@ pub struct Watch {
     vigils: BTreeMap<i64, Vigil>,
     /// The services, and whether they fail, that have been found to be part of the incidents that go on.
     company: BTreeSet<(String, bool)>,
+    /// The closed incidents whose harm has since begun anew or got worse, by their ids.
+    relapsed: BTreeSet<i64>,
 }
 
 /// What a look builds on.
@@ -53,8 +57,7 @@ pub struct Past {
     last_ended: Option<(i64, Ending)>,
     /// When each service's last one ended.
     ends_ms: BTreeMap<String, i64>,
-    /// With their ids.
-    closed: Vec<(i64, Charge)>,
+    closed: Vec<Incident>,
 }
 
 impl Past {
@@ -67,14 +70,8 @@ impl Past {
             restored_ms: oversight.restored_ms,
             last_ended: ended.clone().map(|(it, end)| (it.since_ms, end)).max_by_key(|(_, end)| end.until_ms),
             ends_ms: ended.map(|(it, end)| (it.charge.service.clone(), end.until_ms)).collect(),
-            closed: closed.map(|it| (it.id, it.charge.clone())).collect(),
+            closed: closed.cloned().collect(),
         }
-    }
-
-    /// Whether an operator has closed an incident for this very harm.
-    fn accepts(&self, accused: &Accused, now_ms: i64) -> bool {
-        let for_ms = accused.onset.map_or(i64::MAX, |_| BECOMES_USUAL_MS[usize::from(!accused.is_recent)]);
-        self.closed.iter().any(|(id, charge)| covers(charge, &accused.charge) && now_ms - id < for_ms)
     }
 }
 
@@ -143,14 +140,22 @@ fn are_apart(one: &Charge, other: &Charge) -> bool {
     })
 }
 
+/// Whether failures clearly began in it, which did not come from waiting. Another's fault reaches a service that it does not
+/// fail only by holding it up.
+fn fails_by_itself(Accused { charge, is_clear, .. }: &Accused) -> bool {
+    let own = charge.harmed.iter().filter(|it| matches!(it.indicator.subject, Subject::Culprit(..)));
+    let ills = Vec::from_iter(own.map(|it| it.indicator.ill));
+    *is_clear && ills.contains(&Ill::Failed) && ills.iter().all(|it| matches!(it, Ill::Failed | Ill::FailedCalls))
+}
+
 impl Watch {
     pub fn new(traces: Arc<dyn Traces>, health: Arc<dyn Health>) -> Self {
         Watch::of(Arc::new(Sources::new(traces, Some(health))))
     }
 
     fn of(sources: Arc<Sources>) -> Self {
-        let (vigils, company) = Default::default();
-        Watch { sources, round: 0, suspicions: REACHES_MS.map(Suspicion::new), vigils, company }
+        let (vigils, company, relapsed) = Default::default();
+        Watch { sources, round: 0, suspicions: REACHES_MS.map(Suspicion::new), vigils, company, relapsed }
     }
 
     /// What a reader is told.
@@ -173,7 +178,7 @@ impl Watch {
         }
         let mut commands = Vec::new();
         for incident in ongoing {
-            commands.extend(self.follow(incident.clone(), now_ms).await?);
+            commands.extend(self.follow(incident.clone(), ongoing, now_ms).await?);
         }
         if ongoing.len() < ONGOING_MAX {
             commands.extend(self.search(&past, now_ms, with_long_look).await?);
@@ -235,7 +240,7 @@ impl Watch {
             let after_ms = last_ended.map_or(0, |(_, end)| end.until_ms).max(past.restored_ms);
             let Some(period) = self.suspicions[reach].period(now_ms, after_ms) else { continue };
             let mut look = self.look(period, unclear.map(|(since_ms, _)| since_ms)).await?;
-            look.accused.retain(|it| !past.accepts(it, now_ms));
+            look.accused.retain(|it| !self.is_accepted(past, it, now_ms));
             if !ongoing.is_empty() {
                 // Whoever is in doubt may only be an echo of those.
                 look.accused.retain(|Accused { charge, is_clear, felt_after_ms, .. }| {
@@ -261,6 +266,21 @@ impl Watch {
         Ok(None)
     }
 
+    /// Whether an operator has closed an incident for this very harm.
+    fn is_accepted(&mut self, past: &Past, accused: &Accused, now_ms: i64) -> bool {
+        let calm_ms = accused.onset.filter(|_| accused.is_recent).map(|it| it.since_ms);
+        past.closed.iter().filter(|it| covers(&it.charge, &accused.charge)).any(|&Incident { id, end, .. }| {
+            let closed_ms = end.map_or(id, |it| it.until_ms);
+            self.relapsed.extend((calm_ms > Some(id.max(closed_ms - 2 * GRAIN_MS))).then_some(id));
+            let for_ms = match accused.onset {
+                _ if accused.is_recent || self.relapsed.contains(&id) => BECOMES_USUAL_MS[0],
+                Some(_) => BECOMES_USUAL_MS[1],
+                None => i64::MAX,
+            };
+            now_ms - id < for_ms
+        })
+    }
+
     async fn beginning_ms(
         &self,
         charge: &Charge,
@@ -269,19 +289,29 @@ impl Watch {
         past: &Past,
     ) -> Result<i64, Problem> {
         let Some(onset) = onset else {
-            return Ok(dating::beginning_ms(&self.sources, &charge.harmed, seen).await?.unwrap_or(seen.since_ms));
+            return Ok(dating::beginning_ms(&self.sources, &charge.harmed, seen, 0).await?.unwrap_or(seen.since_ms));
         };
         let first_hot_ms = onset.until_ms - GRAIN_MS;
         let earliest_ms = past.ends_ms.get(&charge.service).map_or(0, |&end_ms| end_ms.min(first_hot_ms));
         let within = Period { since_ms: onset.since_ms.max(earliest_ms), until_ms: onset.until_ms + GRAIN_MS };
-        Ok(dating::beginning_ms(&self.sources, &charge.harmed, within).await?.unwrap_or(first_hot_ms))
+        // Its own harm may have begun late in its last calm step.
+        let is_beside = !past.ongoing.is_empty() || past.ends_ms.values().any(|&end_ms| end_ms > within.since_ms);
+        let anothers_ms = if is_beside && within.since_ms < first_hot_ms { GRAIN_MS / 2 } else { 0 };
+        Ok(dating::beginning_ms(&self.sources, &charge.harmed, within, anothers_ms).await?.unwrap_or(first_hot_ms))
     }
 
     /// Whether this harm was there when one of the incidents was declared, and may be its echo. The traces tell, so a next leader agrees.
     async fn began_with(&self, ongoing: &[Incident], charge: &Charge) -> Result<bool, Problem> {
         let is_same = |it: &Accused| it.felt_after_ms.is_some() && covers(&it.charge, charge);
-        for &Incident { id, since_ms, .. } in ongoing.iter().filter(|it| !are_apart(&it.charge, charge)) {
-            if self.look(Period { since_ms, until_ms: id }, None).await?.accused.iter().any(is_same) {
+        for &Incident { id, since_ms, charge: ref first, .. } in
+            ongoing.iter().filter(|it| !are_apart(&it.charge, charge))
+        {
+            let accused = self.look(Period { since_ms, until_ms: id }, None).await?.accused;
+            let is_own = |charge: &Charge| {
+                accused.iter().any(|it| it.charge.service == charge.service && fails_by_itself(it))
+                    && accused.iter().all(|it| !it.through.contains(&charge.service))
+            };
+            if accused.iter().any(is_same) && !(is_own(first) && is_own(charge)) {
                 return Ok(true);
             }
         }
@@ -292,9 +322,36 @@ impl Watch {
     async fn follow(
         &mut self,
         Incident { id, since_ms, charge, slow, .. }: Incident,
+        ongoing: &[Incident],
         now_ms: i64,
     ) -> Result<Option<OversightCommand>, Problem> {
-        let (mut look, checks) = self.look_at(&charge, self.vigils[&id].period(now_ms), Some(since_ms)).await?;
+        let (mut look, mut checks) = self.look_at(&charge, self.vigils[&id].period(now_ms), Some(since_ms)).await?;
+        if let Some(period) =
+            self.vigils[&id].culprits_period(now_ms).filter(|_| !charge.harmed.iter().all(is_at_entry))
+        {
+            let (_, longer) = self.look_at(&charge, period, Some(since_ms)).await?;
+            (0..checks.len()).filter(|&at| !is_at_entry(&charge.harmed[at])).for_each(|at| checks[at] = longer[at]);
+        }
+        // That look skips the incident's time, and so the failures that opened a caller's breaker.
+        let is_own = |it: &Accused| it.charge.service == charge.service;
+        let is_new = |it: &Accused| {
+            it.charge.is_failing && ongoing.iter().all(|known| known.charge.service != it.charge.service)
+        };
+        // Refused connections are left out, since they explain missing calls for as long as they are in view.
+        let has_failed = charge
+            .harmed
+            .iter()
+            .map(|it| &it.indicator)
+            .any(|it| it.ill == Ill::Failed && matches!(it.subject, Subject::Culprit(_, Some(_))));
+        if has_failed && look.accused.iter().any(is_new) && !look.accused.iter().any(is_own) {
+            let lately = Period { since_ms: judge::since_ms(now_ms - REACHES_MS[0]), until_ms: now_ms };
+            let is_behind =
+                |own: &Accused| look.accused.iter().any(|it| is_new(it) && own.through.contains(&it.charge.service));
+            if let Some(own) = self.look(lately, None).await?.accused.into_iter().find(is_own).filter(is_behind) {
+                look.accused.retain(|it| !own.through.contains(&it.charge.service));
+                look.accused.push(own);
+            }
+        }
         // A callee excuses the culprit only if, in hindsight, it was the cause from the start.
         if look.accused.iter().any(|it| it.through.contains(&charge.service)) {
             let first = self.look(Period { since_ms, until_ms: id.min(since_ms + GRAIN_MS) }, None).await?.accused;

@@ -101,7 +101,8 @@ pub(super) struct Grounds<'a> {
     /// Whether stored traces are out of reach, and whether retention has removed some of the period's.
     pub is_unread: bool,
     pub is_expired: bool,
-    pub odd_instance: Option<Unusual>,
+    /// What only further reads show, which are made for an all-clear.
+    pub further_sign: Option<Unusual>,
     /// What else is missing from the period.
     pub blind_spot: Option<String>,
 }
@@ -155,6 +156,15 @@ fn describe(Unusual { entry, sign }: Unusual) -> String {
             "The work that {service} does outside requests has fallen to {} of its usual rate",
             percent(share_left)
         ),
+        Sign::LeftWaiting { queue, share } => {
+            format!(
+                "{} of the messages that are sent to {queue} are not seen to be processed, which is new",
+                percent(share)
+            )
+        }
+        Sign::Unprocessed { service, queue } => {
+            format!("Messages are still sent to {queue}, but {service} has long stopped processing them")
+        }
         Sign::BackgroundFails { service, callee, share } => {
             format!("{} of the calls that {service} makes to {callee} outside requests fail", percent(share))
         }
@@ -359,7 +369,7 @@ impl Grounds<'_> {
         let why = match now.calls {
             0 => "No requests in this period",
             _ if self.quiet().is_some() => return self.quiet(),
-            _ if let Some(unusual) = self.verdict.unusual.or(self.odd_instance) => return Some(describe(unusual)),
+            _ if let Some(unusual) = self.verdict.unusual.or(self.further_sign) => return Some(describe(unusual)),
             _ if self.verdict.has_late_failures => "Some requests fail, but too few to be sure that something broke",
             _ if self.hidden_share > HIDDEN_SHARE_MAX => {
                 "Cannot tell whether requests fail: their answers cannot be read"

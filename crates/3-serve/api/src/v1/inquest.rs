@@ -1,9 +1,9 @@
 //! Gathers what the model of blame needs to judge a period: its steps, those before it, and what is open now.
 
 use futures::future::{OptionFuture, try_join_all};
-use reqpath_blame::{Case, Evidence, Steps, Timeline, Unusual};
-use reqpath_records::{MILLISECOND_NS, Name};
-use reqpath_store::{About, OPERATION_GRAIN_NS, Rollup, RollupQuery, round_grain_ns};
+use reqpath_blame::{Case, Evidence, Steps, Timeline, Unusual, topic};
+use reqpath_records::{Exchange, MILLISECOND_NS, Name};
+use reqpath_store::{About, Filter, OPERATION_GRAIN_NS, Operation, Rollup, RollupQuery, Search, round_grain_ns};
 
 use super::tally::whole;
 use crate::Period;
@@ -19,6 +19,8 @@ const EARLIER_MS_MIN: i64 = 150_000;
 /// A sample is also taken from this long before those steps, so that a long slowdown does not become what is usual.
 const DISTANCES_MS: [i64; 3] = [24 * 3_600_000, 4 * 3_600_000, 30 * 60_000];
 const DISTANT_MS: i64 = 40_000;
+/// Each consumer at rest takes an inquest of its own.
+const RESTING_MAX: usize = 8;
 
 /// Which requests are asked about.
 #[derive(Clone, Default)]
@@ -191,6 +193,43 @@ impl Inquest {
             |query: &RollupQuery| RollupQuery { about: About::Members, operations: false, ..query.clone() };
         let rollups = scope.rollups(sources, &Vec::from_iter(self.queries.iter().map(of_members))).await?;
         Ok(self.case().requests.odd_instance(&rollups))
+    }
+
+    /// A consumer that rests for longer than the steps reach is judged over the time since its last message.
+    pub(super) async fn stopped_consumer(
+        &self,
+        sources: &Sources,
+        scope: &Scope,
+        period: Period,
+        stored: Option<Period>,
+        pulse: &Pulse,
+    ) -> Result<Option<Unusual>, Problem> {
+        let queues = self.fleet.unserved_queues();
+        if queues.is_empty() {
+            return Ok(None);
+        }
+        // What is out of reach so long before takes nothing from the period.
+        let scope = Scope { unread: Unread::default(), ..scope.clone() };
+        let reach = Period { since_ms: (period.since_ms - DISTANCES_MS[0]).max(0), ..period };
+        let operations = sources.traces.operations_in(reach).await?.noting(&scope.unread);
+        let is_consumer = |it: &Operation| topic(it.method, Exchange::Process).is_some_and(|it| queues.contains(it));
+        for Operation { service, method, .. } in operations.into_iter().filter(is_consumer).take(RESTING_MAX) {
+            let filter = Filter {
+                from_ns: Some(reach.since_ns()),
+                until_ns: Some(reach.until_ns()),
+                service: Some(service.to_string()),
+                method: Some(method.to_string()),
+                ..Filter::default()
+            };
+            let found = sources.traces.search(&Search { filter, limit: 1, after: None }).await?;
+            let Some(last) = found.noting(&scope.unread).traces.pop() else { continue };
+            let since = Period::around(last.start_ns, period.until_ns());
+            let longer = Inquest::hold(sources, &mut scope.clone(), since, stored, pulse).await?;
+            if let Some(sign) = longer.case().stopped(service, method) {
+                return Ok(Some(sign));
+            }
+        }
+        Ok(None)
     }
 
     pub fn case(&self) -> Case<'_> {

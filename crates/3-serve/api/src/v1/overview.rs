@@ -194,14 +194,17 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
         silenced_share: unreported_share(&now.requests),
         quiet_ms: last_request_ms(&chart).map_or(0, |last_ms| watched.until_ms - last_ms),
         is_unread: scope.unread.cause().is_some(),
-        odd_instance: None,
+        further_sign: None,
         is_expired: removals.is_some(),
         blind_spot: pulse.blind_spot(asked),
     };
     let mut finding = grounds.finding();
     if finding.mood == Mood::Calm && asker == Asker::Reader {
-        let odd_instance = inquest.odd_instance(sources, &scope).await?;
-        finding = Grounds { odd_instance, is_unread: scope.unread.cause().is_some(), ..grounds.clone() }.finding();
+        let further_sign = match inquest.odd_instance(sources, &scope).await? {
+            None if !scope.is_narrowed() => inquest.stopped_consumer(sources, &scope, watched, stored, &pulse).await?,
+            sign => sign,
+        };
+        finding = Grounds { further_sign, is_unread: scope.unread.cause().is_some(), ..grounds.clone() }.finding();
     }
     finding.example = example.map(|it| it.id).or(finding.example);
     finding.confine(sources, &verdict, &inquest, watched, &scope).await?;

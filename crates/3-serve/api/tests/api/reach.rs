@@ -6,7 +6,7 @@ use reqpath_records::{Breakdown, Kind, Labels, SECOND_NS, Stuck, Trace};
 
 use crate::blame::{ONSET, cart, database, finding_in, incident, outline, verdict, web};
 use crate::scene::{Hop, address_of, hop, play};
-use crate::support::{Cluster, START_NS, Server};
+use crate::support::{Cluster, START_NS, Server, lot};
 
 /// Each culprit with its failed requests.
 async fn rows(traces: &[Trace]) -> Vec<(String, f64)> {
@@ -379,7 +379,86 @@ async fn rounds_that_fill_every_step_are_not_taken_for_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "no step holds a round")]
-async fn known_issue_a_dead_consumer_on_a_slow_timer_shows_in_a_short_period() {
+async fn a_dead_consumer_on_a_slow_timer_shows_in_a_short_period() {
     assert_ne!(mood_after_the_last_round(1_000, 7_000, "15s").await, "calm", "no step holds a round");
+}
+
+#[tokio::test]
+async fn one_that_rests_for_ten_minutes_keeps_a_short_periods_all_clear_until_it_misses_rounds() {
+    for (rested_s, is_calm) in [(200, true), (330, true), (580, true), (1_500, false), (2_600, false)] {
+        let is_round = |tick: i64| tick <= 10_000 - 10 * rested_s && (10_000 - 10 * rested_s - tick) % 6_000 == 0;
+        let work =
+            |tick| vec![hop("worker", "process labels", 5).exchange("process"); 600 * usize::from(is_round(tick))];
+        let traces = play(-3_000..1000, |tick| work(tick).into_iter().chain((tick % 10 == 0).then(|| web([send()]))));
+        let overview = Server::with(&traces, Cluster::default()).await.json("/api/v1/overview?since=40s", 200).await;
+        assert_eq!(overview["finding"]["mood"] == "calm", is_calm, "{rested_s}: {}", overview["finding"]);
+    }
+}
+
+#[tokio::test]
+async fn failures_that_come_and_go_do_not_give_way_to_a_slight_slowdown_in_their_pauses() {
+    for (last_s, expected) in [(1000, "cart errors"), (860, "database slow")] {
+        let fails = |second: i64| (730..last_s).contains(&second) && (second - 730) % 100 < 20;
+        let traces = play(300..1000, |tick| {
+            let fails = fails(tick / 10);
+            [web([database(if tick >= 8_000 { 16 } else { 3 }), cart(5).failing_if(fails)]).failing_if(fails)]
+        });
+        assert!(outline(&finding_in(&traces, Cluster::default()).await).starts_with(expected), "{expected}");
+    }
+}
+
+/// 30 messages a second go to some partitions. Each is taken at the tick that the function gives for its own and its partition.
+async fn is_calm_with_partitions(count: u64, since: &str, taken_at: impl Fn(i64, u64) -> i64) -> bool {
+    let sent = |tick: i64| (0..lot(tick) % 7).map(move |n| lot((tick, n)) % count);
+    let mut taken = std::collections::BTreeMap::<i64, usize>::new();
+    (8_000..10_000).for_each(|tick| sent(tick).for_each(|it| *taken.entry(taken_at(tick, it)).or_default() += 1));
+    let work = |tick| vec![hop("worker", "process labels", 5).exchange("process"); *taken.get(&tick).unwrap_or(&0)];
+    let traces = play(800..1000, |tick| work(tick).into_iter().chain(sent(tick).map(|_| web([send()]))));
+    let server = Server::with(&traces, Cluster::default()).await;
+    server.json(&format!("/api/v1/overview?since={since}"), 200).await["finding"]["mood"] == "calm"
+}
+
+#[tokio::test]
+async fn one_dead_consumer_of_many_withholds_the_all_clear() {
+    for (count, died) in [(4, 9_700), (5, 8_400), (20, 9_400)] {
+        for since in ["15s", "5m"] {
+            let taken_at = |tick, partition| if tick >= died && partition == 0 { i64::MAX } else { tick + 1 };
+            assert!(!is_calm_with_partitions(count, since, taken_at).await, "{count} {since}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_that_restarts_lags_as_ever_or_works_in_rounds_keeps_it() {
+    let ways: [fn(i64, u64) -> i64; 6] = [
+        |tick, partition| if (9_550..9_750).contains(&tick) && partition == 0 { 9_750 } else { tick },
+        |tick, _| tick + 40,
+        |tick, _| tick + 70 - tick % 70,
+        |tick, partition| if partition == 0 { tick + 300 - tick % 300 } else { tick },
+        |tick, partition| if partition < 3 { i64::MAX } else { tick },
+        |tick, _| if tick >= 9_975 { i64::MAX } else { tick },
+    ];
+    for (case, taken_at) in ways.into_iter().enumerate() {
+        for since in ["15s", "5m"] {
+            assert!(is_calm_with_partitions(8, since, taken_at).await, "{case} {since}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_breakers_failures_stay_its_callees_once_that_is_mended() {
+    for (mended, closed, since, is_sure) in [
+        (9_840, 9_860, "30s", true),
+        (9_750, 9_750, "30s", true),
+        (9_730, 9_780, "5m", true),
+        (9_520, 9_830, "20s", false),
+    ] {
+        let traces = play(820..1000, |tick| {
+            let (is_open, fails) = ((8_850..closed).contains(&tick) && tick % 30 > 0, (8_800..mended).contains(&tick));
+            [web((!is_open).then(|| cart(5).failing_if(fails))).failing_if(is_open || fails)]
+        });
+        let server = Server::with(&traces, Cluster::default()).await;
+        let finding = &server.json(&format!("/api/v1/overview?since={since}"), 200).await["finding"];
+        assert!(finding["place"]["service"] == "cart" && finding["sure"] == is_sure, "{mended}: {finding}");
+    }
 }

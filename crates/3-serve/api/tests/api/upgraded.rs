@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use reqpath_api::HashKeys;
+use reqpath_records::{HashKey, Protocol};
 use reqpath_store::{Backend, Engine, MemoryTraces, Outcome, QueryError, Segment, SegmentTable, Task};
 use serde_json::json;
 
@@ -81,4 +83,17 @@ async fn nor_has_a_blocking_pop_though_other_commands_do() {
 #[should_panic(expected = "the wait counts as latency")]
 async fn known_issue_a_change_stream_that_came_without_facts_has_no_latency() {
     assert!(!has_latency("getMore orders").await, "the wait counts as latency");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the id is denied")]
+async fn known_issue_no_id_is_denied_though_an_earlier_release_stored_a_few_requests_without_any() {
+    let mut traces = traffic(600..1000, |_, usual| usual);
+    traces.iter_mut().flat_map(|it| &mut it.spans).for_each(|it| it.span.facts.protocol = Some(Protocol::Http1));
+    traces[1_699].spans[2].span.facts = Default::default();
+    let store = Engine::over(WithoutMembers { all: MemoryTraces::new(&traces), counts_anew: false });
+    let router = reqpath_api::router(Arc::new(store), Arc::new(Cluster::default()));
+    let router = HashKeys::new([HashKey::derive(b"a secret")]).give_to(router);
+    let found = Server::of(router).await.json("/api/v1/traces?id=order-1", 200).await;
+    assert_ne!(found["absence"]["cause"], "never_seen", "the id is denied");
 }

@@ -2,6 +2,7 @@
 //! accusation does, so what is too faint or too ambiguous for one is still told.
 
 mod answers;
+mod messages;
 mod shares;
 mod stalls;
 mod succession;
@@ -80,6 +81,16 @@ pub enum Sign {
         service: Name,
         share_left: f64,
     },
+    /// This share of the messages that are sent to a queue is no longer taken.
+    LeftWaiting {
+        queue: &'static str,
+        share: f64,
+    },
+    /// A consumer stopped before the steps that the period is held against.
+    Unprocessed {
+        service: Name,
+        queue: &'static str,
+    },
     /// This share of the calls that a service makes for no request now fail or hang.
     BackgroundFails {
         service: Name,
@@ -117,6 +128,7 @@ impl Evidence {
             of_unread
                 .or_else(|| comparisons.iter().find_map(of_traffic).map(general))
                 .or_else(|| self.risen_share(failed))
+                .or_else(|| self.left_waiting().map(general))
         })
     }
 

@@ -13,6 +13,7 @@ use crate::scale::*;
 use crate::{Culprit, Steps};
 
 pub use failures::Part;
+pub(crate) use queues::round;
 pub use time::{Expense, Slowdown};
 pub(crate) use time::{Expenses, is_awaited};
 

@@ -1,5 +1,7 @@
 //! Messages that are still sent to a queue, while its broker or its consumer has stopped, or that falls behind.
 
+use std::collections::BTreeSet;
+
 use reqpath_records::{Exchange, Kind, Name, SECOND_NS};
 use reqpath_store::figures::Figures;
 
@@ -8,14 +10,14 @@ use crate::flow::{Flow, Series, Track};
 use crate::inquiry::Complaint;
 use crate::purpose::topic;
 use crate::scale::*;
-use crate::{Case, Culprit, Doubt, Fault, Harm, Party, Symptom, Timeline};
+use crate::{Case, Culprit, Doubt, Evidence, Fault, Harm, Party, Sign, Symptom, Timeline, Unusual};
 
 /// Nobody waits for a message as for a page, so it is late only after this long.
 const LATE_NS: f64 = SECOND_NS as f64;
 const SHORT_STEP_SECONDS: f64 = 20.0;
 
 /// If a queue is emptied only now and then, as on a timer: the most messages of one round. So many may wait for the next.
-fn round(timeline: &Timeline, sent: &[f64], taken: &[f64]) -> Option<f64> {
+pub(crate) fn round(timeline: &Timeline, sent: &[f64], taken: &[f64]) -> Option<f64> {
     // Long steps hide its rests, so the samples from long before may show them better.
     let short =
         timeline.all().before(timeline.all().last()?).filter(|step| timeline.seconds[step] <= SHORT_STEP_SECONDS);
@@ -32,7 +34,32 @@ fn round(timeline: &Timeline, sent: &[f64], taken: &[f64]) -> Option<f64> {
     rounds.reduce(f64::max).filter(|_| has_rested && !was_steady)
 }
 
+impl Evidence {
+    pub(crate) fn sends(&self, queue: &str) -> Track {
+        let calls = self.edges.iter().flat_map(|edge| &edge.flow.series);
+        Track::sum(calls.filter(|it| topic(it.method, Exchange::Send) == Some(queue)).map(|it| &**it))
+    }
+
+    /// The queues that are sent messages in the period, while no recent step shows any being processed.
+    pub fn unserved_queues(&self) -> BTreeSet<&'static str> {
+        let sends = self.edges.iter().flat_map(|edge| &edge.flow.series);
+        let used = |series: &Series, exchange, steps| {
+            topic(series.method, exchange).filter(|_| series.over(steps).spans > 0.0)
+        };
+        let sent = BTreeSet::from_iter(sends.filter_map(|it| used(it, Exchange::Send, self.timeline.period)));
+        let taken = self.consumers().filter_map(|(.., it)| used(it, Exchange::Process, self.timeline.recent()));
+        &sent - &taken.collect()
+    }
+}
+
 impl Case<'_> {
+    /// The sign that a consumer has left its queue waiting, and for longer than it usually rests.
+    pub fn stopped(&self, service: Name, method: Name) -> Option<Unusual> {
+        let flow = self.fleet.served.get(&service)?;
+        self.backlog(service, flow, flow.method(method)?).filter(|it| it.symptom == Symptom::Backlog)?;
+        Some(Unusual { entry: None, sign: Sign::Unprocessed { service, queue: topic(method, Exchange::Process)? } })
+    }
+
     pub(super) fn of_consumer(&self, service: Name, flow: &Flow) -> impl Iterator<Item = Harm> {
         let harms = move |series| [self.backlog(service, flow, series), self.failed_messages(service, series)];
         flow.series.iter().flat_map(harms).flatten()
@@ -78,8 +105,7 @@ impl Case<'_> {
     fn backlog(&self, service: Name, flow: &Flow, series: &Series) -> Option<Harm> {
         let (timeline, queue) = (&self.fleet.timeline, Some(topic(series.method, Exchange::Process)?));
         let is_send = |it: &Series| topic(it.method, Exchange::Send) == queue;
-        let calls = self.fleet.edges.iter().flat_map(|edge| &edge.flow.series);
-        let sends = Track::sum(calls.filter(|it| is_send(it)).map(|it| &**it));
+        let sends = self.fleet.sends(queue?);
         let is_its_broker = |broker| self.fleet.edges_to(broker).any(|edge| edge.flow.series.iter().any(is_send));
         if self.stalled_brokers().any(|harm| is_its_broker(harm.culprit.party)) && flow.held() == 0.0 {
             return None;

@@ -139,10 +139,14 @@ impl<'a> Inquiry<'a> {
                 let taken = if ns > 0.0 { (failed.ns + retries * now.served().1) / ns } else { 0.0 };
                 let explained =
                     if may_pause { taken.max(self.share_of_slowed(edge.caller, lead.calls)) } else { taken };
+                // Too few to show that they were borne, but they were got past before the caller was slow.
+                let before = calls.troubles(&FAILED).over(self.contrast.since_onset().last_calm());
+                let came_first = before.amount >= FEW && before.rate() >= SOME * share;
                 ((are_retried || lead.fault != Fault::Errors) && share >= SLIGHT && lead.calls >= MANY).then_some(
                     Lead {
                         share: explained.min(1.0),
                         strength: FAILING * share,
+                        is_ambiguous: are_got_past && came_first && taken < HALF,
                         is_by_retries: are_retried && lead.fault != Fault::Hangs,
                         ..lead
                     },

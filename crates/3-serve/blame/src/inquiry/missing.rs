@@ -11,12 +11,14 @@ use crate::evidence::Edge;
 use crate::flow::{FAILED, Flow, Series, Track};
 use crate::purpose::{is_handshake, is_probe};
 use crate::scale::*;
-use crate::{Culprit, Doubt, Fault};
+use crate::{Culprit, Doubt, Fault, Steps};
 
 /// Calls that take less open no breaker.
 const TRIPPING_NS: f64 = 100.0 * MILLISECOND_NS as f64;
 /// Nor do failures of a smaller share of the calls. Most breakers open at half.
 const TRIPPING_SHARE: f64 = 0.3;
+/// Common breakers stay open for up to this long.
+const OPEN_SECONDS_MAX: f64 = 60.0;
 
 impl<'a> Inquiry<'a> {
     pub(super) fn missing_calls(&self, accused: &Culprit, edge: &'a Edge, complaint: Complaint) -> Option<Lead<'a>> {
@@ -43,9 +45,15 @@ impl<'a> Inquiry<'a> {
         let Some((series, missing)) = calls.missing(self.contrast, &load) else {
             // With nothing to compare with, it is enough that connections are refused.
             let is_unknown = calls.over(self.contrast.calm).spans == 0.0;
-            return self
+            let shut = self
                 .shut_connections(edge)
                 .filter(|_| is_unknown && (self.contrast.calm.is_empty() || edge.is_unreadable()));
+            return shut.or_else(|| {
+                // The period may hold only a breaker's last seconds.
+                let (series, _) = calls.missing(self.contrast.since_onset(), &load)?;
+                let missing = (-series.per(|it| it.spans, &load).change(self.contrast).excess()).max(0.0);
+                Some(self.was_tripped(edge, series, &load)?.explaining(missing / failures, FAILING))
+            });
         };
         // Requests that got past its last failures may fail of something else.
         let recent = self.evidence.timeline.recent().before(self.contrast.hot.last()? + 1);
@@ -59,7 +67,8 @@ impl<'a> Inquiry<'a> {
             is_ambiguous: lead.is_ambiguous || were_passed && lead.fault != Fault::Slow,
             ..lead
         };
-        let tripped = || shut().or_else(|| self.tripped(edge, series, &load).map(doubted));
+        let breaker = || self.tripped(edge, series, &load).or_else(|| self.was_tripped(edge, series, &load));
+        let tripped = || shut().or_else(|| breaker().map(doubted));
         let lead = tripped().map(|it| (it, FAILING)).or_else(|| Some((self.vanished(accused, edge)?, MOST)));
         lead.map(|(lead, weight)| lead.explaining(missing / failures, weight))
     }
@@ -139,6 +148,22 @@ impl<'a> Inquiry<'a> {
             is_ambiguous: were_borne,
             ..Lead::new(edge, Fault::Slow)
         })
+    }
+
+    /// A breaker stays open for a while after its callee is mended, whose good calls then dilute the failed ones. So it is
+    /// judged as of the last of those.
+    fn was_tripped(&self, edge: &'a Edge, series: &Series, load: &[f64]) -> Option<Lead<'a>> {
+        let (timeline, Contrast { hot, calm }) = (&self.evidence.timeline, self.contrast);
+        let (calls, last) = (series.per(|it| it.spans, load), hot.last()?);
+        let is_open = |&step: &usize| calls.at(step).rate() < SOME * calls.over(calm).rate();
+        let open = Steps::from_iter(timeline.recent().before(last).iter().rev().take_while(is_open));
+        let failed =
+            timeline.recent().before(last + 1).filter(|step| series.steps()[step].troubled(&FAILED).spans > 0.0);
+        let since = open.after(failed.last().filter(|step| Some(step + 1) >= open.first())?);
+        let hot = open - since.after(open.first()?);
+        let lead = Inquiry { contrast: Contrast { hot, calm }, ..*self }.tripped(edge, series, load)?;
+        let is_ambiguous = lead.is_ambiguous || series.over(since).well() >= SEVERAL;
+        (timeline.length(since) <= OPEN_SECONDS_MAX).then_some(Lead { is_ambiguous, ..lead })
     }
 
     /// A callee whose name no longer resolves refuses nothing. But its health checks or its other callers stop too, or the

@@ -32,6 +32,12 @@ fn shop(seed: u64, checkouts: f64, faults: impl IntoIterator<Item = Fault>) -> M
     Mesh { seed, seconds: 170, routes, faults: Vec::from_iter(faults), steady_errors: None }
 }
 
+/// `orders` asks `stock` before `pay`.
+fn with_stock(mut mesh: Mesh) -> Mesh {
+    mesh.routes[1].entry.calls[0].calls.insert(0, call("stock", 4, []));
+    mesh
+}
+
 /// It looks every 5 s. An operator may close each incident at once.
 async fn watched(traces: &[Trace], closes: bool) -> Oversight {
     let round_of = |trace: &Trace| (trace.root().start_ns - START_NS) / (5_000 * MILLISECOND_NS);
@@ -121,13 +127,39 @@ async fn faults_that_begin_together_on_different_routes_are_two() {
     assert_eq!(outline(shop(1, 10.0, faults)).await, ["cache goes on", "pay goes on"]);
 }
 
-/// The lesser may be the other's echo.
+/// A breaker that lets half of the calls through leaves the same records.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "they are one")]
 async fn known_issue_faults_that_begin_together_on_one_route_are_two() {
     let faults =
         [("catalog", 0.5), ("cache", 1.0)].map(|(service, share)| fault(service, Effect::Errors, [(50..EVER, share)]));
     assert_eq!(outline(shop(1, 10.0, faults)).await.len(), 2, "they are one");
+}
+
+#[tokio::test(start_paused = true)]
+async fn they_are_two_if_neither_explains_the_other_and_each_ends_by_itself() {
+    let faults = [fault("stock", Effect::Errors, [(45..EVER, 0.2)]), fault("pay", Effect::Refuses, [(45..90, 0.5)])];
+    let incidents = Replay::of(&with_stock(shop(2, 25.0, faults))).await.incidents;
+    let outline = incidents.iter().map(|(it, end)| (&*it.charge.service, second_of(it.id) < 70, end.is_some()));
+    assert_eq!(Vec::from_iter(outline), [("pay", true, true), ("stock", true, false)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_ends_though_its_culprit_is_no_longer_reached_but_not_for_another_routes_outage() {
+    for (dead, expected) in [("orders", "pay NoLongerSeen"), ("catalog", "pay goes on")] {
+        let faults =
+            [fault("pay", Effect::Slow(600), [(40..EVER, 1.0)]), fault(dead, Effect::Refuses, [(80..EVER, 1.0)])];
+        assert_eq!(outline(Mesh { seconds: 190, ..shop(1, 10.0, faults) }).await[0], expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rest_that_retries_mostly_get_past_keeps_it_going() {
+    for (seed, rest, expected) in [(1, 0.1, "pay goes on"), (2, 0.1, "pay goes on"), (1, 0.0, "pay AllClear")] {
+        let mut mesh = shop(seed, 20.0, [fault("pay", Effect::Errors, [(45..80, 0.7), (80..EVER, rest)])]);
+        mesh.routes[1].entry.calls[0].calls[0].is_retried = true;
+        assert_eq!(outline(mesh).await, [expected]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -200,5 +232,50 @@ async fn that_of_a_consumer_on_a_timer_lasts_until_it_is_back() {
         let traces = play(0..330, |tick| work(tick).into_iter().chain([hop("web", "GET /", 2).calling([send()])]));
         let incidents = watched(&traces, false).await.incidents;
         assert_eq!(Vec::from_iter(incidents.iter().map(|it| it.end.is_none())), [goes_on]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_one_on_a_route_begins_with_its_own_harm() {
+    for (first, second) in [(Effect::Errors, Effect::Errors), (Effect::Slow(300), Effect::Slow(900))] {
+        let faults = [fault("pay", first, [(35..EVER, 0.6)]), fault("stock", second, [(77..EVER, 1.0)])];
+        let incidents = Replay::of(&Mesh { seconds: 110, ..with_stock(shop(1, 20.0, faults)) }).await.incidents;
+        assert_eq!(Vec::from_iter(incidents.iter().map(|(it, _)| second_of(it.since_ms))), [35, 77], "{first:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_soon_after_a_closed_one_gets_its_own_eight_minutes_later() {
+    // The share of failures in fifths: from 30 s, from 65 s and from 130 s.
+    for (fifths, incidents) in [([5, 5, 5], 1), ([1, 1, 1], 1), ([1, 0, 5], 2), ([5, 0, 5], 2), ([1, 1, 5], 2)] {
+        let fails = |tick: i64| tick >= 300 && tick % 5 < fifths[usize::from(tick >= 650) + usize::from(tick >= 1_300)];
+        let traces = play(0..560, |tick| (tick % 3 == 0).then(|| hop("web", "GET /", 5).failing_if(fails(tick))));
+        assert_eq!(watched(&traces, true).await.incidents.len(), incidents);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_breaker_that_closes_after_its_callees_mend_gets_none() {
+    for (mended, closed) in [(1_040, 1_060), (1_000, 1_050), (1_080, 1_180), (930, 1_400), (2_700, 2_740)] {
+        let traces = play(0..closed / 10 + 50, |tick| {
+            [0, 1].map(|n| {
+                let (is_open, fails) =
+                    ((450..closed).contains(&tick) && (tick % 25, n) != (0, 0), (300..mended).contains(&tick));
+                let call = (!is_open).then(|| hop("pay", "POST /charges", 40).failing_if(fails));
+                let orders = hop("orders", "POST /orders", 3).calling(call).failing_if(is_open || fails);
+                hop("web", "POST /checkout", 1).calling([orders]).failing_if(is_open || fails)
+            })
+        });
+        let incidents = watched(&traces, false).await.incidents;
+        let outline = incidents.iter().map(|it| (&*it.charge.service, it.end.map(|it| second_of(it.until_ms))));
+        assert_eq!(Vec::from_iter(outline), [("pay", Some(closed / 10))]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lasting_rise_to_about_one_percent_keeps_it_going() {
+    for seed in 1..3 {
+        let faults = [fault("catalog", Effect::Errors, [(120..EVER, 0.012)])];
+        assert_eq!(outline(Mesh { seconds: 300, ..shop(seed, 1.0, faults) }).await, ["catalog goes on"]);
     }
 }

@@ -210,8 +210,22 @@ async fn anothers_faint_fault_on_the_same_route_prolongs_no_incident() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "late ends")]
-async fn known_issue_an_incident_ends_soon_though_another_fault_leaves_its_culprit_uncalled() {
+async fn nor_does_it_on_a_route_with_few_requests() {
+    assert_none("late ends", &[7064, 7315, 7544]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retries_that_came_first_surely_explain_no_requests_that_hang() {
+    assert_none("sure and wrong", &[7369]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rare_method_does_not_speak_for_a_busy_one_that_still_fails() {
+    assert_none("early ends", &[7958]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_incident_ends_soon_though_another_fault_leaves_its_culprit_uncalled() {
     assert_none("late ends", &[1049]).await;
 }
 
@@ -223,7 +237,12 @@ async fn known_issue_a_rare_routes_failures_withhold_the_all_clear_though_chance
 
 /// It is a twenty-fifth of the harm, and its first 12 s happen to have hardly any.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "early ends")]
-async fn known_issue_a_rest_that_has_yet_to_show_keeps_its_incident() {
+async fn a_rest_that_has_yet_to_show_keeps_its_incident() {
     assert_none("early ends", &[6424]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "late ends")]
+async fn known_issue_a_faint_faults_incident_ends_soon_beside_another_on_a_rare_route() {
+    assert_none("late ends", &[7383]).await;
 }
