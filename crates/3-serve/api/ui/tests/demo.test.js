@@ -8,6 +8,7 @@ import { open, see, selectedCall } from "./support/browser.js";
 import { run, scratch, serve } from "./support/reqpath.js";
 
 const NAMED_WITHIN_MS = 60_000;
+const FINAL_WITHIN_MS = 10_000;
 
 /** Where the simulator says that most failures of the demo's workload and seed began. */
 function brokenService() {
@@ -43,6 +44,10 @@ test("within a minute the demo's first page names the service that the incident 
   await page.locator(".service.queue", { hasText: "receipts" }).waitFor();
   await page.getByRole("table", { name: "Queues" }).getByRole("link", { name: "mailer" }).click();
   await page.locator('a[href^="#/trace/"]').first().click();
+  // The newest message's trace is often stored before those of its senders.
+  await page.getByRole("tree").waitFor();
+  await page.waitForTimeout(FINAL_WITHIN_MS);
+  await page.reload();
   await see(page, "under the send of its message");
   assert.match(await selectedCall(page), /^mailer process receipts queued \d/);
   // Only the rows in sight are drawn, and the root of a long trace is not among them.
