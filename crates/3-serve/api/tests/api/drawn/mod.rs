@@ -246,3 +246,21 @@ async fn a_rest_that_has_yet_to_show_keeps_its_incident() {
 async fn known_issue_a_faint_faults_incident_ends_soon_beside_another_on_a_rare_route() {
     assert_none("late ends", &[7383]).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "sure and wrong")]
+async fn known_issue_a_harmless_fault_beside_a_harmful_one_is_not_surely_named() {
+    assert_none("sure and wrong", &[8031]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "calm during harm")]
+async fn known_issue_the_last_seconds_of_two_slow_faults_withhold_the_all_clear() {
+    assert_none("calm during harm", &[8516]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "early ends")]
+async fn known_issue_a_few_hangs_keep_their_incident_though_they_have_halved() {
+    assert_none("early ends", &[8551]).await;
+}
