@@ -7,7 +7,7 @@
 | The call | Before | After | Cause, and fix |
 | --- | --- | --- | --- |
 | A54: a DNS query | 0 of 59 | | It is `unknown`'s, and the trace was incomplete already |
-| A58: an upload to a frozen server, given up after 30 ms | 30 of 45 | not measured | It stayed open until the thaw. A socket that is found closed and stalled now ends it, at its last bytes, with no outcome |
+| A58: an upload to a frozen server, given up after 30 ms | 30 of 45 | 0 of 45 | It stayed open until the thaw. A socket that is found closed and stalled now ends it, at its last bytes, with no outcome |
 | A58: an attempt of 20 ms on a dead neighbour | 6 of 49 | 0 of 47 | Looks 40 ms apart miss it. A caller whose attempts are all briefer than that is doubted while the neighbour is silent |
 | The same behind a dead gateway | 16 of 49 | 0 of 47 | The same |
 | A59: a wait of 1 s for a greeting on port 3307 | 8 of 12 | 0 of 12 | It passed for a spare connection. A working server follows the close of one, so any other is counted, with a loss |
