@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use reqpath_records::{Kind, SECOND_NS, Span};
+use reqpath_records::{Kind, Parentless, SECOND_NS, Span};
 use rustc_hash::FxHashSet;
 
 use super::echo::{Echo, Source};
@@ -10,6 +10,7 @@ use super::responses::{Beat, Response, ResponseKind, Responses, Spacing, kind_of
 use super::sequels::JOB_GAP_NS;
 use super::waiters::{Busy, Waiters};
 use crate::belief::TRAILING_NS;
+use crate::holders::parentless;
 use crate::share::Share;
 use crate::ties::{Prior, Ties};
 use crate::window::clamp_time;
@@ -41,6 +42,9 @@ const LONE_CALLS_HALF: f32 = 20.0;
 const CLEAR_MIN: f32 = 0.6;
 /// Ties may have found only some of the calls that echo the responses.
 const ECHOED_SHARE_MIN: f32 = 0.5;
+/// The odds that a new class of lone calls is one that requests do not await, and the calls that an engine needs to learn that.
+const UNAWAITED_ODDS: f32 = 0.08;
+const FIRST_CALLS: u8 = 8;
 
 /// A lone call that does not go on with a job.
 struct Onset {
@@ -67,6 +71,8 @@ pub struct Callee {
     waiters: Waiters,
     /// The time up to which `waiters` has counted.
     counted_ns: i64,
+    /// Its first lone calls, and the log of how much likelier it makes them that requests send them.
+    first: (u8, f32),
 }
 
 impl Callee {
@@ -84,6 +90,12 @@ impl Callee {
         let own_share = 1.0 - self.waiters.chance_of_idle_timer();
         let tied = || own_share * (1.0 - self.ties.background_share()).max(ECHOED_SHARE_MIN);
         self.source.map(|it| (it.kind, it.belief * if self.has_late_calls() { tied() } else { 1.0 }))
+    }
+
+    /// Whether its first lone calls keep to the requests' times more than chance would.
+    pub fn may_be_unawaited(&self) -> bool {
+        let odds = UNAWAITED_ODDS * self.first.1.exp();
+        self.first.0 <= FIRST_CALLS && parentless(1.0 - (1.0 + odds).recip()) != Parentless::Background
     }
 
     pub fn note_sequel(&mut self, excess: f32) {
@@ -126,6 +138,10 @@ impl Callee {
         onsets.retain(|onset| onset.start_ns > known_ns.start);
         if onsets.is_empty() && trailed_ns.is_empty() {
             return;
+        }
+        for onset in onsets.iter().take(usize::from(FIRST_CALLS + 1 - self.first.0)) {
+            let (is_attended, chance) = responses.attendance(onset.start_ns);
+            self.first = (self.first.0 + 1, self.first.1 + (f32::from(is_attended) / chance.max(f32::EPSILON)).ln());
         }
         let lessons = &onsets[..onsets.len().min(LESSONS_PER_ROUND_MAX)];
         for &Onset { start_ns, beat } in lessons.iter().filter(|it| !it.beat.is_in_burst) {

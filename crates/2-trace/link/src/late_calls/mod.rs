@@ -141,7 +141,7 @@ impl LateCalls {
         if self.callees.values().any(Callee::has_late_calls) {
             fragments.iter_mut().for_each(|fragment| self.link(fragment, tally));
         }
-        if self.callees.values().any(|callee| callee.source.is_some()) {
+        if self.callees.values().any(|callee| callee.source.is_some() || callee.may_be_unawaited()) {
             fragments.iter_mut().for_each(|fragment| self.doubt_lone(fragment));
         }
         if self.responders.values().any(|responder| responder.errors.part > 0.0) {
@@ -267,6 +267,10 @@ impl LateCalls {
             *why = parentless(belief);
             self.responders.entry(kind).or_default().errors.add(0.0, belief);
             self.errors.add(0.0, belief);
+        } else if let Fragment::Lone { call, why: why @ Parentless::Background } = fragment
+            && self.callees.get(&call.method).is_some_and(Callee::may_be_unawaited)
+        {
+            *why = Parentless::Unproven;
         }
     }
 

@@ -186,6 +186,13 @@ impl Responses {
         (self.place_of(response.at_ns + 1) == self.place_of(at_ns), (longer as f32 + 0.5) / (gaps_ns.len() + 1) as f32)
     }
 
+    /// Whether a request was open at this time or had just responded, and the share of all times at which that is so.
+    pub fn attendance(&self, at_ns: i64) -> (bool, f32) {
+        let busy_ns: f32 = self.recent.iter().map(|it| (it.at_ns - it.arrived_ns + TRAILING_NS) as f32).sum();
+        let open = busy_ns / (self.watermark_ns - self.known_from_ns).max(1) as f32;
+        (self.since(at_ns - TRAILING_NS).any(|it| it.arrived_ns <= at_ns), 1.0 - (-open).exp())
+    }
+
     /// The response of this request, if it came just before the call.
     pub fn trailed(&self, call: &Span, request: SpanId) -> Option<&Response> {
         let start_ns = clamp_time(call.start_ns);

@@ -11,7 +11,7 @@ use super::completeness::traces_by_span;
 use super::confidence::{SURE_MIN, is_within_chance};
 use crate::history::Record;
 
-/// A new matcher fails this, which a test of its own shows.
+/// A new matcher may fail this in a process that is never idle.
 pub(crate) const LEARNING_NS: i64 = 10 * SECOND_NS;
 
 /// For the calls from this long after the first request on.
@@ -48,8 +48,7 @@ mod tests {
     use crate::simulated::Scenario;
 
     #[test]
-    #[should_panic(expected = "lack their causes")]
-    fn known_issue_a_new_matcher_takes_no_detached_call_for_sure_background_work() {
+    fn a_new_matcher_takes_no_detached_call_for_sure_background_work() {
         let mut breaches = Breaches::default();
         for seed in [16, 45, 65] {
             let (_, history) = Scenario { strikes: Vec::new(), ..Scenario::drawn(seed) }.run().unwrap();
