@@ -52,7 +52,7 @@ Alibis were suspected, wrongly. Two variants (forgetting the alibi when a shorte
 in six runs, in which no class gained an alibi, and were dropped. In the three runs that counted them, the one with 386 among them, no call had an observed parent.
 So these mistakes are timing's, which is K283: with a worker that starts with the program, 180 of 644 were wrong.
 
-**Left.** A worker that over a ninth of a route's requests do without, or several that run at once, have an alibi, and their calls go to their starters
-(`known_issue_a_worker_that_only_some_requests_use_is_not_taken_for_its_starters_own`). Optional helpers that hardly ever overlap, and make about as many extra calls
+**Left.** [Riders](K604-loaders-and-limiters.md) now show a worker that only some requests use. Several such workers at once still have an alibi
+(`known_issue_workers_that_run_at_once_are_not_taken_for_their_starters_own`). Optional helpers that hardly ever overlap, and make about as many extra calls
 as there are requests without one, can still be left to timing. A worker's first four or so extra calls of each class are still wrong and sure. A worker that each request uses several times, or a request's own
 task that works off a queue, may have too few witnesses.

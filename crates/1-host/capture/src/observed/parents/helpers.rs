@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 use reqpath_records::{Name, SECOND_NS, SpanId};
 
 use super::ledger::Work;
+use super::riders::{Ride, Riders};
 use super::{KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
 
@@ -106,6 +107,7 @@ impl Class {
 
 #[derive(Default)]
 pub(super) struct Helpers {
+    pub riders: Riders,
     /// By the first span of their work.
     helpers: Recent<SpanId, Vec<Helper>, KEPT>,
     /// Likewise: the task and the class of their first calls.
@@ -144,9 +146,17 @@ impl Helpers {
         is_own
     }
 
-    fn is_own(&mut self, call: &Message, work: &Work, task: i64, now_ns: i64) -> bool {
+    /// For the same calls. `times_ns` has when the request was read, and the present.
+    pub fn ride(&mut self, call: &Message, work: &Work, times_ns: [i64; 2]) -> Ride {
+        let Some(task) = work.task else { return Ride::Own };
         let calls = self.calls.get_or_insert_with(work.first, Vec::new);
+        let nth = 1 + calls.iter().filter(|it| it.1 == call.method).count();
+        let goes_on = calls.contains(&(task, call.method));
         calls.extend((calls.len() < HELPERS_MAX).then_some((task, call.method)));
+        self.riders.call(call.method, work, nth, goes_on, times_ns)
+    }
+
+    fn is_own(&mut self, call: &Message, work: &Work, task: i64, now_ns: i64) -> bool {
         let helpers = self.helpers.get_or_insert_with(work.first, Vec::new);
         let Some(helper) = helpers.iter_mut().find(|helper| helper.task == task) else {
             let has_strayed = self.classes.get_mut(call.method).is_some_and(|class| {

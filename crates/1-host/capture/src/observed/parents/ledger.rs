@@ -7,6 +7,7 @@ use super::helpers::Helpers;
 use super::leftovers::{Leftovers, Verdict};
 use super::openings::Openings;
 use super::proof::Proof;
+use super::riders::Ride;
 use super::{Act, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
 
@@ -98,16 +99,31 @@ impl Ledger {
     }
 
     pub fn call(&mut self, call: &Message, work: Work) {
-        let claimer = work.unclaimed_since_ns.and_then(|_| self.claimed.get(work.first));
-        let work = claimer.map_or(work, |&(first, method)| Work { first, method, unclaimed_since_ns: None, ..work });
+        let work = self.as_claimed(work);
         if is_answered(&work, &self.requests) {
             return self.call_late(call, work);
         }
         self.note_call(work);
         self.leftovers.call_early(call, &work);
-        if self.helpers.call(call, &work, self.now_ns) {
-            self.link(call, work);
+        let ride = self.helpers.ride(call, &work, [self.read_ns(&work).unwrap_or(0), self.now_ns]);
+        match (self.helpers.call(call, &work, self.now_ns), ride) {
+            (true, Ride::Own) => self.link(call, work),
+            (true, Ride::Unproven) => self.call_unproven(call, work),
+            _ => {}
         }
+    }
+
+    /// For a rule that goes on from replies.
+    pub fn follow_reply(&mut self, call: &Message, work: Work, sent_ns: i64) {
+        let work = self.as_claimed(work);
+        if is_answered(&work, &self.requests) {
+            self.leftovers.reply_late(call, &work, sent_ns);
+        }
+    }
+
+    fn as_claimed(&self, work: Work) -> Work {
+        let claimer = work.unclaimed_since_ns.and_then(|_| self.claimed.get(work.first));
+        claimer.map_or(work, |&(first, method)| Work { first, method, unclaimed_since_ns: None, ..work })
     }
 
     fn call_late(&mut self, call: &Message, work: Work) {
@@ -115,7 +131,7 @@ impl Ledger {
             _ if !self.proof.holds_for(&work) => {}
             Verdict::Own => self.link(call, work),
             Verdict::Doubtful => self.links.push((call.id, call.id, Some(Kin::Doubtful))),
-            Verdict::Resident if work.task.is_none() => self.links.push((call.id, work.first, Some(Kin::Chain))),
+            Verdict::Lasting => self.links.push((call.id, work.first, Some(Kin::Chain))),
             Verdict::Resident => {}
         }
     }
@@ -142,7 +158,9 @@ impl Ledger {
         let fits = work.is_some_and(|work| self.fits(response, work));
         let Some(request) = self.requests.remove(response.id) else { return };
         let own = work.filter(|_| fits).unwrap_or(Work::of_request(response));
-        self.leftovers.respond(response, self.helpers.take_calls_beside(own));
+        let aside = Vec::from_iter(self.helpers.take_calls_beside(own));
+        self.helpers.riders.respond(response.method, request.read_ns, &aside);
+        self.leftovers.respond(response, aside.into_iter());
         self.helpers.respond(response, work.filter(|_| fits), request.read_ns, self.now_ns);
         let Some(work) = work else { return self.proof.record_unnamed(&Work::of_request(response)) };
         // Any rule is right about a request that is answered at once.

@@ -39,6 +39,8 @@ pub(super) enum Verdict {
     Doubtful,
     /// Its task has become part of the process.
     Resident,
+    /// The same for the task that responded.
+    Lasting,
 }
 
 /// What the works of one route do with one class of call, since one first made it late.
@@ -67,7 +69,7 @@ impl Habit {
     }
 
     fn note_turn(&mut self, work: &Work, now_ns: i64) {
-        let before = self.latest.replace((work.first, now_ns));
+        let before = self.latest.replace((work.first, now_ns)).filter(|_| work.task.is_some());
         self.overlaps += f32::from(before.is_some_and(|(first, at_ns)| first != work.first && work.task < Some(at_ns)));
     }
 
@@ -95,6 +97,10 @@ struct Job {
     counts: Vec<(Name, u16)>,
     /// The class of its first late call.
     opener: Option<Name>,
+    /// For a work that is followed by its replies: when the first that came late was asked for.
+    began_ns: Option<i64>,
+    /// Since then it has called as it did at first, as the next job behind a limiter would.
+    has_begun_again: bool,
 }
 
 /// A task that has called while its request was open.
@@ -133,6 +139,16 @@ impl Leftovers {
         task.and_then(|task| self.early.get_mut(task)).into_iter().for_each(|early| early.was_awaited = true);
     }
 
+    /// For a work that is followed by its replies, and one that comes after its response.
+    pub fn reply_late(&mut self, call: &Message, work: &Work, sent_ns: i64) {
+        let job = self.jobs.get_or_insert_with(work.first, Job::default);
+        job.began_ns.get_or_insert(sent_ns);
+        if job.opener.is_none() {
+            job.opener = Some(call.method);
+            self.count(call.method, work);
+        }
+    }
+
     /// For a work whose request is open.
     pub fn call_early(&mut self, call: &Message, work: &Work) {
         if let Some(task) = work.task {
@@ -148,6 +164,9 @@ impl Leftovers {
         let job = self.jobs.get_or_insert_with(work.first, Job::default);
         let opener = early.map(|early| early.opener).or(job.opener);
         job.opener.get_or_insert(call.method);
+        job.has_begun_again |= job.began_ns.is_some() && opener == Some(call.method);
+        let has_begun_again = job.has_begun_again;
+        let work = &Work { task: work.task.or(job.began_ns.filter(|_| has_begun_again)), ..*work };
         let begun = opener.and_then(|it| self.habits.get([work.method, it])).map_or(f32::MAX, |it| it.works(1));
         let (nth, habit) = self.count(call.method, work);
         if habit.allows(nth) {
@@ -164,6 +183,9 @@ impl Leftovers {
         };
         match is_own {
             true => Verdict::Own,
+            false if work.task.is_none() => Verdict::Lasting,
+            // A limiter that is kept busy makes one endless chain.
+            false if has_begun_again && habit.works(1) > 1.0 => Verdict::Doubtful,
             false if nth <= if habit.works(1) > 1.0 { CALLS_MAX } else { LONE_CALLS_MAX } => Verdict::Doubtful,
             false => Verdict::Resident,
         }

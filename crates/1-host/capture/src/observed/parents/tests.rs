@@ -450,6 +450,21 @@ fn a_late_worker_that_is_started_on_demand_keeps_only_its_starters_call() {
 }
 
 #[test]
+fn a_late_call_that_has_waited_behind_a_limiter_is_not_for_the_one_before_it() {
+    let mut story = Story::of(Runtime::Unknown);
+    for a in (1..=60).map(|turn| 1000 * turn) {
+        story.round().read(a).write(a + 1).round().read(a + 1).write(a).write(a + 2);
+        story.round().read(a + 2).write(a + 3).round().read(a + 3);
+        story.round().read(a + 10).write(a + 11).round().read(a + 11).write(a + 10).write(a + 12);
+        story.round().read(a + 20).write(a + 21).round().read(a + 21).write(a + 20);
+        story.round().read(a + 12).write(a + 13).round().read(a + 13).write(a + 22).read(a + 5);
+        story.round().read(a + 22).write(a + 23).round().read(a + 23).round().read(a + 5);
+    }
+    let doubtful = story.kins.range(60_000..).filter(|it| *it.1 == Kin::Doubtful).map(|it| it.0 % 1000);
+    assert_eq!((Vec::from_iter(doubtful), story.links[&60_013]), (vec![22, 23], 60_010));
+}
+
+#[test]
 fn a_poller_that_a_request_has_started_soon_works_for_nobody() {
     let kins = after_responses(100, |story, a| {
         story.task(1).read(a).spawn(if a == 1000 { 9 } else { 2 }).task(1).write(a);
@@ -518,8 +533,7 @@ fn helpers_that_work_at_once_keep_their_calls_though_each_extra_one_has_a_witnes
 }
 
 #[test]
-#[should_panic(expected = "the starter got another's call")]
-fn known_issue_a_worker_that_only_some_requests_use_is_not_taken_for_its_starters_own() {
+fn a_worker_that_only_some_requests_use_is_not_taken_for_its_starters_own() {
     let links = Story::of(Runtime::Go).repeat(40, |story, a, b| {
         story.task(1).read(a + 20).spawn(3).write(a + 21).read(a + 21).task(1).write(a + 20);
         story.read(b + 20).write(b + 20);
@@ -527,6 +541,47 @@ fn known_issue_a_worker_that_only_some_requests_use_is_not_taken_for_its_starter
         story.task(1).write(a).task(2).write(b);
     });
     assert!(!links.contains(&[21, 10]), "the starter got another's call");
+}
+
+#[test]
+fn a_loaders_further_calls_are_unproven_but_not_those_of_an_optional_fan_out() {
+    for is_optional in [false, true] {
+        let mut story = Story::of(Runtime::Go);
+        let links = story.repeat(40, |story, a, b| {
+            story.unproven.clear();
+            story.task(1).read(a + 20).spawn(3).write(a + 21).read(a + 21).task(1).write(a + 20);
+            if is_optional {
+                story.read(b + 20).write(b + 20);
+            }
+            story.read(a).spawn(3).task(2).read(b).task(3).spawn(4).write(a + 1).task(3).spawn(5).write(b + 1);
+            story.read(a + 1).read(b + 1).task(1).write(a).task(2).write(b);
+        });
+        assert_eq!((links.len(), story.unproven.len()), (3, usize::from(!is_optional)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the starter got another's call")]
+fn known_issue_workers_that_run_at_once_are_not_taken_for_their_starters_own() {
+    let mut story = Story::of(Runtime::Go);
+    let links = story.repeat(40, |story, a, b| {
+        story.task(1).read(b + 20).write(b + 20).read(a).spawn(3).write(a + 1);
+        story.task(5).read(a + 20).spawn(4).write(a + 21).task(2).read(b);
+        story.task(3).read(a + 1).write(b + 1).read(b + 1).task(4).read(a + 21);
+        story.task(5).write(a + 20).task(1).write(a).task(2).write(b);
+    });
+    assert!(!links.contains(&[21, 10]) || !story.unproven.is_empty(), "the starter got another's call");
+}
+
+#[test]
+#[should_panic(expected = "the holder got another's call")]
+fn known_issue_a_thread_that_holds_a_lock_is_not_given_the_calls_of_those_that_wait() {
+    let mut story = Story::of(Runtime::Unknown);
+    let links = story.repeat(40, |story, a, b| {
+        story.thread(1).read(a + 20).write(a + 21).read(a + 21).write(a + 20).read(a).thread(2).read(b);
+        story.thread(1).write(a + 1).read(a + 1).write(b + 1).read(b + 1).write(a).thread(2).write(b);
+    });
+    assert!(!links.contains(&[21, 10]) || !story.unproven.is_empty(), "the holder got another's call");
 }
 
 /// One thread works off a queue. Gives the links and the unproven calls of a late request, as if that were 100.

@@ -72,6 +72,7 @@ struct Cause {
     course: Option<Rc<Course>>,
     /// The call that it is the reply to.
     call: Option<SpanId>,
+    sent_ns: i64,
     own_numbers: Option<OwnNumbers>,
 }
 
@@ -192,7 +193,7 @@ impl Round {
             self.batchers.retain(|batcher| batcher.batches > 0);
         }
         self.last_read = (self.causes.len(), event.socket);
-        let inputs = messages.iter().map(|message| memory.recall(act, message));
+        let inputs = messages.iter().map(|message| memory.recall(act, message, ledger));
         for (situation, cause) in inputs.chain(messages.is_empty().then(Default::default)) {
             self.situations.push(situation);
             self.causes.push(cause);
@@ -335,7 +336,7 @@ fn weighed(causes: &[Cause], (input, probability): (usize, f64)) -> Cause {
 }
 
 impl Memory {
-    fn recall(&mut self, act: Act, message: &Message) -> (Situation, Cause) {
+    fn recall(&mut self, act: Act, message: &Message, ledger: &mut Ledger) -> (Situation, Cause) {
         let Act::TakeReplies { are_whole } = act else {
             let course = Course { request: Some((message.id, message.method)), ..Course::default() };
             let cause =
@@ -344,6 +345,7 @@ impl Memory {
         };
         let cause = if are_whole { self.calls.remove(message.id) } else { self.calls.get(message.id).cloned() };
         let (cause, mut situation) = (cause.unwrap_or_default(), Situation::default());
+        cause.work.into_iter().for_each(|work| ledger.follow_reply(message, work, cause.sent_ns));
         situation.call = Some((message.method, are_whole));
         if let Some(course) = &cause.course {
             course.unanswered.update(|calls| calls - u32::from(are_whole));
@@ -362,6 +364,9 @@ impl Memory {
         course.calls.update(|calls| PROGRESS_MAX.min(calls + 1));
         course.unanswered.update(|calls| calls.saturating_add(1));
         ledger.call(call, work);
-        self.calls.insert(call.id, Cause { work: Some(work), course: Some(course), call: Some(call.id), ..cause });
+        self.calls.insert(
+            call.id,
+            Cause { work: Some(work), course: Some(course), call: Some(call.id), sent_ns: output.time_ns, ..cause },
+        );
     }
 }
