@@ -114,6 +114,20 @@ async fn four_quick_tries_of_one_version_are_all_listed() {
 }
 
 #[tokio::test]
+async fn a_release_that_ends_an_outage_is_listed() {
+    for (overlap_s, mend) in [(0, "1"), (30, "1"), (30, "3")] {
+        let version = |at: i64| match at {
+            ..-400 => "1",
+            -160.. => mend,
+            _ if at < overlap_s - 400 && at % 3 == 0 => "1",
+            _ => "2",
+        };
+        let traces = (-700..-160).chain(-140..0).map(|at| request(at * 1000, "cart", "prod", version(at)));
+        assert_eq!(listed(traces.collect(), "").await, ["cart 2 -400".into(), format!("cart {mend} -140")]);
+    }
+}
+
+#[tokio::test]
 async fn the_turns_of_a_few_users_are_no_releases() {
     let users = (-600..).step_by(120).zip(["1", "2", "2", "1", "2"]);
     let traces =

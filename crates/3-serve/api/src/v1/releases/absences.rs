@@ -14,6 +14,8 @@ const MISSED_MIN: usize = 12;
 /// long as three in four of the nearest pauses on either side.
 const PAUSE_FACTOR: i64 = 10;
 const NEAR_PAUSES: usize = 32;
+/// As long as the shortest pause that ends a burst.
+const BURST_MS_MAX: i64 = PAUSE_FACTOR * SECOND_MS;
 /// Versions run side by side if, within this time of an absence, one gave way so often to another that it had given
 /// way to already. Both are guesses at what no operator does.
 pub(super) const NEAR_MS: i64 = 30 * 60_000;
@@ -96,7 +98,7 @@ fn of_service(cells: &[Served]) -> Vec<Absence> {
             found.push(Absence {
                 period,
                 requests,
-                bursts: others.chunk_by(is_one_burst).count(),
+                bursts: others.chunk_by(is_one_burst).map(bursts_in).sum(),
                 previous: last.busiest.version,
                 first,
                 ends_with_own_burst: period.until_ms - last.period.until_ms >= long_ms
@@ -106,6 +108,11 @@ fn of_service(cells: &[Served]) -> Vec<Absence> {
         }
     }
     found
+}
+
+/// Traffic that goes on with no pause is not one user's visit.
+fn bursts_in(run: &[Step]) -> usize {
+    1 + ((run[run.len() - 1].period.since_ms - run[0].period.until_ms) / BURST_MS_MAX).max(0) as usize
 }
 
 /// Without lifetimes, any instance is taken to have run throughout.
@@ -127,7 +134,8 @@ impl Absence {
         let earlier = Vec::from_iter(own.clone().rev().filter(|it| it.period.until_ms < until_ms).take(NEAR_PAUSES));
         let later = Vec::from_iter(own.clone().filter(|it| it.period.until_ms > until_ms).take(NEAR_PAUSES));
         let may_be_one = self.is_brief() || turns.len() > 1 && turns.iter().any(|it| it.period == self.period);
-        let has_few_users = self.ends_with_own_burst && self.bursts < MISSED_MIN && !turns.is_empty();
+        let has_few_users =
+            self.ends_with_own_burst && self.bursts < MISSED_MIN && turns.iter().any(|it| it.ends_with_own_burst);
         may_be_one && (has_few_users || self.requests < PAUSE_FACTOR as u64 * usual_turn(earlier, later))
     }
 
