@@ -181,25 +181,24 @@ pub struct StorageStatus {
 mod tests {
     use super::*;
 
+    fn unexplained_beside(state: AgentState, lag_ms: u64, status: Status) -> u64 {
+        let (host, (retired, node, heard_ns, ledger, gaps, losses, long_requests)) = ("h".into(), Default::default());
+        let agent = AgentStatus { host, state, retired, node, heard_ns, lag_ms, ledger, gaps, losses, long_requests };
+        Status { agents: vec![agent], ..status }.unexplained_lag_ms()
+    }
+
     #[test]
     fn only_a_late_agent_explains_a_backlog() {
         let beside = |state| {
-            let (host, (retired, node, heard_ns, ledger, gaps, losses, long_requests)) =
-                ("h".into(), Default::default());
-            let agent = AgentStatus {
-                host,
-                state,
-                retired,
-                node,
-                heard_ns,
-                lag_ms: 145_000,
-                ledger,
-                gaps,
-                losses,
-                long_requests,
-            };
-            Status { agents: vec![agent], lag_ms: 9000, backlog_ms: 150_000, ..Status::default() }.unexplained_lag_ms()
+            unexplained_beside(state, 145_000, Status { lag_ms: 9000, backlog_ms: 150_000, ..Status::default() })
         };
         assert_eq!([AgentState::Late, AgentState::Stopped, AgentState::Silent].map(beside), [9000, 150_000, 150_000]);
+    }
+
+    #[test]
+    #[should_panic(expected = "linking is blamed")]
+    fn known_issue_an_agent_that_is_seconds_late_explains_its_overdue_traces() {
+        let status = Status { lag_ms: 1500, backlog_ms: 12_000, ..Status::default() };
+        assert_eq!(unexplained_beside(AgentState::Late, 9000, status), 1500, "linking is blamed");
     }
 }
