@@ -97,11 +97,22 @@ fn nor_one_whose_calls_all_leave_together() {
 
 #[test]
 fn calls_that_a_pool_makes_for_one_message_do_not_go_to_their_threads_earlier_messages() {
-    check(0.95, 0.9, |worker, batch| {
+    check_a_pools_calls(0.97, 0.95, false);
+}
+
+#[test]
+fn nor_do_they_if_they_race() {
+    check_a_pools_calls(0.95, 0.9, true);
+}
+
+fn check_a_pools_calls(right_min: f64, sure_min: f64, do_race: bool) {
+    check(right_min, sure_min, |worker, batch| {
         for &number in batch {
             let (mut answered_ns, first) = (0, worker.random.random_range(0..4));
             let mut methods = ["GET /prices", "GET /stock", "GET /users"];
-            methods.shuffle(&mut worker.random);
+            if do_race {
+                methods.shuffle(&mut worker.random);
+            }
             for (thread, method) in (first..).zip(methods) {
                 let call = worker.call(method, number);
                 (call.thread, answered_ns) = (1 + thread % 4, call.last_ns().max(answered_ns));
