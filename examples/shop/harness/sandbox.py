@@ -126,7 +126,7 @@ class Host:
         return Process(self.folder / f"{log}-{self.name}.log", *command, cwd=self.folder).wait_to_say("capturing")
 
     def start_tcpdump(self, file: Path, *options: Word) -> Process:
-        command = ("tcpdump", "-Z", "root", "-B", 65536, "-w", file, *options, "tcp")
+        command = ("tcpdump", "-Z", "root", "-B", 262144, "-w", file, *options, "tcp")
         return self.start(f"tcpdump-{file.stem}", *command).wait_to_say("listening on")
 
 

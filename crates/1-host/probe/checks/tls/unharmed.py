@@ -14,7 +14,9 @@ from harness.sandbox import Host, Word, wait_for
 from harness.servers import make_certificate
 from stack import HERE, PEERS
 
-STARTS = 1000
+# Each start's longest life. On busy cores the uprobes come later than the short ones end.
+LIVES_MS = [80] * 1000 + [800] * 150
+STARTS = len(LIVES_MS)
 FIBERS_PATHS = ["orders", "users", "stock", "prices"]
 # A server that was read would name its clients' calls too.
 RULES = "service = [{ name = 'billing', port = 8445, probes = false }, { name = 'nginx-host', probes = false }]"
@@ -77,13 +79,14 @@ def fibers_yield_and_throw_inside_reads(host: Host) -> None:
 def launchers_exec_or_exit_while_they_are_probed(host: Host) -> str:
     def launch(number: int) -> int:
         service = [PEERS / "fibers", "check"] if number % 4 else []
-        command = (PEERS / "launcher", "https://127.0.0.1:8443/", random.Random(number).randint(1, 80), *service)
+        life_ms = random.Random(number).randint(1, LIVES_MS[number])
+        command = (PEERS / "launcher", "https://127.0.0.1:8443/", life_ms, *service)
         return host.start(f"launcher-{number}", *command).child.wait()
 
     with ThreadPoolExecutor(3) as pool:
         expect(Counter(pool.map(launch, range(STARTS))), Counter({0: STARTS}), "exit codes")
     probed = len({span["local"] for span in read_calls(host, "launcher")})
-    expect(0 < probed < STARTS, True, f"whether the uprobes came in time for some launchers only: {probed}")
+    expect(0 < probed < LIVES_MS.count(80), True, f"whether the uprobes came in time for some launchers only: {probed}")
     return f"{probed} of {STARTS} had their uprobes in time"
 
 

@@ -43,7 +43,8 @@ test("within a minute the demo's first page names the service that the incident 
   await page.getByRole("link", { name: "Map" }).click();
   await page.locator(".service.queue", { hasText: "receipts" }).waitFor();
   await page.getByRole("table", { name: "Queues" }).getByRole("link", { name: "mailer" }).click();
-  await page.locator('a[href^="#/trace/"]').first().click();
+  // The chart's dots can cover each other.
+  await page.locator('a[href^="#/trace/"]:not(.dot)').first().click();
   // The newest message's trace is often stored before those of its senders.
   await page.getByRole("tree").waitFor();
   await page.waitForTimeout(FINAL_WITHIN_MS);

@@ -1,0 +1,9 @@
+# K674: three checks failed before they could judge
+
+**Found by** one run of `.ci/run`.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| None of 1,000 launchers had its uprobes in time. In the run before, 2 had | They live up to 80 ms, and on busy cores the uprobes come later | 150 more starts live up to 800 ms. The first 1,000 and the verdicts are unchanged |
+| The demo's test could not click its trace | It took the first link, a dot of the chart, which another dot covered | It takes the list's first link |
+| tcpdump dropped packets of a recording, beside a build | Probably its buffer of 64 MiB | It has 256 MiB. A drop still fails the check |
