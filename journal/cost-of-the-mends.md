@@ -30,3 +30,19 @@ One run each at 0.03 of the peak, on three nodes that shared four cores with the
 Claims take about 2% of the nodes' CPU, and no other function of theirs grew by over 0.3%. The 0.3 s at p99 is their wait, which they need.
 A run with other work on the same cores had the symptoms of the long tail: a p99 of 9.8 s, and 98.7% on busy instances. Offline, an effort of 0.5 alone costs `busy` 1 to 2.5 points.
 So the lost point follows from nodes that are short of time. Why two runs of three were, at ten times this load, is still not known.
+
+## The mends since `fad319f8`
+
+Three alternating runs of each commit on a virtual machine with 32 AMD EPYC cores, with `TMPDIR=/dev/shm scripts/bench-pinned 6 4 --seed 8801 --scale 0.3 --seconds 45 --prompt-agents --after 20`.
+
+| | `fad319f8` | `81cfe257` |
+| --- | --- | --- |
+| Spans per CPU second | 54,520; 54,555; 54,008 | 57,373; 58,123; 57,107 |
+| Time to final, p99 | 5.75; 7.74; 4.55 s | 2.27; 2.72; 2.64 s |
+| Complete in time | 99.76; 99.92; 99.93% | 99.95; 99.92; 99.79% |
+| Links right | 98.24; 98.10; 98.22% | 98.20; 98.30; 98.29% |
+| Links right on busy instances | 97.22; 96.17; 96.75% | 97.13; 97.28; 97.72% |
+| Checked spans that are not with their true traces | 1.97; 0.95; 1.00% | 2.07; 2.12; 1.28% |
+
+The median of spans per CPU second rose by 5%, and that of p99 halved. In both, every new run beat every old one. The cause is not traced.
+The other ranges overlap. The last row's median doubled, which three runs cannot tell from chance.
