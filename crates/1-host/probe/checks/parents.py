@@ -87,15 +87,19 @@ def score(title: str, records: Path, since_ns: int) -> Counter[str]:
     rows = (json.dumps({"id": call, "parent": request}) + "\n" for call, request in truth.items())
     records.with_suffix(".truth.jsonl").write_text("".join(rows))
     counts: Counter[str] = Counter()
+    of_loop: Counter[str] = Counter()
     for call, request in truth.items():
         is_right, is_sure = linked[call]["parent"] == request, linked[call].get("confidence", 0) >= SURE
         counts.update({"right": is_right, "sure": is_sure, "surely wrong": is_sure and not is_right})
+        # A span names its writer unless the probes saw the process's first thread write it, or saw nothing.
+        if "thread" not in linked[call]:
+            of_loop.update({"calls of the loop": 1, "right of the loop": is_right})
         if records.exists():
             counts.update({"observed": call in observed, "wrongly observed": observed.get(call, request) != request})
     shares = ", ".join(f"{100 * count / len(truth):.2f}% {what}" for what, count in counts.items())
     is_flagged = "warning: only about" in warnings
     print(f"{title}: {len(truth)} calls, {shares}{', flagged' * is_flagged}", flush=True)
-    return counts + Counter(calls=len(truth), flagged=is_flagged)
+    return counts + of_loop + Counter(calls=len(truth), flagged=is_flagged)
 
 
 def main() -> None:
@@ -106,6 +110,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=8)
     parser.add_argument("--warm-up", type=float, default=2, help="seconds with a few users, which are not scored")
     parser.add_argument("--right", type=float, default=0, help="the percentage of links that must be right")
+    parser.add_argument("--of-loop", action="store_true", help="count that among the calls that the first thread wrote")
     parser.add_argument("--cluster", action="store_true", help="link in a live cluster")
     parser.add_argument("--against-packets", action="store_true", help="also run an agent without probes, and compare")
     parser.add_argument("--keep", type=Path, help="a new folder for the records and the truth")
@@ -125,7 +130,7 @@ def main() -> None:
     if options.against_packets:
         rival = lab.relay.start_agent(REQPATH, "--out", folder / "packets.jsonl", "--no-probes", log="rival")
     # A busy machine can take seconds to place the uprobes.
-    for _ in range(WARM_UPS_MAX if options.right and not options.against_packets else 1):
+    for _ in range(WARM_UPS_MAX if options.of_loop or options.right and not options.against_packets else 1):
         served(lab.start_users(50, options.warm_up, options.shapes))
         if RULE.search(run(REQPATH, "status")) if options.cluster else '"observed"' in records.read_text():
             break
@@ -141,7 +146,10 @@ def main() -> None:
     counts, faults = score(title, records, since_ns), re.findall(".*(?:probing|following|lost_probe_events).*", summary)
     if status and options.right >= 99 and not RULE.search(status):
         faults.append(f"the status does not name the rule:\n{status}")
-    if counts["calls"] < 500 or 100 * counts["right"] < options.right * counts["calls"]:
+    calls, right = (counts[what + " of the loop" * options.of_loop] for what in ("calls", "right"))
+    if options.of_loop:
+        print(f"{title}: the loop wrote {calls} calls, and {right} of them are right", flush=True)
+    if calls < 500 or 100 * right < options.right * calls:
         faults.append(f"at least 500 calls are needed, and {options.right}% of them must be right")
     if counts["surely wrong"] > max(0.05 * counts["sure"], 0.001 * counts["calls"]):
         faults.append("sure links must be 95% right")
