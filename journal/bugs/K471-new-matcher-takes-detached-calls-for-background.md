@@ -13,3 +13,4 @@
 **Cost.** A job's first call is unsure if it falls within a request by chance.
 
 **Left.** A process that is never idle gives no such evidence. So the fault judge still passes over a run's first 10 s.
+`known_issue_the_first_unawaited_calls_of_a_process_that_is_never_idle_are_no_sure_background_work` shows one such call in 2 of 12 seeds.

@@ -70,7 +70,7 @@ fn with_far_calls(per_second: f64, seconds: f64, share: f64, lag_s: Range<f64>) 
 }
 
 /// Of these calls from this second on: the percentage that are sure background work.
-fn percent_disowned(process: &Process, outcome: &Outcome, method: &str, second: f64) -> f64 {
+pub fn percent_disowned(process: &Process, outcome: &Outcome, method: &str, second: f64) -> f64 {
     let is_counted = |call: &Span| call.method.as_str() == method && call.start_ns >= EPOCH_NS + ms(1e3 * second);
     let is_disowned =
         |it: &&Fragment| matches!(it, Fragment::Lone { call, why: Parentless::Background } if is_counted(call));
@@ -443,4 +443,21 @@ fn known_issue_late_calls_of_a_few_requests_at_varying_lags_are_no_sure_backgrou
         }
     });
     assert_nine_in_ten(100.0 - percent_disowned(&process, &process.link(), "audit", 0.0), 0.0);
+}
+
+#[test]
+#[should_panic(expected = "pass for background work")]
+fn known_issue_the_first_unawaited_calls_of_a_process_that_is_never_idle_are_no_sure_background_work() {
+    for seed in 0..12 {
+        let mut process = Process::new(seed);
+        process.serve("GET /page", 100.0, 0.0..10.0, |handler| {
+            if handler.chance(0.02) {
+                handler.react();
+                handler.send_at(handler.now_ns, "audit", 500.0);
+            }
+            handler.call("query", 50.0);
+        });
+        let disowned = percent_disowned(&process, &process.link(), "audit", 0.0);
+        assert!(disowned == 0.0, "{disowned}% pass for background work");
+    }
 }

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use rand::Rng;
-use reqpath_records::{Fragment, Kin, Kind, Parentless, Rule, Span, SpanId};
+use reqpath_link::{HostLinker, Library, Options};
+use reqpath_records::{Batch, Coverage, Fragment, Kin, Kind, Parentless, Rule, Span, SpanId};
 
-use crate::process::{EPOCH_NS, Process, assert_at_least, ms, serve_shop};
+use crate::late::percent_disowned;
+use crate::process::{BATCH_NS, EPOCH_NS, Process, assert_at_least, ms, serve_shop};
 
 fn observe(span: &mut Span, other: Option<SpanId>) {
     (span.facts.observed, span.facts.observed_by) = (other, other.and(Some(Rule::LastRead)));
@@ -346,11 +348,72 @@ fn a_job_whose_calls_name_its_first_is_background_work_unless_its_agent_doubts_t
 /// As from a thread that a request starts.
 #[test]
 fn a_late_call_that_probes_do_not_follow_is_linked_by_timing() {
-    let mut process = with_late_calls(200.0, 0.8);
+    let process = without_following_late_calls(with_late_calls(200.0, 0.8));
+    let percent = process.link().percent_right(|call| call.method.as_str() == "audit");
+    assert!(percent >= 90.0, "{percent}% are linked, and others pass for background work");
+}
+
+fn without_following_late_calls(mut process: Process) -> Process {
     for span in &mut process.spans {
         (span.facts.start_lag_us, span.facts.end_lag_us) = (Some(0), Some(0));
         observe(span, span.facts.observed.filter(|_| span.method.as_str() != "audit"));
     }
-    let percent = process.link().percent_right(|call| call.method.as_str() == "audit");
-    assert!(percent >= 90.0, "{percent}% are linked, and others pass for background work");
+    process
+}
+
+/// As after PHP's `fastcgi_finish_request`.
+#[test]
+#[should_panic(expected = "pass for background work")]
+fn known_issue_calls_that_some_requests_make_right_after_their_response_are_no_background_work() {
+    let mut process = Process::new(15);
+    for number in 0..2000 {
+        let (request, arrival_ns) = (process.spans.len(), EPOCH_NS + number * ms(10.0) + process.about_ns(5.0));
+        let end_ns = process.serve_one("GET /page", arrival_ns, |handler| _ = handler.call("query", 20.0));
+        if process.rng.random_bool(0.25) {
+            let start_ns = end_ns + process.about_ns(0.08);
+            process.add_call(request, "audit", start_ns, start_ns + ms(5.0));
+        }
+    }
+    let process = without_following_late_calls(observed(process, 1.0));
+    let disowned = percent_disowned(&process, &process.link(), "audit", 0.0);
+    assert!(disowned < 2.0, "{disowned}% pass for background work");
+}
+
+/// The new agent captures for half a second before its probes name any request.
+#[test]
+#[should_panic(expected = "sure without a call")]
+fn known_issue_no_request_is_sure_without_a_call_just_after_a_restart() {
+    let (killed_ns, began_ns) = (EPOCH_NS + ms(10e3), EPOCH_NS + ms(10.5e3));
+    for seed in 0..8 {
+        let mut process = Process::new(seed);
+        process.serve("GET /page", 200.0, 0.0..13.0, |handler| {
+            handler.call("token", 40.0);
+            if handler.chance(0.5) {
+                handler.wait(20.0);
+                handler.call("query", 40.0);
+            }
+            handler.wait(20.0);
+        });
+        let mut process = observed(process, 1.0);
+        process.spans.retain(|span| span.last_ns() < killed_ns || span.start_ns >= began_ns);
+        for span in &mut process.spans {
+            (span.facts.start_lag_us, span.facts.end_lag_us) = (Some(0), Some(0));
+            if (began_ns..began_ns + ms(500.0)).contains(&span.start_ns) {
+                span.facts = Default::default();
+            }
+        }
+        let mut linker = HostLinker::new("host".into(), Options::default());
+        let batches = process.batches().into_iter().filter(|it| !(killed_ns + 1..=began_ns).contains(&it.watermark_ns));
+        let fragments = batches.flat_map(|batch| {
+            let (run, began_ns) = if batch.watermark_ns > began_ns { (1, began_ns) } else { (0, EPOCH_NS) };
+            let coverage = Coverage { run, began_ns, from_ns: batch.watermark_ns - BATCH_NS, ..Coverage::default() };
+            linker.step(&[Batch { coverage: Some(coverage), ..batch }], &Library::default()).fragments
+        });
+        for fragment in fragments.filter(|it| it.head().start_ns >= began_ns) {
+            if let Fragment::Request { request, calls, confidence: 0.9.. } = fragment {
+                let mut own = process.truth.iter().filter(|(_, cause)| **cause == Some(request.id));
+                assert!(own.all(|(id, _)| calls.iter().any(|it| it.span.id == *id)), "sure without a call");
+            }
+        }
+    }
 }

@@ -49,7 +49,8 @@ fn check(right_min: f64, sure_min: f64, work: impl Fn(&mut Worker, &[u64])) {
         }
         let score = Score::of(&worker.script);
         assert!(score.surely_wrong <= 0.03, "sure links are wrong: {score:?}");
-        assert!(score.right >= right_min && score.sure >= sure_min, "{score:?}");
+        assert!(score.right >= right_min, "too few links are right: {score:?}");
+        assert!(score.sure >= sure_min, "{score:?}");
     }
 }
 
@@ -138,6 +139,14 @@ fn a_first_call_that_a_cache_can_save_shifts_none() {
 #[should_panic(expected = "sure links are wrong")]
 fn known_issue_a_consumer_that_sorts_each_batch_is_not_sure() {
     check(0.1, 0.1, |worker, batch| batch.iter().rev().for_each(|&number| _ = worker.call("GET /prices", number)));
+}
+
+#[test]
+#[should_panic(expected = "too few links are right")]
+fn known_issue_two_like_calls_for_each_message_do_not_go_to_others() {
+    check(0.9, 0.0, |worker, batch| {
+        batch.iter().flat_map(|&number| [number; 2]).for_each(|number| _ = worker.call("GET /prices", number));
+    });
 }
 
 #[test]
