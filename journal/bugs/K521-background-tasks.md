@@ -29,5 +29,4 @@ A poller beside each stayed sure background work. One that a request starts give
 
 **Cost.** By the tables' sizes, up to about 8 MiB in the agent for each busy Go process. Its time was not measured.
 
-**An open regression, K631,** found by an independent tester (a model). A task that waits 30 ms and then sends a call for each buffered request had 258 of 354 sure causes wrong in FastAPI, and 454 of 654 in Go. Such jobs are probably taken for short ones that overlap.
-A thread that drains a `SimpleQueue` in batches had 16 wrong in one run. No fix has been tried.
+**A regression** of this fix is [K631](K631-buffers-of-late-calls.md).

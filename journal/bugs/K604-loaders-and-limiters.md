@@ -14,7 +14,7 @@
 | The limiter in Node | 0 of 566 | 20 of 39 |
 | The loader under aiohttp | 0 of 1,996 | **890 of 1,001** |
 
-All three are flagged.
+All three are flagged. A request with no helper is now marked as unproven too, if such a call was made while it was open. Under aiohttp that took the sure traces that are wrong from 935 of 1,050 to 0 of 148, in one run each. In Go, where timing finds many such calls, it cost sure traces: 271 with 12 wrong, for 666 with 16.
 
 **Tried in vain.**
 
@@ -22,6 +22,7 @@ All three are flagged.
 - Taking the fewest calls among 16 requests for what one needs. On starved cores aiohttp still had 362 of 893 wrong, probably as no batch was that small. It is now 128.
 - Only counting requests with no call left. An optional fan-out of up to two in a crowd has as many extra calls as requests without any, and a sixth of its right links became unsure. So a request that could have ridden along, and did not, counts too.
 
-**Tests.** `a_worker_that_only_some_requests_use_is_not_taken_for_its_starters_own`, `a_loaders_further_calls_are_unproven_but_not_those_of_an_optional_fan_out` and `a_late_call_that_has_waited_behind_a_limiter_is_not_for_the_one_before_it`.
+**Tests.** `a_worker_that_only_some_requests_use_is_not_taken_for_its_starters_own`, `a_loaders_further_calls_and_their_riders_are_unproven_but_not_an_optional_fan_out` and `a_late_call_that_has_waited_behind_a_limiter_is_not_for_the_one_before_it`.
 
-**Left.** A loader's riders are sure without their calls. No fix was tried for the lock's holder. In Node, a poller that a request has started still gives that its first 64 calls.
+**Left.** A loader's calls still go to its starter (`known_issue_a_loaders_calls_do_not_go_to_its_starter`). A limiter that has never been idle makes one chain, with the events of a long poll (`known_issue_calls_behind_a_limiter_that_is_never_idle_are_no_background_work`).
+No fix was tried for the lock's holder. In Node, a poller that a request has started still gives that its first 64 calls.

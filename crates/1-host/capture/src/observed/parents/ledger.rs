@@ -58,7 +58,7 @@ pub(super) struct Ledger {
     now_ns: i64,
     /// Spans, each with the first of its work. The caller takes them.
     pub links: Vec<(SpanId, SpanId, Option<Kin>)>,
-    /// Calls that may as well be for the request before, each with the first of its likelier work.
+    /// Calls that may as well be for another request, and requests that may lack one, each with the first of its likelier work.
     pub unproven: Vec<[SpanId; 2]>,
     /// Those that have no response yet.
     requests: Requests,
@@ -159,7 +159,9 @@ impl Ledger {
         let Some(request) = self.requests.remove(response.id) else { return };
         let own = work.filter(|_| fits).unwrap_or(Work::of_request(response));
         let aside = Vec::from_iter(self.helpers.take_calls_beside(own));
-        self.helpers.riders.respond(response.method, request.read_ns, &aside);
+        if self.helpers.riders.respond(response.method, request.read_ns, &aside) && self.proof.holds_for(&own) {
+            self.unproven.push([response.id, own.first]);
+        }
         self.leftovers.respond(response, aside.into_iter());
         self.helpers.respond(response, work.filter(|_| fits), request.read_ns, self.now_ns);
         let Some(work) = work else { return self.proof.record_unnamed(&Work::of_request(response)) };

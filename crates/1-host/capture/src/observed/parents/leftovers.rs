@@ -5,9 +5,11 @@
 //!
 //! So the task that responded keeps its calls, and each work its first. Further ones need a sign that no
 //! shared task gives: nobody else has asked, each request has its own, or the jobs are short and overlap or are equally long.
+//! Jobs that empty a buffer give some of these too, and are told apart by `buffers`.
 
 use reqpath_records::{Name, SpanId};
 
+use super::buffers::{Buffers, Gap};
 use super::ledger::Work;
 use super::{KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
@@ -94,7 +96,7 @@ impl Habit {
 /// What one work has called late, or beside its own task.
 #[derive(Default)]
 struct Job {
-    counts: Vec<(Name, u16)>,
+    counts: Vec<(Name, u16, Option<Gap>)>,
     /// The class of its first late call.
     opener: Option<Name>,
     /// For a work that is followed by its replies: when the first that came late was asked for.
@@ -120,6 +122,7 @@ pub(super) struct Leftovers {
     /// By route.
     responses: Recent<Name, u32, NAMES_KEPT>,
     last_answered: Option<SpanId>,
+    buffers: Buffers,
     /// By call.
     unanswered: Recent<SpanId, Work, LINGERING_KEPT>,
     early: Recent<i64, Early, KEPT>,
@@ -131,6 +134,7 @@ impl Leftovers {
         self.last_answered = Some(response.id);
         let Some(count) = self.responses.get_mut(response.method) else { return };
         *count = count.wrapping_add(1);
+        self.buffers.respond(response.method, response.id);
         aside.for_each(|class| _ = self.count(class, &Work::of_request(response)));
     }
 
@@ -168,7 +172,7 @@ impl Leftovers {
         let has_begun_again = job.has_begun_again;
         let work = &Work { task: work.task.or(job.began_ns.filter(|_| has_begun_again)), ..*work };
         let begun = opener.and_then(|it| self.habits.get([work.method, it])).map_or(f32::MAX, |it| it.works(1));
-        let (nth, habit) = self.count(call.method, work);
+        let (nth, habit, is_buffered) = self.count(call.method, work);
         if habit.allows(nth) {
             habit.note_turn(work, now_ns);
         }
@@ -182,6 +186,7 @@ impl Leftovers {
             Some(_) => is_habit && (habit.is_everyones() || is_alone || is_apart),
         };
         match is_own {
+            _ if is_buffered => Verdict::Doubtful,
             true => Verdict::Own,
             false if work.task.is_none() => Verdict::Lasting,
             // A limiter that is kept busy makes one endless chain.
@@ -191,15 +196,15 @@ impl Leftovers {
         }
     }
 
-    /// Gives how many such calls the work has now made.
-    fn count(&mut self, class: Name, work: &Work) -> (u16, &mut Habit) {
+    /// Gives how many such calls the work has now made, and whether this one may come from a buffer.
+    fn count(&mut self, class: Name, work: &Work) -> (u16, &mut Habit, bool) {
         let counts = &mut self.jobs.get_or_insert_with(work.first, Job::default).counts;
         if counts.len() < CLASSES_MAX && counts.iter().all(|it| it.0 != class) {
-            counts.push((class, 0));
+            counts.push((class, 0, self.buffers.begin(work.method, class, work.first)));
         }
-        let nth = counts.iter_mut().find(|it| it.0 == class).map_or(u16::MAX, |(_, count)| {
+        let (nth, gap) = counts.iter_mut().find(|it| it.0 == class).map_or((u16::MAX, None), |(_, count, gap)| {
             *count = count.saturating_add(1);
-            *count
+            (*count, *gap)
         });
         let responses = *self.responses.get_or_insert_with(work.method, || 0);
         let new = || Habit { counted: responses, ..Habit::default() };
@@ -207,6 +212,6 @@ impl Leftovers {
         if nth <= CALLS_MAX {
             habit.note(nth, responses);
         }
-        (nth, habit)
+        (nth, habit, nth <= CALLS_MAX && gap.is_some_and(|gap| self.buffers.call(class, nth, gap)))
     }
 }

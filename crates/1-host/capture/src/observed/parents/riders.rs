@@ -47,6 +47,8 @@ struct Class {
     latest: Option<(SpanId, i64)>,
     /// When the last two works made their first.
     begun_ns: [i64; 2],
+    /// When a call was last unproven.
+    unproven_ns: Option<i64>,
     suspicion: u8,
     overlaps: u8,
     unserved: u8,
@@ -114,12 +116,16 @@ impl Riders {
             // The tasks of a fan-out call too soon to show an overlap.
             [false, true] if goes_on && class.uses >= SIGN_MIN => Ride::Shared,
             [_, true] => Ride::Own,
-            [_, false] => Ride::Unproven,
+            [_, false] => {
+                class.unproven_ns = Some(now_ns);
+                Ride::Unproven
+            }
         }
     }
 
-    /// `aside` has the class of each call that the request's helpers have made.
-    pub fn respond(&mut self, route: Name, read_ns: i64, aside: &[Name]) {
+    /// `aside` has the class of each call that the request's helpers have made. Returns whether an unproven call may be its own.
+    pub fn respond(&mut self, route: Name, read_ns: i64, aside: &[Name]) -> bool {
+        let mut may_have_ridden = false;
         let names = self.routes.get_or_insert_with(route, Vec::new);
         for name in aside {
             names.extend((names.len() < CLASSES_MAX && !names.contains(name)).then_some(*name));
@@ -127,7 +133,10 @@ impl Riders {
         for &name in &*names {
             let class = self.classes.get_or_insert_with(name, Class::default);
             match aside.iter().filter(|&&it| it == name).count() {
-                0 => class.seat(read_ns),
+                0 => {
+                    class.seat(read_ns);
+                    may_have_ridden |= class.unproven_ns > Some(read_ns);
+                }
                 count => {
                     class.uses = class.uses.saturating_add(USE);
                     class.counts.truncate(COUNTS_KEPT - 1);
@@ -135,5 +144,6 @@ impl Riders {
                 }
             }
         }
+        may_have_ridden
     }
 }

@@ -449,6 +449,71 @@ fn a_late_worker_that_is_started_on_demand_keeps_only_its_starters_call() {
     assert_eq!(kins, [(1, Kin::Answered), (11, Kin::Answered), (21, Kin::Doubtful), (22, Kin::Doubtful)]);
 }
 
+/// The same on every run.
+fn draw(turn: u64, below: u64) -> u64 {
+    let mixed = turn.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    ((mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 33) % below
+}
+
+/// A Go server answers 1,500 requests. `job` gives the requests for which one's task will call, once so many more have
+/// been answered. Gives how many of the second half's calls name their own request, and how many another, of how many.
+fn late_jobs(mut job: impl FnMut(u64) -> Option<(u64, Vec<u64>)>) -> [usize; 3] {
+    let (mut story, mut tasks, mut calls) = (Story::of(Runtime::Go), Vec::new(), Vec::new());
+    for turn in 1..=1500 {
+        story.task(1).read(1000 * turn);
+        if let Some((wait, requests)) = job(turn) {
+            story.spawn(1 + turn);
+            tasks.push((turn, turn + wait, requests.into_iter().zip(0..)));
+        }
+        story.task(1).write(1000 * turn);
+        // Each call takes a turn, so jobs overlap.
+        for (starter, _, requests) in tasks.iter_mut().filter(|task| task.1 <= turn) {
+            if let Some((request, place)) = requests.next() {
+                let call = 1000 * *starter + 10 * place + 1;
+                story.task(1 + *starter).write(call);
+                calls.extend((turn > 750).then_some((call, 1000 * request)));
+            }
+        }
+    }
+    let named = calls.iter().filter(|(call, _)| story.kins.get(call) == Some(&Kin::Answered));
+    let right = named.clone().filter(|(call, request)| story.links[call] == *request).count();
+    [right, named.count() - right, calls.len()]
+}
+
+#[test]
+fn a_task_that_sends_a_buffer_after_a_wait_keeps_only_its_starters_call() {
+    for one_in in [1, 2] {
+        let (fills, mut sent) = (|turn: &u64| draw(*turn + 5000, one_in) == 0, 0);
+        let [right, wrong, all] = late_jobs(|turn| {
+            let wait = draw(turn, 5 * one_in);
+            (turn > sent && fills(&turn)).then(|| {
+                sent = turn + wait;
+                (wait, Vec::from_iter((turn..=sent).filter(fills)))
+            })
+        });
+        assert!(wrong == 0 && right > all / 8, "{right} right and {wrong} wrong of {all}");
+    }
+}
+
+#[test]
+fn a_task_that_sends_a_full_buffer_keeps_no_call_of_the_requests_before_its_own() {
+    for size in [2, 3, 10] {
+        let [_, wrong, _] = late_jobs(|turn| (turn % size == 0).then(|| (0, Vec::from_iter(turn + 1 - size..=turn))));
+        assert_eq!(wrong, 0);
+    }
+}
+
+#[test]
+fn optional_jobs_keep_their_calls_though_those_are_as_many_as_the_requests() {
+    for (one_in, fewest, most) in [(1, 1, 1), (1, 1, 3), (2, 2, 2), (3, 3, 3), (2, 1, 3), (4, 4, 4), (20, 2, 2)] {
+        let [right, _, all] = late_jobs(|turn| {
+            let calls = fewest + draw(turn + 5000, 1 + most - fewest);
+            (draw(turn, one_in) == 0).then(|| (draw(turn + 9000, 3), vec![turn; calls as usize]))
+        });
+        assert_eq!(right, all, "one in {one_in} makes {fewest} to {most}");
+    }
+}
+
 #[test]
 fn a_late_call_that_has_waited_behind_a_limiter_is_not_for_the_one_before_it() {
     let mut story = Story::of(Runtime::Unknown);
@@ -544,20 +609,50 @@ fn a_worker_that_only_some_requests_use_is_not_taken_for_its_starters_own() {
 }
 
 #[test]
-fn a_loaders_further_calls_are_unproven_but_not_those_of_an_optional_fan_out() {
+fn a_loaders_further_calls_and_their_riders_are_unproven_but_not_an_optional_fan_out() {
     for is_optional in [false, true] {
         let mut story = Story::of(Runtime::Go);
         let links = story.repeat(40, |story, a, b| {
             story.unproven.clear();
-            story.task(1).read(a + 20).spawn(3).write(a + 21).read(a + 21).task(1).write(a + 20);
             if is_optional {
-                story.read(b + 20).write(b + 20);
+                story.task(1).read(b + 20).write(b + 20);
             }
-            story.read(a).spawn(3).task(2).read(b).task(3).spawn(4).write(a + 1).task(3).spawn(5).write(b + 1);
-            story.read(a + 1).read(b + 1).task(1).write(a).task(2).write(b);
+            load_together(story, a, b);
         });
-        assert_eq!((links.len(), story.unproven.len()), (3, usize::from(!is_optional)));
+        let unproven = Vec::from_iter(story.unproven.iter().map(|id| id % 100));
+        assert_eq!((links.len(), unproven), (3, if is_optional { vec![] } else { vec![21, 20] }));
     }
+}
+
+/// A loader calls for one request, and then for two.
+fn load_together(story: &mut Story, a: u64, b: u64) {
+    story.task(1).read(a + 20).spawn(3).write(a + 21).read(a + 21).task(1).write(a + 20);
+    story.read(a).spawn(3).task(2).read(b).task(3).spawn(4).write(a + 1).task(3).spawn(5).write(b + 1);
+    story.read(a + 1).read(b + 1).task(1).write(a).task(2).write(b);
+}
+
+#[test]
+#[should_panic(expected = "the starter got another's call")]
+fn known_issue_a_loaders_calls_do_not_go_to_its_starter() {
+    let links = Story::of(Runtime::Go).repeat(40, load_together);
+    assert!(!links.contains(&[21, 10]), "the starter got another's call");
+}
+
+/// A long poll that a request has started leaves the same events.
+#[test]
+#[should_panic(expected = "it passes for background work")]
+fn known_issue_calls_behind_a_limiter_that_is_never_idle_are_no_background_work() {
+    let mut story = Story::of(Runtime::Unknown);
+    for id in (10..=2000).step_by(10) {
+        story.round().read(id).write(id + 1).round().read(id + 1).write(id);
+        if id > 10 {
+            story.round().read(id - 8);
+        }
+        story.write(id + 2);
+    }
+    assert_eq!(story.links[&2001], 2000);
+    let is_placed = story.links.get(&2002) == Some(&2000);
+    assert!(is_placed || story.kins.get(&2002) == Some(&Kin::Doubtful), "it passes for background work");
 }
 
 #[test]
