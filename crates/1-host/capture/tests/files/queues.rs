@@ -264,6 +264,23 @@ fn redis_lists_and_streams_are_queues() {
 }
 
 #[test]
+fn a_redis_acknowledgement_names_a_message_only_if_it_is_for_no_other() {
+    let ids: [String; 8] = std::array::from_fn(|place| format!("179952002571{}-{place}", place.min(1)));
+    let entries = ids.each_ref().map(|id| format!("*2\r\n$15\r\n{id}\r\n{}", strings("kind a"))).concat();
+    for command in ["XACK events group", "XDEL events"] {
+        for count in [1, 8] {
+            let mut recording = Recording::connected();
+            recording.ask(strings("XREADGROUP GROUP group me STREAMS events >"));
+            recording.answer(format!("%1\r\n$6\r\nevents\r\n*8\r\n{entries}"));
+            recording.ask(strings(&format!("{command} {}", ids[..count].join(" ")))).answer(":1\r\n");
+            let found = recording.read();
+            let naming = found.select(|span| span.shares.is_some());
+            assert_eq!(naming.len(), usize::from(count == 1), "{command} of {count}");
+        }
+    }
+}
+
+#[test]
 fn a_topic_that_goes_by_its_id_gets_its_name_from_a_commit() {
     let ask = |number| kafka(&[b"\0\x01\0\x10\0\0\0", &[number], b"\0\x03app\0"]);
     let answer = |number: u8| {

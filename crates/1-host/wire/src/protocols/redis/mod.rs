@@ -26,6 +26,9 @@ const BLOCKING_COMMANDS: [&str; 8] =
     ["BLPOP", "BRPOP", "BLMOVE", "BLMPOP", "BRPOPLPUSH", "BZMPOP", "BZPOPMAX", "BZPOPMIN"];
 const BLOCK: &[u8] = b"$5\r\nBLOCK\r\n";
 
+/// Commands that are done with a stream's entries, and their number of words for one entry.
+const CLOSING_COMMANDS: [(&str, u64); 2] = [("XACK", 4), ("XDEL", 3)];
+
 const REJECTIONS: [&[u8]; 7] =
     [b"-WRONG", b"-NOAUTH", b"-NOPERM", b"-ERR unknown", b"-ERR wrong", b"-ERR syntax", b"-ERR value"];
 
@@ -60,6 +63,8 @@ pub(crate) struct Redis {
     unanswered: bool,
     /// The passing command reads a stream.
     may_block: bool,
+    /// It closes several entries. Their ids mostly share a millisecond, so one that stands out would claim it by chance.
+    is_for_several: bool,
     queues: Queues,
 }
 
@@ -182,6 +187,7 @@ impl Redis {
             self.replies = Replies::On;
         }
         self.may_block = method.as_str().starts_with("XREAD") && !self.unanswered;
+        self.is_for_several = CLOSING_COMMANDS.iter().any(|&(name, of_one)| method.as_str() == name && words > of_one);
         if REPLICA_COMMANDS.contains(&method.as_str()) {
             calls.handover = Some(Handover::Ignore);
         } else if method.as_str() == "MONITOR" {
@@ -291,7 +297,7 @@ impl Parser for Redis {
                     Role::Server if self.pushing => {}
                     _ => {
                         calls.add_bytes(role, length);
-                        if !is_message {
+                        if !(is_message || role == Role::Client && self.is_for_several) {
                             calls.search(role, |scanner| scanner.text(content(head.up_to(length))));
                         }
                     }
