@@ -10,6 +10,7 @@ By reading, it could not have decoded their shipments, packs, checkpoints or pul
 | A backlog may lie in several streams, which the two releases would number differently | An agent overtakes such a backlog only at level 4 |
 | Suspects and losses had other fields in a checkpoint, so an upgrade forgot a write-off's period | The released fields are written and read too |
 | A pulse had a new cause of a backlog | Only at level 4 |
+| Segments had a new fact and a new word, which [an old node's merge lost](bugs/K740-an-old-node-rewrites-final-traces.md) | Only at level 4 |
 
 | Option | Outcome |
 | --- | --- |

@@ -2,6 +2,7 @@
 //!
 //! To add one, declare it in [`Facts`] and append it to `REPEATING` or to `NUMBERS`. Call records, trace lines,
 //! batches, checkpoints, messages and segments then carry it, and a reader that does not know it skips it.
+//! Such a reader also drops it when it merges segments, so store a new field or word only from a new feature level on.
 
 use std::str::FromStr;
 
@@ -68,6 +69,11 @@ impl Facts {
     /// Without those that only serve to build the tree.
     pub fn stored(self) -> Facts {
         Facts { observed: None, observed_as: None, made_lag_us: None, ..self }
+    }
+
+    /// Without the stored ones that a node of feature level 3 would lose or change when it encodes a trace again.
+    pub fn at_third_level(self) -> Facts {
+        Facts { destination: None, observed_by: self.observed_by.filter(|&rule| rule != Rule::Unproven), ..self }
     }
 }
 

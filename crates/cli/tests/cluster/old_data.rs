@@ -6,10 +6,11 @@ use std::process::Command;
 
 use reqpath_catalog::Retention;
 use reqpath_node::Config;
-use reqpath_records::files;
 use reqpath_records::status::Ledger;
+use reqpath_records::{MILLISECOND_NS, SECOND_NS, files};
+use serde_json::{Value, json};
 
-use crate::support::{Cluster, eventually};
+use crate::support::{Cluster, eventually, run};
 
 const CENTURY: std::time::Duration = std::time::Duration::from_hours(100 * 365 * 24);
 
@@ -47,6 +48,52 @@ fn the_fourth_releases_backup_gives_back_its_traces_and_its_pending_spans() {
     check_whole(&cluster, &fixture, 50);
 }
 
+/// Its nodes may still run, or come back, and would drop them from final traces in a merge.
+#[test]
+fn facts_that_the_fourth_release_does_not_know_are_stored_only_once_the_upgrade_is_finished() {
+    let (cluster, _) = start("tests/data/cluster-5");
+    assert_eq!(cluster.until(|_| true).level, 3);
+    let before = trace_with_new_facts(&cluster, 1);
+    eventually(|| cluster.ask("cluster finish-upgrade"));
+    let after = trace_with_new_facts(&cluster, 2);
+    let facts = |trace: &Value| json!([trace["spans"][1]["observed_by"], trace["spans"][1]["destination"]]);
+    assert_eq!([facts(&before), facts(&after)], [json!([null, null]), json!(["unproven", "0123456789ab"])]);
+    for trace in [before, after] {
+        assert_eq!(trace["spans"][1]["message_key"], "00000000000a");
+        assert!(trace["confidence"].as_f64().unwrap() <= 0.5, "{trace}");
+    }
+}
+
+/// Replays a request with an unproven send to Kafka, on a host of its own.
+fn trace_with_new_facts(cluster: &Cluster, number: u8) -> Value {
+    let host = format!("newer-{number}");
+    let record = |side: u8, kind: &str, [start_ms, end_ms]: [i64; 2], [local, peer]: [u16; 2]| {
+        let [start_ns, end_ns] = [start_ms, end_ms].map(|ms| 1_800_000_000 * SECOND_NS + ms * MILLISECOND_NS);
+        json!({
+            "id": format!("ffffffffffff{number:02x}{side:02x}"), "host": host, "service": "shop", "instance": host,
+            "kind": kind, "method": "GET /", "start_ns": start_ns, "end_ns": end_ns, "seq": 1, "status": 0, "error": false,
+            "local": format!("10.99.0.{number}:{local}"), "peer": format!("10.99.1.1:{peer}"),
+        })
+    };
+    let (request, mut send) = (record(1, "server", [0, 4], [80, 40_000]), record(2, "client", [1, 3], [40_000, 9092]));
+    let facts = [
+        ("protocol", "kafka"),
+        ("exchange", "send"),
+        ("observed", request["id"].as_str().unwrap()),
+        ("observed_by", "unproven"),
+        ("message_key", "00000000000a"),
+        ("destination", "0123456789ab"),
+    ];
+    facts.into_iter().for_each(|(name, value)| send[name] = value.into());
+    std::fs::write(cluster.dir().join("newer.jsonl"), format!("{request}\n{send}\n")).unwrap();
+    run(cluster.dir(), &format!("replay newer.jsonl --to {}", cluster.urls())).unwrap();
+    eventually(|| {
+        cluster.ask("export --out traces.jsonl")?;
+        let traces = cluster.text("traces.jsonl");
+        Ok(serde_json::from_str(traces.lines().find(|it| it.contains(&host)).ok_or("it is not final yet")?).unwrap())
+    })
+}
+
 fn check_cursor(cluster: &Cluster, cursor: &str) {
     let page_after = |cursor: &str| cluster.export_page(&format!("limit=100&after={cursor}")).1;
     let same_place = cluster.export_page("limit=100").0["reqpath-next"].to_str().unwrap().to_owned();
@@ -64,13 +111,18 @@ fn unpack(fixture: &str) -> (Cluster, PathBuf) {
     (cluster, fixture)
 }
 
-fn check(fixture: &str) -> Cluster {
+fn start(fixture: &str) -> (Cluster, PathBuf) {
     let (mut cluster, fixture) = unpack(fixture);
     let peer = format!("127.0.0.1:{}", cluster.port + 50);
     let mut config = Config::local("node-1".into(), cluster.port, peer.clone(), vec![peer]);
     config.retention = Some(Retention { all: CENTURY, failed: CENTURY, disk_budget: None });
     config.save(&cluster.dir().join("node-1.toml")).unwrap();
     cluster.start();
+    (cluster, fixture)
+}
+
+fn check(fixture: &str) -> Cluster {
+    let (cluster, fixture) = start(fixture);
     check_whole(&cluster, &fixture, 100);
     cluster
 }
