@@ -16,8 +16,17 @@ The work in hand, which was the last message's, then went to the first, and the 
 
 That run's judge also lacked the message of five calls, so it may have mistaken one.
 
-**Tried in vain.** Simulated loops with stalls, backlogs and cold starts, which were all right. They had no ids.
+**Cause of the second.** The method opened a message in half of its calls, so only timing was left, and in a batch that tells nothing.
 
-**Test.** `a_redis_acknowledgement_names_a_message_only_if_it_is_for_no_other`.
+**Fix.** `rounds.rs` learns after how many like calls a message opens, and counts if that has always been the same number. Two live runs on Redis then had all of about 950 links right, and 97% or more sure.
 
-**Left.** Any other call for a whole batch that holds a value of just one message can do the same. Two like calls for each message get a third of their links right (`known_issue_two_like_calls_for_each_message_do_not_go_to_others`).
+**Tried in vain.**
+
+- Simulated loops with stalls, backlogs and cold starts, which were all right. They had no ids.
+- A habit for each count, with the usual bar of 90%. A loop of 1 to 20 then passed for regular, and up to a fifth of its sure links were wrong, for 2% before.
+
+**Tests.** `a_redis_acknowledgement_names_a_message_only_if_it_is_for_no_other`, and `two_like_calls_for_each_message_do_not_go_to_others` with the one after it.
+
+**Left.** Any other call for a whole batch that holds a value of just one message can do the same.
+A loop of varying length gets a third of its links right (`known_issue_a_loop_of_like_calls_for_each_message_does_not_go_to_others`). Live it got 10%, and 8 of 87 sure links were wrong.
+On a mock of Kafka two like calls still got 17%, probably as its fetches seldom bring single messages to learn from.

@@ -70,8 +70,9 @@ impl LastCall {
         LastCall { id: call.id, step, methods, written_ns: handled_ns(call)[0], answered_ns: i64::MAX }
     }
 
-    pub fn has_had(&self, call: &Span) -> bool {
-        self.methods.contains(&call.method)
+    /// How many of its chain's first calls are like this one.
+    pub fn count_like(&self, call: &Span) -> usize {
+        self.methods[..=usize::from(self.step.position)].iter().filter(|method| **method == call.method).count()
     }
 
     pub fn end(&mut self, call: &Span) -> Step {

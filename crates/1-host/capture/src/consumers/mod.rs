@@ -13,6 +13,7 @@ mod lines;
 mod order;
 mod overtaking;
 mod placing;
+mod rounds;
 mod runs;
 #[cfg(test)]
 mod tests;

@@ -4,6 +4,7 @@ use reqpath_records::{MILLISECOND_NS, Rule, SECOND_NS, Span, SpanId};
 
 use super::chains::{Chain, LastCall, PAUSE_NS_MAX, Thread};
 use super::overtaking::Opening;
+use super::rounds::Rounds;
 use super::runs::Passes;
 use super::topics::Topic;
 use super::unseen::has_waited;
@@ -35,6 +36,7 @@ pub(super) struct Method {
     retries: Habit,
     /// Its `opens` and `repeats`, apart by whether the work in hand has yet to call it. That tells if calls come in any order.
     by_case: [[Habit; 2]; 2],
+    rounds: Rounds,
     pub topic: Topic,
     pub passes: Passes,
     /// Where a message has come in a pause before it, it is soon after that message.
@@ -72,7 +74,10 @@ impl Method {
         }
     }
 
-    fn in_case(self, case: usize) -> Self {
+    fn in_case(self, case: usize, like_calls: usize) -> Self {
+        if let Some(opens) = self.rounds.opens(like_calls) {
+            return Method { opens, repeats: Habit { share: 1.0 - opens.share, ..opens }, ..self };
+        }
         let [opens, repeats] = self.by_case[case];
         if opens.holds().is_some() { Method { opens, repeats, ..self } } else { self }
     }
@@ -156,6 +161,8 @@ impl Consumer {
             let ready_ns = self.order.next_delivery_ns(free_ns).filter(|ready_ns| *ready_ns <= call.start_ns)?;
             (call.start_ns - free_ns > 2 * IDLE_NS).then(|| has_waited(free_ns, ready_ns, call.start_ns))
         });
+        let latest = self.threads.get(call.thread).and_then(|thread| thread.0.last()).map(|chain| chain.last);
+        let like_calls = current.map(|it| it.last).or(latest).map_or(0, |last| last.count_like(call));
         let method = self.methods.get_or_insert_with((call.method, named.is_some()), Method::default);
         // The count may have been lost, and then the next message tells nothing.
         let opens = opens.or(waking.and_then(|wakes| {
@@ -168,13 +175,16 @@ impl Consumer {
         let is_expected = current.is_some_and(|it| self.steps.expects(&it.last, call));
         let strays = known.strays.share > 0.5 && !is_expected;
         let may_be_retry = current.is_some_and(|it| it.last.before(call).0.may_be_retried_by(call));
-        let case = usize::from(current.is_some_and(|it| !it.last.has_had(call)));
+        let case = usize::from(current.is_some_and(|it| it.last.count_like(call) == 0));
         match opens.filter(|_| !strays) {
             Some(opens) if may_be_retry => method.retries.add(!opens),
-            Some(opens) => method.note_opens(opens, case, self.unseen.is_ruled_out()),
+            Some(opens) => {
+                method.note_opens(opens, case, self.unseen.is_ruled_out());
+                method.rounds.note(like_calls, opens);
+            }
             None => {}
         }
-        let known = known.in_case(case);
+        let known = known.in_case(case, like_calls);
         method.note(call.start_ns, is_idle && named.is_none());
         // A value names no message if two hold it, as after a redelivery.
         let when_named = self.methods.get((call.method, true)).and_then(|method| method.opens.holds());

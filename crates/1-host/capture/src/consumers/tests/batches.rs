@@ -142,10 +142,31 @@ fn known_issue_a_consumer_that_sorts_each_batch_is_not_sure() {
 }
 
 #[test]
-#[should_panic(expected = "too few links are right")]
-fn known_issue_two_like_calls_for_each_message_do_not_go_to_others() {
+fn two_like_calls_for_each_message_do_not_go_to_others() {
     check(0.9, 0.0, |worker, batch| {
         batch.iter().flat_map(|&number| [number; 2]).for_each(|number| _ = worker.call("GET /prices", number));
+    });
+}
+
+#[test]
+fn nor_do_three_beside_another() {
+    check(0.97, 0.9, |worker, batch| {
+        for &number in batch {
+            for method in ["GET /prices", "GET /stock", "GET /prices", "GET /prices"] {
+                worker.call(method, number);
+            }
+        }
+    });
+}
+
+/// Within a batch, no record shows where one loop ends and the next begins.
+#[test]
+#[should_panic(expected = "too few links are right")]
+fn known_issue_a_loop_of_like_calls_for_each_message_does_not_go_to_others() {
+    check(0.9, 0.0, |worker, batch| {
+        for &number in batch {
+            (0..worker.random.random_range(1..=3)).for_each(|_| _ = worker.call("GET /prices", number));
+        }
     });
 }
 
