@@ -20,6 +20,8 @@ enum Feature {
     Method(Name),
     Peer(Endpoint),
     MethodAt(Name, Endpoint),
+    /// The service that answered.
+    Callee(Name),
     Answer(Name, u16),
     /// By [`size_step`].
     Size(Name, u32),
@@ -51,7 +53,7 @@ impl Custom {
         if self.counts.len() >= ENTRIES_MAX {
             self.counts.clear();
         }
-        for PlacedSpan { span, parent, inference, .. } in spans {
+        for (at, PlacedSpan { span, parent, inference, .. }) in spans.iter().enumerate() {
             let request =
                 if span.kind == Kind::Server { Some(span) } else { parent.map(|it| &spans[it as usize].span) };
             let Some(request) = request.filter(|request| Trouble::of(request).is_none()) else { continue };
@@ -63,7 +65,8 @@ impl Custom {
                 let size = size_step(span).map(|step| Feature::Size(span.method, step));
                 let places =
                     [Feature::Method(span.method), Feature::Peer(span.peer), Feature::MethodAt(span.method, span.peer)];
-                for feature in places.into_iter().chain(answer).chain(size) {
+                let callee = callee_of(spans, at).map(Feature::Callee);
+                for feature in places.into_iter().chain(callee).chain(answer).chain(size) {
                     *counts.calls.entry(feature).or_default() += 1.0;
                 }
             }
@@ -74,6 +77,11 @@ impl Custom {
     pub fn makes(&self, request: &Span, call: &Span) -> bool {
         let is_connect = call.exchange() == Exchange::Connect;
         self.has(request, if is_connect { Feature::Peer(call.peer) } else { Feature::Method(call.method) })
+    }
+
+    /// Whether they call this service, so that it is no fallback.
+    pub fn calls(&self, request: &Span, service: Name) -> bool {
+        self.has(request, Feature::Callee(service))
     }
 
     /// Whether they call the address of this connect too, but never with the other call's method.
@@ -112,6 +120,11 @@ impl Custom {
         let Some(Counts { requests, calls }) = self.counts.get(&operation(request)) else { return false };
         calls.get(&feature).is_some_and(|&calls| calls >= CALLS_MIN.max(SHARE_MIN * requests))
     }
+}
+
+/// The service that answered a call. `spans` is in depth-first order.
+pub(crate) fn callee_of(spans: &[PlacedSpan], call: usize) -> Option<Name> {
+    spans.get(call + 1).filter(|it| it.parent == Some(call as u32)).map(|it| it.span.instance.service())
 }
 
 /// Two steps to each doubling, for an HTTP or gRPC call that went well.

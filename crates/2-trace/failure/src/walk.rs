@@ -6,7 +6,7 @@
 use reqpath_records::{Exchange, FirstFailure, Kind, MILLISECOND_NS, Name, PlacedSpan, Reason, Span, SpanId, Trouble};
 
 use crate::Awaited;
-use crate::custom::Custom;
+use crate::custom::{Custom, callee_of};
 use crate::experience::Experience;
 
 /// What a step through a hidden outcome leaves of the confidence, where nothing above it was seen to fail.
@@ -357,7 +357,10 @@ impl<'a> Tree<'a> {
         };
         attempt = failed.clone().find(is_its_cause).unwrap_or(attempt);
         let last = self.span(attempt);
-        for &call in calls.iter().rev() {
+        // Two services may have a method of one name, such as `POST /graphql`.
+        let callee = callee_of(self.spans, attempt).filter(|&it| experience.custom.calls(self.span(request), it));
+        let is_anothers = |call| callee.zip(callee_of(self.spans, call)).is_some_and(|(own, other)| own != other);
+        for &call in calls.iter().rev().filter(|&&call| !is_anothers(call)) {
             if is_retry(self.span(call), self.span(attempt)) {
                 // A success in between belongs to an earlier round of a loop, as do the failures before it.
                 if self.fates[call] == Fate::Fine {

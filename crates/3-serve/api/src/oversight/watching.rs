@@ -337,12 +337,11 @@ impl Watch {
         let is_new = |it: &Accused| {
             it.charge.is_failing && ongoing.iter().all(|known| known.charge.service != it.charge.service)
         };
-        // Refused connections are left out, since they explain missing calls for as long as they are in view.
         let has_failed = charge
             .harmed
             .iter()
             .map(|it| &it.indicator)
-            .any(|it| it.ill == Ill::Failed && matches!(it.subject, Subject::Culprit(_, Some(_))));
+            .any(|it| it.ill == Ill::Failed && matches!(it.subject, Subject::Culprit(..)));
         if has_failed && look.accused.iter().any(is_new) && !look.accused.iter().any(is_own) {
             let lately = Period { since_ms: judge::since_ms(now_ms - REACHES_MS[0]), until_ms: now_ms };
             let is_behind =

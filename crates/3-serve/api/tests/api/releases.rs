@@ -128,6 +128,14 @@ async fn a_release_that_ends_an_outage_is_listed() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "it passes for a turn")]
+async fn known_issue_a_roll_back_that_ends_the_outage_of_a_short_lived_version_is_listed() {
+    let version = |at: i64| if (-220..-160).contains(&at) { "2" } else { "1" };
+    let traces = (-700..-160).chain(-140..0).map(|at| request(at * 1000, "cart", "prod", version(at)));
+    assert_eq!(listed(traces.collect(), "").await, ["cart 2 -220", "cart 1 -140"], "it passes for a turn");
+}
+
+#[tokio::test]
 async fn the_turns_of_a_few_users_are_no_releases() {
     let users = (-600..).step_by(120).zip(["1", "2", "2", "1", "2"]);
     let traces =

@@ -14,6 +14,8 @@ use crate::{Evidence, Steps};
 
 /// Less evidence will do from these shares of the answers if they take a quarter of a second, a half, and a whole one or more.
 const SHARES_MIN: [f64; 3] = [0.05, 0.015, 0.002];
+/// A pause that holds many requests for this long is no hiccup, even if it comes only once.
+const LONG_PAUSE_NS: f64 = 4.0 * SECOND_NS as f64;
 
 /// A route's answers that took at least the time of one bucket of the tail, and are more than chance explains.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +42,9 @@ impl Stalls {
     /// Whether requests with these starts and ends met more than one pause of a process and the queue that it leaves.
     /// Any machine has short pauses, so of those it takes more.
     pub fn recur(&self, mut times_ns: Vec<[i64; 2]>) -> bool {
+        if self.from_ns >= LONG_PAUSE_NS && times_ns.len() as f64 >= MANY && self.change.rose(FAR, CLEAR) {
+            return true;
+        }
         // One pause may have made the rise, and those that there always are would then pass for further ones.
         let met = |&[from_ns, end_ns]: &[i64; 2]| {
             let was_held =

@@ -71,7 +71,12 @@ impl<'a> Inquiry<'a> {
             Fault::Unreachable | Fault::Hangs => !self.never_arrive(lead),
             _ => true,
         };
-        leads.into_iter().flatten().filter(fits).collect()
+        let came_later = |lead: &Lead| {
+            matches!((complaint, lead.fault), (Complaint::Failures(_), Fault::Slow | Fault::Hangs))
+                && lead.calls == 0.0
+                && self.stopped_while_well(edge)
+        };
+        leads.into_iter().flatten().filter(|lead| fits(lead) && !came_later(lead)).collect()
     }
 
     /// A callee whose answers cannot be read is judged by its own calls.

@@ -8,8 +8,8 @@ use super::waiting::stall_ns;
 use super::{Complaint, Inquiry, Lead};
 use crate::change::{Change, Contrast, Measure};
 use crate::evidence::Edge;
-use crate::flow::{FAILED, Flow, Series, Track};
-use crate::purpose::{is_handshake, is_probe};
+use crate::flow::{FAILED, Flow, Series, Track, UNANSWERED};
+use crate::purpose::{is_connect, is_handshake, is_probe};
 use crate::scale::*;
 use crate::{Culprit, Doubt, Fault, Steps};
 
@@ -52,7 +52,8 @@ impl<'a> Inquiry<'a> {
                 // The period may hold only a breaker's last seconds.
                 let (series, _) = calls.missing(self.contrast.since_onset(), &load)?;
                 let missing = (-series.per(|it| it.spans, &load).change(self.contrast).excess()).max(0.0);
-                Some(self.was_tripped(edge, series, &load)?.explaining(missing / failures, FAILING))
+                let lead = self.unless_mended(self.was_tripped(edge, series, &load)?, series, &load)?;
+                Some(lead.explaining(missing / failures, FAILING))
             });
         };
         // Requests that got past its last failures may fail of something else.
@@ -68,7 +69,9 @@ impl<'a> Inquiry<'a> {
             ..lead
         };
         let breaker = || self.tripped(edge, series, &load).or_else(|| self.was_tripped(edge, series, &load));
-        let tripped = || shut().or_else(|| breaker().map(doubted));
+        // Refused attempts stood for the calls of any method.
+        let lost: &Track = if is_connect(series.method) { calls } else { series };
+        let tripped = || self.unless_mended(shut().or_else(|| breaker().map(doubted))?, lost, &load);
         let lead = tripped().map(|it| (it, FAILING)).or_else(|| Some((self.vanished(accused, edge)?, MOST)));
         lead.map(|(lead, weight)| lead.explaining(missing / failures, weight))
     }
@@ -155,15 +158,71 @@ impl<'a> Inquiry<'a> {
     fn was_tripped(&self, edge: &'a Edge, series: &Series, load: &[f64]) -> Option<Lead<'a>> {
         let (timeline, Contrast { hot, calm }) = (&self.evidence.timeline, self.contrast);
         let (calls, last) = (series.per(|it| it.spans, load), hot.last()?);
-        let is_open = |&step: &usize| calls.at(step).rate() < SOME * calls.over(calm).rate();
-        let open = Steps::from_iter(timeline.recent().before(last).iter().rev().take_while(is_open));
-        let failed =
-            timeline.recent().before(last + 1).filter(|step| series.steps()[step].troubled(&FAILED).spans > 0.0);
-        let since = open.after(failed.last().filter(|step| Some(step + 1) >= open.first())?);
+        let is_below = |share: f64, step| calls.at(step).rate() < share * calls.over(calm).rate();
+        // Each of a caller's instances has its own, and they close one by one.
+        let short =
+            Steps::from_iter(timeline.recent().before(last).iter().rev().take_while(|&it| is_below(1.0 - TENTH, it)));
+        let is_open = |&step: &usize| is_below(SOME, step);
+        let open = Steps::from_iter(short.iter().rev().skip_while(|it| !is_open(it)).take_while(is_open));
+        let failed = timeline.recent().before(last + 1).filter(|step| {
+            let refused = edge.flow.steps()[step].troubled(&[Trouble::Refused, Trouble::Unreachable]);
+            series.steps()[step].troubled(&FAILED).spans > 0.0 || refused.passed < MOST * refused.spans
+        });
+        let since = short.after(failed.last().filter(|step| Some(step + 1) >= open.first())?);
         let hot = open - since.after(open.first()?);
         let lead = Inquiry { contrast: Contrast { hot, calm }, ..*self }.tripped(edge, series, load)?;
         let is_ambiguous = lead.is_ambiguous || series.over(since).well() >= SEVERAL;
         (timeline.length(since) <= OPEN_SECONDS_MAX).then_some(Lead { is_ambiguous, ..lead })
+    }
+
+    /// Once calls go well again, a callee's failures explain only those that a breaker or a backoff may still hold back: for
+    /// a while, and no more of them than before.
+    fn unless_mended(&self, lead: Lead<'a>, lost: &Track, load: &[f64]) -> Option<Lead<'a>> {
+        let (timeline, Contrast { hot, calm }) = (&self.evidence.timeline, self.contrast);
+        let failed = match lead.fault {
+            Fault::Slow | Fault::Handshakes => return Some(lead),
+            Fault::Errors | Fault::Throttles => self.calls(lead.edge).troubles(&FAILED),
+            _ => self.calls(lead.edge).troubles(&UNANSWERED),
+        };
+        let refusals = lead.edge.callee.service().and_then(|service| self.evidence.refusals.get(&service));
+        let usual = failed.rise(self.contrast.since_onset()).usual.rate();
+        let steps = timeline.recent().before(hot.last()? + 1);
+        let failing =
+            steps.filter(|it| failed.at(it).rate() > FAR * usual || refusals.is_some_and(|marks| marks[it] > 0.0));
+        let since = failing.last().map_or(Steps::default(), |last| steps.after(last));
+        let Some(mended) = since.iter().find(|&step| lost.over(since.before(step + 1)).well() >= SEVERAL) else {
+            return Some(lead);
+        };
+        let calls = lost.per(|it| it.spans, load);
+        let lost_in = |hot| -calls.change(Contrast { hot, calm }).excess();
+        if lost_in(hot.after(mended)) <= HALF * lost_in(hot) {
+            return Some(lead);
+        }
+        let fell_again = since
+            .after(mended)
+            .iter()
+            .any(|step| Change { now: calls.at(step), usual: calls.over(since.before(step)) }.fell(SOME, LIKELY));
+        let too_late = (hot & since).filter(|step| timeline.length(since.before(step)) >= OPEN_SECONDS_MAX);
+        (!fell_again && lost_in(too_late) <= TENTH * lost_in(hot)).then_some(Lead { is_ambiguous: true, ..lead })
+    }
+
+    /// Whether an edge's calls all but stopped while nothing was wrong with them. Later ones that are slow are not why.
+    pub(super) fn stopped_while_well(&self, edge: &Edge) -> bool {
+        let (timeline, Contrast { hot, calm }) = (&self.evidence.timeline, self.contrast.since_onset());
+        let flow = self.calls(edge);
+        let calls = flow.per(|it| it.spans, &self.load_of(edge.caller));
+        let has_stopped = |&step: &usize| Change { now: calls.at(step), usual: calls.over(calm) }.fell(MOST, CLEAR);
+        let is_onset_seen =
+            |&step: &usize| !timeline.skips_incident && !(calm & timeline.recent()).before(step).is_empty();
+        hot.iter().find(has_stopped).filter(is_onset_seen).is_some_and(|stopped| {
+            let until = Inquiry { contrast: Contrast { hot: hot.before(stopped + 1), calm }, ..*self };
+            let since_seconds = timeline.recent().after(stopped).sum(&timeline.seconds);
+            let mut open = [flow, &edge.flow].into_iter().flat_map(|it| &it.series).flat_map(|it| &it.overdue);
+            open.all(|it| it.age_seconds < since_seconds)
+                && flow.durations().rise(until.contrast).factor() < RISEN
+                && flow.troubles(&UNANSWERED).rise(until.contrast).excess() <= 0.0
+                && until.extra(flow, &FAILED) == 0.0
+        })
     }
 
     /// A callee whose name no longer resolves refuses nothing. But its health checks or its other callers stop too, or the

@@ -279,3 +279,51 @@ async fn a_lasting_rise_to_about_one_percent_keeps_it_going() {
         assert_eq!(outline(Mesh { seconds: 300, ..shop(seed, 1.0, faults) }).await, ["catalog goes on"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_fails_just_after_its_callees_outage_gets_its_own() {
+    for (effect, onset, share) in [(Effect::Refuses, 76, 0.6), (Effect::Refuses, 83, 1.0), (Effect::Errors, 77, 1.0)] {
+        let faults = [fault("pay", effect, [(40..68, 1.0)]), fault("orders", Effect::Errors, [(onset..EVER, share)])];
+        let Replay { overviews, incidents, .. } = Replay::of(&shop(3, 12.0, faults)).await;
+        for (period, finding) in overviews.iter().filter(|(period, _)| period[0] >= onset) {
+            assert_eq!(finding.place.as_ref().map(|it| &*it.service), Some("orders"), "{effect:?} {period:?}");
+        }
+        let outline =
+            incidents.iter().map(|(it, end)| (&*it.charge.service, second_of(it.id) < onset + 40, end.is_some()));
+        assert_eq!(Vec::from_iter(outline), [("pay", true, true), ("orders", true, false)], "{effect:?} {onset}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_optional_callees_errors_are_no_first_attempt_at_the_next_callee() {
+    let faults = [fault("stock", Effect::Errors, [(45..EVER, 1.0)]), fault("pay", Effect::Errors, [(45..EVER, 0.4)])];
+    let mut mesh = Mesh { seconds: 90, ..with_stock(shop(1, 10.0, faults)) };
+    mesh.routes[1].entry.calls[0].calls[0].is_optional = true;
+    assert_eq!(outline(mesh).await[0], "pay goes on");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_end_of_a_short_bout_of_very_slow_requests_withholds_the_all_clear() {
+    let mesh = Mesh { seconds: 140, ..shop(1, 20.0, [fault("pay", Effect::Slow(12_000), [(71..80, 0.6)])]) };
+    let overviews = Replay::of(&mesh).await.overviews;
+    assert!(overviews.iter().any(|(period, finding)| *period == [76, 136] && finding.mood != Mood::Calm));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_whose_instances_come_back_one_by_one_gets_none() {
+    for (is_refused, closed) in [(true, [830, 830, 830]), (true, [710, 930, 1_240]), (false, [720, 860, 1_130])] {
+        let traces = play(0..170, |tick| {
+            [0, 1, 2].map(|instance| {
+                let (is_down, pay) = ((300..700).contains(&tick), hop("pay", "POST /charges", 40));
+                let is_open = (340..closed[usize::from(instance)]).contains(&tick) && !(is_down && tick % 50 == 0);
+                let call = if is_down && is_refused { pay.refused() } else { pay.failing_if(is_down) };
+                let orders = hop("orders", "POST /orders", 3).on_instance(instance).calling((!is_open).then_some(call));
+                hop("web", "POST /checkout", 1)
+                    .calling([orders.failing_if(is_open || is_down)])
+                    .failing_if(is_open || is_down)
+            })
+        });
+        let incidents = watched(&traces, false).await.incidents;
+        assert_eq!(Vec::from_iter(incidents.iter().map(|it| &*it.charge.service)), ["pay"], "{closed:?}");
+    }
+}

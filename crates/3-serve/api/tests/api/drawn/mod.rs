@@ -44,6 +44,17 @@ impl Replay {
         requests >= CLEAR_HARM.0 && share >= CLEAR_HARM.1
     }
 
+    /// Whether a headline gives a service far more failures than its fault can have caused.
+    fn is_overstated(&self, mesh: &Mesh, service: &str, headline: &str, [since, until]: [i64; 2]) -> bool {
+        let claimed = || {
+            let (percent, all) = headline.strip_prefix("is where ")?.split_once("% of ")?;
+            Some(percent.parse::<f64>().ok()? / 100.0 * all.split(' ').next()?.replace(',', "").parse::<f64>().ok()?)
+        };
+        let Some(at) = mesh.faults.iter().position(|it| it.service == service) else { return false };
+        let within = self.requests.iter().filter(|it| (since as f64..until as f64).contains(&it.times[0]));
+        claimed() > Some((2 * within.filter(|it| it.harmed_by & 1 << at != 0).count() + CLEAR_HARM.0) as f64)
+    }
+
     /// A fault that harms no request may be named for its failed calls, and for nothing else.
     fn is_wrong(&self, mesh: &Mesh, service: &str, headline: &str, second: i64) -> bool {
         let fault = mesh.faults.iter().position(|it| it.service == service && it.bouts[0].0.start <= second);
@@ -77,6 +88,13 @@ impl Score {
             let service = finding.place.as_ref().filter(|_| finding.sure).map(|it| it.service.as_str());
             let is_wrong = service.is_some_and(|it| replay.is_wrong(mesh, it, headline, period[1]));
             self.forbid("sure and wrong", is_wrong, mesh, format_args!("{period:?} {service:?} {headline}"));
+            let is_overstated = service.is_some_and(|it| replay.is_overstated(mesh, it, headline, period));
+            self.forbid(
+                "sure of another's failures",
+                is_overstated,
+                mesh,
+                format_args!("{period:?} {service:?} {headline}"),
+            );
             let is_harmed = replay.has_clear_harm(u8::MAX, period);
             self.forbid("calm during harm", is_calm && is_harmed, mesh, format_args!("{period:?}"));
             self.count("overviews during harm", is_harmed);
@@ -248,19 +266,32 @@ async fn known_issue_a_faint_faults_incident_ends_soon_beside_another_on_a_rare_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "sure and wrong")]
-async fn known_issue_a_harmless_fault_beside_a_harmful_one_is_not_surely_named() {
+async fn a_harmless_fault_beside_a_harmful_one_is_not_surely_named() {
     assert_none("sure and wrong", &[8031]).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "calm during harm")]
-async fn known_issue_the_last_seconds_of_two_slow_faults_withhold_the_all_clear() {
+async fn the_last_seconds_of_two_slow_faults_withhold_the_all_clear() {
     assert_none("calm during harm", &[8516]).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "early ends")]
-async fn known_issue_a_few_hangs_keep_their_incident_though_they_have_halved() {
+async fn a_few_hangs_keep_their_incident_though_they_have_halved() {
     assert_none("early ends", &[8551]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_that_are_over_explain_no_later_failures_of_their_caller() {
+    assert_none("sure of another's failures", &[7064]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_callees_later_hangs_explain_no_earlier_failures_of_its_caller() {
+    assert_none("sure of another's failures", &[8551]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "sure of another's failures")]
+async fn known_issue_a_troubled_callee_is_not_surely_given_its_callers_own_failures() {
+    assert_none("sure of another's failures", &[8104, 8153, 8263]).await;
 }

@@ -1,0 +1,13 @@
+# K720: a troubled callee takes its caller's own failures
+
+**Found by** the scene generator, once its judge counted the failures that a sure headline claims. It is open. In seeds 8000 to 8299 it showed in 54 overviews of 5 scenes.
+
+| Seed | The truth | Why the callee has all failures |
+| --- | --- | --- |
+| 8153 | 30% of `stock`'s requests hang, and from the same second `catalog` fails 60% before it calls | Calls that hang explain everything, as behind a full pool |
+| 8104 | `catalog` fails by itself, and later `index` fails all that still reach it | A breaker that lets half through |
+| 8263 | One instance of `prices` is slow, and 10 s later `catalog` hangs and fails by itself | Requests that time out in a queue for slow calls |
+
+The callee does have a fault in each.
+
+**Test.** `known_issue_a_troubled_callee_is_not_surely_given_its_callers_own_failures`.
