@@ -15,5 +15,11 @@ and each eviction waits for the last one's task, which queues behind all other w
 
 **Cost.** A lock for each request. A flood can still fill the kernel's queue: by arithmetic, the peer port sheds 2,000 silent connections a second.
 
-**Left.** A tester (a model) filled both ports under an open-file limit of 1,024, and the node could not write its log. The 512 descriptors that were kept free were just the peer port's places.
-Now 1,024 are kept, but at most half of the limit. So by arithmetic it still happens under a limit of about 1,024. That was not run again.
+## Under a low open-file limit
+
+A tester (a model) filled both ports under a limit of 1,024, and the node could not write its log. The HTTP port took half of the limit, and the peer port's 512 places were the rest.
+Now 1,024 descriptors are kept from the HTTP port, but at most half of the limit, and the peer port's places are at most a quarter of it.
+
+**Test.** `silent_callers_at_both_ports_leave_descriptors_for_the_nodes_files`.
+
+**Cost.** Under a limit of less than 2,048, fewer peers can be in their handshakes at once.

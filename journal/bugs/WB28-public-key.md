@@ -14,3 +14,15 @@ A restored or added node lacks earlier boots' keys, and so does `view`. While th
 **Tests.** `a_machine_with_no_id_has_a_secret_key`, `a_node_on_such_a_machine_keeps_the_keys_of_earlier_boots_and_releases`, `no_id_is_denied_beside_traces_from_before_the_first_key`.
 
 **Cost.** On such a machine `view` finds no id in a file from another boot or machine, and a node that was added after a reboot needs `cluster notify` again. A system other than Linux has neither id, and keeps the public key.
+
+## The fix's regression: a notice was repeated
+
+**Found by** an independent tester (a model). After a reboot, the same `cluster notify` posted an open incident's beginning again.
+
+**Cause.** The address was encrypted under the new boot's key, so it passed for another receiver.
+
+**Fix.** The order first encrypts the known receivers under the present key, and keeps their numbers.
+
+**Not taken.** Keeping the stored text. A node that was added after the reboot cannot read that, and the order is how it gets the address.
+
+**Test.** `a_receiver_that_is_named_again_after_a_reboot_stays_the_same`.

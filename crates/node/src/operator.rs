@@ -1,5 +1,6 @@
 //! What an operator can tell a running cluster to do.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::extract::State;
@@ -108,27 +109,37 @@ pub type Refusal = (StatusCode, String);
 /// Served before the node has started too, since that is when an override is needed.
 pub(crate) fn routes(catalog: Catalog, keys: KeySource) -> Router {
     let handle = async |State((catalog, keys)): State<(Catalog, KeySource)>, Json(order)| {
-        obey_with(&keys.vault(), &catalog, order).await.map(Json)
+        obey_with(&keys, &catalog, order).await.map(Json)
     };
     Router::new().route(PATH, post(handle)).with_state((catalog, keys))
 }
 
 /// Encrypts receivers' addresses, from the level on at which every node can read them.
-async fn obey_with(vault: &Vault, catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
+async fn obey_with(keys: &KeySource, catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
     match order {
-        Order::Notify { receivers, link } => notify(catalog, receivers, link, Some(vault)).await,
+        Order::Notify { receivers, link } => notify(catalog, receivers, link, Some(keys)).await,
         Order::FinishUpgrade => {
             let outcome = obey(catalog, order).await?;
-            let known = catalog.read(|state| state.oversight.notify.receivers.clone());
-            let encrypted = known.iter().map(|(&number, it)| (number, it.with_url(vault.encrypt(it.url()))));
-            let changed = Vec::from_iter(encrypted.filter(|(number, it)| known[number] != *it));
-            match changed.is_empty() || !catalog.has_fourth_level() {
-                true => Ok(outcome),
-                false => commit(catalog, Command::Oversight(OversightCommand::Encrypt(changed))).await,
-            }
+            encrypt_known(keys, catalog).await.map(|()| outcome)
         }
         order => obey(catalog, order).await,
     }
+}
+
+async fn encrypt_known(keys: &KeySource, catalog: &Catalog) -> Result<(), Refusal> {
+    let changed = catalog.read(|state| under_present_key(keys, &state.oversight.notify.receivers));
+    if !changed.is_empty() && catalog.has_fourth_level() {
+        commit(catalog, Command::Oversight(OversightCommand::Encrypt(changed))).await?;
+    }
+    Ok(())
+}
+
+/// Those that are stored plainly, or under an earlier key. They would pass for other receivers when they are named again.
+fn under_present_key(keys: &KeySource, known: &BTreeMap<u32, Receiver>) -> Vec<(u32, Receiver)> {
+    let (any, present) = (Vault::new(&keys.hash_keys()), keys.vault());
+    let anew =
+        known.iter().filter_map(|(&number, it)| Some((number, it.with_url(present.encrypt(&any.decrypt(it.url())?)))));
+    anew.filter(|(number, it)| known[number] != *it).collect()
 }
 
 pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
@@ -231,7 +242,7 @@ async fn notify(
     catalog: &Catalog,
     mut receivers: Vec<Receiver>,
     link: Option<String>,
-    vault: Option<&Vault>,
+    keys: Option<&KeySource>,
 ) -> Result<Outcome, Refusal> {
     let is_web = |text| url::Url::parse(text).is_ok_and(|url| ["http", "https"].contains(&url.scheme()));
     if !receivers.iter().map(Receiver::url).chain(link.as_deref()).all(is_web) {
@@ -247,7 +258,9 @@ async fn notify(
     if !catalog.has_third_level() {
         return Err((StatusCode::CONFLICT, "run `reqpath cluster finish-upgrade` first".into()));
     }
-    if let Some(vault) = vault.filter(|_| catalog.has_fourth_level()) {
+    if let Some(keys) = keys.filter(|_| catalog.has_fourth_level()) {
+        encrypt_known(keys, catalog).await?;
+        let vault = keys.vault();
         receivers.iter_mut().for_each(|it| *it = it.with_url(vault.encrypt(it.url())));
     }
     commit(catalog, Command::Oversight(OversightCommand::Notify { receivers, link })).await
@@ -309,5 +322,32 @@ async fn commit(catalog: &Catalog, command: Command) -> Result<Outcome, Refusal>
         Ok(_) => Ok(Outcome::Done),
         Err(ProposeError::Rejected(rejection)) => Err((StatusCode::CONFLICT, rejection.to_string())),
         Err(error) => Err(unavailable(error)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_access::MachineKeys;
+    use reqpath_catalog::Oversight;
+    use reqpath_records::HashKey;
+
+    use super::*;
+
+    #[test]
+    fn a_receiver_that_is_named_again_after_a_reboot_stays_the_same() {
+        let machine = |boots: &[&str]| {
+            let keys = boots.iter().map(|boot| HashKey::derive(boot.as_bytes())).collect();
+            KeySource::Machine(MachineKeys { keys, since_ns: None })
+        };
+        let mut oversight = Oversight::default();
+        let mut number_after_order = |keys: KeySource, address: &str| {
+            oversight.apply(OversightCommand::Encrypt(under_present_key(&keys, &oversight.notify.receivers))).unwrap();
+            let receivers = vec![Receiver::Webhook(keys.vault().encrypt(address))];
+            oversight.apply(OversightCommand::Notify { receivers, link: None }).unwrap();
+            oversight.notify.receivers.keys().copied().sum::<u32>()
+        };
+        assert_eq!(number_after_order(machine(&["first"]), "http://a/token"), 1);
+        assert_eq!(number_after_order(machine(&["second", "first"]), "http://a/token"), 1);
+        assert_eq!(number_after_order(machine(&["third", "second"]), "http://a/other"), 2);
     }
 }

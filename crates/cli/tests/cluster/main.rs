@@ -2,6 +2,7 @@
 
 mod backups;
 mod chart;
+mod descriptors;
 mod losses;
 mod mistakes;
 mod old_data;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use rustix::process::{Resource, getrlimit};
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -24,7 +25,7 @@ use crate::{Class, Handler, MESSAGE_BYTES_MAX, Service};
 
 const GREETING_LIMIT: Duration = Duration::from_secs(2);
 /// Connections that have not yet shown that they are a node's.
-const STRANGERS_MAX: usize = 512;
+const STRANGERS_MAX: u64 = 512;
 
 pub(super) struct Server {
     pub handlers: RwLock<BTreeMap<Service, Arc<dyn Handler>>>,
@@ -36,10 +37,16 @@ pub(super) struct Server {
 /// The calls whose callers still wait, until their answers are written. Dropping the sender cancels one.
 type Wanted = Mutex<HashMap<u64, oneshot::Sender<()>>>;
 
+/// The HTTP port may take half of a low open-file limit, so this leaves a quarter to files and peers. A node raises its limit
+/// to the hard one.
+fn strangers_max() -> usize {
+    getrlimit(Resource::Nofile).maximum.map_or(STRANGERS_MAX, |files_max| STRANGERS_MAX.min(files_max / 4)) as usize
+}
+
 impl Server {
     /// Dropping this future closes every connection that it accepted.
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let (mut strangers, mut connections) = (Places::new(STRANGERS_MAX), JoinSet::new());
+        let (mut strangers, mut connections) = (Places::new(strangers_max()), JoinSet::new());
         loop {
             while connections.try_join_next().is_some() {}
             match listener.accept().await {
