@@ -44,8 +44,11 @@ Each further row is a new range, run once with the mends for the rows above it.
 | 6000 to 6999 | 0 of 20,035 | 1 of 895 | 2 | 0 | 0 | 99.8% | 87.8% | 59% |
 | 7000 to 7999 | 0 of 20,885 | 1 of 893 | 4 | 1 | 1 | 99.96% | 87.8% | 65% |
 | 8000 to 8999 | 1 of 20,265 | 1 of 897 | 2 | 19, in 1 scene | 1 | 99.8% | 86.4% | 62% |
+| 9000 to 9999 | 0 of 20,431 | 0 of 883 | 1 | 10, in 1 scene | 2 | 99.8% | 87.3% | 59% |
+| 10000 to 10999 | 0 of 20,935 | 2 of 908 | 0 | 0 | 0 | 99.8% | 87.5% | 64% |
 
-So the aim of none is missed. The last row's breaches were [mended since](bugs/K641-breaches-of-new-scenes.md), but for its late ends. In the row before it, retries that had been got past for 35 s surely explained a caller's hangs (seed 7369), which is now a hedge.
+So the aim of none is missed. Those of seeds 8000 to 8999 were [mended since](bugs/K641-breaches-of-new-scenes.md), but for the late ends, and [the later ones](bugs/K722-breaches-of-later-scenes.md) in part.
+For the last two rows the judge also counted sure headlines that [give a service another's failures](bugs/K720-callee-takes-its-callers-failures.md): 51 in 5 scenes, and 145 in 12. In seeds 7000 to 7999, retries that had been got past for 35 s surely explained a caller's hangs (seed 7369), which is now a hedge.
 One clean range proves little: the five wrong scenes of the fourth row were as wrong before any mend, and the 4,000 scenes before them had only four.
 The last column's fall may be a cost or the ranges' own; they were not run with the old code. The mends of [five regressions](bugs/K583-signs-that-were-asked-too-strictly.md) came after seeds 6000 to 6999.
 

@@ -73,6 +73,12 @@ fn lasted_ms(run: &mut Option<(String, i64)>, service: Option<&String>, now_ms: 
     run.as_ref().map(|(_, since_ms)| now_ms - since_ms)
 }
 
+impl Accused {
+    pub fn is_over(&self, now_ms: i64) -> bool {
+        self.last_hot.is_some_and(|step| now_ms - step.until_ms > OVER_AFTER_MS)
+    }
+}
+
 impl Suspicion {
     pub fn new(reach_ms: i64) -> Self {
         Suspicion { reach_ms, sightings: BTreeMap::new(), proven: None }
@@ -101,8 +107,8 @@ impl Suspicion {
         let is_proven = charge.is_failing && charge.is_sure && has_failed_requests
             || felt_after_ms >= Some(first.until_ms + self.reach_ms / GOES_ON_PARTS);
         let proven_ms = lasted_ms(&mut self.proven, is_proven.then_some(&charge.service), period.until_ms);
-        let is_over = accused.last_hot.is_some_and(|step| period.until_ms - step.until_ms > OVER_AFTER_MS);
-        let has_lasted = period.until_ms - first.until_ms > self.reach_ms + GRAIN_MS && !is_over;
+        let has_lasted =
+            period.until_ms - first.until_ms > self.reach_ms + GRAIN_MS && !accused.is_over(period.until_ms);
         (proven_ms >= Some(CONFIRMED_AFTER_MS) || has_lasted).then_some(accused)
     }
 }

@@ -249,6 +249,8 @@ impl Watch {
                         && ongoing.iter().all(|it| it.charge.service != charge.service)
                         && !self.company.contains(&(charge.service.clone(), charge.is_failing))
                 });
+                // The long look brings back what was too faint beside them at the time.
+                look.accused.retain(|it| !it.is_over(now_ms));
                 look.accused.iter_mut().for_each(|it| it.charge.is_sure = true);
             }
             let seen = look.period;

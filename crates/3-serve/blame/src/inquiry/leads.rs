@@ -57,7 +57,7 @@ impl<'a> Lead<'a> {
 impl<'a> Inquiry<'a> {
     pub fn leads(&self, accused: &Culprit, edge: &'a Edge, complaint: Complaint) -> Vec<Lead<'a>> {
         let leads = [
-            self.held_calls(edge),
+            self.held_calls(edge, complaint),
             self.failed_calls(edge, complaint),
             self.missing_calls(accused, edge, complaint),
             self.slower_calls(accused, edge, complaint),

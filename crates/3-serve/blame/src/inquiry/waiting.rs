@@ -30,16 +30,18 @@ pub(super) fn stall_ns(time: &Change) -> Option<f64> {
 }
 
 impl<'a> Inquiry<'a> {
-    pub(super) fn held_calls(&self, edge: &'a Edge) -> Option<Lead<'a>> {
+    pub(super) fn held_calls(&self, edge: &'a Edge, complaint: Complaint) -> Option<Lead<'a>> {
         let held = Some(self.hanging(self.calls(edge)).max(edge.flow.held())).filter(|&held| held > 0.0)?;
         let requests = self.held_in(Party::Service(edge.caller));
         // Calls that were open while all was well, and that hold no request up, wait on purpose.
         let held = held - if requests == 0.0 { self.open_before_onset(edge) } else { 0.0 };
         let worst = largest(&edge.flow.series, |series| series.held()).filter(|series| series.held() > 0.0);
         let fault = if worst.is_some_and(|it| is_connect(it.method)) { Fault::Unreachable } else { Fault::Hangs };
+        // If most requests that hang have an open call, they wait for that, whatever else fails.
+        let are_awaited = matches!(complaint, Complaint::Time(_)) && held >= FEW.max(HALF * requests);
+        let strength = FAILING - if are_awaited { 0.0 } else { HALF } + held / (held + requests + 1.0);
         // One worker, or one connection, may hold up all the rest.
-        (held >= FEW || held > 0.0 && requests >= FEW)
-            .then(|| Lead { strength: FAILING - HALF + held / (held + requests + 1.0), ..Lead::new(edge, fault) })
+        (held >= FEW || held > 0.0 && requests >= FEW).then(|| Lead { strength, ..Lead::new(edge, fault) })
     }
 
     fn open_before_onset(&self, edge: &Edge) -> f64 {

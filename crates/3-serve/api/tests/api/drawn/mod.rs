@@ -295,3 +295,25 @@ async fn a_callees_later_hangs_explain_no_earlier_failures_of_its_caller() {
 async fn known_issue_a_troubled_callee_is_not_surely_given_its_callers_own_failures() {
     assert_none("sure of another's failures", &[8104, 8153, 8263]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn faint_harm_that_is_long_over_gets_no_incident_beside_another() {
+    assert_none("late ends", &[9074]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn requests_with_an_open_call_each_wait_for_that_and_not_for_a_callee_that_refuses() {
+    assert_none("wrong incidents", &[9764]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "sure and wrong")]
+async fn known_issue_retries_that_all_requests_make_surely_explain_no_slow_instance() {
+    assert_none("sure and wrong", &[9845]).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "early ends")]
+async fn known_issue_a_fifth_of_a_fault_keeps_its_incident_beside_another() {
+    assert_none("early ends", &[10_063, 10_908]).await;
+}
