@@ -63,7 +63,7 @@ impl Absence {
             (Some(kept_ns), Some(made_ns)) if made_ns < kept_ns => (
                 AbsenceCause::Expired,
                 format!(
-                    "Its trace has expired: the id was made {} ago, and all traces are kept only for the last {}.",
+                    "Its trace has expired or was written off: the id was made {} ago, and only the last {} are kept whole.",
                     age(made_ns),
                     age(kept_ns)
                 ),
@@ -71,7 +71,7 @@ impl Absence {
             (Some(kept_ns), _) => (
                 AbsenceCause::NeverSeenOrExpired,
                 format!(
-                    "This id was not seen in the last {}. If it is older, its trace may have expired.",
+                    "This id was not seen in the last {}. If it is older, its trace may have expired or been written off.",
                     age(kept_ns)
                 ),
             ),

@@ -32,7 +32,7 @@ impl Sources {
             let now_ns = wall_ns();
             let why = match self.removals(now_ns).all_kept_since_ns().filter(|&kept_ns| id.assembled_ns() < kept_ns) {
                 Some(kept_ns) => format!(
-                    "it has expired, as all traces are kept only for the last {}",
+                    "it has expired or was written off. Neither has removed a trace of the last {}",
                     duration((now_ns - kept_ns).max(0))
                 ),
                 None => "none of its time has expired, so it was never seen here".into(),

@@ -93,7 +93,7 @@ async fn an_id_is_found_with_no_time_and_its_absence_is_explained() {
     for (id, cause) in [("order-1", "never_seen_or_expired"), (&traces[4001].id.to_string(), "expired")] {
         assert_eq!(server.json(&format!("/api/v1/traces?id={id}"), 200).await["absence"]["cause"], cause);
     }
-    for (id, why) in [(traces[4001].id.to_string(), "has expired"), ("f".repeat(32), "never seen")] {
+    for (id, why) in [(traces[4001].id.to_string(), "has expired or was written off"), ("f".repeat(32), "never seen")] {
         assert!(server.json(&format!("/api/v1/traces/{id}"), 404).await["error"].as_str().unwrap().contains(why));
     }
 }
