@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=float, help="from the onset to the end, instead of each run's `during_s`")
     parser.add_argument("--report-only", action="store_true", help="fail only if a run could not be staged")
     parser.add_argument("--excuse-starved", action="store_true", help="skip the floors that a starved web may miss")
+    parser.add_argument("--timing-only", action="store_true", help="score links from timing alone, and no more")
     parser.add_argument("--stage-into", type=Path, help=argparse.SUPPRESS)
     options = parser.parse_intermixed_args()
     options.program = options.program.resolve()
@@ -134,6 +135,7 @@ def score_links(options: argparse.Namespace, into: Path) -> bool:
             timing, evidence = pool.map(recording.score_again, repeat(folder), repeat(options.program), [False, True])
             live = {} if options.again else {"live cluster": run.live_score}
             scores = {report.TIMING_ALONE: timing, "all evidence": evidence} | live
+            scores = {report.TIMING_ALONE: timing} if options.timing_only else scores
             passed &= report.print_links(run, scores, options.excuse_starved)
     return passed
 

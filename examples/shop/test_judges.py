@@ -78,6 +78,7 @@ class Links(unittest.TestCase):
         expected = ["web's links, timing alone", "web's links, live", "catalog's links, live", "edge's trees, live"]
         self.assertEqual(report.missed_floors(scores, False), expected)
         self.assertEqual(report.missed_floors(scores, True), ["catalog's links, live"])
+        self.assertEqual(report.missed_floors(scores, False, is_saturated=True), expected[1:])
 
     def test_a_run_that_scored_nothing_fails(self):
         missed = report.missed_floors(

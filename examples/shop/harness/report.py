@@ -16,6 +16,8 @@ TIMED_LINKS_MIN, LINKS_MIN, TRACES_MIN = 0.9, 0.97, 0.85
 # The machine had too little CPU for the declared run if the kernel kept web waiting for this share of the time that it
 # ran, and a tenth of its requests took this long to make their first call.
 STARVED_CORE_WAIT, STARVED_REACTION_MS = 0.1, 10
+# With such reactions its own core is too slow for the load if it needs this share of one. That only blurs timing.
+SATURATED_CORE_USE = 0.5
 SAMPLES_MIN = 20
 
 
@@ -58,7 +60,7 @@ def percent(counts: Mapping[str, int], part: str, whole: str) -> str:
 def print_links(run: Run, scores: dict[str, Score], excuses_starved: bool) -> bool:
     print(f"\n{run.name}: {run.at_once:.0f} requests at once in web; {run.during}. {run.void}")
     if run.core_wait is not None:
-        print(f"Web waited for a core {run.core_wait:.0%} as long as it ran.")
+        print(f"Web waited for a core {run.core_wait:.0%} as long as it ran, and needed {run.core_use:.0%} of one.")
     if run.slow_reaction_ms:
         print(f"A tenth of its requests took over {run.slow_reaction_ms:.1f} ms to make their first call.")
     print(f"{'':18}" + "".join(f"{title:>22}" for title in scores) + f"{'ids passed on from':>22}")
@@ -72,16 +74,19 @@ def print_links(run: Run, scores: dict[str, Score], excuses_starved: bool) -> bo
         if shared := run.shared_values.get(service):
             row += f"{shared[0]:13.0%}{shared[1]:9.0%}"
         print(row)
-    has_waited = (run.core_wait or 0) > STARVED_CORE_WAIT
-    is_starved = excuses_starved and has_waited and run.slow_reaction_ms > STARVED_REACTION_MS
+    is_slow = excuses_starved and run.slow_reaction_ms > STARVED_REACTION_MS
+    is_starved = is_slow and (run.core_wait or 0) > STARVED_CORE_WAIT
+    is_saturated = is_slow and run.core_use > SATURATED_CORE_USE
     if is_starved:
         print("NOT RUN: the floors for web and for whole traces, as the machine was short of CPU")
-    missed = missed_floors(scores, is_starved)
+    elif is_saturated:
+        print("NOT RUN: web's floor from timing alone, as its core was too slow for the load")
+    missed = missed_floors(scores, is_starved, is_saturated)
     print(*(f"Below its floor: {what}\n" for what in missed), sep="", end="")
     return not run.void and not missed
 
 
-def missed_floors(scores: dict[str, Score], is_starved: bool) -> list[str]:
+def missed_floors(scores: dict[str, Score], is_starved: bool, is_saturated: bool = False) -> list[str]:
     missed = []
     for title, score in scores.items():
         floors = [("web", "right_links", "links", TIMED_LINKS_MIN)]
@@ -91,6 +96,7 @@ def missed_floors(scores: dict[str, Score], is_starved: bool) -> list[str]:
         for service, part, whole, least in floors:
             counts = score.get(service, Counter())
             is_excused = is_starved and (service == "web" or whole == "trees")
+            is_excused |= is_saturated and title == TIMING_ALONE
             if counts.get(whole, 0) < (SAMPLES_MIN if service in ("web", "edge") else 0):
                 missed.append(f"the number of {service}'s {whole}, {title}")
             elif counts.get(part, 0) < least * counts.get(whole, 0) and not is_excused:

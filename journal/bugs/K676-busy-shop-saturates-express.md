@@ -1,0 +1,27 @@
+# K676: the busy shop's check failed on a quiet machine
+
+**Found by** `.ci/run`, three times in three. `web` got 70%, 81% and 7% of its links from timing alone, against a floor of 90%.
+
+**Wrong guess.** That the latest changes to linking or to the probes had caused it. Alternating runs on a quiet machine of 32 cores, three each:
+
+| | Express needs, of a core | A tenth react after | Web's links from timing alone | With all evidence |
+| --- | --- | --- | --- | --- |
+| `fad319f8`, probes | | 16 to 24 ms | 84.1 to 90.0% | 99.8 to 100% |
+| `3a4a3335`, probes | 81 to 83% | 15 to 23 ms | 84.9 to 89.6% | 100% |
+| `fad319f8`, no probes | | 4 to 6 ms | 96.0 to 96.7% | 99.9% |
+| `3a4a3335`, no probes | 62 to 63% | 3 to 4 ms | 96.6 to 97.0% | 99.7 to 99.9% |
+
+**Cause.** The scene has 17 hosts with two agents each, on one kernel. Every system call of Express runs the hooks of all 34, where a real host has one.
+That saturates its event loop. The check then took the probes' evidence away and scored what was left, which no user ever gets.
+It knew a starved scene only by waits for a core, and a saturated loop has its core. So it passed on faster processors, and on crowded ones.
+
+**Fix.** The same scene is also staged without probes, and held to the same floor from timing alone. Load, seed and floors are unchanged.
+Where Express reacts slowly and needs over half a core, that one floor is reported as not run. The floors with all evidence still hold then.
+That is a wider excuse than before. A saturated loop's links from timing alone stay a known issue (A43), and `.ci/checks/accuracy` holds recordings to 90% with no excuse.
+
+**Not tried.** A lower rate with longer delays, which is an easier scene. Steering packets to other cores, which would reorder them in every check that shares the network.
+
+**Seen on the way.** Without probes, `catalog` (Flask, 128 threads) gets 91 to 93% of its links with all evidence in this scene, on both commits.
+On a starved recording `1cf00ac1` got 62.5% there, and today's code 63.9%.
+
+**Cost.** 90 s of CI.
