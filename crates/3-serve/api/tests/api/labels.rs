@@ -7,6 +7,7 @@ use reqpath_records::{Callee, HashKey, Instance, Labels, MILLISECOND_NS, Protoco
 use reqpath_store::MemoryTraces;
 use serde_json::{Value, json};
 
+use crate::scene::{hop, play};
 use crate::support::{Cluster, Request, START_NS, Server, traffic};
 
 const RELEASE_S: i64 = 940;
@@ -321,4 +322,43 @@ async fn no_id_is_denied_beside_traces_from_before_the_first_key() {
         let server = Server::of(HashKeys::new([key()]).since(Some(since_ns)).give_to(router)).await;
         assert_eq!(server.json("/api/v1/traces?id=order-1", 200).await["absence"]["cause"], cause);
     }
+}
+
+#[tokio::test]
+async fn a_release_is_compared_at_the_entry_that_it_changed_though_another_is_busier() {
+    for (fails, added_ms, expected) in
+        [(true, 0, "POST /orders"), (false, 30, "POST /orders"), (false, 0, "GET /prices")]
+    {
+        let mut traces = play(800..1000, |tick| {
+            let is_new = tick >= 10 * RELEASE_S;
+            let order = hop("web", "POST /orders", 9 + tick % 5 + if is_new { added_ms } else { 0 });
+            let prices = hop("web", "GET /prices", 3 + tick % 3);
+            [prices.clone(), prices.clone(), prices, order.failing_if(fails && is_new && tick % 3 == 0)]
+        });
+        for span in traces.iter_mut().map(|trace| &mut trace.spans[0]) {
+            let version = if span.start_ns >= START_NS + RELEASE_S * SECOND_NS { "2" } else { "1" };
+            span.span.facts.labels = Labels::new([("version", version)]);
+        }
+        let server = Server::with(&traces, Cluster::default()).await;
+        for by in ["release", "label&with=version=2"] {
+            let compared = server.json(&format!("/api/v1/compare?by={by}"), 200).await;
+            let differs = compared["headline"] != "No call differs by more than chance";
+            assert_eq!((&compared["entry"]["method"], differs), (&json!(expected), fails || added_ms > 0), "{by}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "signs of refusals count as requests")]
+async fn known_issue_a_services_instances_count_as_many_requests_as_its_routes_while_it_refuses() {
+    let traces = play(900..1000, |tick| {
+        let cart = hop("cart", "GET /carts", 5);
+        [hop("web", "GET /", 2).calling([if tick % 10 == 0 { cart.refusing() } else { cart }])]
+    });
+    let page = Server::with(&traces, Cluster::default()).await.json("/api/v1/services/cart", 200).await;
+    let requests = |table: &str| {
+        page[table]["rows"].as_array().unwrap().iter().map(|it| it["traffic"]["calls"].as_u64().unwrap()).sum::<u64>()
+    };
+    assert_eq!(requests("routes"), 900);
+    assert_eq!(requests("instances"), 900, "signs of refusals count as requests");
 }

@@ -462,3 +462,15 @@ async fn a_breakers_failures_stay_its_callees_once_that_is_mended() {
         assert!(finding["place"]["service"] == "cart" && finding["sure"] == is_sure, "{mended}: {finding}");
     }
 }
+
+#[tokio::test]
+async fn a_callee_that_fails_all_of_a_consumers_calls_is_named_though_it_serves_others_well() {
+    for (every, expected) in [(1, "cart errors"), (20, "Calm")] {
+        let scene = |broken: bool, tick: i64| {
+            let call = hop("cart", "GET /stock", 5).failing_if(broken && tick % every == 0);
+            let work = hop("mailer", "process orders", 1).exchange("process").calling([call]);
+            [web([cart(5)]), web([cart(5)]), work]
+        };
+        assert_eq!(verdict(scene).await, expected);
+    }
+}

@@ -6,6 +6,7 @@ use reqpath_records::{Exchange, Name, Trouble};
 use reqpath_store::figures::Figures;
 
 use crate::change::{Contrast, Measure, largest};
+use crate::evidence::Edge;
 use crate::flow::{FAILED, Flow, Track};
 use crate::inquiry::{Complaint, Inquiry, Lead};
 use crate::purpose::topic;
@@ -97,8 +98,16 @@ impl Case<'_> {
     }
 
     /// A party that has begun to fail nearly every call, whether or not any request depends on those.
+    /// Or those of one consumer, whose work shows its failure nowhere else.
     fn failed_calls(&self, callee: Party) -> Option<Harm> {
-        let (timeline, edges) = (&self.fleet.timeline, self.requests.edges_to(callee));
+        let edges = self.requests.edges_to(callee);
+        let mut of_consumers = edges.clone().filter(|edge| self.fleet.consumers().any(|it| it.0 == edge.caller));
+        self.failed_along(callee, edges)
+            .or_else(|| of_consumers.find_map(|edge| self.failed_along(callee, [edge].into_iter())))
+    }
+
+    fn failed_along<'a>(&self, callee: Party, edges: impl Iterator<Item = &'a Edge> + Clone) -> Option<Harm> {
+        let timeline = &self.fleet.timeline;
         let worst =
             largest(edges.clone().map(|it| (it, it.flow.troubles(&FAILED).over(timeline.period).amount)), |it| it.1);
         let edge = self.fleet.edge(worst.filter(|it| it.1 >= SEVERAL)?.0.caller, callee)?;

@@ -14,7 +14,7 @@ const DEVIATIONS_MIN: f64 = 4.0;
 /// A difference must also be this share of the slower set's duration, or so many calls, or errors, for each request.
 const TIME_SHARE_MIN: f64 = 0.03;
 const CALLS_MIN: f64 = 0.1;
-const ERRORS_MIN: f64 = 0.02;
+pub(super) const ERRORS_MIN: f64 = 0.02;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ComparedCall {
@@ -54,18 +54,18 @@ pub enum Difference {
 
 /// Of a figure that each request has.
 #[derive(Clone, Copy, Default)]
-struct Moments {
+pub(super) struct Moments {
     sum: f64,
     squares: f64,
 }
 
 impl Moments {
-    fn add(&mut self, value: f64) {
+    pub fn add(&mut self, value: f64) {
         *self = Moments { sum: self.sum + value, squares: self.squares + value * value };
     }
 
     /// Welch's test. The pooled variance is a floor, so that a few requests which happen to agree prove nothing.
-    fn differ([one, other]: [Moments; 2], [ones, others]: [f64; 2], by_min: f64) -> bool {
+    pub fn differ([one, other]: [Moments; 2], [ones, others]: [f64; 2], by_min: f64) -> bool {
         let variance = |it: Moments, count: f64| (it.squares / count - (it.sum / count).powi(2)).max(0.0);
         let pooled =
             variance(Moments { sum: one.sum + other.sum, squares: one.squares + other.squares }, ones + others);

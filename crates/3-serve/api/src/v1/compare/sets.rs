@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use reqpath_records::{Kind, Labels, MILLISECOND_NS, Trace, TraceId};
+use reqpath_blame::topic;
+use reqpath_records::{Exchange, Kind, Labels, MILLISECOND_NS, Trace, TraceId};
 use reqpath_store::{Filter, Operation, Sample, Search, TraceSummary};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::call_tree::{ERRORS_MIN, Moments};
 use super::{CompareQuery, Contrast};
 use crate::Period;
 use crate::problem::Problem;
@@ -26,6 +28,8 @@ const SLOW_MIN: usize = 20;
 /// A time that is this near to a release means that release.
 const NEAR_NS: u64 = 1_000_000_000;
 const ENTRIES_MAX: usize = 20;
+/// An entry's time differs if its logarithm does by this much, which is about a fifth. Less is the drift of a busy machine.
+const TIME_SHIFT_MIN: f64 = 0.2;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ComparedSet {
@@ -187,6 +191,10 @@ pub(super) async fn draw(
     let seeks_bound = query.by == Contrast::Slow && query.slower_than.is_none();
     let survey = sources.traces.draw(&wanted[0].filter, SURVEYED).await?.noting(unread);
     let mut ranked = rank_entries(&survey.traces, seeks_bound);
+    if matches!(query.by, Contrast::Release | Contrast::Label) && ranked.len() > 1 {
+        let others = sources.traces.draw(&wanted[1].filter, SURVEYED).await?.noting(unread);
+        ranked.sort_by_cached_key(|&(entry, ..)| Reverse(change_at(entry, [&survey.traces, &others.traces])));
+    }
     if query.by != Contrast::Slow && ranked.len() > 1 {
         let comparable =
             first_comparable(sources, ranked.iter().map(|it| it.0).collect(), &wanted[1].filter, unread).await?;
@@ -229,6 +237,30 @@ pub(super) async fn draw(
     })
 }
 
+/// What sets an entry's requests apart from its others, the gravest last.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Change {
+    Quicker,
+    FailsLess,
+    Slower,
+    FailsMore,
+}
+
+fn change_at(entry: Operation, sets: [&[TraceSummary]; 2]) -> Option<Change> {
+    let has_risen = |figure: fn(&TraceSummary) -> Option<f64>, by_min| {
+        let values = sets.map(|set| Vec::from_iter(set.iter().filter(|it| it.entry == entry).filter_map(figure)));
+        let counts = values.each_ref().map(|values| values.len() as f64);
+        let mut moments = [Moments::default(); 2];
+        moments.iter_mut().zip(&values).for_each(|(sum, values)| values.iter().for_each(|&value| sum.add(value)));
+        let mean = |set: usize| values[set].iter().sum::<f64>() / counts[set];
+        Moments::differ(moments, counts, by_min).then(|| mean(0) > mean(1))
+    };
+    let failures = has_risen(|it| Some(f64::from(it.failure.is_some())), ERRORS_MIN);
+    let time = has_risen(|it| Some((it.duration_ns?.max(1) as f64).ln()), TIME_SHIFT_MIN);
+    let failures = failures.map(|has_risen| if has_risen { Change::FailsMore } else { Change::FailsLess });
+    failures.max(time.map(|has_risen| if has_risen { Change::Slower } else { Change::Quicker }))
+}
+
 /// The place of the first entry that has requests in the other set too, or else of the first.
 async fn first_comparable(
     sources: &Sources,
@@ -251,7 +283,7 @@ fn slow_from_ns(sorted_ns: &[i64]) -> Option<i64> {
     sorted_ns.get(sorted_ns.len().checked_sub(slow)?).copied()
 }
 
-/// Each with its weight and its sorted durations. Requests come before background work.
+/// Each with its weight and its sorted durations. Requests come before background work and messages.
 fn rank_entries(traces: &[TraceSummary], by_slowness: bool) -> Vec<(Operation, i64, Vec<i64>)> {
     let mut entries = BTreeMap::<_, Vec<_>>::new();
     for trace in traces {
@@ -264,6 +296,7 @@ fn rank_entries(traces: &[TraceSummary], by_slowness: bool) -> Vec<(Operation, i
         (entry, weight, durations_ns)
     };
     let mut entries = Vec::from_iter(entries.into_iter().map(weighed));
-    entries.sort_by_key(|&(entry, weight, _)| (entry.kind == Kind::Client, Reverse(weight)));
+    let is_request = |entry: Operation| entry.kind == Kind::Server && topic(entry.method, Exchange::Process).is_none();
+    entries.sort_by_key(|&(entry, weight, _)| Reverse((is_request(entry), weight)));
     entries
 }
