@@ -4,6 +4,6 @@
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| None of 1,000 launchers had its uprobes in time. In the run before, 2 had | They live up to 80 ms, and on busy cores the uprobes come later | 150 more starts live up to 800 ms. The first 1,000 and the verdicts are unchanged |
+| None of 1,000 launchers had its uprobes in time. In the run before, 2 had | They live up to 80 ms, and on busy cores the uprobes come later | 150 more starts live up to 800 ms. If none of the first 1,000 is probed, the check says `NOT RUN`, as an independent reviewer (a model) asked |
 | The demo's test could not click its trace | It took the first link, a dot of the chart, which another dot covered | It takes the list's first link |
 | tcpdump dropped packets of a recording, beside a build | Probably its buffer of 64 MiB | It has 256 MiB. A drop still fails the check |

@@ -20,3 +20,5 @@ The product had not changed. An agent of `fad319f8` beside the first two runs ob
 Over all calls it still asks for the flag, for sure links that are right, and for no less than without probes.
 
 **Cost.** No floor holds for the share of all calls any more.
+
+**Review.** An independent reviewer (a model) found that links could fall to a tenth and pass, so a quarter of all calls must be right too. The check now warms up as many as five times, where it did once.

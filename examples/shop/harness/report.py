@@ -17,7 +17,7 @@ TIMED_LINKS_MIN, LINKS_MIN, TRACES_MIN = 0.9, 0.97, 0.85
 # ran, and a tenth of its requests took this long to make their first call.
 STARVED_CORE_WAIT, STARVED_REACTION_MS = 0.1, 10
 # With such reactions its own core is too slow for the load if it needs this share of one. That only blurs timing.
-SATURATED_CORE_USE = 0.5
+SATURATED_CORE_USE = 0.7
 SAMPLES_MIN = 20
 
 
@@ -80,7 +80,8 @@ def print_links(run: Run, scores: dict[str, Score], excuses_starved: bool) -> bo
     if is_starved:
         print("NOT RUN: the floors for web and for whole traces, as the machine was short of CPU")
     elif is_saturated:
-        print("NOT RUN: web's floor from timing alone, as its core was too slow for the load")
+        fate = "NOT RUN" if list(scores) == [TIMING_ALONE] else "Left to a run without probes"
+        print(f"{fate}: web's floor from timing alone, as its core was too slow for the load")
     missed = missed_floors(scores, is_starved, is_saturated)
     print(*(f"Below its floor: {what}\n" for what in missed), sep="", end="")
     return not run.void and not missed

@@ -18,6 +18,8 @@ from relays import COMMANDS, Lab, served
 
 MARK = re.compile(rb"mk[0-9a-f]{16}")
 RULE = re.compile(r"^parents: (?!timing)\w+ +1 +relay$", re.MULTILINE)
+# With --of-loop the agent says which calls count, so it must not get by on a few.
+RIGHT_OF_ALL_MIN = 0.25
 WARM_UPS_MAX = 5
 SURE = 0.9
 # Of all calls. Where timing has no signal, two runs of the matcher differ by this much.
@@ -151,6 +153,8 @@ def main() -> None:
         print(f"{title}: the loop wrote {calls} calls, and {right} of them are right", flush=True)
     if calls < 500 or 100 * right < options.right * calls:
         faults.append(f"at least 500 calls are needed, and {options.right}% of them must be right")
+    if options.of_loop and counts["right"] < RIGHT_OF_ALL_MIN * counts["calls"]:
+        faults.append(f"{RIGHT_OF_ALL_MIN:.0%} of all calls must be right")
     if counts["surely wrong"] > max(0.05 * counts["sure"], 0.001 * counts["calls"]):
         faults.append("sure links must be 95% right")
     if options.against_packets:

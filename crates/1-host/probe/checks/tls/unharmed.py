@@ -5,6 +5,7 @@ import random
 import sys
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 from pathlib import Path
 
 from common import REQPATH, Span, expect, run_all, start_nginx
@@ -15,8 +16,7 @@ from harness.servers import make_certificate
 from stack import HERE, PEERS
 
 # Each start's longest life. On busy cores the uprobes come later than the short ones end.
-LIVES_MS = [80] * 1000 + [800] * 150
-STARTS = len(LIVES_MS)
+SHORT_LIVES_MS, LONG_LIVES_MS = [80] * 1000, [800] * 150
 FIBERS_PATHS = ["orders", "users", "stock", "prices"]
 # A server that was read would name its clients' calls too.
 RULES = "service = [{ name = 'billing', port = 8445, probes = false }, { name = 'nginx-host', probes = false }]"
@@ -77,17 +77,20 @@ def fibers_yield_and_throw_inside_reads(host: Host) -> None:
 
 
 def launchers_exec_or_exit_while_they_are_probed(host: Host) -> str:
-    def launch(number: int) -> int:
+    def launch(number: int, longest_ms: int) -> int:
         service = [PEERS / "fibers", "check"] if number % 4 else []
-        life_ms = random.Random(number).randint(1, LIVES_MS[number])
+        life_ms = random.Random(number).randint(1, longest_ms)
         command = (PEERS / "launcher", "https://127.0.0.1:8443/", life_ms, *service)
         return host.start(f"launcher-{number}", *command).child.wait()
 
-    with ThreadPoolExecutor(3) as pool:
-        expect(Counter(pool.map(launch, range(STARTS))), Counter({0: STARTS}), "exit codes")
-    probed = len({span["local"] for span in read_calls(host, "launcher")})
-    expect(0 < probed < LIVES_MS.count(80), True, f"whether the uprobes came in time for some launchers only: {probed}")
-    return f"{probed} of {STARTS} had their uprobes in time"
+    def count_probed_after(lives_ms: list[int]) -> int:
+        with ThreadPoolExecutor(3) as pool:
+            expect(Counter(pool.map(launch, count(), lives_ms)), Counter({0: len(lives_ms)}), "exit codes")
+        return len({span["local"] for span in read_calls(host, "launcher")})
+
+    short, probed = count_probed_after(SHORT_LIVES_MS), count_probed_after(LONG_LIVES_MS)
+    expect(0 < probed < len(SHORT_LIVES_MS), True, f"whether the uprobes came in time for some only: {probed}")
+    return "NOT RUN: " * (not short) + f"{short} short and {probed - short} long starts had their uprobes in time"
 
 
 def a_rule_on_a_port_removes_earlier_uprobes(host: Host) -> None:
