@@ -171,7 +171,7 @@ pub struct StreamReport {
     pub dropped: BTreeMap<Name, u64>,
     /// Losses that never became spans, such as `kernel_dropped_packets` and `unparsed_bytes`.
     pub unseen: BTreeMap<Name, u64>,
-    /// The most recent times in which the agent could not capture.
+    /// The most recent times in which the agent could not capture. In cluster time, but on the host's clock from `1cf00ac1` and older.
     pub gaps: Vec<CaptureGap>,
     /// The stream will capture no more.
     pub ended: bool,

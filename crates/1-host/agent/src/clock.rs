@@ -41,6 +41,19 @@ impl Boot {
     }
 }
 
+/// What the host's clock showed at one moment of a boot.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Reading {
+    pub uptime_ns: i64,
+    pub host_ns: i64,
+}
+
+impl Reading {
+    pub fn lead_ns(self) -> i64 {
+        self.host_ns.saturating_sub(self.uptime_ns)
+    }
+}
+
 /// What cluster time was at one moment of a boot.
 #[derive(Clone, Copy)]
 pub(crate) struct ClusterTime {

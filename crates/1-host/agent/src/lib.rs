@@ -4,6 +4,7 @@
 
 mod clock;
 mod coverage;
+mod gaps;
 mod http;
 mod nodes;
 mod request_size;

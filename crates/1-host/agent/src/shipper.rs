@@ -18,8 +18,9 @@ use reqpath_records::{
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
-use crate::clock::{Boot, ClusterTime, Dating, HostClock, Wobble};
+use crate::clock::{Boot, ClusterTime, Dating, HostClock, Reading, Wobble};
 use crate::coverage::Declarer;
+use crate::gaps::{Gaps, Reach};
 use crate::sender::Sender;
 use crate::split::{self, Piece};
 use crate::spool::{
@@ -91,6 +92,7 @@ pub struct Shipper {
     tally: Option<Arc<Tally>>,
     /// The latest counts, which reach the spool with the next batch.
     counts: Mutex<StreamReport>,
+    gaps: Mutex<Gaps>,
     tail: tokio::sync::Mutex<Tail>,
     _sender: JoinSet<()>,
 }
@@ -144,7 +146,7 @@ struct Tail {
     watermark_ns: Option<i64>,
     declarer: Declarer,
     /// Nothing has been captured since this time, which an earlier start reached.
-    blind_since_ns: Option<i64>,
+    blind_since: Option<Reach>,
     /// The count of dropped spans that an earlier batch has already owned up to.
     dropped_flagged: u64,
     /// A batch was dropped, perhaps one with no spans but word of a loss.
@@ -165,7 +167,7 @@ impl Shipper {
         }
         let log = disk.map(|disk| Log::new(disk, (spool_bytes_max / 8).min(SEGMENT_BYTES_MAX)));
         let mut earlier = match &log {
-            Some(log) => recover(log).await?,
+            Some(log) => recover(log, boot.id).await?,
             None => Default::default(),
         };
         let finished = FinishedStreams::load(log.as_ref(), host).await;
@@ -175,7 +177,7 @@ impl Shipper {
             earlier.count_in_crashed_stream(entry, host, log).await;
         }
         let lost = earlier.lost_in_crash(entry);
-        let blind_since_ns = earlier.watermark_ns.max(Some(entry.watermark_ns).filter(|&ns| ns != 0));
+        let blind_since = earlier.reach(entry);
         let mut random = SmallRng::seed_from_u64(seed ^ host.stable_hash());
         // The clock keeps this stream's files apart from any removed ones that a power loss may bring back.
         let order = earlier
@@ -205,15 +207,18 @@ impl Shipper {
 
         let mut sender = JoinSet::new();
         sender.spawn(reqpath_platform::owned(Sender::new(shared.clone(), transport, &urls, random, finished).run()));
-        let (counts, tail) = (Mutex::default(), Tail { blind_since_ns, lossy, declarer, ..Tail::default() }.into());
-        let shipper = Shipper { shared, host, spool_bytes_max, tally, counts, tail, _sender: sender };
+        let (counts, tail) = (Mutex::default(), Tail { blind_since, lossy, declarer, ..Tail::default() }.into());
+        let shipper =
+            Shipper { shared, host, spool_bytes_max, tally, counts, gaps: Mutex::default(), tail, _sender: sender };
         let mut accounted = 0;
         if lost > 0 {
             shipper.count_dropped(AGENT_CRASHED, lost);
             accounted = shipper.commit(&mut *shipper.tail.lock().await, None).await;
         }
-        let watermark_ns = blind_since_ns.unwrap_or(0);
-        shipper.change_tally(|entry| *entry = Entry { order, made: lost, accounted, watermark_ns, synced: (run, 0) });
+        let Reach { watermark_ns, offset_ns, .. } = blind_since.unwrap_or_default();
+        shipper.change_tally(|entry| {
+            *entry = Entry { order, made: lost, accounted, watermark_ns, offset_ns, synced: (run, 0) }
+        });
         Ok(shipper)
     }
 
@@ -255,13 +260,9 @@ impl Shipper {
         add_count(&mut self.counts.lock().unseen, reason, amount);
     }
 
+    /// On the host's clock.
     pub fn note_gap(&self, gap: CaptureGap) {
-        let [from_ns, until_ns] = [gap.from_ns, gap.until_ns].map(|ns| ns.clamp(-TIME_NS_MAX, TIME_NS_MAX));
-        let gaps = &mut self.counts.lock().gaps;
-        // A lasting overload is one gap, which would otherwise push its own beginning out of the list.
-        let from_ns = gaps.pop_if(|last| last.until_ns == from_ns).map_or(from_ns, |last| last.from_ns);
-        gaps.drain(..gaps.len().saturating_sub(REPORT_ITEMS_MAX - 1));
-        gaps.push(CaptureGap { from_ns, until_ns });
+        self.gaps.lock().note(gap, self.read_clock(), self.cluster_time());
     }
 
     /// Whether the machine has turned out to have stood still since this was last asked. It may then be one of several
@@ -345,7 +346,8 @@ impl Shipper {
             farewell.lossy = true;
             self.commit(tail, last.then(|| (Piece { spans: 0, body: farewell.encode() }, cut))).await;
         }
-        self.change_tally(|entry| entry.watermark_ns = watermark_ns);
+        let offset_ns = Reach::new(watermark_ns, cut.anchor).offset_ns;
+        self.change_tally(|entry| (entry.watermark_ns, entry.offset_ns) = (watermark_ns, offset_ns));
         self.write_missed(tail).await;
     }
 
@@ -391,8 +393,16 @@ impl Shipper {
         }
     }
 
+    fn read_clock(&self) -> Reading {
+        Reading { host_ns: (self.shared.clock)(), uptime_ns: (self.shared.boot.uptime_ns)() }
+    }
+
+    fn cluster_time(&self) -> Option<ClusterTime> {
+        self.shared.state.lock().cluster_time
+    }
+
     fn cut_now(&self) -> Cut {
-        let (host_ns, uptime_ns) = ((self.shared.clock)(), (self.shared.boot.uptime_ns)());
+        let Reading { host_ns, uptime_ns } = self.read_clock();
         let State { cluster_time, wobble, .. } = &*self.shared.state.lock();
         let anchor = cluster_time.map(|time| wobble.widen(time.anchor(uptime_ns, host_ns)));
         let time_ns = host_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
@@ -443,8 +453,8 @@ impl Shipper {
 
     /// Only a batch shows that the source is at work again.
     fn end_blindness(&self, tail: &mut Tail, until_ns: i64) {
-        if let Some(from_ns) = tail.blind_since_ns.take() {
-            self.note_gap(CaptureGap { from_ns, until_ns: until_ns.max(from_ns) });
+        if let Some(reach) = tail.blind_since.take() {
+            self.gaps.lock().note_restart(reach, until_ns, self.read_clock(), self.cluster_time());
         }
     }
 
@@ -457,10 +467,11 @@ impl Shipper {
     /// Writes the counts, and the piece if there is one, and only then lets the sender see them. Says how many
     /// of the stream's spans would still be stored or counted after a crash.
     async fn commit(&self, tail: &mut Tail, piece: Option<(Piece, Cut)>) -> u64 {
+        let (gaps, undated_gaps) = self.gaps.lock().report(self.cluster_time());
         let counts = {
             let mut counts = self.counts.lock();
             counts.captured += piece.as_ref().map_or(0, |(piece, _)| u64::from(piece.spans));
-            counts.clone()
+            StreamReport { gaps, ..counts.clone() }
         };
         let counts = since(counts, &self.shared.state.lock().rolled_over);
         tail.serial += 1;
@@ -478,7 +489,7 @@ impl Shipper {
             });
             (stream.order, stream.frame(tail.serial, counts.clone(), batch))
         };
-        frame.cut_uptime_ns = cut_uptime_ns;
+        (frame.cut_uptime_ns, frame.undated_gaps) = (cut_uptime_ns, undated_gaps);
         frame.begun = self.tally.as_ref().map(|it| it.entry()).filter(|it| it.order == order).map(|it| it.made);
         let began = tokio::time::Instant::now();
         let (mut safe_spans, mut synced) = (counts.captured, Some((frame.shipment.stream, counts.captured)));
@@ -505,7 +516,7 @@ impl Shipper {
         let mut state = self.shared.state.lock();
         let only_on_disk = tail.place.is_some() && state.spool.bytes() > MEMORY_BYTES_MAX;
         let stream = state.spool.running();
-        stream.counts = counts;
+        (stream.counts, stream.undated_gaps) = (counts, undated_gaps);
         if let Some(batch) = frame.shipment.batches.pop() {
             let body_bytes = batch.body.len();
             let batch = if only_on_disk { EncodedBatch { body: Bytes::new(), ..batch } } else { batch };

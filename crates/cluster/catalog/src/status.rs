@@ -142,7 +142,8 @@ impl DraftStatus {
         (ledger.in_traces, ledger.pending) = (sealed - ledger.expired, ledger.stored - sealed);
         let (node, ahead_ns) = (self.owners[Group::of(host).index()], self.time_ns - self.status.now_ns);
         let (heard_ns, lag_ms) = (heard_ns - ahead_ns, age_ms(self.time_ns, watermark_ns));
-        let [losses, long_requests] = [losses, long_requests].map(|periods| self.wall_times.of(&periods, ahead_ns));
+        let [gaps, losses, long_requests] =
+            [gaps, losses, long_requests].map(|periods| self.wall_times.of(&periods, ahead_ns));
         AgentStatus {
             host,
             state,

@@ -11,7 +11,8 @@ use bytes::{Buf, BufMut, Bytes};
 use reqpath_records::wire::{Reader, Writer};
 use reqpath_records::{Batch, DecodeError, Shipment};
 
-use crate::clock::{ClusterTime, Dating};
+use crate::clock::{ClusterTime, Dating, Reading};
+use crate::gaps::Undated;
 
 const FIELD_BYTES: usize = 28;
 const HEADER_BYTES: usize = FIELD_BYTES + 4;
@@ -24,6 +25,7 @@ const BOOT: usize = 1;
 const CLUSTER_TIME: usize = 2;
 const CUT_UPTIME: usize = 3;
 const BEGUN: usize = 4;
+const UNDATED_GAPS: usize = 5;
 
 pub(crate) struct Frame {
     /// Orders a stream's frames across its files.
@@ -37,12 +39,22 @@ pub(crate) struct Frame {
     pub cut_uptime_ns: Option<i64>,
     /// The stream's [tally](super::Tally), which is synced only here.
     pub begun: Option<u64>,
+    pub undated_gaps: Option<Undated>,
 }
 
 impl Frame {
     pub fn new(serial: u64, numbers: Range<u64>, shipment: Shipment) -> Self {
-        let (dating, cut_uptime_ns, begun) = Default::default();
-        Frame { serial, first_number: numbers.start, next_number: numbers.end, shipment, dating, cut_uptime_ns, begun }
+        let (dating, cut_uptime_ns, begun, undated_gaps) = Default::default();
+        Frame {
+            serial,
+            first_number: numbers.start,
+            next_number: numbers.end,
+            shipment,
+            dating,
+            cut_uptime_ns,
+            begun,
+            undated_gaps,
+        }
     }
 
     pub fn encode(&self) -> Bytes {
@@ -71,6 +83,9 @@ impl Frame {
         out.section(CLUSTER_TIME, |out| time.for_each(|ns| out.signed(ns)));
         out.section(CUT_UPTIME, |out| self.cut_uptime_ns.into_iter().for_each(|ns| out.signed(ns)));
         out.section(BEGUN, |out| self.begun.into_iter().for_each(|spans| out.number(spans)));
+        let undated = self.undated_gaps.into_iter();
+        let undated = undated.flat_map(|it| [it.clock.uptime_ns, it.clock.host_ns].into_iter().chain(it.dated_ns));
+        out.section(UNDATED_GAPS, |out| undated.for_each(|ns| out.signed(ns)));
         out.end_sections();
         out.0
     }
@@ -88,6 +103,10 @@ impl Frame {
                 }
                 CUT_UPTIME => self.cut_uptime_ns = Some(section.signed()?),
                 BEGUN => self.begun = Some(section.number()?),
+                UNDATED_GAPS => {
+                    let clock = Reading { uptime_ns: section.signed()?, host_ns: section.signed()? };
+                    self.undated_gaps = Some(Undated { clock, dated_ns: section.signed().ok() });
+                }
                 _ => {}
             }
         }

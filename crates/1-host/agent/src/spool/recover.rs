@@ -10,14 +10,15 @@ use reqpath_records::{AGENT_CRASHED, Batch, EncodedBatch, Name, StreamReport};
 use super::frame::Frame;
 use super::log::{ALIAS, FOLDER, UNSENT, VERSION, WRITE_ERRORS};
 use super::{Alias, Entry, Log, Note, Place, Queued, Stream};
-use crate::clock::Dating;
+use crate::clock::{Dating, Reading};
+use crate::gaps::Reach;
 
 #[derive(Default)]
 pub(crate) struct Recovered {
     pub streams: Vec<Stream>,
     pub next_order: u64,
-    /// Of the latest batch.
-    pub watermark_ns: Option<i64>,
+    /// Of the latest batch, with its stream's order.
+    reach: Option<(u64, Reach)>,
     /// The last stream's tally, as of its last write.
     begun: Option<u64>,
 }
@@ -32,6 +33,17 @@ impl Recovered {
             }
             _ => tally,
         }
+    }
+
+    /// By the later of the spool and the tally. Only streams' orders compare, as a clock may be set between starts.
+    pub fn reach(&self, Entry { order, watermark_ns, offset_ns, .. }: Entry) -> Option<Reach> {
+        let is_latest = |&(its_order, reach): &(u64, Reach)| {
+            watermark_ns == 0
+                || watermark_ns == reach.watermark_ns
+                || (its_order, reach.watermark_ns) > (order, watermark_ns)
+        };
+        let tallied = (watermark_ns != 0).then_some(Reach { watermark_ns, offset_ns, clock: None });
+        self.reach.filter(is_latest).map(|(_, reach)| reach).or(tallied)
     }
 
     /// Spans that the previous start made but neither spooled nor counted.
@@ -92,7 +104,7 @@ struct Found {
     lacks_uptimes: bool,
 }
 
-pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
+pub(crate) async fn recover(log: &Log, boot: u64) -> io::Result<Recovered> {
     let mut found: BTreeMap<u64, Found> = BTreeMap::new();
     for (name, _) in log.disk.list(FOLDER).await? {
         let path = format!("{FOLDER}/{name}");
@@ -121,14 +133,7 @@ pub(crate) async fn recover(log: &Log) -> io::Result<Recovered> {
         recovered.next_order = order.saturating_add(1);
         found.batches.sort_unstable_by_key(number_of);
         found.batches.dedup_by_key(|queued| number_of(queued));
-        if let Some(place) = found.batches.last().and_then(|queued| queued.place.clone()) {
-            let batch = Batch::decode(&log.read_body(order, place).await);
-            recovered.watermark_ns = batch
-                .ok()
-                .filter(|batch| !batch.is_greeting())
-                .map(|batch| batch.watermark_ns)
-                .or(recovered.watermark_ns);
-        }
+        recovered.reach = found.reach(log, order, boot).await.map(|reach| (order, reach)).or(recovered.reach);
         match found.latest.take() {
             Some(latest) => {
                 recovered.begun = latest.begun;
@@ -145,6 +150,17 @@ fn number_of(queued: &Queued) -> u64 {
 }
 
 impl Found {
+    /// Of its last batch, unless that is a greeting or damaged.
+    async fn reach(&self, log: &Log, order: u64, boot: u64) -> Option<Reach> {
+        let (last, dating) = (self.batches.last()?, self.latest.as_ref()?.dating);
+        let batch =
+            Batch::decode(&log.read_body(order, last.place.clone()?).await).ok().filter(|it| !it.is_greeting())?;
+        let uptime_ns = last.cut_uptime_ns.filter(|_| !self.lacks_uptimes);
+        let clock = uptime_ns.map(|uptime_ns| Reading { uptime_ns, host_ns: last.batch.cut_ns });
+        let anchor = batch.anchor.or(dating.time.zip(clock).map(|(time, it)| time.anchor(it.uptime_ns, it.host_ns)));
+        Some(Reach { clock: clock.filter(|_| dating.boot == Some(boot)), ..Reach::new(batch.watermark_ns, anchor) })
+    }
+
     fn add_file(&mut self, part: &str, frames: Vec<(Frame, Range<u64>)>) {
         let segment = part.parse().ok();
         self.segments.extend(segment);
@@ -172,7 +188,7 @@ impl Found {
     /// A damaged batch keeps its number and an empty body, so that the cluster counts its spans as refused. But where
     /// writes have failed or lagged, the missing batches never reached the disk and went with the crash.
     fn into_stream(mut self, order: u64, latest: Frame) -> Stream {
-        let Frame { first_number, next_number, mut shipment, dating, .. } = latest;
+        let Frame { first_number, next_number, mut shipment, dating, undated_gaps, .. } = latest;
         let after = self.batches.iter().map(|found| found.batch.id()).find(|id| id.number + 1 == first_number);
         let waiting = first_number..next_number.max(first_number);
         self.batches.retain(|found| waiting.contains(&found.batch.number));
@@ -193,7 +209,7 @@ impl Found {
 
         let mut stream = Stream::new(order, shipment.host, shipment.stream);
         stream.counts = StreamReport { ended: true, ..shipment.report };
-        stream.first_number = first_number;
+        (stream.first_number, stream.undated_gaps) = (first_number, undated_gaps);
         // A disk that failed may have missed a later note.
         stream.noted_unsent = self.noted_unsent.filter(|&noted| noted >= first_number && !has_failed);
         stream.first_unsent = stream.noted_unsent;

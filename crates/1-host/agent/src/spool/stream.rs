@@ -12,6 +12,7 @@ use reqpath_records::{
 use super::Place;
 use super::frame::Frame;
 use crate::clock::Dating;
+use crate::gaps::Undated;
 
 /// What a batch costs beyond its body, on disk or in memory, roughly.
 const BATCH_OVERHEAD_BYTES: u64 = 160;
@@ -23,6 +24,7 @@ pub(crate) struct Stream {
     pub id: StreamId,
     /// As last written to disk, so that a crash never takes back a count that a node has heard.
     pub counts: StreamReport,
+    pub undated_gaps: Option<Undated>,
     /// The report that a node last answered.
     pub confirmed: Option<StreamReport>,
     pub alias: Option<Alias>,
@@ -90,6 +92,7 @@ impl Stream {
             host,
             id,
             counts,
+            undated_gaps: None,
             confirmed,
             alias,
             dating: Dating::default(),
@@ -176,7 +179,11 @@ impl Stream {
         let report = balance(counts, self.in_flight + batch.as_ref().map_or(0, |batch| batch.spans.into()));
         let next_number = self.next_number() + u64::from(batch.is_some());
         let shipment = Shipment::new(self.host, self.id, report, batch.into_iter().collect());
-        Frame { dating: self.dating, ..Frame::new(serial, self.first_number..next_number, shipment) }
+        Frame {
+            dating: self.dating,
+            undated_gaps: self.undated_gaps,
+            ..Frame::new(serial, self.first_number..next_number, shipment)
+        }
     }
 
     /// The oldest run of batches that are in no file, up to about `bytes_max`, each with the stream's present state.
@@ -218,10 +225,11 @@ impl Stream {
             *index == 0 || bytes <= bytes_max
         });
         let (batches, preparations) = chosen.map(|(_, queued)| self.on_the_wire(queued)).unzip();
-        let (stream, report) = match &self.alias {
+        let (stream, mut report) = match &self.alias {
             Some(alias) => (alias.id, since(self.report(), &alias.counts)),
             None => (self.id, self.report()),
         };
+        self.undated_gaps.into_iter().for_each(|undated| undated.date(&mut report.gaps, self.dating));
         (Shipment::new(self.host, stream, report, batches), preparations)
     }
 

@@ -22,7 +22,8 @@ use super::errand::Errands;
 
 const WRITE_LIMIT: Duration = Duration::from_secs(1);
 const FILE_NAME: &str = "tally.v1";
-const RECORD_BYTES: u64 = 56;
+const NO_OFFSET: i64 = i64::MIN;
+const RECORD_BYTES: u64 = 68;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) struct Entry {
@@ -33,6 +34,8 @@ pub(crate) struct Entry {
     pub accounted: u64,
     /// The latest watermark that was shipped, by this start or an earlier one. Zero if there is none.
     pub watermark_ns: i64,
+    /// Of the clock that timed it, if that is known.
+    pub offset_ns: Option<i64>,
     /// The stream, and the spans that it had captured at its last sync, for as long as it has files.
     pub synced: (StreamId, u64),
 }
@@ -99,10 +102,15 @@ impl Tally {
     }
 }
 
-/// Earlier releases write only the first part. So a checksum covers the parts before it too.
-fn encode(Entry { order, made, accounted, watermark_ns, synced: (StreamId(stream), synced) }: Entry) -> Vec<u8> {
+/// Earlier releases write only the first parts. So a checksum covers the parts before it too.
+fn encode(entry: Entry) -> Vec<u8> {
+    let Entry { order, made, accounted, watermark_ns, offset_ns, synced: (StreamId(stream), synced) } = entry;
     let (mut bytes, mut checksum) = (Vec::new(), Hasher::new());
-    for part in [&[order, made, accounted, watermark_ns as u64][..], &[stream, synced]] {
+    for part in [
+        &[order, made, accounted, watermark_ns as u64][..],
+        &[stream, synced],
+        &[offset_ns.unwrap_or(NO_OFFSET) as u64],
+    ] {
         for field in part {
             checksum.update(&field.to_le_bytes());
             bytes.put_u64_le(*field);
@@ -124,7 +132,15 @@ fn read(path: &Path) -> Option<Entry> {
     let (checksum, input) = (&mut Hasher::new(), &mut &bytes[..]);
     let [order, made, accounted, watermark_ns] = read_part(checksum, input)?;
     let [stream, synced] = read_part(checksum, input).unwrap_or_default();
-    Some(Entry { order, made, accounted, watermark_ns: watermark_ns as i64, synced: (StreamId(stream), synced) })
+    let offset_ns = read_part(checksum, input).map(|[ns]| ns as i64).filter(|&ns| ns != NO_OFFSET);
+    Some(Entry {
+        order,
+        made,
+        accounted,
+        watermark_ns: watermark_ns as i64,
+        offset_ns,
+        synced: (StreamId(stream), synced),
+    })
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ mod chaos;
 mod cluster;
 mod coverage;
 mod crash;
+mod gaps;
 mod http;
 mod limits;
 mod rig;

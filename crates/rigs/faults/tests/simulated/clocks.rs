@@ -249,3 +249,17 @@ fn known_issue_a_leap_of_the_clocks_is_not_counted_as_the_agents_lag() {
     prompt(49, &[]).run_with(script).unwrap();
     assert!(lag_ms < 10_000, "prompt agents seem late, by {lag_ms} ms");
 }
+
+#[test]
+fn a_gap_after_the_clocks_were_set_back_is_dated_by_the_nodes() {
+    survive_with(&prompt(40, &[Strike::at_worst(Fault::AgentCrash, 10 * SECOND, 5 * SECOND)]), async |rig| {
+        sleep(5 * SECOND).await;
+        jump_all(rig, -120 * SECOND_NS);
+        sleep(25 * SECOND).await;
+        let status = rig.cluster.any().status().await?;
+        let gaps = Vec::from_iter(status.agents.iter().flat_map(|it| &it.gaps));
+        let is_recent = |time_ns: i64| (0..25 * SECOND_NS).contains(&(status.now_ns - time_ns));
+        ensure!(!gaps.is_empty() && gaps.iter().all(|it| is_recent(it.until_ns)), "{gaps:?} at {}", status.now_ns);
+        Ok(())
+    });
+}
