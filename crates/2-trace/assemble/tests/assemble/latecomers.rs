@@ -293,3 +293,22 @@ fn an_agent_that_stopped_long_after_its_call_vanished_is_not_called_silent() {
 fn nor_is_that_call_denied_if_an_earlier_seat_may_have_sealed_it() {
     assert_eq!(callee_of_a_vanished_call(40), ["3 caller_apart"]);
 }
+
+/// Their first answers were slow. Host 2's next is quick, in second 15, and host 1 is heard again only in second 17.
+#[test]
+fn a_host_does_not_vouch_for_more_than_it_has_reported_when_tighter_anchors_move_all_clocks() {
+    for (error_ms, from_ms) in [(640, 13_200), (2000, 14_500)] {
+        let calls = [call(1, 1, 2, 3000, 3005), call(2, 1, 2, 12_000, 12_005), call(3, 1, 2, from_ms, from_ms + 5)];
+        let traces = play(0..30, |seat, second| {
+            for (side, comes_s, tight_s) in [(0, [5, 14, 17], 17), (1, [5, 15, 16], 15)] {
+                let spans = calls.iter().zip(comes_s).filter(|it| it.1 == second).map(|it| it.0[side]);
+                let fragments = spans.map(|span| if side == 0 { lone(span) } else { request(span, &[]) });
+                let (_, mut linked) = batch(1 + side as u8, at_ns(second), fragments.collect());
+                let error_ns = if second < tight_s { error_ms * MILLISECOND_NS } else { 0 };
+                linked.progress.anchor = Some(ClockAnchor { offset_ns: -error_ns, uncertainty_ns: error_ns + 1 });
+                seat.accept(&[&linked][..usize::from(!(15..tight_s).contains(&second))]);
+            }
+        });
+        assert_eq!(outline(&traces), ["2 3", "4 5", "6 7"]);
+    }
+}
