@@ -11,6 +11,8 @@ use crate::State;
 const EXPRESS_DELAY_NS_MAX: i64 = SECOND_NS;
 /// A lane is level with the present after its start and each skip. In an overload it has fallen behind again by then.
 const AFTER_SKIP_NS: i64 = 3 * SECOND_NS;
+/// A slice begins this near the present when a lane has been losing ground. One for an outage's backlog begins earlier.
+const LEVEL_START_NS_MAX: i64 = 5 * SECOND_NS / 4;
 /// A host that has yet to reach an older one could bring nothing in time.
 const SKIPS_KEPT: usize = 3;
 /// A host that the horizon has passed by more fell silent by itself.
@@ -118,7 +120,8 @@ impl State {
 
     /// Even the present is well behind, so work that has a cost for each lot is done in larger ones.
     pub fn is_overloaded(&self) -> bool {
-        self.skips_ns.len() > 1 && self.is_express_short()
+        let began_level = self.slice().is_some_and(|slice| slice.opened_ns - slice.from_ns < LEVEL_START_NS_MAX);
+        (began_level || self.skips_ns.len() > 1) && self.is_express_short()
     }
 
     /// The main lanes give way meanwhile. One that has not been heard yet is short too, since each begins in the past.

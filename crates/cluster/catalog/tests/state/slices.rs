@@ -23,3 +23,18 @@ fn lingers_s(behind_s: i64, is_awaited: bool) -> usize {
 fn a_slice_lingers_briefly_for_an_agent_that_is_about_to_be_in_time() {
     assert_eq!([lingers_s(9, true), lingers_s(9, false), lingers_s(5, true), lingers_s(60, true)], [4, 0, 0, 0]);
 }
+
+#[test]
+fn a_slice_for_a_lane_that_loses_ground_is_an_overload_from_its_start_and_one_for_an_outage_is_not() {
+    for (behind_s, is_overloaded) in [(5, true), (60, false)] {
+        let mut rig = Rig::with_nodes(1);
+        rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
+        rig.run(2000, &[1], |pulse| {
+            let (front_ns, Some(standing)) = (pulse.applied_ns - behind_s * SECOND_NS, &mut pulse.work) else { return };
+            (standing.main.active, standing.main.behind) = (10, 10);
+            standing.main.backlogs =
+                vec![Backlog { cause: Cause::Cluster, is_awaited: true, front_ns, hosts: vec![1] }];
+        });
+        assert_eq!((rig.state.slice().is_some(), rig.state.is_overloaded()), (true, is_overloaded));
+    }
+}

@@ -81,8 +81,7 @@ fn a_burst_that_fills_the_links_leaves_a_backlog_that_drains() {
 }
 
 #[test]
-#[should_panic(expected = "spans a second were sealed")]
-fn known_issue_a_burst_that_fills_the_processors_leaves_a_backlog_that_drains() {
+fn a_burst_that_fills_the_processors_leaves_a_backlog_that_drains() {
     keeps_working(&with_burst(3.0, crowded(Limits { bandwidth: None, processor: Some(0.8e6) })));
 }
 
