@@ -1,7 +1,7 @@
 //! No single node keeps the others from serving, and a cluster that has grown stays one.
 
 use anyhow::{Context, ensure};
-use reqpath_faults::simulated::{Fault, SECOND, Scenario, Strike, eventually};
+use reqpath_faults::simulated::{Fault, SECOND, Scenario, Strike, Traffic, eventually, measure_traffic};
 use reqpath_faults::{Promise, Reader};
 use reqpath_node::operator::Order;
 use reqpath_platform::simulation::{DiskImage, SimNetwork};
@@ -90,4 +90,20 @@ fn a_running_node_that_an_override_takes_for_dead_joins_again_by_itself() {
     });
     let (verdict, _) = run.unwrap();
     assert!(verdict.breaches.0.keys().all(|(promise, _)| *promise == Promise::Durable), "{verdict}");
+}
+
+/// A node that gets a fixed share of a core is thus too slow to lead beyond some size.
+#[test]
+#[should_panic(expected = "the busiest node does more in a larger cluster")]
+fn known_issue_no_nodes_work_at_the_start_grows_with_the_cluster() {
+    let [few, many] = [5, 20].map(|nodes| {
+        let mut most = 0;
+        let count = |traffic: Traffic, _: Option<&str>| {
+            most = traffic.values().map(|kinds| kinds.values().map(|it| it.calls).sum()).fold(0, u64::max);
+            false
+        };
+        measure_traffic(nodes, 1, 3 * SECOND, count).unwrap();
+        most
+    });
+    assert!(many < 2 * few, "the busiest node does more in a larger cluster: {many} calls against {few}");
 }
