@@ -39,7 +39,7 @@ impl Status {
     /// one that has gone grows for ever, and tells of no backlog.
     pub fn unexplained_lag_ms(&self) -> u64 {
         let slack_ms = (crate::FINAL_WITHIN_NS / crate::MILLISECOND_NS) as u64;
-        let explains = |agent: &AgentStatus| agent.lag_ms > slack_ms && agent.lag_ms + slack_ms > self.backlog_ms;
+        let explains = |agent: &AgentStatus| agent.lag_ms + slack_ms > self.backlog_ms;
         self.lag_ms.max(if self.agents.iter().filter(|it| it.state == AgentState::Late).any(explains) {
             0
         } else {
@@ -146,6 +146,9 @@ pub struct AgentStatus {
     /// The times in which a request was open for over a second: the latest, and those that a loss has cut off.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub long_requests: Vec<CaptureGap>,
+    /// When the calls began that are past their time, and wait for an open request that may not take them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub held_calls: Vec<CaptureGap>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -182,8 +185,21 @@ mod tests {
     use super::*;
 
     fn unexplained_beside(state: AgentState, lag_ms: u64, status: Status) -> u64 {
-        let (host, (retired, node, heard_ns, ledger, gaps, losses, long_requests)) = ("h".into(), Default::default());
-        let agent = AgentStatus { host, state, retired, node, heard_ns, lag_ms, ledger, gaps, losses, long_requests };
+        let (retired, node, heard_ns, ledger, gaps, losses, long_requests, held_calls) = Default::default();
+        let host = "h".into();
+        let agent = AgentStatus {
+            host,
+            state,
+            retired,
+            node,
+            heard_ns,
+            lag_ms,
+            ledger,
+            gaps,
+            losses,
+            long_requests,
+            held_calls,
+        };
         Status { agents: vec![agent], ..status }.unexplained_lag_ms()
     }
 
@@ -196,8 +212,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "linking is blamed")]
-    fn known_issue_an_agent_that_is_seconds_late_explains_its_overdue_traces() {
+    fn an_agent_that_is_seconds_late_explains_its_overdue_traces() {
         let status = Status { lag_ms: 1500, backlog_ms: 12_000, ..Status::default() };
         assert_eq!(unexplained_beside(AgentState::Late, 9000, status), 1500, "linking is blamed");
     }

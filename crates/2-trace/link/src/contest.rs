@@ -154,6 +154,10 @@ impl Contest {
         (!self.flow_leads).then_some(&self.search)
     }
 
+    pub fn challengers_window(&self) -> Option<&Window> {
+        self.challenge.as_ref()?.window.as_ref()
+    }
+
     fn leader(&self) -> &dyn Engine {
         match &self.flow {
             Some(flow) if self.flow_leads => &**flow,

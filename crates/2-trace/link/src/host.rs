@@ -2,8 +2,8 @@
 
 use rayon::prelude::*;
 use reqpath_records::{
-    Batch, BatchEnd, Call, ClockAnchor, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS, Name, SECOND_NS,
-    Span, SpanId, Uncovered,
+    Batch, BatchEnd, Call, ClockAnchor, FINAL_WITHIN_NS, HostProgress, Instance, Kind, Linked, Lull, MILLISECOND_NS,
+    Name, SECOND_NS, Span, SpanId, Uncovered,
 };
 use rustc_hash::FxHashMap;
 
@@ -31,6 +31,8 @@ const SHORT_ROUNDS: u64 = 8;
 const BUSY_REQUESTS_MIN: usize = 400;
 /// A span still held this long after it began is announced, so that progress need not wait for it.
 const ANNOUNCE_AFTER_NS: i64 = 700 * MILLISECOND_NS;
+/// News of a call that ended this long ago reaches readers by the time that its trace would be due.
+const NEARLY_DUE_NS: i64 = FINAL_WITHIN_NS - 2 * SECOND_NS;
 /// A watermark that goes back by more than this has left the spans in custody in its future.
 const CLOCK_STEP_NS: i64 = 500 * MILLISECOND_NS;
 /// A round is spread over threads if several processes have this many spans in it. Waking a thread is not free.
@@ -235,6 +237,13 @@ impl HostLinker {
     /// Every span that was announced as unfinished and still is.
     pub fn unfinished(&self) -> Vec<Span> {
         self.instances.iter().flat_map(InstanceLinker::announced).chain(self.left_open.iter().copied()).collect()
+    }
+
+    /// The calls that still wait for an open request though it may not take them. Each would then be a trace of its own,
+    /// which is due or about to be.
+    pub fn doubtful_calls(&self) -> impl Iterator<Item = &Span> {
+        let before_ns = self.watermark_ns() - NEARLY_DUE_NS;
+        self.instances.iter().flat_map(move |linker| linker.doubtful_calls(before_ns))
     }
 
     /// Whether a process that is past its cold start is in a haze, behind a queue, or below the floor.

@@ -216,6 +216,13 @@ impl InstanceLinker {
         self.window.announced().chain(self.claims.announced())
     }
 
+    /// See [`HostLinker::doubtful_calls`](crate::HostLinker::doubtful_calls).
+    pub fn doubtful_calls(&self, before_ns: i64) -> impl Iterator<Item = &Span> {
+        let copy = if let Decider::Contest(contest) = &self.decider { contest.challengers_window() } else { None };
+        let disputed = copy.into_iter().flat_map(move |copy| copy.disputed_calls(&self.window, before_ns));
+        self.window.loose_calls(before_ns).chain(disputed)
+    }
+
     /// Whether long rounds would cost it accuracy: in a haze, behind a queue, or below the floor.
     pub fn needs_short_rounds(&self) -> bool {
         let Some(tiers) = self.decider.leading_search() else { return false };

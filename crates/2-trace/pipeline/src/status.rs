@@ -50,6 +50,7 @@ impl Accounts {
             gaps: book.account.gaps(),
             losses: book.loss_periods(),
             long_requests: book.long_requests.0.iter().copied().chain(book.overdue(now_ns)).collect(),
+            held_calls: book.work.held_calls.at(now_ns),
         });
         let pending: u64 = books.hosts.values().map(|book| book.pending()).sum();
         // Books that lack receipts take sealed spans for pending.

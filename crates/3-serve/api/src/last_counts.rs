@@ -64,6 +64,7 @@ mod tests {
             gaps: Vec::new(),
             losses: Vec::new(),
             long_requests: Vec::new(),
+            held_calls: Vec::new(),
         }
     }
 

@@ -152,9 +152,13 @@ pub(crate) struct Pulse {
     absences: Arc<[(Name, AgentState, Period)]>,
     /// The times within which a host's spans were lost.
     losses: Arc<[(Name, Period)]>,
-    /// The hosts with such times but no lost span in their ledgers. Those lie between two runs of their agents.
+    /// When the calls began that a host's matcher holds in doubt.
+    held_calls: Arc<[(Name, Period)]>,
+    /// The hosts with times of loss but no lost span in their ledgers. Those lie between two runs of their agents.
     restarted: Arc<[Name]>,
     lag_ms: u64,
+    /// The backlog, if it is put down to late agents. Traces that wait for one can be older than its lag.
+    late_backlog_ms: u64,
     is_live: bool,
     unknown: bool,
 }
@@ -224,10 +228,12 @@ impl Pulse {
         let awaited = status.agents.iter().filter(|it| !it.retired && (it.lag_ms as i64) < RETIRED_AFTER_MS);
         let is_restarted =
             |it: &&AgentStatus| !it.losses.is_empty() && it.ledger.dropped == 0 && it.ledger.refused == 0;
+        let lag_ms = status.unexplained_lag_ms();
         Pulse {
             restarted: status.agents.iter().filter(is_restarted).map(|agent| agent.host).collect(),
             gaps: periods(|agent| &agent.gaps),
             losses: periods(|agent| &agent.losses),
+            held_calls: periods(|agent| &agent.held_calls),
             long_requests: Arc::new(status.agents.iter().map(|it| (it.host, it.long_requests.clone())).collect()),
             absences: absences.collect(),
             has_only_absent_agents,
@@ -235,7 +241,8 @@ impl Pulse {
             lags_ms: Arc::new(awaited.map(|agent| (agent.host, agent.lag_ms)).collect()),
             late_by_ms: lags_ms(AgentState::Late),
             silent_for_ms: lags_ms(AgentState::Silent),
-            lag_ms: status.unexplained_lag_ms(),
+            lag_ms,
+            late_backlog_ms: if lag_ms < status.backlog_ms { status.backlog_ms } else { 0 },
             is_live: true,
             unknown: !status.unaccounted_hosts.is_empty(),
         }
@@ -302,6 +309,11 @@ impl Pulse {
         Some(format!("requests of {host} that were still open after this period may have been lost"))
     }
 
+    fn undecided(&self, period: Period) -> Option<String> {
+        let (host, _) = self.held_calls.iter().find(|(_, held)| held.overlap(period).is_some())?;
+        Some(format!("calls of {host} wait for a request that is still open, and may not be its own"))
+    }
+
     /// The hosts of which more of the period than this is missing, though their agents are not silent.
     fn uncaptured(&self, period: Period, tolerated_ms: i64) -> Option<String> {
         let stops = self.absences.iter().filter(|(_, state, _)| *state == AgentState::Stopped);
@@ -318,6 +330,7 @@ impl Pulse {
     pub fn blind_spot(&self, period: Period) -> Option<String> {
         let hides =
             |host, lag_ms: u64, tolerated_ms: u64| lag_ms > tolerated_ms && self.lag_touches(host, lag_ms, period);
+        let is_late = |&(host, lag_ms): &(Name, u64)| hides(Some(host), lag_ms, BLIND_LAG_MS);
         let is_silent = |&(host, state, gap): &(Name, AgentState, Period)| {
             state == AgentState::Silent
                 && gap.length_ms() > BLIND_LAG_MS as i64
@@ -329,7 +342,7 @@ impl Pulse {
             () if hides(None, self.lag_ms, (FINAL_WITHIN_NS / MILLISECOND_NS) as u64) => {
                 format!("linking is {} s behind", self.lag_ms / 1000)
             }
-            () if self.late_by_ms.iter().any(|&(host, lag_ms)| hides(Some(host), lag_ms, BLIND_LAG_MS)) => {
+            () if self.late_by_ms.iter().any(is_late) || hides(None, self.late_backlog_ms, BLIND_LAG_MS) => {
                 "an agent is late".into()
             }
             () if self.absences.iter().any(is_silent) => "an agent was silent".into(),
@@ -345,10 +358,11 @@ impl Pulse {
         let reaches_period = |host, lag_ms: u64| self.lag_touches(host, lag_ms + unsettled_ms, period);
         // Other hosts' long requests wait for an agent that is catching up.
         let agents = |lags_ms: &[(Name, u64)], state: &str, is_awaited: bool| {
-            let lags_ms = lags_ms
-                .iter()
-                .filter(|&&(host, lag_ms)| reaches_period(Some(host).filter(|_| !is_awaited), lag_ms))
-                .map(|it| it.1);
+            let matters = |&&(host, lag_ms): &&(Name, u64)| match is_awaited {
+                true => reaches_period(None, lag_ms.max(self.late_backlog_ms)),
+                false => reaches_period(Some(host), lag_ms),
+            };
+            let lags_ms = lags_ms.iter().filter(matters).map(|it| it.1);
             let worst_s = lags_ms.clone().max()?.div_ceil(1000);
             Some(match lags_ms.count() {
                 1 => format!("1 agent is {state} {worst_s} s"),
@@ -361,6 +375,7 @@ impl Pulse {
             agents(&self.silent_for_ms, "silent for", false),
             rollup.and_then(silences),
             self.uncaptured(period, 0).or_else(|| self.cut_off(period)),
+            self.undecided(period),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
             self.unknown.then(|| "the cluster's status is out of reach".to_owned()),
             unread.cause().map(|cause| format!("some stored traces are out of reach ({cause})")),

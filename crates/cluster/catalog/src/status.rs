@@ -38,6 +38,8 @@ pub struct HostAccount {
     pub losses: Vec<CaptureGap>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub long_requests: Vec<CaptureGap>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_calls: Option<CaptureGap>,
 }
 
 /// All hosts' accounts, as of the draft's position in the feed or later.
@@ -125,6 +127,7 @@ impl DraftStatus {
             gaps,
             losses,
             long_requests,
+            held_calls,
             ..
         } = account;
         let state = if is_closed {
@@ -155,6 +158,7 @@ impl DraftStatus {
             gaps,
             losses,
             long_requests,
+            held_calls: self.wall_times.of(held_calls.as_slice(), ahead_ns),
         }
     }
 }

@@ -117,6 +117,7 @@ const FEW_REQUESTS: usize = 32;
 /// Long polls and streams never turn over.
 const TURNOVER_ROUNDS_MAX: u64 = 80;
 const TALLY_LINKS: u64 = 4000;
+const SURELY_WANTED: f32 = 0.9;
 
 #[derive(Clone, Default)]
 pub struct Window {
@@ -263,6 +264,12 @@ impl Window {
 
     pub fn wanted(&self, call: Slot) -> f32 {
         self.held[call as usize].wanted
+    }
+
+    /// The undecided calls that ended before then, and that no request is sure to take.
+    pub fn loose_calls(&self, before_ns: i64) -> impl Iterator<Item = &Span> {
+        let loose = self.held.iter().filter(|it| matches!(it.fate, Fate::Undecided) && it.wanted < SURELY_WANTED);
+        loose.map(|held| &held.span).filter(move |span| is_call_from_before(span, before_ns))
     }
 
     /// For a matcher that hands over to another, and will mention no slot again.
@@ -513,6 +520,10 @@ impl Held {
 /// A process can call itself, on the very thread that answers. Linking that call under its own callee would make a cycle.
 fn is_caller_of(request: &Span, call: &Span) -> bool {
     call.seq == request.seq && call.local == request.peer && call.peer == request.local
+}
+
+fn is_call_from_before(span: &Span, before_ns: i64) -> bool {
+    span.kind == Kind::Client && span.end_ns.is_some_and(|end_ns| end_ns < before_ns)
 }
 
 fn contains(request: &Span, call: &Span) -> bool {

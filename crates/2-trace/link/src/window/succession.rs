@@ -7,7 +7,7 @@ use std::mem;
 use reqpath_records::{Fragment, Parentless, Span, SpanId};
 use rustc_hash::FxHashMap;
 
-use super::{Held, Window};
+use super::{Held, Window, is_call_from_before};
 
 /// Spans, counted since two may be alike.
 #[derive(Clone, Default)]
@@ -66,6 +66,12 @@ impl Window {
         self.fragments.retain(|fragment| fragment.spans().any(|span| owed.has(span)));
         self.drop_stray_outliving_calls();
         self.robbed = Default::default();
+    }
+
+    /// For a copy: the calls that ended before then, and that it has let go while the `original` holds them.
+    pub fn disputed_calls(&self, original: &Window, before_ns: i64) -> impl Iterator<Item = &Span> {
+        let owed = Bag::of(original.waiting().filter(|held| is_call_from_before(&held.span, before_ns)));
+        self.fragments.iter().flat_map(Fragment::spans).filter(move |span| owed.has(span))
     }
 
     /// For a copy.

@@ -2,7 +2,10 @@
 
 mod timers;
 
-use reqpath_records::{Kind, SECOND_NS, Span};
+use std::collections::BTreeSet;
+
+use reqpath_link::{HostLinker, Library, Options};
+use reqpath_records::{Fragment, Kind, SECOND_NS, Span};
 
 use crate::process::{EPOCH_NS, Process, assert_at_least, ms, serve_shop};
 
@@ -64,4 +67,61 @@ fn the_steady_loop_of_a_first_request_is_not_taken_for_a_timer() {
         }
         assert_at_least(process.link().percent(), 100.0);
     }
+}
+
+/// For each call that left alone over 9 s after its end: whether the step before had listed it. And the start of the last that was listed.
+fn overdue_lone_calls(process: &Process, effort: f32) -> (Vec<bool>, Option<i64>) {
+    let (mut linker, mut overdue) = (HostLinker::new("host".into(), Options::default()), Vec::new());
+    let mut last_listed_ns = None;
+    linker.set_effort(effort);
+    for batch in process.batches().chunks(1) {
+        let listed = BTreeSet::from_iter(linker.doubtful_calls().map(|call| call.id));
+        let fragments = linker.step(batch, &Library::default()).fragments;
+        let lone = fragments.iter().map(Fragment::head).filter(|head| head.kind == Kind::Client);
+        let late = lone.filter(|call| batch[0].watermark_ns - call.last_ns() > 9 * SECOND_NS);
+        overdue.extend(late.map(|call| listed.contains(&call.id)));
+        last_listed_ns = last_listed_ns.max(linker.doubtful_calls().map(|call| call.start_ns - EPOCH_NS).max());
+    }
+    (overdue, last_listed_ns)
+}
+
+fn busy_with_a_long_request(seed: u64) -> Process {
+    let mut process = Process::new(seed);
+    process.serve("GET /order", 150.0, 0.0..40.0, |handler| _ = handler.call("stock", 20.0));
+    process.serve_one("GET /order", EPOCH_NS + 10 * SECOND_NS, |handler| {
+        handler.now_ns += 25 * SECOND_NS;
+        handler.call("stock", 20.0);
+    });
+    process
+}
+
+fn busy_with_a_long_request_and_a_stray_call(seed: u64) -> Process {
+    let mut process = busy_with_a_long_request(seed);
+    process.background("stock", EPOCH_NS + 12 * SECOND_NS);
+    process
+}
+
+#[test]
+fn a_call_that_waits_in_vain_for_a_long_request_is_listed_before_it_is_due() {
+    let (overdue, _) = overdue_lone_calls(&busy_with_a_long_request_and_a_stray_call(31), 0.5);
+    assert_eq!(overdue, [true]);
+}
+
+#[test]
+#[should_panic(expected = "a lone call was held past its time")]
+fn known_issue_a_call_that_no_long_request_takes_leaves_in_time() {
+    let (overdue, _) = overdue_lone_calls(&busy_with_a_long_request_and_a_stray_call(31), 0.5);
+    assert!(overdue.is_empty(), "a lone call was held past its time");
+}
+
+#[test]
+fn the_calls_of_long_requests_are_not_listed_once_their_plan_is_known() {
+    let mut process = Process::new(32);
+    process.serve("POST /export", 2.0, 0.0..60.0, |handler| {
+        handler.call("token", 20.0);
+        handler.call("render", 12_000.0);
+    });
+    let (overdue, last_listed_ns) = overdue_lone_calls(&process, 1.0);
+    assert!(overdue.is_empty() && last_listed_ns < Some(15 * SECOND_NS), "{last_listed_ns:?}");
+    assert_eq!(overdue_lone_calls(&busy_with_a_long_request(33), 0.5), (vec![], None));
 }

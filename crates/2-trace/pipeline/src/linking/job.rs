@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use reqpath_link::{HostLinker, InstanceReport, Library, Options, Robbed};
 use reqpath_records::{
-    Batch, BatchEnd, Call, ClockAnchor, Fragment, HostProgress, Instance, Linked, Name, Parentless, SECOND_NS, Seat,
-    Span, SpanId,
+    Batch, BatchEnd, Call, CaptureGap, ClockAnchor, Fragment, HostProgress, Instance, Linked, Name, Parentless,
+    SECOND_NS, Seat, Span, SpanId,
 };
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::SharedLibrary;
 use super::detached::{LateClasses, found_by};
 use super::doubles::{Doubles, Known};
+use super::held_calls::HeldCalls;
 use super::lookahead::Lookahead;
 use super::namesakes::Namesakes;
 use super::pace::Effort;
@@ -132,6 +133,7 @@ pub(super) struct Output {
     pub replayed: Vec<(SpanId, Call)>,
     pub models: Option<Bytes>,
     pub reports: Option<Vec<InstanceReport>>,
+    pub held_calls: Option<CaptureGap>,
     pub effort: Effort,
 }
 
@@ -331,6 +333,7 @@ impl Job {
             self.linker.follow_orphans(&linked);
             output.causes = self.linker.disown_foreign(&mut linked.fragments, &self.late_classes);
             linked.is_undated &= self.linker.lacks_anchor;
+            output.held_calls = HeldCalls::period(self.linker.matcher.doubtful_calls(), linked.progress.anchor);
             (output.linked, output.reports) = (Some(linked), Some(self.linker.matcher.reports()));
         }
         if self.is_leaving {

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::announce::Joined;
 use super::backlog::Patience;
 use super::credit::Grant;
+use super::held_calls::HeldCalls;
 use super::job::{Done, Job, Linker, Output, Redo};
 use super::pace::Pace;
 use super::pin::Pin;
@@ -98,6 +99,7 @@ pub(crate) struct Work {
     failing: Option<Instant>,
     pub(super) pace: Pace,
     pin: Pin,
+    pub held_calls: HeldCalls,
     /// As of its last step, here or on an earlier owner.
     pub reports: Option<Vec<InstanceReport>>,
 }
@@ -301,6 +303,7 @@ impl Book {
             replayed,
             models,
             reports,
+            held_calls,
             effort,
         } = output;
         found.into_iter().for_each(|ordinal| self.sealed.insert(ordinal));
@@ -324,6 +327,7 @@ impl Book {
         work.linker.iter().for_each(|linker| self.namesakes = linker.namesakes.roll());
         work.failing = None;
         work.pace.note(effort);
+        work.held_calls.note(held_calls, now.time_ns);
         if let Some(last) = batches.checked_sub(1) {
             let due_ns = self.unlinked[last].due_ns.max(now.slowest_ns);
             work.heard_ns = Some(heard_ns.unwrap_or(due_ns).clamp(due_ns, due_ns + AHEAD_OF_HORIZON_NS_MAX));

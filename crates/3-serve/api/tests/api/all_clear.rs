@@ -679,6 +679,42 @@ async fn time_that_was_not_seen_gets_no_all_clear() {
 }
 
 #[tokio::test]
+async fn a_backlog_that_waits_for_a_late_agent_is_put_down_to_it_as_far_back_as_it_reaches() {
+    fn waiting(status: &mut Status, late_s: u64, backlog_s: u64) {
+        absent(status, AgentState::Late, late_s);
+        status.backlog_ms = backlog_s * 1000;
+    }
+    let traces = incident(|_, _| [home()]);
+    let health = Arc::new(Amended(|it| waiting(it, 5, 14)));
+    let server = Server::of(reqpath_api::router(Arc::new(MemoryTraces::new(&traces[..])), health)).await;
+    for (until_s, causes) in [(22, &["1 agent is late by 5 s"][..]), (28, &[])] {
+        let found = server.json(&format!("/api/v1/traces?since=60s&until={until_s}s"), 200).await;
+        assert_eq!(found["coverage"]["partial_because"], serde_json::json!(causes));
+    }
+    assert_eq!(outline(&traces, Amended(|it| waiting(it, 5, 14))).await, "Calm");
+    assert!(outline(&traces, Amended(|it| waiting(it, 9, 18))).await.contains("an agent is late"));
+    assert!(outline(&traces, Amended(|it| waiting(it, 3, 14))).await.contains("linking is 14 s behind"));
+}
+
+#[tokio::test]
+async fn held_calls_make_only_their_own_time_partial_and_keep_the_all_clear() {
+    let held = || {
+        Amended(|it| {
+            let [from_ns, until_ns] = [41, 40].map(|ago_s| NOW_NS - ago_s * SECOND_NS);
+            it.agents[0].held_calls.push(CaptureGap { from_ns, until_ns });
+        })
+    };
+    let traces = incident(|_, _| [home()]);
+    let server = Server::of(reqpath_api::router(Arc::new(MemoryTraces::new(&traces[..])), Arc::new(held()))).await;
+    for (period, is_touched) in [("since=60s&until=50s", false), ("since=45s&until=35s", true), ("since=30s", false)] {
+        let found = server.json(&format!("/api/v1/traces?{period}"), 200).await;
+        let cause = found["coverage"]["partial_because"][0].as_str();
+        assert_eq!(cause.map(|cause| cause.starts_with("calls of web-host wait")), is_touched.then_some(true));
+    }
+    assert_eq!(outline(&traces, held()).await, "Calm");
+}
+
+#[tokio::test]
 async fn a_gap_reaches_back_to_the_oldest_request_that_was_open_and_no_further() {
     fn open_for_a_minute(status: &mut Status) -> &mut Status {
         let [from_ns, until_ns] = [90, 30].map(|ago_s| NOW_NS - ago_s * SECOND_NS);

@@ -88,6 +88,7 @@ impl Health for Cluster {
             gaps: vec![],
             losses: vec![],
             long_requests: vec![],
+            held_calls: vec![],
         };
         let mut status = Status { now_ns: NOW_NS, agents: vec![agent], ..Status::default() };
         status.unaccounted_hosts = self.unaccounted_hosts.clone();

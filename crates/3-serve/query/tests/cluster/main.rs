@@ -300,6 +300,7 @@ fn expiry_frees_the_disks_and_is_counted_for_each_host() {
                 gaps,
                 losses: Vec::new(),
                 long_requests: Vec::new(),
+                held_calls: None,
             };
             let status = draft.finish(Intake { hosts: vec![host], ..Intake::default() });
             let expired = 2 * (sealed.len() - kept) as u64;
