@@ -10,4 +10,4 @@
 
 **Not chosen.** Doing so for every caller. Requests show whether they need a call, and one caller's optional calls would then name their callee.
 
-**Test.** `a_callee_that_fails_all_of_a_consumers_calls_is_named_though_it_serves_others_well`.
+**Test.** `a_callee_that_fails_all_of_a_consumers_calls_is_named_though_it_serves_others_well`. With the tester's live consumer of a Redis list, the callee was then surely named after 10 s.
