@@ -1,6 +1,6 @@
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
@@ -71,10 +71,12 @@ async fn every_trace_comes_once_though_nodes_keep_failing() {
 
 #[tokio::test]
 async fn a_cluster_that_stays_away_is_an_error_and_not_an_end() {
+    static IS_AWAY: AtomicBool = AtomicBool::new(false);
     let store = Arc::new(MemoryTraces::new(traffic(0..50, |_, usual| usual)));
-    let server = failing_node(&store, |number| number > 0).await;
+    let server = failing_node(&store, |_| IS_AWAY.load(Relaxed)).await;
     let mut export = client(&[&server.url]).export(small_pages());
     assert!(!export.next_page().await.unwrap().caught_up);
+    IS_AWAY.store(true, Relaxed);
     tokio::time::pause();
     let error = until_caught_up(&mut export).await.unwrap_err().to_string();
     assert!(error.contains(&server.url), "{error}");
