@@ -4,10 +4,10 @@
 
 **What was tried.** Four runs each of `browser` and `tls` on four cores, while the others were full. `browser` passed all. `tls` failed once, in `parents in tasks`:
 of 600 calls of an asyncio relay, 16 were observed under another request and 16 under none. Six other such runs had no wrong call there, and up to 24 under none.
-That is not traced.
+Nor had 17 rounds beside six busy loops on its four cores. That is not traced.
 
 **Cause,** for the rest. Those checks had first call on their cores, but the workspace's tests filled every core at the lowest priority.
-Placing a uprobe waits for all of them: 0 and 2 of 1,000 launchers had theirs in time.
+That is a guess: the four passed once they had stages of their own. Even then none of the 1,000 short launchers had its uprobes in time, and 133 of the 150 long ones had.
 
 **Fix.** The checks that judge timing have stages without the tests. Loads, limits and verdicts are unchanged.
 

@@ -16,7 +16,7 @@ TIMED_LINKS_MIN, LINKS_MIN, TRACES_MIN = 0.9, 0.97, 0.85
 # The machine had too little CPU for the declared run if the kernel kept web waiting for this share of the time that it
 # ran, and a tenth of its requests took this long to make their first call.
 STARVED_CORE_WAIT, STARVED_REACTION_MS = 0.1, 10
-# With such reactions its own core is too slow for the load if it needs this share of one. That only blurs timing.
+# Web's own core is too slow for the load if it needs more than this share of it. That only blurs timing.
 SATURATED_CORE_USE = 0.7
 SAMPLES_MIN = 20
 
@@ -74,15 +74,14 @@ def print_links(run: Run, scores: dict[str, Score], excuses_starved: bool) -> bo
         if shared := run.shared_values.get(service):
             row += f"{shared[0]:13.0%}{shared[1]:9.0%}"
         print(row)
-    is_slow = excuses_starved and run.slow_reaction_ms > STARVED_REACTION_MS
-    is_starved = is_slow and (run.core_wait or 0) > STARVED_CORE_WAIT
-    is_saturated = is_slow and run.core_use > SATURATED_CORE_USE
+    has_waited = (run.core_wait or 0) > STARVED_CORE_WAIT
+    is_starved = excuses_starved and has_waited and run.slow_reaction_ms > STARVED_REACTION_MS
     if is_starved:
         print("NOT RUN: the floors for web and for whole traces, as the machine was short of CPU")
-    elif is_saturated:
+    missed = missed_floors(scores, is_starved, is_saturated=excuses_starved and run.core_use > SATURATED_CORE_USE)
+    if missed != missed_floors(scores, is_starved):
         fate = "NOT RUN" if list(scores) == [TIMING_ALONE] else "Left to a run without probes"
         print(f"{fate}: web's floor from timing alone, as its core was too slow for the load")
-    missed = missed_floors(scores, is_starved, is_saturated)
     print(*(f"Below its floor: {what}\n" for what in missed), sep="", end="")
     return not run.void and not missed
 
