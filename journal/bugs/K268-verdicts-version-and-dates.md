@@ -11,6 +11,6 @@
 | A trace that timed out pointed surely at its callee, whose own part named `bank` | That part is another trace | A failure there from before the timeout becomes the rival |
 
 **Tests.** `an_overview_of_one_zone_says_nothing_of_anothers_version`, `failures_that_were_always_there_are_still_confined_and_have_their_earlier_rate`,
-`it_begins_and_ends_when_its_harm_does`, `a_timeout_does_not_point_surely_at_a_callee_whose_own_call_had_failed`.
+`it_begins_and_ends_when_its_harm_does`, `a_timeout_does_not_point_surely_at_a_callee_whose_own_call_had_failed`. In Chromium, `blame.test.js` and `incidents.test.js` in `ui/tests`.
 
 **Cost.** If the overview is narrowed by a label that the culprit's instances lack, nothing is said of its version.

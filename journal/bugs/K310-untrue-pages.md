@@ -30,4 +30,4 @@ a space or `=` that finds nothing is told to give the id alone.
 
 **Cost.** A service's page searches for its slowest traces. A search with `side` reads up to a million spans, and says if that was too few. A phone has no bars in a trace.
 
-**What is left.** A search's first page keeps a relative period in its address. Releases' names can overprint on a phone.
+[K750](K750-a-copied-search-has-no-time.md) and [K751](K751-releases-names-overprint.md) are two smaller faults from the same report.

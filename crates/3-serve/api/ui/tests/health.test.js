@@ -82,6 +82,7 @@ test("a node that does not answer is not said to report", async (t) => {
 
 test("a search's empty last page leads back to the newest", async (t) => {
   const page = await open(t, `${server.url}/#/search`);
+  await arrive(page, /searched=/);
   const json = { period: { since_ms: 0, until_ms: 1000 }, traces: [], coverage: { partial_because: [] } };
   await page.route("**/api/v1/traces?*", (request) => request.fulfill({ json }));
   await page.goto(`${server.url}/#/search?after=1`);

@@ -3,23 +3,14 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { alter, arrive, open, see } from "./support/browser.js";
-import { asTrace, Recording, START_NS } from "./support/recording.js";
-import { view, writeLines } from "./support/reqpath.js";
+import { captureWithIds } from "./support/capture.js";
+import { asTrace, blaming, placed, Recording } from "./support/recording.js";
+import { reconstruct, view, writeLines } from "./support/reqpath.js";
 import { during } from "./support/shop.js";
 
 /** @typedef {import("playwright-core").Page} Page */
-/** @typedef {Record<string, any>} Span */
 
 const recording = new Recording();
-const nsAt = (/** @type {number} */ ms) => START_NS + BigInt(Math.round(ms * 1e6));
-
-/** @param {Span} span @param {number} fromMs @param {number} tookMs @param {Span} fields @returns {Span} */
-const placed = (span, fromMs, tookMs, fields = {}) => ({
-  ...span,
-  start_ns: nsAt(fromMs),
-  end_ns: nsAt(fromMs + tookMs),
-  ...fields,
-});
 
 /**
  * Ten requests a second. In `prod`, version 2 of `orders` fails from 60 s until it is rolled back at 120 s. Every fifth
@@ -51,11 +42,6 @@ function purchase(number) {
   return asTrace(spans, fails ? blaming(served) : {});
 }
 
-/** @param {Span} span */
-function blaming({ id }, first_failure_confidence = 1) {
-  return { first_failure: id, first_failure_reason: "own_error", first_failure_confidence };
-}
-
 /** @param {object[]} traces */
 async function served(traces) {
   const server = await view(writeLines("truthful.jsonl", traces));
@@ -66,6 +52,7 @@ async function served(traces) {
 const purchases = Array.from({ length: 1800 }, (_, number) => purchase(number));
 const url = await served(purchases);
 const ALL = during(0, 190);
+const PHONE = { width: 375, height: 700 };
 
 /** @param {Page} page */
 const rows = (page, name = "Traces") => page.getByRole("table", { name, exact: true }).locator("tbody tr");
@@ -85,6 +72,26 @@ test("an id is found as a log has it, in the box and in the form", async (t) => 
     await page.getByLabel("Trace id, request id or address").fill(pasted);
     await page.keyboard.press("Enter");
     await arrive(page, new RegExp(`#/trace/${id}`));
+  }
+});
+
+test("a request's own id is found as a log has it, and a ULID in lower case", async (t) => {
+  const [uuid, ulid] = ["3f2b8c1e-5d47-4a90-b6e3-7c1d9e0a4f52", "01FWHE4YDGFK1SHH6W1G60EECF"];
+  const server = await view(reconstruct(captureWithIds({ "/orders": uuid, "/carts": ulid })));
+  t.after(server.stop);
+  const page = await open(t, server.url);
+  const forms = ['X-Request-Id: "@"', '"request_id": "@"', "request_id=@", "@,", "[@]", "{@}"];
+  const pastes = [...forms.map((form) => [form.replace("@", uuid), "/orders"]), [ulid.toLowerCase(), "/carts"]];
+  for (const [pasted, path] of pastes) {
+    await page.getByLabel("Trace id, request id or address").fill(pasted);
+    await page.keyboard.press("Enter");
+    await arrive(page, /#\/trace\//);
+    assert.ok((await page.getByRole("heading", { level: 1 }).innerText()).endsWith(`GET ${path}`), pasted);
+    await follow(page, "Search", /search/);
+    await page.getByLabel("Request or trace id").fill(pasted);
+    await page.keyboard.press("Enter");
+    await arrive(page, /id=/);
+    assert.deepEqual(await rows(page).getByRole("link").allInnerTexts(), [`10.0.0.1 → GET ${path}`], pasted);
   }
 });
 
@@ -115,6 +122,13 @@ test("labels narrow the marks, stay in every link, and are applied or said not t
   assert.equal(await rows(page).count(), 18, "errors that were handled count there too");
   await follow(page, "Incidents", /incidents/);
   await see(page, "not narrowed to namespace=staging");
+});
+
+test("a service's Traces are the requests that it counts", async (t) => {
+  const page = await open(t, `${url}/#/service?service=orders&${during(0, 40)}&label=namespace=staging`);
+  await see(page, "80 in all");
+  await follow(page, "Traces", /search/);
+  assert.equal(await rows(page).count(), 80);
 });
 
 test("another service's label leads to the same requests", async (t) => {
@@ -154,6 +168,50 @@ test("pages keep their period, and draw all their rows", async (t) => {
   assert.equal(await rows(page).count(), 500);
 });
 
+test("a search's copied address keeps its times, while the search itself moves on", async (t) => {
+  const page = await open(t, `${url}/#/search?since=30s`);
+  await arrive(page, /searched=/);
+  const [address, found] = [page.url(), await rows(page).allInnerTexts()];
+  const later = await served([...purchases.slice(1400), purchase(1901)]);
+  const copy = await open(t, address.replace(url, later));
+  await arrive(copy, /until=/);
+  assert.deepEqual(await rows(copy).allInnerTexts(), found);
+
+  assert.equal(await page.getByRole("link", { name: "Overview" }).getAttribute("href"), "#/?since=30s");
+  for (const again of [() => page.reload(), () => page.getByRole("button", { name: /^As of/ }).click()]) {
+    await rows(page).first().waitFor();
+    const [request] = await Promise.all([page.waitForRequest(/api\/v1\/traces/), again()]);
+    assert.match(request.url(), /\?related=true&since=30s$/);
+  }
+});
+
+test("releases' names keep apart and within their chart", async (t) => {
+  /** @param {{ releases: import("schema").Release[] }} answer */
+  function lengthen(answer) {
+    const [first] = answer.releases;
+    const at = (/** @type {number} */ second) => first.at_ms + (second - 30) * 1000;
+    const service = "customer-notification-dispatcher";
+    answer.releases = [10, 50, 55, 120, 170].map((second) => ({ ...first, service, at_ms: at(second) }));
+  }
+  const prepare = (/** @type {Page} */ page) => alter(page, "releases", lengthen);
+  for (const width of [375, 1280]) {
+    const page = await open(t, `${url}/#/?${ALL}`, { prepare, viewport: { width, height: 700 } });
+    const chart = page.getByRole("img", { name: "Latency over time" });
+    const edges = await chart.evaluate((plot) => {
+      const [whole, ...names] = [plot, ...plot.querySelectorAll(".release span")].map((it) =>
+        it.getBoundingClientRect(),
+      );
+      return [whole.left, ...names.flatMap(({ left, right }) => [left, right]), whole.right];
+    });
+    assert.deepEqual([edges.length, await chart.locator(".release").count()], [10, 5]);
+    assert.deepEqual(
+      edges,
+      edges.toSorted((a, b) => a - b),
+      `at ${width} px`,
+    );
+  }
+});
+
 test("a search says that it has related requests, and without them agrees with the export", async (t) => {
   const page = await open(t, `${url}/#/search?failure_service=orders&limit=2000`);
   await follow(page, "Leave them out", /related=false/);
@@ -175,7 +233,7 @@ test("a rejected request has its status in the list", async (t) => {
 });
 
 test("on a phone the menu fits, and the first failure keeps its mark", async (t) => {
-  const page = await open(t, `${url}/#/trace/${purchases[602].trace_id}`, { viewport: { width: 375, height: 700 } });
+  const page = await open(t, `${url}/#/trace/${purchases[602].trace_id}`, { viewport: PHONE });
   const marks = page.locator(".first-failure .marks");
   assert.equal(await marks.evaluate((it) => it.scrollWidth - it.clientWidth), 0);
   assert.ok(
@@ -184,6 +242,30 @@ test("on a phone the menu fits, and the first failure keeps its mark", async (t)
       .last()
       .evaluate((it) => it.getBoundingClientRect().right <= innerWidth),
   );
+});
+
+test("on a phone an unsure link keeps its mark, and long names stay off the durations", async (t) => {
+  const request = { service: "customer-notification-dispatcher", method: "POST /v2/notifications/{id}/deliveries" };
+  const spans = recording.record({
+    ...request,
+    status: 500,
+    calls: [{ ...request, service: "orders", status: 500, calls: [request, { ...request, status: 500 }] }],
+  });
+  const trace = asTrace(
+    spans.map((span) => (span.kind === "client" ? { ...span, confidence: 0.6 } : span)),
+    blaming(spans[6], 0.36),
+  );
+  const page = await open(t, `${await served([trace])}/#/trace/${trace.trace_id}`, { viewport: PHONE });
+  await see(page, "60% sure");
+  const calls = await page.locator(".call.unsure").evaluateAll((rows) =>
+    rows.map((row) => {
+      const [name, marks, doubt, took] = [".name", ".marks", ".chip.warn", ".number"].map((part) =>
+        /** @type {Element} */ (row.querySelector(part)).getBoundingClientRect(),
+      );
+      return doubt.width > 0 && name.right <= doubt.left && doubt.right <= marks.right + 1 && marks.right <= took.left;
+    }),
+  );
+  assert.deepEqual(calls, [true, true, true]);
 });
 
 test("subscribers have a delivery each, and a heading claims no more than is known of its own trace", async (t) => {

@@ -161,7 +161,7 @@ test("Back returns to the same place in a list, and to the filters that made it"
   await page.keyboard.press("Enter");
   await arrive(page, /service=fraud/);
   await page.goBack();
-  await arrive(page, /search$/);
+  await arrive(page, /search\?searched=[\d-]+$/);
   assert.equal(await page.getByLabel("Passes through service").inputValue(), "");
 });
 

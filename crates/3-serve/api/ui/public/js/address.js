@@ -25,10 +25,12 @@ export function linkTo(path, parameters = {}) {
   return `#/${path}${queryString({ since, until, [narrowing]: through ?? label, ...parameters })}`;
 }
 
-/** The address of this view with some parameters changed. A page's cursor does not outlive its question. @param {Parameters} changes */
+/** The address of this view with some parameters changed. @param {Parameters} changes */
 export function linkWith(changes) {
   const { section, item, query } = currentAddress();
-  return `#/${item ? `${section}/${item}` : section}${queryString({ ...query, after: null, ...changes })}`;
+  // A page's cursor and the times that were searched do not outlive their question.
+  const kept = { ...query, after: null, searched: null };
+  return `#/${item ? `${section}/${item}` : section}${queryString({ ...kept, ...changes })}`;
 }
 
 /** Going to the present address loads it again. @param {string} link */

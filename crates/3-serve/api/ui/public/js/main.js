@@ -17,7 +17,7 @@ import { main, reasonToPause, show, showAgain, showInPlace } from "./stage.js";
 import { runnerUpView, traceView } from "./trace/view.js";
 import { card, empty } from "./widgets/blocks.js";
 import { filterForm, labelField } from "./widgets/fields.js";
-import { inWholeSteps, isOver, periodPicker } from "./widgets/period.js";
+import { inWholeSteps, isOver, periodOfCopy, periodPicker } from "./widgets/period.js";
 
 /** @typedef {(address: import("./address.js").Address) => Promise<HTMLElement>} View */
 /** @type {Map<string, { title: string, view: View, defaultSince?: string, refreshes?: boolean, addsUp?: boolean }>} */
@@ -53,6 +53,8 @@ let timer = 0;
 let isPaused = false;
 
 function navigate() {
+  const copied = periodOfCopy(currentAddress().query);
+  if (copied) remember(copied);
   const widened = SECTIONS.get(currentAddress().section)?.addsUp && inWholeSteps(currentAddress().query);
   if (widened) remember(widened);
   const { section, query } = currentAddress();

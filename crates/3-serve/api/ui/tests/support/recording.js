@@ -5,6 +5,7 @@ export const START_NS = 1_799_150_000_123_456_789n;
 const STEP_NS = 20_000n;
 
 /** @typedef {{ service: string, method: string, status?: number, calls?: Request[] }} Request */
+/** @typedef {Record<string, any>} Span */
 
 /** @param {number} number */
 export const spanId = (number) => number.toString(16).padStart(16, "0");
@@ -71,17 +72,32 @@ export class Recording {
   }
 }
 
+const nsAt = (/** @type {number} */ ms) => START_NS + BigInt(Math.round(ms * 1e6));
+
+/** @param {Span} span @param {number} fromMs @param {number} tookMs @param {Span} fields @returns {Span} */
+export const placed = (span, fromMs, tookMs, fields = {}) => ({
+  ...span,
+  start_ns: nsAt(fromMs),
+  end_ns: nsAt(fromMs + tookMs),
+  ...fields,
+});
+
+/** The fields of a trace whose failure began in this span. @param {Span} span */
+export function blaming({ id }, first_failure_confidence = 1) {
+  return { first_failure: id, first_failure_reason: "own_error", first_failure_confidence };
+}
+
 /** Call records name no parent. @param {Record<string, any>[]} spans */
 export const asRecords = (spans) => spans.map(({ parent: _, ...record }) => record);
 
 /** A line of a trace file. @param {Record<string, any>[]} spans @param {object} fields */
 export function asTrace(spans, fields = {}) {
   /** @type {Record<string, any>[]} */
-  const placed = spans.map((span) => ({
+  const stored = spans.map((span) => ({
     raw_start_ns: span.start_ns,
     raw_end_ns: span.end_ns,
     confidence: span.kind === "client" ? 1 : undefined,
     ...span,
   }));
-  return { trace_id: `01a2e5b2e7fa0000${spans[0].id}`, state: "complete", spans: placed, ...fields };
+  return { trace_id: `01a2e5b2e7fa0000${spans[0].id}`, state: "complete", spans: stored, ...fields };
 }

@@ -2,10 +2,11 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 
 const PROGRAM = process.env.REQPATH ?? join(import.meta.dirname, "../../../../../../target/release/reqpath");
 
@@ -38,6 +39,30 @@ export async function serve(...args) {
     return { url, stop };
   }
   throw new Error(`reqpath ${args.join(" ")} ended without printing an address`);
+}
+
+/** A cluster of one node with no credentials, for one test. @param {import("node:test").TestContext} t @param {number} port */
+export async function startNode(t, port) {
+  const [file, url] = [join(scratch, "node-1.toml"), `http://127.0.0.1:${port}`];
+  run("init", `127.0.0.1:${port}`, "--dir", scratch);
+  writeFileSync(
+    file,
+    readFileSync(file, "utf8")
+      .replace(/^credentials.*/m, "")
+      .replaceAll("https:", "http:"),
+  );
+  t.after(start("node", "--config", file).stop);
+  /** @param {string} text */
+  async function searchHolds(text) {
+    const answer = () =>
+      fetch(`${url}/api/v1/traces?limit=1`).then(
+        (response) => response.text(),
+        () => "",
+      );
+    while (!t.signal.aborted && !(await answer()).includes(text)) await sleep(200);
+  }
+  await searchHolds("coverage");
+  return { url, searchHolds };
 }
 
 /** @param {string} path */

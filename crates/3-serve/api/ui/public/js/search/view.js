@@ -1,4 +1,4 @@
-import { fixedPeriod, linkTo, linkWith } from "../address.js";
+import { fixedPeriod, linkTo, linkWith, remember } from "../address.js";
 import { ApiError, get } from "../api.js";
 import { h, percentOf } from "../dom.js";
 import { clock, count, counted, dateTime, duration, percent, period, words } from "../format.js";
@@ -15,6 +15,7 @@ import {
   serviceField,
   textField,
 } from "../widgets/fields.js";
+import { timesForCopy } from "../widgets/period.js";
 import { logScale, plot, shareOfPeriod } from "../widgets/plot.js";
 import { didYouMean, operationOffers } from "../widgets/suggestions.js";
 import { table } from "../widgets/table.js";
@@ -36,8 +37,13 @@ const IP_ADDRESS = /^(\d+\.){3}\d+$|^[\da-f]*:[\da-f]*:[\da-f:]+$/i;
 /** @param {import("../address.js").Address} address */
 export async function searchView({ query }) {
   const labels = { label: listOf(query.label), through: listOf(query.through) };
-  const results = await get("traces", { related: true, ...query, ...labels }).then(
-    (found) => resultCards(found, query),
+  const asked = linkWith({});
+  const results = await get("traces", { related: true, ...query, ...labels, searched: null }).then(
+    (found) => {
+      const times = timesForCopy(query, found.period);
+      if (times && linkWith({}) === asked) remember(times);
+      return resultCards(found, query);
+    },
     (error) => {
       // A mistyped filter is shown beside the form, where it can be put right.
       if (error instanceof ApiError && error.status === 400) return notice("bad", "Check the filters:", error.message);

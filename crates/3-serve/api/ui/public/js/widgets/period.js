@@ -36,6 +36,22 @@ export function inWholeSteps({ since, until }) {
   return isUneven && fixedPeriod(Math.floor(sinceMs / STEP_MS) * STEP_MS, Math.ceil(untilMs / STEP_MS) * STEP_MS);
 }
 
+/**
+ * What a search adds to its address if its period moves, so that a copy shows the same requests.
+ * The period itself stays relative, for the next search and for the other views.
+ * @param {import("../address.js").Address["query"]} query @param {import("schema").Period} searched
+ */
+export function timesForCopy({ since, until, id, after }, { since_ms, until_ms }) {
+  const moves = until ? !fixedMs(until) || !fixedMs(since ?? until) : Boolean(since || !id);
+  return moves && !after && { searched: `${since_ms}-${until_ms}` };
+}
+
+/** The period of a search's address that was copied, and so has no state in this history yet. @param {import("../address.js").Address["query"]} query */
+export function periodOfCopy({ searched }) {
+  const [since, until] = searched?.split("-") ?? [];
+  return !history.state && until !== undefined && { since, until };
+}
+
 /** Whether nothing more will happen in the period. @param {import("../address.js").Address["query"]} query */
 export const isOver = ({ until }) => fixedMs(until) < Date.now() - SETTLED_AFTER_MS;
 

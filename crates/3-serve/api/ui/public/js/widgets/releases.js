@@ -32,16 +32,27 @@ export const releaseText = ({ service, version, at_ms }) => `${service} ${versio
 
 /** @param {import("schema").Period} period @param {Release[]} releases Oldest first. */
 export function releaseMarks(period, releases) {
-  const shown = releases.filter(({ at_ms }) => period.since_ms <= at_ms && at_ms < period.until_ms);
-  let namedAt = -1;
-  return shown.map((release, index) => {
-    const at = shareOfPeriod(period, release.at_ms);
-    const mark = h("div", { class: "release", style: { left: percentOf(at) } });
-    if (at - namedAt < NAME_SHARE) return mark;
-    namedAt = at;
-    const near = shown.slice(index).filter(({ at_ms }) => shareOfPeriod(period, at_ms) - at < NAME_SHARE).length;
-    const name = near > 1 ? `${near} releases` : `${release.service} ${release.version}`;
-    mark.append(h("span", { class: at > 1 - NAME_SHARE && "leftward" }, name));
-    return mark;
+  /** @type {{ name: string, shares: number[] }[]} */
+  const groups = [];
+  for (const { service, version, at_ms } of releases) {
+    if (at_ms < period.since_ms || at_ms >= period.until_ms) continue;
+    const [at, last] = [shareOfPeriod(period, at_ms), groups.at(-1)];
+    if (last && at - last.shares[0] < NAME_SHARE) last.shares.push(at);
+    else groups.push({ name: `${service} ${version}`, shares: [at] });
+  }
+  const starts = groups.map(({ shares }) => shares[0]);
+  return groups.flatMap(({ name, shares: [at, ...later] }, index) => {
+    const [before, after] = [starts[index - 1], starts[index + 1]];
+    // A mark is as wide as the room for its name. One that reads leftward shares the gap before it.
+    const style = readsLeftward(at)
+      ? { right: percentOf(1 - at), width: percentOf(before === undefined ? at : (at - before) / 2) }
+      : { left: percentOf(at), width: percentOf(readsLeftward(after) ? (after - at) / 2 : (after ?? 1) - at) };
+    const text = h("span", {}, later.length > 0 ? `${later.length + 1} releases` : name);
+    return [
+      h("div", { class: readsLeftward(at) ? "release leftward" : "release", style }, text),
+      ...later.map((share) => h("div", { class: "release", style: { left: percentOf(share) } })),
+    ];
   });
 }
+
+const readsLeftward = (share = 0) => share > 1 - NAME_SHARE;
