@@ -7,7 +7,7 @@ use reqpath_link::{HostLinker, Library, Options};
 use reqpath_records::{Batch, Coverage, Fragment, Kin, Kind, Parentless, Rule, Span, SpanId};
 
 use crate::late::percent_disowned;
-use crate::process::{BATCH_NS, EPOCH_NS, Process, assert_at_least, ms, serve_shop};
+use crate::process::{BATCH_NS, EPOCH_NS, Process, assert_at_least, assert_nine_in_ten, ms, serve_shop};
 
 fn observe(span: &mut Span, other: Option<SpanId>) {
     (span.facts.observed, span.facts.observed_by) = (other, other.and(Some(Rule::LastRead)));
@@ -416,4 +416,57 @@ fn known_issue_no_request_is_sure_without_a_call_just_after_a_restart() {
             }
         }
     }
+}
+
+/// As from a pool that no probe follows. Each reply is read up to this long after it came.
+fn with_late_jobs_of_two_calls(per_second: f64, read_ms: f64) -> Process {
+    let mut process = Process::new(16);
+    process.serve("GET /page", per_second, 0.0..30.0, |handler| {
+        handler.call("query", 8.0);
+        let start_ns = handler.now_ns + ms(0.6) + handler.process.about_ns(0.1);
+        let lag_ns = ms(handler.process.rng.random_range(0.0..read_ms));
+        let first = handler.send_at(start_ns, "stock", 8.0);
+        first.facts.end_lag_us = Some((lag_ns / 1000) as i32);
+        let start_ns = first.last_ns() + lag_ns + handler.process.about_ns(0.3);
+        handler.send_at(start_ns, "users", 8.0);
+    });
+    let mut process = observed(process, 1.0);
+    for span in &mut process.spans {
+        (span.facts.start_lag_us, span.facts.end_lag_us) = (Some(0), span.facts.end_lag_us.or(Some(0)));
+        observe(span, span.facts.observed.filter(|_| span.method.as_str() == "query"));
+    }
+    process
+}
+
+#[test]
+#[should_panic(expected = "sure links are wrong")]
+fn known_issue_a_late_jobs_second_call_is_not_surely_anothers() {
+    let process = with_late_jobs_of_two_calls(200.0, 0.1);
+    let outcome = process.link();
+    let is_sure = |call: &&Span| outcome.links.get(&call.id).is_some_and(|link| link.1.confidence >= 0.9);
+    let sure = process.spans.iter().filter(|call| call.method.as_str() == "users").filter(is_sure);
+    let (all, wrong) = (sure.clone().count(), sure.filter(|call| !outcome.is_right(call.id)).count());
+    assert!(50 * wrong <= all, "{wrong} of {all} sure links are wrong");
+}
+
+/// Probes name no request for a `connect` that is refused, and timing cannot place it in a busy process.
+#[test]
+#[should_panic(expected = "is below 90%")]
+fn known_issue_a_refused_connect_goes_to_its_request_beside_observed_calls() {
+    let mut process = Process::new(17);
+    process.gap_ms = 4.0;
+    process.serve("GET /page", 200.0, 0.0..30.0, |handler| {
+        handler.call("token", 10.0);
+        let is_down = handler.now_ns > EPOCH_NS + ms(15e3) && handler.now_ns % ms(1e3) < ms(300.0);
+        let call = if is_down { handler.call("connect", 0.05) } else { handler.call("stock", 10.0) };
+        call.error = Some(is_down);
+    });
+    let mut process = observed(process, 1.0);
+    for span in &mut process.spans {
+        match span.failed() {
+            true => observe(span, None),
+            false => (span.facts.start_lag_us, span.facts.end_lag_us) = (Some(0), Some(0)),
+        }
+    }
+    assert_nine_in_ten(process.link().percent_right(Span::failed), 35.0);
 }
