@@ -330,6 +330,21 @@ fn a_refused_unix_connection_is_an_attempt_on_its_servers_port() {
     });
 }
 
+/// Where probes cannot be loaded, it fails for want of them.
+#[test]
+#[should_panic(expected = "the write is unseen")]
+fn known_issue_a_write_to_a_peer_that_has_gone_is_reported() {
+    let mut found = Vec::new();
+    watching(HOST, |_, events| {
+        let (mut client, server) = unix_connection();
+        drop(server);
+        drain(events);
+        client.write_all(b"ping").unwrap_err();
+        found = actions(events);
+    });
+    assert!(!found.is_empty(), "the write is unseen");
+}
+
 #[test]
 fn a_long_write_of_many_buffers_gives_all_of_its_bytes() {
     watching(HOST, |_, events| {

@@ -102,11 +102,15 @@ impl Clients {
         if self.hidden.contains_key(&call.peer) {
             return Some(census.instances()).filter(|_| census.sole_program.is_none()).unwrap_or_default();
         }
-        let Some(callers) = self.callers.get(&call.peer).filter(|_| call.failed()) else { return Vec::new() };
+        let Some(callers) = self.doubted_callers(call) else { return Vec::new() };
         let services = Vec::from_iter(callers.iter().filter_map(|caller| Some(caller.program.instance()?.service())));
         let mut rivals = census.instances();
         rivals.retain(|rival| services.contains(&rival.service()));
         if rivals.iter().all(|rival| *rival == call.instance) { Vec::new() } else { rivals }
+    }
+
+    fn doubted_callers(&self, call: &Span) -> Option<&Vec<Member>> {
+        self.callers.get(&call.peer).filter(|_| call.failed())
     }
 
     /// A service that still runs is likelier than a command that has come and gone since.
@@ -114,5 +118,25 @@ impl Clients {
         let callers = self.callers.get(&server).filter(|_| !self.hidden.contains_key(&server))?;
         let living = callers.iter().find(|caller| callers.len() > 1 && processes::lives(caller.founder));
         living.or(callers.first()).map(|caller| caller.program)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::SpanId;
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the guess passes for sure")]
+    fn known_issue_a_guess_among_callers_that_take_turns_is_in_doubt() {
+        let [cart, billing] = ["cart", "billing"].map(|service| Instance::named("host", service, service));
+        let (peer, mut clients) = (Endpoint::new([10, 0, 0, 1].into(), 80), Clients::default());
+        for instance in [cart, billing].repeat(8) {
+            clients.note_caller(peer, Member { program: Program::Service(instance), pid: 1, founder: 1 });
+        }
+        let call = Span { peer, ..Span::new(SpanId(1), billing, Kind::Client, "GET /items".into(), 0) };
+        assert!(clients.doubted_callers(&Span { error: Some(true), ..call }).is_some());
+        assert!(clients.doubted_callers(&call).is_some(), "the guess passes for sure");
     }
 }
