@@ -10,7 +10,7 @@ These are arguments from the protocols and the code. Nothing here was measured, 
 | K401 | A client asks, pauses, shuts its sending half and uses the answer | A client's time is up, so it ends its socket gracefully, as Node's `end()` does, and discards what it still reads | [Neither](bugs/K401-half-closes.md) |
 | WB24 | An event loop writes a large request, wants no answer, and closes a little later | It waits for the answer, and gives up | Given up, since its callee has stopped reading in both |
 | A59 | An event loop connects, and waits for a greeting that never comes | It holds a spare connection, and watches it for a close | Spare, but on port 3306 or after a greeting. If the server does not follow the close, [neither](bugs/A58-calls-that-left-no-mark.md) |
-| A75 | `/walrus` is a route that 49 users call | It is the page of the only user whom they visit | A route |
+| A75, WB26 | `/walrus` is a route that 49 users call | It is the page of the only user whom they visit | A route |
 | WB27 | `initech_orders` was named by a programmer, as `pgbench_accounts` was | It was made for a tenant | A name. Hiding every unlisted first word would merge most products' tables and topics |
 
 For WB24 and A59 a probe could tell a thread that blocks in `read` from one that does not. That was not built.

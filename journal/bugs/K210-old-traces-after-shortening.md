@@ -7,4 +7,6 @@
 **Cause.** Not retention. The workload has an incident, and an incident's slow traces are now kept as long as failed ones. In one run all 229 such traces began
 within the listed incident. With the incident taken out of the workload, the same program's oldest trace was 53 s old, within the script's limit.
 
+**Test.** Nothing was changed. `thinning_spares_the_slow_traces_of_an_incident_and_no_others` shows which traces outstay the shorter retention.
+
 **Left.** That incident was dated from the cluster's start, about 15 s early, so the slowest traces of those seconds were kept too.

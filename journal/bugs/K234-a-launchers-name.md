@@ -15,7 +15,8 @@ interface set off a census just as the next client went through `ip`, `env` and 
 is named anew when its first process has become another program. With probes, each event carries the process's start
 and its count of `exec`s, so only a new one costs a look, and late packets of the earlier program keep their name.
 
-**Test.** `a_launcher_that_was_named_before_its_exec_leaves_its_name_behind`.
+**Tests.** `a_launcher_that_was_named_before_its_exec_leaves_its_name_behind`, and `a_process_that_gets_an_ended_jobs_id_does_not_get_its_name`.
+The second has two real processes and imitates the reuse of the id.
 
 **Cost.** 8 bytes more in each event. Without probes, one read of `/proc` for each connection's owner, within the same budget.
 

@@ -26,6 +26,8 @@ Each test failed before its fix. They are in `undecoded.rs`, unless another file
 | AMQP | A connection's 4,096th consumer cleared all its channels, with their confirmations | Only consumers are learned again | `many_amqp_consumers_cost_no_channel_its_confirmations` |
 | DNS | A refusal with no question was not read, so its query timed out | It is `rejected` | `a_refusal_that_repeats_no_question_answers_its_query` in `lookups.rs` |
 
+A second pass, over the caps that this one had left out, found [six more](K760-the-remaining-caps.md) and [a seventh](K761-confirmations-on-an-old-channel.md). All are open.
+
 ## What held
 
 | Where | Cap or failure | Result |
@@ -50,7 +52,13 @@ Each test failed before its fix. They are in `undecoded.rs`, unless another file
 | NATS | 8,192 inboxes with a prefix of their own | An older one's request has no end |
 | SMTP | A cut line | Its code is in its first bytes |
 | DNS | 8,192 open queries | `evicted_connections`, with a loss |
-| TLS, unknown | Any | Never `ok` |
+| TLS, unknown | Any, also the tables of tickets, web servers and servers that greet | Never `ok` |
+| Kafka, MongoDB, PostgreSQL, AMQP | The largest message: 256 MiB, 48 MB, 1 GiB and a frame of 128 MiB | A request gives marks, and an answer no outcome: `a_message_that_is_larger_than_its_protocol_allows_is_no_success_and_leaves_a_sign` |
+| Kafka | 8,192 topics, at which all names are forgotten | Spans and outcomes stay. A topic that goes by its id lacks its name until the next metadata or commit: `more_kafka_topics_than_are_remembered_cost_only_names` |
+| AMQP, NATS | 256 unconfirmed sends | An older one keeps its lack of an outcome |
+| Redis, HTTP/1, text protocols | A command's name of 64 bytes, a method of 20, a line of 64 KiB | As any request or response that cannot be parsed |
+| MySQL | A payload of 16 MiB | It goes on in the next packet, and is read so |
+| Inside TLS | 16 MiB of waiting text | Only its sizes are kept, so it is read as a cut |
 
 ## The mechanism
 

@@ -13,3 +13,5 @@ When tight anchors moved the group, callees were dated rightly, and held against
 **Cost.** While a host's anchor is that loose, spans that may have their other side there wait up to its uncertainty longer, as they did before it joined a group.
 
 **Test.** `a_host_does_not_vouch_for_more_than_it_has_reported_when_tighter_anchors_move_all_clocks`.
+
+**Left.** With the fix, 10 callees showed the same in one of four runs on cores with five times too much work. That run had six nodes and no fault. Its shipments were not kept, so the cause is not known.

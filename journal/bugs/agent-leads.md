@@ -44,3 +44,9 @@ Each was run on the real programs, and none showed a fault.
 | `sendfile` on a Unix socket; a forked child that closes an inherited connection | 40 of 40 calls each are `ok` at both ends |
 | MongoDB's `bulkWrite` tells its errors after its cursor | It fails. `stores.rs` tests that |
 | A FastCGI script of 400 ms had a span of 791 ms, after nginx had closed | Not repeated: 20 such calls took 400 to 408 ms |
+| Go's `conn.File()` on a Unix socket, with either copy closed first; PM2's cluster mode on one | 1,000 of 1,000 calls each are `ok` at both ends |
+| Ruby's fibers that yield in an SNI callback | The server lived with up to four parked inside `SSL_accept` and resumed out of order. 600 of 600 calls were read |
+| Calls after a response under the JDK's server and Puma got no `caused_by` | 580 of 585 and 716 of 726 now go to a request of their route, and none to another. The other 5 and 10 pass for sure background work, which was not traced. One run each, on starved cores |
+| Request ids from headers | 60 of 60, under six names, found just their trace. None was stored as text |
+| Complete traces lacked spans after a pause of 3 s | Repeated, and open: [K762 and K763](K762-after-dropped-packets.md) |
+| The kernel's own TLS | Not tried. The kernel at hand lists no such module |

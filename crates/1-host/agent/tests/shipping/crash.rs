@@ -73,6 +73,59 @@ fn spans_of_a_spools_damaged_end_are_counted_once() {
 }
 
 #[test]
+fn spans_of_a_flipped_last_frame_or_a_lost_last_file_are_counted_once() {
+    // How far before the file's end a bit is flipped, if the file is not lost.
+    for flipped in (1..700).step_by(13).map(Some).chain([None]) {
+        run(1, |world| async move {
+            let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+            let (shipper, tally) = boot(&rig, &folder).await;
+            for first in (0..100).step_by(10) {
+                rig.ingest().pushing_back = first >= 30 || flipped.is_none();
+                tally.add(10);
+                shipper.ship(batch(first..first + 10)).await;
+                wait_ms(250).await;
+            }
+            rig.host.process().kill();
+            let (disk, path) = (&rig.host.disk, &rig.host.disk.paths()[0]);
+            let mut file = disk.read(path).await.unwrap().to_vec();
+            if let Some(back) = flipped {
+                *file.iter_mut().nth_back(back - 1).unwrap() ^= 1;
+                disk.write(path, vec![file.into()]).await.unwrap();
+            } else {
+                disk.remove(path).await.unwrap();
+            }
+            rig.ingest().pushing_back = false;
+            rig.finish(&boot(&rig, &folder).await.0).await;
+            let ledger = rig.ingest().ledger();
+            assert_eq!([ledger.captured, ledger.stored + ledger.dropped + ledger.refused], [100; 2], "{flipped:?}");
+            assert!(ledger.stored >= 90 || flipped.is_none(), "{flipped:?}");
+        });
+    }
+}
+
+/// The files are never regenerated. Each release's agent captured both ends of ten calls, and was killed amid another.
+/// The first kept no tally.
+#[test]
+fn the_spool_and_tally_of_each_release_open_whole() {
+    for (release, counted) in [("5aeb9ab", 0), ("5935a2f", 2), ("f070e7d", 2), ("1cf00ac1", 2)] {
+        run(1, |world| async move {
+            let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+            for file in std::fs::read_dir(format!("tests/fixtures/spool-{release}")).unwrap().map(Result::unwrap) {
+                let (name, bytes) = (file.file_name(), std::fs::read(file.path()).unwrap());
+                if name == "tally.v1" {
+                    std::fs::write(folder.path().join(name), bytes).unwrap();
+                } else {
+                    rig.host.disk.write(&format!("spool/{}", name.display()), vec![bytes.into()]).await.unwrap();
+                }
+            }
+            boot(&rig, &folder).await.0.finish().await;
+            let ledger = rig.ingest().ledger();
+            assert_eq!([ledger.stored, ledger.dropped, ledger.captured], [20, counted, 20 + counted], "{release}");
+        });
+    }
+}
+
+#[test]
 fn a_gap_runs_from_the_last_watermark_until_capture_resumes() {
     for is_clean_stop in [false, true] {
         run(1, |world| async move {

@@ -302,6 +302,25 @@ mod tests {
         assert_eq!(names, ["launcher", "checkout"]);
     }
 
+    /// Only root can choose an id, so the test moves what is known of the job to the next process's id.
+    #[test]
+    fn a_process_that_gets_an_ended_jobs_id_does_not_get_its_name() {
+        let (mut programs, mut job) = (Programs::new(&Options::new("host".into())), None::<(Member, Option<Image>)>);
+        let names = ["cleanup", "billing"].map(|name| {
+            let mut shell = Command::new("sh");
+            shell.args(["-c", "echo; read end"]).env("OTEL_SERVICE_NAME", name);
+            let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+            shell.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+            let pid = shell.id() as i32;
+            programs.by_pid.extend(job.map(|(member, image)| (pid, (Member { pid, founder: pid, ..member }, image))));
+            let member = programs.of(pid, &[], false).unwrap();
+            shell.wait().unwrap();
+            job = programs.by_pid.remove(&pid);
+            member.program.instance().unwrap().service().to_string()
+        });
+        assert_eq!(names, ["cleanup", "billing"]);
+    }
+
     #[test]
     fn a_running_process_that_makes_a_title_of_its_arguments_is_not_named_for_them() {
         for title in ["qq(importer @ARGV)", "$ARGV[1]", "join(chr(0), 'perl', qq($ARGV[1].pl))"] {

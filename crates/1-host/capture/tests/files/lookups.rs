@@ -13,8 +13,12 @@ pub fn message(id: u8, host: &str, code: Option<u8>) -> Vec<u8> {
 }
 
 pub fn send(recording: &mut Recording, wait_ms: i64, message: &[u8]) {
-    let mut ends = [([198, 18, 0, 1], 40_000), ([198, 18, 0, 2], 53)];
-    ends.rotate_left(usize::from(message[2] >> 7));
+    datagram(recording, wait_ms, 53, usize::from(message[2] >> 7), message);
+}
+
+fn datagram(recording: &mut Recording, wait_ms: i64, port: u16, from: usize, message: &[u8]) {
+    let mut ends = [([198, 18, 0, 1], 40_000), ([198, 18, 0, 2], port)];
+    ends.rotate_left(from);
     let mut ip = Vec::new();
     PacketBuilder::ipv4(ends[0].0, ends[1].0, 64).udp(ends[0].1, ends[1].1).write(&mut ip, message).unwrap();
     let time_ns = recording.wait_ms(wait_ms).now_ns;
@@ -70,4 +74,13 @@ fn a_query_to_a_closed_port_is_refused() {
         (recording.read().calls(), recording.read().spans(Kind::Server)),
         (vec!["rates 65001 failed".into()], vec![])
     );
+}
+
+/// The packets have QUIC's short header.
+#[test]
+#[should_panic(expected = "the call is unseen")]
+fn known_issue_a_call_over_other_udp_has_a_span() {
+    let mut recording = Recording::midway();
+    [CLIENT, SERVER].into_iter().for_each(|from| datagram(&mut recording, 5, 443, from, &[0x40; 90]));
+    assert_eq!(recording.read().calls().len(), 1, "the call is unseen");
 }

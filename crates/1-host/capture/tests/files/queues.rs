@@ -373,6 +373,37 @@ fn known_issue_a_dead_letter_is_not_joined_to_its_send() {
 }
 
 #[test]
+#[should_panic(expected = "it is not followed")]
+fn known_issue_a_redis_publish_is_joined_to_its_subscribers() {
+    let found = played(&[
+        (CLIENT, strings("SUBSCRIBE jobs").as_bytes()),
+        (SERVER, b"*3\r\n$9\r\nsubscribe\r\n$4\r\njobs\r\n:1\r\n"),
+        (SERVER, strings("message jobs a").as_bytes()),
+    ]);
+    let sent = played(&[(CLIENT, strings("PUBLISH jobs a").as_bytes()), (SERVER, b":1\r\n")]);
+    assert_eq!(sent.calls().len(), 1);
+    let key = keys(&sent, Exchange::Send).pop().flatten();
+    assert!(key.is_some() && keys(&found, Exchange::Process) == [key], "it is not followed");
+}
+
+#[test]
+fn more_kafka_topics_than_are_remembered_cost_only_names() {
+    let topic = |id: u128| [b"\0\0\x05jobs", &id.to_be_bytes()[..], &[0, 1, 0, 0, 0, 0, 0]].concat();
+    let records = [&[0; 30][..], &[0, 0, 0, 0, 0, 65], &batch(41), &[0, 0, 0]].concat();
+    for (count, process) in [(8000u16, "process jobs 0 ended"), (9000, "process 0 ended")] {
+        let (listed, topics) =
+            ([(count + 1) as u8 | 0x80, ((count + 1) >> 7) as u8], (0..count.into()).flat_map(topic));
+        let found = played(&[
+            (CLIENT, &kafka(&[b"\0\x03\0\x0c\0\0\0\x02\0\x03app\0\0"])),
+            (SERVER, &kafka(&[b"\0\0\0\x02\0\0\0\0\0\x01\0\0\0\0\x01", &listed, &Vec::from_iter(topics), &[0]])),
+            (CLIENT, &kafka(&[b"\0\x01\0\x10\0\0\0\x04\0\x03app\0\0\0\x01\xf4"])),
+            (SERVER, &kafka(&[&[0, 0, 0, 4], &[0; 11], &[2], &[0; 16], &[2], &records])),
+        ]);
+        assert_eq!(found.calls(), ["Metadata 0 ok", "poll 0 ok", process]);
+    }
+}
+
+#[test]
 fn a_tenants_name_that_begins_a_topic_is_hidden() {
     assert!(!played(&[(CLIENT, &publish("kowalski_orders", "a"))]).calls()[0].contains("kowalski"), "it is kept");
 }

@@ -19,7 +19,7 @@ pub fn string(name: &str, value: &str) -> Vec<u8> {
     member(2, name, &[&(value.len() as u32 + 1).to_le_bytes(), value.as_bytes(), &[0]].concat())
 }
 
-fn number(name: &str, value: i64) -> Vec<u8> {
+pub fn number(name: &str, value: i64) -> Vec<u8> {
     member(18, name, &value.to_le_bytes())
 }
 

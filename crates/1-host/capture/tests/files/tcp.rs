@@ -437,3 +437,13 @@ fn the_batch_that_covers_a_missed_call_is_lossy_though_the_watermark_lags() {
         assert!(batches.iter().find(is_near).unwrap().lossy, "{before_ms}");
     }
 }
+
+#[test]
+#[should_panic(expected = "its calls stay shifted")]
+fn known_issue_a_kept_connection_recovers_from_a_lost_call_and_a_lost_response() {
+    let mut recording = Recording::connected();
+    recording.ask(get("/a")).answer(OK).ask(get("/b")).lose_last().answer(OK).lose_last();
+    recording.ask(get("/b")).answer(OK).lose_last();
+    (0..60).for_each(|_| _ = recording.ask(get("/c")).answer(OK).wait_ms(50));
+    assert_eq!(recording.read().calls().last().unwrap(), "GET /c 200 ok", "its calls stay shifted");
+}

@@ -1,10 +1,12 @@
 //! Answers and calls that are cut off, cannot be decoded, or pass a limit.
 
-use crate::databases::{mysql, redis};
+use reqpath_records::{Kind, Span};
+
+use crate::databases::{mysql, postgres, redis};
 use crate::http2::{Encoder, PREFACE, frame};
-use crate::queues::{deliver, method, produce, publish, settle, strings};
+use crate::queues::{deliver, kafka, method, produce, publish, settle, strings};
 use crate::recording::{CLIENT, Flag, Found, OK, Recording, SERVER, get, played};
-use crate::stores::{memcached, mongodb, string};
+use crate::stores::{memcached, mongodb, number, string};
 use crate::web::{fastcgi, record};
 
 /// Each packet keeps this much of its payload.
@@ -146,4 +148,116 @@ fn many_amqp_consumers_cost_no_channel_its_confirmations() {
 fn a_route_between_nats_servers_loses_no_message() {
     let found = played(&[(CLIENT, b"CONNECT {}\r\n"), (CLIENT, b"RS+ $G jobs\r\n"), (SERVER, b"RS+ $G news\r\n")]);
     assert_eq!((found.unseen("unrecorded_messages"), found.has_loss()), (0, false));
+}
+
+#[test]
+#[should_panic(expected = "they are renumbered")]
+fn known_issue_many_amqp_channels_give_no_publish_anothers_confirmation() {
+    let select = |channel: u16| [&[1], &channel.to_be_bytes()[..], &method(85, 10, &[1])[3..]].concat();
+    let found = played(&[
+        (CLIENT, &[select(1), publish("jobs", "a").repeat(2), (2..5000).flat_map(select).collect()].concat()),
+        (SERVER, &settle(80, 1, false)),
+        (CLIENT, &publish("jobs", "b")),
+        (SERVER, &[settle(80, 2, false), settle(120, 3, false)].concat()),
+    ]);
+    assert_eq!(found.calls(), ["send jobs 0 ok", "send jobs 0 ok", "send jobs 0 failed"], "they are renumbered");
+}
+
+/// The first confirmation is for a publish from before the capture, and passes for that of the first one seen.
+#[test]
+#[should_panic(expected = "it has the confirmation of the one before")]
+fn known_issue_a_refused_publish_on_an_old_busy_channel_is_not_ok() {
+    let mut recording = Recording::midway();
+    recording.ask(publish("jobs", "a")).answer(settle(80, 700, false));
+    recording.ask(publish("jobs", "b")).answer(settle(80, 701, false)).answer(settle(120, 702, false));
+    assert_ne!(recording.read().calls()[1], "send jobs 0 ok", "it has the confirmation of the one before");
+}
+
+/// A request for a group's offsets, and its answer.
+fn offset_fetch(number: u32) -> [Vec<u8>; 2] {
+    [kafka(&[b"\0\x09\0\x01", &number.to_be_bytes(), b"\0\x03app", &[0; 20]]), kafka(&[&number.to_be_bytes(), &[0; 4]])]
+}
+
+const FETCH: &[u8] = b"\0\x01\0\x10\0\0\0\x04\0\x03app\0\0\0\x01\xf4";
+
+#[test]
+#[should_panic(expected = "calls vanish")]
+fn known_issue_kafka_requests_that_await_their_answers_have_spans_or_are_a_loss() {
+    for (count, is_lost) in [(16_000, false), (17_000, true)] {
+        let asked = Vec::from_iter((0..count).flat_map(|number| offset_fetch(number)[0].clone()));
+        let found = played(&[(CLIENT, &asked)]);
+        assert_eq!([found.calls().len() < count as usize, found.has_loss()], [is_lost; 2], "calls vanish");
+    }
+}
+
+#[test]
+#[should_panic(expected = "calls vanish")]
+fn known_issue_a_kafka_request_that_is_not_read_beside_an_open_one_is_a_loss_once_its_answer_shows() {
+    let ([first, answer], [second, last_answer]) = (offset_fetch(1), offset_fetch(2));
+    let too_large = [&[0x20], &second[1..]].concat();
+    for (kept, second, is_lost) in [(1000, &second, false), (30, &second, true), (1000, &too_large, true)] {
+        let mut recording = snapped(kept);
+        let found = recording.ask([&first[..], second].concat()).answer(&answer).answer(&last_answer).read();
+        assert_eq!([found.calls().len() < 2, found.has_loss()], [is_lost; 2], "calls vanish");
+    }
+}
+
+#[test]
+#[should_panic(expected = "calls vanish")]
+fn known_issue_a_request_that_is_not_read_beside_an_open_one_leaves_marks_though_it_gets_no_answer() {
+    let find = mongodb(1, 0, &[string("find", "orders")]);
+    for (open, other) in [(kafka(&[FETCH]), produce(0)), (find.clone(), find)] {
+        for (kept, is_marked) in [(1000, false), (open.len(), true)] {
+            let found = snapped(kept).ask([&open[..], &other].concat()).read();
+            assert_eq!(!found.select(Span::is_blind_mark).is_empty(), is_marked, "calls vanish");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "messages vanish")]
+fn known_issue_the_messages_of_a_kafka_fetch_whose_start_is_not_read_are_a_loss() {
+    let empty = kafka(&[&[0, 0, 0, 4], &[0; 11], &[1, 0]]);
+    let too_large = [&[0x20], &empty[1..]].concat();
+    let [other, answer] = offset_fetch(3);
+    for (second, is_lost) in [(&empty[..], false), (&too_large, true)] {
+        let found = played(&[(CLIENT, &kafka(&[FETCH])), (SERVER, second)]);
+        assert_eq!([found.has_loss(), found.unseen("unrecorded_messages") > 0], [is_lost; 2], "messages vanish");
+    }
+    let mut cut = snapped(other.len());
+    cut.ask(&other).ask(kafka(&[FETCH])).answer([kafka(&[&answer[4..], &[0; 40]]), empty].concat());
+    assert!(cut.read().has_loss());
+}
+
+#[test]
+fn a_message_that_is_larger_than_its_protocol_allows_is_no_success_and_leaves_a_sign() {
+    // Each has the place of its size's highest byte, in a request and in an answer.
+    let found = mongodb(9, 1, &[number("ok", 1)]);
+    for (request, answer, places) in [
+        (kafka(&[FETCH]), kafka(&[&[0, 0, 0, 4], &[0; 11], &[1, 0]]), [0, 0]),
+        (mongodb(1, 0, &[string("find", "orders")]), found, [3, 3]),
+        (postgres(b'Q', b"SELECT 1\0"), postgres(b'Z', b"I"), [1, 1]),
+        (method(60, 10, &[0; 7]), method(60, 11, b""), [3, 3]),
+    ] {
+        for role in [CLIENT, SERVER] {
+            let mut last = [request.clone(), answer.clone()];
+            last[role][places[role]] = 0x7f;
+            let found = played(&[(CLIENT, &request), (SERVER, &answer), (CLIENT, &last[0]), (SERVER, &last[1])]);
+            let outcomes = Vec::from_iter(found.spans(Kind::Client).iter().map(|span| span.error));
+            assert_eq!(outcomes, [Some(false), None][..1 + role], "{request:?}");
+            assert!(role == SERVER || !found.select(Span::is_blind_mark).is_empty(), "{request:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "calls vanish")]
+fn known_issue_a_call_behind_a_proxy_header_that_is_cut_leaves_marks() {
+    let second_version = [b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x50", &[0; 80][..]].concat();
+    for header in [&b"PROXY TCP6 2001:db8:aaaa:bbbb::1 2001:db8:aaaa:bbbb::2 1 2\r\n"[..], &second_version] {
+        for (kept, calls, marks) in [(1000, 1, 0), (50, 0, 2)] {
+            let found = snapped(kept).ask([header, get("/a").as_bytes()].concat()).answer(OK).read();
+            assert_eq!([found.calls().len(), found.select(Span::is_blind_mark).len()], [calls, marks], "calls vanish");
+        }
+    }
 }

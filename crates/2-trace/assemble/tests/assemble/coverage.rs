@@ -222,6 +222,14 @@ fn a_loss_of_one_process_marks_its_requests_and_lone_calls_of_then_and_no_others
 }
 
 #[test]
+#[should_panic(expected = "it passes for background work")]
+fn known_issue_a_lone_call_amid_a_loss_of_its_whole_host_is_marked() {
+    let fragments = [visits(|_| 1), vec![lone(call(5012, 1, 200, 10_021, 10_023)[0])]].concat();
+    let marked = marked(&assemble_declaring(fragments, 1, 10_000..10_030, None));
+    assert!(marked.iter().any(|line| line.starts_with("10024 ")), "it passes for background work");
+}
+
+#[test]
 fn a_request_from_the_address_of_a_host_that_vouches_for_having_made_no_call_was_forwarded() {
     let requests =
         Vec::from_iter((1..=100).map(|it| request(call(it, 2, 1, 100 * it as i64, 100 * it as i64 + 5)[1], &[])));
