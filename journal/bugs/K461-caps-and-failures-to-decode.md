@@ -26,7 +26,7 @@ Each test failed before its fix. They are in `undecoded.rs`, unless another file
 | AMQP | A connection's 4,096th consumer cleared all its channels, with their confirmations | Only consumers are learned again | `many_amqp_consumers_cost_no_channel_its_confirmations` |
 | DNS | A refusal with no question was not read, so its query timed out | It is `rejected` | `a_refusal_that_repeats_no_question_answers_its_query` in `lookups.rs` |
 
-A second pass, over the caps that this one had left out, found [six more](K760-the-remaining-caps.md) and [a seventh](K761-confirmations-on-an-old-channel.md). All are open.
+A second pass, over the caps that this one had left out, found [six more](K760-the-remaining-caps.md), and [one that is open](K761-confirmations-on-an-old-channel.md).
 
 ## What held
 

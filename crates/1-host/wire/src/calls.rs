@@ -63,8 +63,8 @@ pub(crate) struct Calls<'a> {
 impl Calls<'_> {
     pub fn begin(&mut self, method: Name, at: Position) -> &mut Call {
         self.finish_settling();
-        if self.open.len() >= OPEN_CALLS_MAX && self.handover.replace(Handover::GiveUp).is_none() {
-            self.findings.losses.overfull_connections += 1;
+        if self.open.len() >= OPEN_CALLS_MAX {
+            self.give_up_as_overfull();
         }
         if self.open.capacity() == 0 {
             // Most connections never have a second call open.
@@ -76,6 +76,12 @@ impl Calls<'_> {
             call = Call { number, seq, start_ns, for_client, for_server, ..call };
         }
         self.open.push_back_mut(call)
+    }
+
+    pub fn give_up_as_overfull(&mut self) {
+        if self.handover.replace(Handover::GiveUp).is_none() {
+            self.findings.losses.overfull_connections += 1;
+        }
     }
 
     /// `cut` says that the target may go on beyond what is in view. `header` looks one up by its name in lower case.

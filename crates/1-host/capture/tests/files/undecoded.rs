@@ -151,8 +151,7 @@ fn a_route_between_nats_servers_loses_no_message() {
 }
 
 #[test]
-#[should_panic(expected = "they are renumbered")]
-fn known_issue_many_amqp_channels_give_no_publish_anothers_confirmation() {
+fn many_amqp_channels_give_no_publish_anothers_confirmation() {
     let select = |channel: u16| [&[1], &channel.to_be_bytes()[..], &method(85, 10, &[1])[3..]].concat();
     let found = played(&[
         (CLIENT, &[select(1), publish("jobs", "a").repeat(2), (2..5000).flat_map(select).collect()].concat()),
@@ -181,8 +180,7 @@ fn offset_fetch(number: u32) -> [Vec<u8>; 2] {
 const FETCH: &[u8] = b"\0\x01\0\x10\0\0\0\x04\0\x03app\0\0\0\x01\xf4";
 
 #[test]
-#[should_panic(expected = "calls vanish")]
-fn known_issue_kafka_requests_that_await_their_answers_have_spans_or_are_a_loss() {
+fn kafka_requests_that_await_their_answers_have_spans_or_are_a_loss() {
     for (count, is_lost) in [(16_000, false), (17_000, true)] {
         let asked = Vec::from_iter((0..count).flat_map(|number| offset_fetch(number)[0].clone()));
         let found = played(&[(CLIENT, &asked)]);
@@ -191,8 +189,7 @@ fn known_issue_kafka_requests_that_await_their_answers_have_spans_or_are_a_loss(
 }
 
 #[test]
-#[should_panic(expected = "calls vanish")]
-fn known_issue_a_kafka_request_that_is_not_read_beside_an_open_one_is_a_loss_once_its_answer_shows() {
+fn a_kafka_request_that_is_not_read_beside_an_open_one_is_a_loss_once_its_answer_shows() {
     let ([first, answer], [second, last_answer]) = (offset_fetch(1), offset_fetch(2));
     let too_large = [&[0x20], &second[1..]].concat();
     for (kept, second, is_lost) in [(1000, &second, false), (30, &second, true), (1000, &too_large, true)] {
@@ -203,8 +200,7 @@ fn known_issue_a_kafka_request_that_is_not_read_beside_an_open_one_is_a_loss_onc
 }
 
 #[test]
-#[should_panic(expected = "calls vanish")]
-fn known_issue_a_request_that_is_not_read_beside_an_open_one_leaves_marks_though_it_gets_no_answer() {
+fn a_request_that_is_not_read_beside_an_open_one_leaves_marks_though_it_gets_no_answer() {
     let find = mongodb(1, 0, &[string("find", "orders")]);
     for (open, other) in [(kafka(&[FETCH]), produce(0)), (find.clone(), find)] {
         for (kept, is_marked) in [(1000, false), (open.len(), true)] {
@@ -215,8 +211,7 @@ fn known_issue_a_request_that_is_not_read_beside_an_open_one_leaves_marks_though
 }
 
 #[test]
-#[should_panic(expected = "messages vanish")]
-fn known_issue_the_messages_of_a_kafka_fetch_whose_start_is_not_read_are_a_loss() {
+fn the_messages_of_a_kafka_fetch_whose_start_is_not_read_are_a_loss() {
     let empty = kafka(&[&[0, 0, 0, 4], &[0; 11], &[1, 0]]);
     let too_large = [&[0x20], &empty[1..]].concat();
     let [other, answer] = offset_fetch(3);
@@ -251,8 +246,7 @@ fn a_message_that_is_larger_than_its_protocol_allows_is_no_success_and_leaves_a_
 }
 
 #[test]
-#[should_panic(expected = "calls vanish")]
-fn known_issue_a_call_behind_a_proxy_header_that_is_cut_leaves_marks() {
+fn a_call_behind_a_proxy_header_that_is_cut_leaves_marks() {
     let second_version = [b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x50", &[0; 80][..]].concat();
     for header in [&b"PROXY TCP6 2001:db8:aaaa:bbbb::1 2001:db8:aaaa:bbbb::2 1 2\r\n"[..], &second_version] {
         for (kept, calls, marks) in [(1000, 1, 0), (50, 0, 2)] {

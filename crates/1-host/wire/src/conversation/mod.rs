@@ -214,14 +214,14 @@ impl Conversation {
         if let Some(inside) = self.inside.take() {
             return self.feed_records(inside, from, chunk, findings);
         }
-        if from == self.client
-            && !std::mem::replace(&mut self.client_has_spoken, true)
-            && let Some(rest) = proxy::header_bytes(chunk.bytes).map(|length| chunk.after(length))
-        {
-            if rest.wire_bytes() > 0 {
-                self.feed(from, &rest, findings);
+        if from == self.client && !std::mem::replace(&mut self.client_has_spoken, true) {
+            match proxy::header_bytes(chunk.bytes).map(|length| chunk.after(length)) {
+                Some(rest) if rest.wire_bytes() > 0 => return self.feed(from, &rest, findings),
+                Some(_) => return,
+                // A request may be behind the cut.
+                None if chunk.missing > 0 && proxy::begins(chunk.bytes) => self.mark_unread(chunk, findings),
+                None => {}
             }
-            return;
         }
         self.review_protocol(from, chunk, findings);
         self.whole &= chunk.missing == 0;

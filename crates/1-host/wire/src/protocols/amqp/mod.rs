@@ -18,7 +18,6 @@ use crate::queues::{AWAITED_MAX, KEYED_BYTES};
 use crate::{Call, Position, Role};
 
 const PROTOCOL_HEADER: &[u8] = b"AMQP\0\0\x09\x01";
-const CHANNELS_MAX: usize = 4096;
 const CONSUMERS_MAX: usize = 4096;
 const PROPERTIES_BYTES_MAX: u64 = 16 << 10;
 
@@ -100,6 +99,7 @@ enum Consumer {
 
 #[derive(Default)]
 pub(super) struct Amqp {
+    /// None is forgotten to save room, since its confirmations would go to other publishes.
     channels: FxHashMap<u16, Channel>,
     /// By a hash of the channel and the consumer's tag.
     consumers: FxHashMap<u64, Consumer>,
@@ -142,9 +142,6 @@ impl Amqp {
         let frame = Frame::read(head.bytes)?;
         let read_bytes = if frame.kind == CONTENT_HEADER { PROPERTIES_BYTES_MAX } else { KEYED_BYTES };
         let payload = &head.wait_for(HEADER_BYTES + frame.payload_bytes.min(read_bytes))?[HEADER_BYTES as usize..];
-        if self.channels.len() >= CHANNELS_MAX {
-            self.lose(role, false, calls);
-        }
         // Those that are still in use show their ways again.
         if self.consumers.len() >= CONSUMERS_MAX {
             self.consumers.clear();

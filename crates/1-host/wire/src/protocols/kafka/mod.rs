@@ -111,7 +111,9 @@ impl Kafka {
             _ = calls.findings.shared::<Topics>().read_commit(&mut Fields { cursor, request });
         }
         if is_answered {
-            require(self.pending.len() < PENDING_MAX)?;
+            if self.pending.len() >= PENDING_MAX {
+                calls.give_up_as_overfull();
+            }
             self.pending.push_back(request);
         }
         if request.key == PRODUCE {
@@ -135,7 +137,10 @@ impl Kafka {
 
     fn begin_response(&mut self, head: &Head, calls: &mut Calls) -> Result<(Walk, u64), Step> {
         let (length, index) = self.answered(head.bytes)?;
-        let index = index.ok_or(Step::Invalid)?;
+        let Some(index) = index else {
+            calls.findings.losses.stray_responses += 1;
+            return Err(Step::Invalid);
+        };
         let request = self.pending[index];
         let mut fields = Fields { cursor: Cursor::new(head.bytes), request };
         fields.take(8)?;
@@ -223,9 +228,16 @@ impl Parser for Kafka {
 
     fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
         let walk = std::mem::take(&mut self.walks[role as usize]);
-        if !walk.is_over() && walk.request.key == [PRODUCE, FETCH][role as usize] {
+        // Between messages, what is lost is a new request, or the oldest one's response.
+        let lost = match role {
+            _ if !walk.is_over() => Some(&walk.request),
+            Role::Client => None,
+            Role::Server => self.pending.front(),
+        };
+        if lost.is_some_and(|request| request.key == [PRODUCE, FETCH][role as usize]) {
             calls.lose_messages(packet_seen);
         }
+        calls.has_unread |= packet_seen && role == Role::Client && walk.is_over();
         calls.abandon_where(|call| role == Role::Server || call.is_unconfirmed_send());
     }
 

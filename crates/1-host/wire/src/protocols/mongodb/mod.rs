@@ -260,9 +260,11 @@ impl Parser for Mongodb {
         }
     }
 
-    fn lose(&mut self, role: Role, _packet_seen: bool, calls: &mut Calls) {
-        if role == Role::Server {
-            calls.abandon_from(0);
+    fn lose(&mut self, role: Role, packet_seen: bool, calls: &mut Calls) {
+        match role {
+            // A message is skipped by its length, so what is lost is never the rest of an open call's.
+            Role::Client => calls.has_unread |= packet_seen,
+            Role::Server => calls.abandon_from(0),
         }
     }
 
