@@ -55,6 +55,8 @@ pub(crate) struct Connection {
     pub active_ns: i64,
     /// When the last bytes that were read in order were seen.
     read_ns: i64,
+    /// Packets have shown it, and not only probes.
+    is_captured: bool,
     pub copies: Copies,
     /// By side, where events have shown them. Such a socket needs no looks.
     pub sockets: [Option<(SocketId, Actor)>; 2],
@@ -114,6 +116,7 @@ impl Connection {
             began_ns: first.time_ns,
             active_ns: first.time_ns,
             read_ns: first.time_ns,
+            is_captured: false,
             copies: Copies::default(),
             sockets: [None; 2],
             turns: [None; 2],
@@ -340,6 +343,7 @@ impl Connection {
             return;
         }
         self.active_ns = segment.time_ns;
+        self.is_captured |= segment.window.is_some();
         if let Phase::Connecting { since_ns, .. } = self.phase {
             self.failure.take_if(|(at_ns, _)| segment.time_ns - *at_ns > REPEAT_NS_MIN);
             if let Some(breakdown) = segment.icmp_error.filter(|_| segment.time_ns - since_ns < REPEAT_NS_MIN) {
@@ -582,6 +586,13 @@ impl Connection {
     pub fn client_with_unseen_calls(&self) -> Option<Instance> {
         let is_channel = || self.conversation.open_calls().any(|call| call.stream() != 0);
         self.owners.filter(|_| self.late_answer.is_cut() && is_channel())?.0.client
+    }
+
+    /// When its last bytes were seen, if a call is open that only packets can end.
+    #[cfg(target_os = "linux")]
+    pub fn awaiting_since_ns(&self) -> Option<i64> {
+        let is_awaiting = self.conversation.open_calls().any(|call| call.for_client || call.for_server);
+        (self.is_captured && self.phase == Phase::Open && is_awaiting).then_some(self.read_ns)
     }
 
     fn is_client_waiting(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Whose a connection's ends are.
 
 use reqpath_probe::Event;
-use reqpath_records::{Endpoint, Instance, Span};
+use reqpath_records::{Endpoint, Instance, Kind, Span};
 
 /// One connection. Its first sequence number, if that was seen, tells it from others between the same ports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +68,16 @@ pub(crate) struct Queue {
     pub is_stalled: bool,
 }
 
+/// What a socket shows of its connection's server.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+pub(crate) enum Speech {
+    /// When it last sent data, or else the connection opened.
+    Last { ago_ns: i64 },
+    /// No answer can come any more.
+    Over,
+}
+
 pub(crate) trait Identity {
     /// `opened` is false for a mere attempt to connect.
     fn owners(&mut self, client: End, server: End, opened: bool) -> Owners;
@@ -105,6 +115,12 @@ pub(crate) trait Identity {
 
     /// What a socket has received that its process has not read, likewise. Its own endpoint comes first.
     fn unread_bytes(&mut self, _ends: [Endpoint; 2]) -> Option<u32> {
+        None
+    }
+
+    /// By the socket at one end, likewise.
+    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+    fn server_speech(&mut self, _ends: [Endpoint; 2], _end: Kind) -> Option<Speech> {
         None
     }
 

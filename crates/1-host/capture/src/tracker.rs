@@ -1,6 +1,8 @@
 //! All connections in view, within a fixed amount of memory, and their spans.
 
 mod attempts;
+#[cfg(target_os = "linux")]
+mod drops;
 mod events;
 mod routing;
 #[cfg(test)]
@@ -60,6 +62,8 @@ pub(crate) struct Tracker<I> {
     unsent: Unsent,
     stranded: Stranded,
     departures: Departures,
+    #[cfg(target_os = "linux")]
+    drops: drops::Drops,
     /// When the attempts with these numbers were left. Their SYNs may still be waiting for a neighbour.
     abandoned: Recent<u32, i64, ATTEMPTS_MAX>,
     /// What began the connections whose other side has not shown: a SYN, by its number, or else data, by the number
@@ -124,6 +128,8 @@ impl<I: Identity> Tracker<I> {
             unsent: Unsent::default(),
             stranded: Stranded::default(),
             departures: Departures::default(),
+            #[cfg(target_os = "linux")]
+            drops: Default::default(),
             abandoned: Recent::default(),
             first_packets: HashMap::default(),
             sightings: Sightings::default(),

@@ -289,6 +289,7 @@ impl Capture {
             let until_ns = self.clock.now_ns();
             self.tracker.cutter.count("kernel_dropped_packets", dropped);
             self.tracker.cutter.declare(Loss::of_host(from_ns, until_ns));
+            self.tracker.note_drop(from_ns..until_ns);
             self.has_dropped = true;
         }
         Ok(())
@@ -307,6 +308,7 @@ impl Capture {
                 polling.find_unsent_attempts(&mut self.tracker, &self.interfaces.indexes, self.clock)
             }
         }
+        self.tracker.review_drops(self.handled_ns, || self.clock.now_ns());
         let mut report = cut(&mut self.tracker, self.handled_ns);
         report.batch.addresses = self.tracker.identity.addresses();
         let (from_ns, until_ns) = (self.reported_ns, self.clock.now_ns());

@@ -15,7 +15,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use reqpath_probe::Newcomers;
-use reqpath_records::{Endpoint, Instance, Name, Span};
+use reqpath_records::{Endpoint, Instance, Kind, Name, Span};
 use socket2::Socket;
 
 use super::actors::Actors;
@@ -30,7 +30,7 @@ use super::servers::Servers;
 use super::sockets::Found;
 use super::{processes, remember, ring};
 use crate::Rules;
-use crate::identity::{Actor, End, Identity, Owners, Pair, Queue};
+use crate::identity::{Actor, End, Identity, Owners, Pair, Queue, Speech};
 use crate::packet::{Link, Packet};
 
 const FIRST_ANSWER_RESERVE: f64 = 0.9;
@@ -381,6 +381,10 @@ impl Identity for HostOwners {
 
     fn unread_bytes(&mut self, [own, peer]: [Endpoint; 2]) -> Option<u32> {
         self.state.lock().census.idle_look(own)?.unread_bytes(own, peer)
+    }
+
+    fn server_speech(&mut self, [own, peer]: [Endpoint; 2], end: Kind) -> Option<Speech> {
+        self.state.lock().census.spare_look(own)?.server_speech(own, peer, end)
     }
 
     fn datagram_owners(&mut self, pair: Pair, asker: Option<Actor>) -> Owners {

@@ -6,13 +6,13 @@ use std::io::{self, Read};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use nix::sched::{CloneFlags, setns};
-use reqpath_records::Endpoint;
+use reqpath_records::{Endpoint, Kind, MILLISECOND_NS};
 use socket2::Socket;
 
 use super::interfaces;
 use super::netlink::{self, HEADER_BYTES};
 use super::ring::word;
-use crate::identity::Queue;
+use crate::identity::{Queue, Speech};
 
 pub(super) const SOCK_DIAG_BY_FAMILY: u16 = 20;
 pub(super) const TCP_ESTABLISHED: u8 = 1;
@@ -39,6 +39,11 @@ const ANSWER_TIMER_MS: usize = HEADER_BYTES + 52;
 const ANSWER_UNREAD: usize = HEADER_BYTES + 56;
 const ANSWER_UNACKNOWLEDGED: usize = HEADER_BYTES + 60;
 const ANSWER_INODE: usize = HEADER_BYTES + 68;
+const ANSWER_ATTRIBUTES: usize = HEADER_BYTES + 72;
+/// The attribute that holds a `struct tcp_info`, and offsets into that.
+const INET_DIAG_INFO: u16 = 2;
+const INFO_SENT_MS_AGO: usize = 44;
+const INFO_RECEIVED_MS_AGO: usize = 52;
 
 /// What has become of a connection's socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,6 +140,20 @@ impl Sockets {
         self.ask(local, remote, |answer| (answer[ANSWER_STATE] != TCP_LISTEN).then(|| word(answer, ANSWER_UNREAD)))?
     }
 
+    pub fn server_speech(&self, local: Endpoint, remote: Endpoint, end: Kind) -> Option<Speech> {
+        let read = |answer: &[u8]| match (answer[ANSWER_STATE], word(answer, ANSWER_INODE), end) {
+            (TCP_CLOSE_WAIT, _, Kind::Client) | (TCP_LISTEN, ..) => Some(Speech::Over),
+            (TCP_ESTABLISHED | TCP_CLOSE_WAIT | TCP_SYN_RECV, ..) | (_, 1.., _) => {
+                let offset = if end == Kind::Client { INFO_RECEIVED_MS_AGO } else { INFO_SENT_MS_AGO };
+                let info = netlink::value(answer.get(ANSWER_ATTRIBUTES..)?, INET_DIAG_INFO)
+                    .filter(|info| info.len() >= offset + 4)?;
+                Some(Speech::Last { ago_ns: i64::from(word(info, offset)) * MILLISECOND_NS })
+            }
+            _ => Some(Speech::Over),
+        };
+        self.ask_for(1 << (INET_DIAG_INFO - 1), local, remote, read).unwrap_or(Some(Speech::Over))
+    }
+
     /// The connections with these local and remote ports, of which zero fits any. The kernel walks its whole table.
     pub fn list(&self, local_port: u16, remote_port: u16) -> Vec<Listed> {
         let mut listed = Vec::new();
@@ -157,7 +176,7 @@ impl Sockets {
         // A socket of IPv6 may hold a connection of IPv4.
         for any in [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()] {
             let [local, remote] = [local_port, remote_port].map(|port| Endpoint::new(any, port));
-            netlink::dump(&self.kernel, &request(local, remote, 0, states, libc::NLM_F_DUMP), |answer| {
+            netlink::dump(&self.kernel, &request(local, remote, 0, states, 0, libc::NLM_F_DUMP), |answer| {
                 if is_socket(answer) {
                     take(answer);
                 }
@@ -170,10 +189,20 @@ impl Sockets {
     }
 
     fn ask<T>(&self, local: Endpoint, remote: Endpoint, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        self.ask_for(0, local, remote, read)
+    }
+
+    fn ask_for<T>(
+        &self,
+        extensions: u8,
+        local: Endpoint,
+        remote: Endpoint,
+        read: impl FnOnce(&[u8]) -> T,
+    ) -> Option<T> {
         let mut answer = [0; 1024];
         let is_on = |interface| {
             // The kernel has answered by the time that `send` returns.
-            self.kernel.send(&request(local, remote, interface, CONNECTION_STATES, 0)).is_ok()
+            self.kernel.send(&request(local, remote, interface, CONNECTION_STATES, extensions, 0)).is_ok()
                 && (&self.kernel).read(&mut answer).is_ok_and(|length| is_socket(&answer[..length]))
         };
         // One that is bound to a device is found only by that, and any other by every interface.
@@ -201,7 +230,14 @@ impl Listed {
 }
 
 /// A `struct inet_diag_req_v2`.
-fn request(local: Endpoint, remote: Endpoint, interface: u32, states: u32, flags: libc::c_int) -> Vec<u8> {
+fn request(
+    local: Endpoint,
+    remote: Endpoint,
+    interface: u32,
+    states: u32,
+    extensions: u8,
+    flags: libc::c_int,
+) -> Vec<u8> {
     let is_ipv4 = local.ip().is_ipv4();
     let address = |mut endpoint: Endpoint| {
         endpoint.octets.rotate_left(if is_ipv4 { 12 } else { 0 });
@@ -210,7 +246,7 @@ fn request(local: Endpoint, remote: Endpoint, interface: u32, states: u32, flags
     let family = if is_ipv4 { libc::AF_INET } else { libc::AF_INET6 };
     let no_cookie = [0xff; 8];
     let parts: [&[u8]; _] = [
-        &[family as u8, libc::IPPROTO_TCP as u8, 0, 0],
+        &[family as u8, libc::IPPROTO_TCP as u8, extensions, 0],
         // Only a list heeds these.
         &states.to_ne_bytes(),
         &local.port.to_be_bytes(),
@@ -221,4 +257,38 @@ fn request(local: Endpoint, remote: Endpoint, interface: u32, states: u32, flags
         &no_cookie,
     ];
     netlink::request(SOCK_DIAG_BY_FAMILY, flags, &parts)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn both_sockets_tell_when_the_server_last_spoke_and_that_it_has_closed() {
+        let (sockets, listener) = (Sockets::open().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let [from, to] = [client.local_addr(), client.peer_addr()].map(|it| it.unwrap().to_string().parse().unwrap());
+        let look = || [sockets.server_speech(from, to, Kind::Client), sockets.server_speech(to, from, Kind::Server)];
+        let ago_ms = || {
+            look().map(|speech| match speech {
+                Some(Speech::Last { ago_ns }) => ago_ns / MILLISECOND_NS,
+                other => panic!("{other:?}"),
+            })
+        };
+        std::thread::sleep(Duration::from_millis(100));
+        client.write_all(b"?").unwrap();
+        assert!(ago_ms().iter().all(|&ms| ms >= 80), "a request is no answer");
+
+        let (mut server, answered) = (listener.accept().unwrap().0, std::time::Instant::now());
+        server.read_exact(&mut [0]).and_then(|()| server.write_all(b"!")).unwrap();
+        client.read_exact(&mut [0]).unwrap();
+        assert!(ago_ms().iter().all(|&ms| ms <= answered.elapsed().as_millis() as i64 + 20));
+
+        server.shutdown(std::net::Shutdown::Write).unwrap();
+        assert_eq!((client.read(&mut [0]).unwrap(), look()[0]), (0, Some(Speech::Over)));
+    }
 }

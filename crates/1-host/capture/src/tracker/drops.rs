@@ -1,0 +1,198 @@
+//! Calls whose answers the kernel may have dropped. If their connections then close unseen or stay idle, no packet tells of
+//! that, and they would pass for hangs. Real hangs must stay open, so their sockets are asked.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use foldhash::HashMap;
+use reqpath_records::{Kind, MILLISECOND_NS, SECOND_NS, Stuck};
+
+use super::{RING_LAG_NS, Tracker};
+use crate::connection::Ends;
+use crate::identity::{Identity, Speech};
+
+/// Packets that are this near to when a drop was counted come from after it.
+const CAUGHT_UP_NS: i64 = 3 * RING_LAG_NS;
+/// Most calls end by themselves sooner, and cost no look.
+const QUIET_NS_MIN: i64 = Stuck::AFTER_NS / 2;
+/// A socket's times count in ticks of up to 10 ms.
+const TICKS_NS: i64 = 30 * MILLISECOND_NS;
+/// Looks have a budget. A socket that none has reached by then is taken to be out of view.
+const LOOKS_NS_MAX: i64 = SECOND_NS;
+
+#[derive(Default)]
+pub(super) struct Drops {
+    /// The times within which packets were dropped, until the handled ones get there.
+    ahead: VecDeque<Range<i64>>,
+    doubted: HashMap<Ends, Doubt>,
+}
+
+struct Doubt {
+    /// No packet was dropped before this.
+    from_ns: i64,
+    /// When its connection's last bytes were seen. Later ones show by their numbers what is missing.
+    read_ns: i64,
+    /// When its socket was first looked for in vain, and first found to await no answer.
+    looked_ns: Option<i64>,
+    over_ns: Option<i64>,
+}
+
+impl<I: Identity> Tracker<I> {
+    pub fn note_drop(&mut self, times_ns: Range<i64>) {
+        self.drops.ahead.push_back(times_ns);
+    }
+
+    /// Gives no end to the calls that may have ended unseen. Sockets are seen at the `clock`'s time, ahead of the packets.
+    pub fn review_drops(&mut self, now_ns: i64, clock: impl Fn() -> i64) {
+        self.doubt_open_calls(now_ns);
+        let mut over = Vec::new();
+        self.drops.doubted.retain(|ends, doubt| {
+            let connection = self.connections.get_mut(ends).filter(|it| it.awaiting_since_ns() == Some(doubt.read_ns));
+            let Some(connection) = connection else { return false };
+            if now_ns - doubt.read_ns < QUIET_NS_MIN {
+                return true;
+            }
+            let client = connection.conversation.client();
+            let (side, end) = match connection.owners(&mut self.identity).server {
+                Some(_) => (client.other(), Kind::Server),
+                None => (client, Kind::Client),
+            };
+            match self.identity.server_speech(connection.view(side), end) {
+                None if now_ns - *doubt.looked_ns.get_or_insert(now_ns) < LOOKS_NS_MAX => return true,
+                // In both cases its last packets may be yet to be handled.
+                Some(Speech::Over) if *doubt.over_ns.get_or_insert_with(&clock) - now_ns > CAUGHT_UP_NS => return true,
+                Some(Speech::Last { ago_ns }) if clock() - ago_ns > now_ns - TICKS_NS => return true,
+                Some(Speech::Last { ago_ns }) if clock() - ago_ns < doubt.from_ns - TICKS_NS => {}
+                _ => over.push(*ends),
+            }
+            false
+        });
+        over.sort_unstable();
+        over.into_iter().for_each(|ends| _ = self.remove(ends));
+    }
+
+    fn doubt_open_calls(&mut self, now_ns: i64) {
+        let reached = self.drops.ahead.partition_point(|it| it.end - CAUGHT_UP_NS <= now_ns);
+        let reached = Vec::from_iter(self.drops.ahead.drain(..reached));
+        let Some((first, last)) = reached.first().zip(reached.last()) else { return };
+        // The ring of an agent that was paused has gone on filling for a while.
+        let seen_ns = self.connections.values().filter_map(|it| it.awaiting_since_ns());
+        let from_ns = seen_ns.filter(|&ns| ns < first.end - CAUGHT_UP_NS).fold(first.start, i64::max);
+        for (ends, connection) in &self.connections {
+            if let Some(read_ns) = connection.awaiting_since_ns().filter(|&ns| ns < last.end)
+                && self.drops.doubted.get(ends).is_none_or(|doubt| doubt.read_ns != read_ns)
+            {
+                self.drops.doubted.insert(*ends, Doubt { from_ns, read_ns, looked_ns: None, over_ns: None });
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use reqpath_records::{Endpoint, Instance};
+    use reqpath_wire::Names;
+
+    use super::*;
+    use crate::Options;
+    use crate::identity::{End, Owners};
+    use crate::packet::Segment;
+
+    /// Every client is this host's, and its socket shows this.
+    struct Sockets(Option<Speech>);
+
+    impl Identity for Sockets {
+        fn owners(&mut self, _: End, _: End, _: bool) -> Owners {
+            Owners { client: Some(Instance::named("host", "shop", "shop-1")), ..Owners::default() }
+        }
+
+        fn server_speech(&mut self, _: [Endpoint; 2], _: Kind) -> Option<Speech> {
+            self.0
+        }
+
+        fn listens(&mut self, _: Endpoint) -> bool {
+            false
+        }
+    }
+
+    const REQUEST: &[u8] = b"GET / HTTP/1.1\r\n\r\n";
+
+    fn sent(ends: [&str; 2], payload: &'static [u8], ack: usize, time_ms: i64) -> Segment<'static> {
+        let empty = Segment::of_socket(ends.map(|end| end.parse().unwrap()), 0, time_ms * MILLISECOND_NS);
+        Segment { payload, ack: Some(ack as u32), window: Some(1000), ..empty }
+    }
+
+    fn request(time_ms: i64) -> Segment<'static> {
+        sent(["10.0.0.1:40000", "10.0.0.9:80"], REQUEST, 0, time_ms)
+    }
+
+    /// Packets were dropped at some time from second 10 to 20.
+    fn after_drop(request: Segment, speech: Option<Speech>) -> Tracker<Sockets> {
+        let options = Options::new("host".into());
+        let mut tracker = Tracker::new(&options, Sockets(speech), Names::new(&options.rules.routes()), 0);
+        tracker.handle_segment(&request);
+        tracker.note_drop(10 * SECOND_NS..20 * SECOND_NS);
+        tracker
+    }
+
+    /// The number of open spans, and the ends of the others. Looks are at second 20.1 or later.
+    fn cut(tracker: &mut Tracker<Sockets>, time_ms: i64) -> (usize, Vec<Option<i64>>) {
+        tracker.review_drops(time_ms * MILLISECOND_NS, || (time_ms.max(20_000) + 100) * MILLISECOND_NS);
+        let batch = tracker.cut(time_ms * MILLISECOND_NS).batch;
+        assert!(batch.spans.iter().all(|span| span.error != Some(true)));
+        (batch.open.len(), batch.spans.iter().map(|span| span.end_ns).collect())
+    }
+
+    fn spoke_at(time_ms: i64) -> Option<Speech> {
+        Some(Speech::Last { ago_ns: (20_100 - time_ms) * MILLISECOND_NS })
+    }
+
+    #[test]
+    fn a_call_that_was_answered_in_a_drop_does_not_stay_open() {
+        for speech in [Some(Speech::Over), spoke_at(13_001), spoke_at(19_000)] {
+            assert_eq!(cut(&mut after_drop(request(13_000), speech), 20_000), (0, vec![None]));
+        }
+    }
+
+    #[test]
+    fn one_that_hangs_through_a_drop_does() {
+        for asked_ms in [5_000, 13_000] {
+            let mut tracker = after_drop(request(asked_ms), spoke_at(asked_ms.min(9_000) + 1));
+            assert_eq!([20_000, 30_000].map(|time_ms| cut(&mut tracker, time_ms).0), [1, 1]);
+        }
+    }
+
+    #[test]
+    fn an_answer_that_is_still_in_the_ring_is_waited_for() {
+        for (speech, cut_ms, answered_ms) in [(Some(Speech::Over), 12_000, 12_500), (spoke_at(20_050), 20_000, 20_050)]
+        {
+            let mut tracker = after_drop(request(9_000), speech);
+            assert_eq!(cut(&mut tracker, cut_ms), (1, vec![]));
+            let answer = b"HTTP/1.1 204 No Content\r\n\r\n";
+            tracker.handle_segment(&sent(["10.0.0.9:80", "10.0.0.1:40000"], answer, REQUEST.len(), answered_ms));
+            assert_eq!(cut(&mut tracker, 21_000), (0, vec![Some(answered_ms * MILLISECOND_NS)]));
+        }
+    }
+
+    #[test]
+    fn so_is_a_close_while_the_agent_is_seconds_behind() {
+        let mut tracker = after_drop(request(13_000), Some(Speech::Over));
+        let kept = [20, 22, 23].map(|second| {
+            tracker.review_drops(second * SECOND_NS, || (second + 3) * SECOND_NS);
+            tracker.connections.len()
+        });
+        assert_eq!(kept, [1, 1, 0]);
+    }
+
+    #[test]
+    fn a_socket_out_of_view_is_given_a_second() {
+        let mut tracker = after_drop(request(13_000), None);
+        assert_eq!([20_000, 20_500, 21_000].map(|time_ms| cut(&mut tracker, time_ms).0), [1, 1, 0]);
+    }
+
+    #[test]
+    fn a_call_that_only_probes_show_loses_nothing_in_the_ring() {
+        let mut tracker = after_drop(Segment { window: None, ..request(13_000) }, Some(Speech::Over));
+        assert_eq!(cut(&mut tracker, 20_000), (1, vec![]));
+    }
+}

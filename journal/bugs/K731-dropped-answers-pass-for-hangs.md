@@ -1,0 +1,21 @@
+# K731: a paused agent got its healthy service accused
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After an agent's pause of 10 s, the overview was sure that its service held 5 requests open, in 4 of 4 runs. An incident lasted 9 minutes, and about 20 spans stayed in no trace.
+
+**Cause.** The kernel dropped the calls' answers and closes. Only a later packet of a connection showed that bytes were missing, so calls on connections that closed unseen, or went idle, stayed open.
+
+**Fix.** Once the packets have caught up with a drop, each call that spans it and has been quiet for a second has its socket asked (`tracker/drops.rs`). If that has closed, or its server has sent data since the drop began, the call gets no end.
+
+| Weighed on paper | Why not |
+| --- | --- |
+| End every call that spans a drop | A real hang would vanish at the first dropped packet |
+| Have verdicts pass over such calls | The same, and their traces would still wait 15 minutes |
+| Ask only whether the socket is there | A pool's idle connection is |
+
+**Tests.** Those in `drops.rs`, and `both_sockets_tell_when_the_server_last_spoke_and_that_it_has_closed`. The tester's scene is calm with nothing pending, once with probes and once without.
+In another, ten kept connections went idle in the drop while five requests hung through it. 13 spans stayed pending before, and none now. The five kept their true 35 s.
+
+**Cost and limits.** One look at a socket for each such call. A real hang also gets no end if it spans a drop and its socket is out of view or under a translated address, or if its connection opened or was last answered just as the drop began.
+By reading, an attempt to connect whose answer alone is dropped can still pass for a timeout.
