@@ -315,10 +315,11 @@ impl Pulse {
     }
 
     /// The hosts of which more of the period than this is missing, though their agents are not silent.
-    fn uncaptured(&self, period: Period, tolerated_ms: i64) -> Option<String> {
+    fn uncaptured(&self, period: Period, tolerated_ms: i64, tolerated_lag_ms: u64) -> Option<String> {
         let stops = self.absences.iter().filter(|(_, state, _)| *state == AgentState::Stopped);
         // An agent that has only just stopped is no further behind than a late one.
-        let stops = stops.filter(|(.., gap)| gap.length_ms() > BLIND_LAG_MS as i64).map(|&(host, _, gap)| (host, gap));
+        let stops =
+            stops.filter(|(.., gap)| gap.length_ms() > tolerated_lag_ms as i64).map(|&(host, _, gap)| (host, gap));
         let gaps = worst_host(self.gaps.iter().copied().chain(stops), period, tolerated_ms);
         let losses = || worst_host(self.losses.iter().copied(), period, tolerated_ms);
         let doubt = |host| if self.restarted.contains(&host) { "no agent ran, or " } else { "" };
@@ -346,7 +347,7 @@ impl Pulse {
                 "an agent is late".into()
             }
             () if self.absences.iter().any(is_silent) => "an agent was silent".into(),
-            () => return self.uncaptured(period, BLIND_GAP_MS.min(period.length_ms() / 2)),
+            () => return self.uncaptured(period, BLIND_GAP_MS.min(period.length_ms() / 2), BLIND_LAG_MS),
         };
         Some(why)
     }
@@ -374,7 +375,7 @@ impl Pulse {
             agents(&self.late_by_ms, "late by", true),
             agents(&self.silent_for_ms, "silent for", false),
             rollup.and_then(silences),
-            self.uncaptured(period, 0).or_else(|| self.cut_off(period)),
+            self.uncaptured(period, 0, USUAL_LAG_MS).or_else(|| self.cut_off(period)),
             self.undecided(period),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
             self.unknown.then(|| "the cluster's status is out of reach".to_owned()),

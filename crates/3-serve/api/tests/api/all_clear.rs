@@ -791,6 +791,24 @@ async fn old_gaps_retired_hosts_and_slight_lateness_are_calm() {
 }
 
 #[tokio::test]
+async fn an_agent_that_has_just_stopped_makes_answers_partial_as_a_late_one_does() {
+    let traces = incident(|_, _| [home()]);
+    for (health, is_partial) in [
+        (Amended(|it| absent(it, AgentState::Stopped, 1)), false),
+        (Amended(|it| absent(it, AgentState::Stopped, 5)), true),
+        (Amended(|it| absent(it, AgentState::Stopped, 14)), true),
+    ] {
+        let routes = reqpath_api::router(Arc::new(MemoryTraces::new([])), Arc::new(health));
+        let found = Server::of(routes)
+            .await
+            .json(&format!("/api/v1/traces?since={}&until={NOW_NS}", NOW_NS - SECOND_NS), 200)
+            .await;
+        assert_eq!(found["coverage"]["partial_because"].to_string().contains("nothing was captured"), is_partial);
+    }
+    assert_eq!(outline(&traces, Amended(|it| absent(it, AgentState::Stopped, 5))).await, "Calm");
+}
+
+#[tokio::test]
 async fn no_id_is_denied_while_a_request_hangs() {
     fn open(status: &mut Status, ago_s: [i64; 2]) {
         let [from_ns, until_ns] = ago_s.map(|ago_s| NOW_NS - ago_s * SECOND_NS);
