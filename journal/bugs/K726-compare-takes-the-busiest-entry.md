@@ -6,8 +6,16 @@
 
 **Cause.** Entries were ranked by their requests alone. And a consumer counted as a request, so it outranked users who have an agent.
 
-**Fix.** The other set is surveyed too. Entries that fail more come first, then those that are slower, and then those that are better, each by the test that the calls get. Messages rank with background work.
+**Fix.** The other set is surveyed too, and entries rank by their harm in all: added failures, and a quarter of one for each doubling of a request's time or spans.
+Each rise must pass the test that the calls get. To displace the busiest entry, time or spans must also grow by a fifth. Probes have no harm, and harmed requests come before background work and messages.
 
-**Test.** `a_release_is_compared_at_the_entry_that_it_changed_though_another_is_busier`. On the tester's live shop both commands then found the failures.
+**What failed.** The first fix ranked by the kind of change alone, above share and purpose. An independent tester (a model) found that a side entry then outranked the harmed main route, where the build before was right:
 
-**Cost.** One more sample of 2,000 summaries. By arithmetic, an entry needs about 2% of the requests for 30% of failures to show in it. One that only makes other calls, in the same time, is not preferred.
+- `/orders` made 5 calls for 1, and `/healthz` gave 503 for its first 8 s. It compared `/healthz`.
+- The main route tripled its calls, in 15% more time. It compared a route with 8% of the requests whose time drifted by 20%, and found no difference.
+
+**Tests.** `a_release_is_compared_at_the_entry_that_it_changed_though_another_is_busier`, `a_release_is_not_compared_at_a_probe_that_fails_while_it_warms_up`,
+`a_release_is_compared_at_its_harmed_main_route_though_a_rare_one_changes_too`, `a_release_is_compared_at_the_route_that_it_fails_though_a_busier_one_drifts`.
+
+**Cost.** One more sample of 2,000 summaries. By arithmetic, an entry needs about 2% of the requests for 30% of failures to show in it.
+One that only got better, or makes as many calls to others in the same time, is not preferred, so the roll-back of that release is compared at the busiest entry. The weight of a quarter is a judgement, and was not measured.

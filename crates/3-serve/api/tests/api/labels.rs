@@ -7,7 +7,7 @@ use reqpath_records::{Callee, HashKey, Instance, Labels, MILLISECOND_NS, Protoco
 use reqpath_store::MemoryTraces;
 use serde_json::{Value, json};
 
-use crate::scene::{hop, play};
+use crate::scene::{Hop, hop, play};
 use crate::support::{Cluster, Request, START_NS, Server, traffic};
 
 const RELEASE_S: i64 = 940;
@@ -324,28 +324,71 @@ async fn no_id_is_denied_beside_traces_from_before_the_first_key() {
     }
 }
 
+/// The entry at which a scene's release is compared, and whether a call differs there. Its version must give the same.
+async fn compared_at(scene: impl Fn(bool, i64) -> Vec<Hop>) -> (String, bool) {
+    let mut traces = play(800..1000, |tick| scene(tick >= 10 * RELEASE_S, tick));
+    for span in traces.iter_mut().map(|trace| &mut trace.spans[0]) {
+        let version = if span.start_ns >= START_NS + RELEASE_S * SECOND_NS { "2" } else { "1" };
+        span.span.facts.labels = Labels::new([("version", version)]);
+    }
+    let server = Server::with(&traces, Cluster::default()).await;
+    let ask = async |by: &str| {
+        let compared = server.json(&format!("/api/v1/compare?by={by}"), 200).await;
+        let differs = compared["headline"] != "No call differs by more than chance";
+        (compared["entry"]["method"].as_str().unwrap().to_owned(), differs)
+    };
+    let by_release = ask("release").await;
+    assert_eq!(by_release, ask("label&with=version=2").await);
+    by_release
+}
+
 #[tokio::test]
 async fn a_release_is_compared_at_the_entry_that_it_changed_though_another_is_busier() {
     for (fails, added_ms, expected) in
         [(true, 0, "POST /orders"), (false, 30, "POST /orders"), (false, 0, "GET /prices")]
     {
-        let mut traces = play(800..1000, |tick| {
-            let is_new = tick >= 10 * RELEASE_S;
+        let scene = |is_new: bool, tick: i64| {
             let order = hop("web", "POST /orders", 9 + tick % 5 + if is_new { added_ms } else { 0 });
             let prices = hop("web", "GET /prices", 3 + tick % 3);
-            [prices.clone(), prices.clone(), prices, order.failing_if(fails && is_new && tick % 3 == 0)]
-        });
-        for span in traces.iter_mut().map(|trace| &mut trace.spans[0]) {
-            let version = if span.start_ns >= START_NS + RELEASE_S * SECOND_NS { "2" } else { "1" };
-            span.span.facts.labels = Labels::new([("version", version)]);
-        }
-        let server = Server::with(&traces, Cluster::default()).await;
-        for by in ["release", "label&with=version=2"] {
-            let compared = server.json(&format!("/api/v1/compare?by={by}"), 200).await;
-            let differs = compared["headline"] != "No call differs by more than chance";
-            assert_eq!((&compared["entry"]["method"], differs), (&json!(expected), fails || added_ms > 0), "{by}");
-        }
+            vec![prices.clone(), prices.clone(), prices, order.failing_if(fails && is_new && tick % 3 == 0)]
+        };
+        assert_eq!(compared_at(scene).await, (expected.into(), fails || added_ms > 0));
     }
+}
+
+#[tokio::test]
+async fn a_release_is_not_compared_at_a_probe_that_fails_while_it_warms_up() {
+    for calls in [5, 1] {
+        let scene = |is_new: bool, tick: i64| {
+            let stock = vec![hop("stock", "GET /stock", 12); if is_new { calls } else { 1 }];
+            let order = hop("web", "GET /orders", 25 + tick % 5).calling(stock);
+            let probe = hop("web", "GET /healthz", 1).failing_if(is_new && tick < 10 * (RELEASE_S + 8));
+            vec![order.clone(), order, probe]
+        };
+        assert_eq!(compared_at(scene).await, ("GET /orders".into(), calls > 1));
+    }
+}
+
+#[tokio::test]
+async fn a_release_is_compared_at_its_harmed_main_route_though_a_rare_one_changes_too() {
+    for (calls, added_ms, prices_ms) in [(3, 15, 13), (3, 0, 13), (1, 15, 13), (3, 0, 1)] {
+        let scene = |is_new: bool, tick: i64| {
+            let (calls, added_ms, prices_ms) = if is_new { (calls, added_ms, prices_ms) } else { (1, 0, 10) };
+            let stock = vec![hop("stock", "GET /stock", 8); calls];
+            let order = hop("web", "GET /orders", 100 + tick % 5 + added_ms).calling(stock).in_parallel();
+            vec![if tick % 12 == 0 { hop("web", "GET /prices", prices_ms) } else { order }]
+        };
+        assert_eq!(compared_at(scene).await, ("GET /orders".into(), true), "{calls} calls, {added_ms} ms");
+    }
+}
+
+#[tokio::test]
+async fn a_release_is_compared_at_the_route_that_it_fails_though_a_busier_one_drifts() {
+    let scene = |is_new: bool, tick: i64| {
+        let prices = hop("web", "GET /prices", if is_new { 22 } else { 20 });
+        vec![prices.clone(), prices.clone(), prices, hop("web", "POST /orders", 9).failing_if(is_new && tick % 3 == 0)]
+    };
+    assert_eq!(compared_at(scene).await, ("POST /orders".into(), true));
 }
 
 #[tokio::test]

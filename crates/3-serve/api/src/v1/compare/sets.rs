@@ -2,9 +2,11 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::f64::consts::LN_2;
 
 use reqpath_blame::topic;
 use reqpath_records::{Exchange, Kind, Labels, MILLISECOND_NS, Trace, TraceId};
+use reqpath_store::figures::is_probe;
 use reqpath_store::{Filter, Operation, Sample, Search, TraceSummary};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -28,8 +30,11 @@ const SLOW_MIN: usize = 20;
 /// A time that is this near to a release means that release.
 const NEAR_NS: u64 = 1_000_000_000;
 const ENTRIES_MAX: usize = 20;
-/// An entry's time differs if its logarithm does by this much, which is about a fifth. Less is the drift of a busy machine.
-const TIME_SHIFT_MIN: f64 = 0.2;
+/// To displace the busiest entry, the logarithm of another's time or spans must grow by this much, which is about a fifth.
+/// Less is the drift of a busy machine.
+const GROWTH_MIN: f64 = 0.2;
+/// So many requests whose time or spans have doubled weigh as much as one that fails.
+const DOUBLINGS_PER_FAILURE: f64 = 4.0;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ComparedSet {
@@ -191,14 +196,19 @@ pub(super) async fn draw(
     let seeks_bound = query.by == Contrast::Slow && query.slower_than.is_none();
     let survey = sources.traces.draw(&wanted[0].filter, SURVEYED).await?.noting(unread);
     let mut ranked = rank_entries(&survey.traces, seeks_bound);
-    if matches!(query.by, Contrast::Release | Contrast::Label) && ranked.len() > 1 {
-        let others = sources.traces.draw(&wanted[1].filter, SURVEYED).await?.noting(unread);
-        ranked.sort_by_cached_key(|&(entry, ..)| Reverse(change_at(entry, [&survey.traces, &others.traces])));
-    }
     if query.by != Contrast::Slow && ranked.len() > 1 {
         let comparable =
             first_comparable(sources, ranked.iter().map(|it| it.0).collect(), &wanted[1].filter, unread).await?;
         ranked[..=comparable].rotate_right(1);
+    }
+    if matches!(query.by, Contrast::Release | Contrast::Label) && ranked.len() > 1 {
+        let others = sources.traces.draw(&wanted[1].filter, SURVEYED).await?.noting(unread);
+        let busiest = ranked[0].0;
+        ranked.sort_by_cached_key(|&(entry, ..)| {
+            let growth_min = if entry == busiest { 0.0 } else { GROWTH_MIN };
+            let harm = harm_at(entry, [&survey.traces, &others.traces], growth_min).ceil() as u64;
+            Reverse((harm > 0 && is_request(entry), harm))
+        });
     }
     if let Some((entry, _, durations_ns)) = ranked.first() {
         for Wanted { filter, .. } in &mut wanted {
@@ -237,28 +247,27 @@ pub(super) async fn draw(
     })
 }
 
-/// What sets an entry's requests apart from its others, the gravest last.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Change {
-    Quicker,
-    FailsLess,
-    Slower,
-    FailsMore,
-}
-
-fn change_at(entry: Operation, sets: [&[TraceSummary]; 2]) -> Option<Change> {
-    let has_risen = |figure: fn(&TraceSummary) -> Option<f64>, by_min| {
+/// How much worse an entry's requests are in the first set, in all, counted in failures. A probe harms nobody.
+fn harm_at(entry: Operation, sets: [&[TraceSummary]; 2], growth_min: f64) -> f64 {
+    if is_probe(entry.method) {
+        return 0.0;
+    }
+    let total_rise = |figure: fn(&TraceSummary) -> Option<f64>, by_min| {
         let values = sets.map(|set| Vec::from_iter(set.iter().filter(|it| it.entry == entry).filter_map(figure)));
         let counts = values.each_ref().map(|values| values.len() as f64);
         let mut moments = [Moments::default(); 2];
         moments.iter_mut().zip(&values).for_each(|(sum, values)| values.iter().for_each(|&value| sum.add(value)));
         let mean = |set: usize| values[set].iter().sum::<f64>() / counts[set];
-        Moments::differ(moments, counts, by_min).then(|| mean(0) > mean(1))
+        if Moments::differ(moments, counts, by_min) { (mean(0) - mean(1)).max(0.0) * counts[0] } else { 0.0 }
     };
-    let failures = has_risen(|it| Some(f64::from(it.failure.is_some())), ERRORS_MIN);
-    let time = has_risen(|it| Some((it.duration_ns?.max(1) as f64).ln()), TIME_SHIFT_MIN);
-    let failures = failures.map(|has_risen| if has_risen { Change::FailsMore } else { Change::FailsLess });
-    failures.max(time.map(|has_risen| if has_risen { Change::Slower } else { Change::Quicker }))
+    let failures = total_rise(|it| Some(f64::from(it.failure.is_some())), ERRORS_MIN);
+    let time = total_rise(|it| Some((it.duration_ns?.max(1) as f64).ln()), growth_min);
+    let spans = total_rise(|it| Some(f64::from(it.spans.max(1)).ln()), growth_min);
+    failures + time.max(spans) / LN_2 / DOUBLINGS_PER_FAILURE
+}
+
+fn is_request(entry: Operation) -> bool {
+    entry.kind == Kind::Server && topic(entry.method, Exchange::Process).is_none()
 }
 
 /// The place of the first entry that has requests in the other set too, or else of the first.
@@ -296,7 +305,6 @@ fn rank_entries(traces: &[TraceSummary], by_slowness: bool) -> Vec<(Operation, i
         (entry, weight, durations_ns)
     };
     let mut entries = Vec::from_iter(entries.into_iter().map(weighed));
-    let is_request = |entry: Operation| entry.kind == Kind::Server && topic(entry.method, Exchange::Process).is_none();
     entries.sort_by_key(|&(entry, weight, _)| Reverse((is_request(entry), weight)));
     entries
 }
