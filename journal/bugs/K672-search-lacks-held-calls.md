@@ -17,7 +17,11 @@ The status has their period as `held_calls` until 3 s later, and answers about i
 
 **Rejected.** A warning whenever a span is unsealed after 10 s. Every search of the present would be partial wherever one request is long. In the replay about 245 calls were undecided after 8.5 s, and 10 of them had a belief under 0.9, among them the one that came alone.
 
+**Cost.** On a calm cluster with requests of 14 s, 9 of a tester's 195 searches warned of held calls. None of 261 had warned before.
+
 **Left.** Such a call is still late, and marked. Letting it go after 8 s was not built: 9 of those 10 went to a request in the end, and would have been lost to it.
+With probes the warning can still be missing. In a Node service whose requests of 20 s call between pauses, an independent tester's searches (a model's) lacked calls that had ended 13 to 17 s before, in 2 of 3 runs. No test shows that yet.
+By reading, the flow counts a call as surely wanted while its class awaits claims. Listing all those was not tried: it would warn beside every long request that does claim its calls.
 A call that was linked to a request whose end is then never seen has no warning of this kind. The agent's silence or loss tells of it.
 
 **Tests.** `a_call_that_waits_in_vain_for_a_long_request_is_listed_before_it_is_due`, `the_calls_of_long_requests_are_not_listed_once_their_plan_is_known`,

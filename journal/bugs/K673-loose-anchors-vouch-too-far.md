@@ -8,10 +8,13 @@
 A host in a group has the uncertainty of its calls, about 1 ms, though the group lies where its anchors put it. So a host's report was taken to reach 0.6 s further than it did.
 When tight anchors moved the group, callees were dated rightly, and held against that old figure.
 
-**Fix.** With an anchor that is looser than 125 ms, a report reaches no further than that anchor makes sure. The margin of 250 ms covers tighter ones.
+**Fix.** A group whose middle anchor is looser than 125 ms carries that error. It shortens its hosts' reports, and lengthens the time for which their lone spans need others' reports. The margin of 250 ms covers tighter anchors.
 
-**Cost.** While a host's anchor is that loose, spans that may have their other side there wait up to its uncertainty longer, as they did before it joined a group.
+**Replaced.** A first fix bounded each report by its host's own anchor. That missed a host with a tight anchor in a loose group, and a group that is dated too early.
+Its test passed without it, too. With shipments held for 1.2, 1.5 and 1.8 s on real nodes, it left 60, 112 and 6 traces with `caller_missing`, and the present fix none.
+The first fix also left 10 in one of four runs of six starved nodes. That run's shipments were not kept, and it was not repeated with the present fix.
 
-**Test.** `a_host_does_not_vouch_for_more_than_it_has_reported_when_tighter_anchors_move_all_clocks`.
+**Cost.** While most of a group's anchors are that loose, its lone spans wait up to twice that error longer, as they did before their hosts were in a group.
 
-**Left.** With the fix, 10 callees showed the same in one of four runs on cores with five times too much work. That run had six nodes and no fault. Its shipments were not kept, so the cause is not known.
+**Tests.** `a_host_does_not_vouch_for_more_than_it_has_reported_when_tighter_anchors_move_all_clocks`, `a_request_that_loose_anchors_date_too_early_waits_for_a_caller_outside_its_group`.
+On three real nodes, with all shipments held for the load's first 1.5 s, 160 traces said `caller_missing` and 48 `callee_missing` before any fix, and none after. A hold of 2.5 s showed nothing in either. One run each.

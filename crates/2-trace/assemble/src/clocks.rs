@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock_tree::{self, ClockSample, Relative};
 use crate::dense_map::DenseMap;
+use crate::fleet::MARGIN_NS;
 use crate::warm::Depth;
 
 const SOLVE_EVERY_NS: i64 = SECOND_NS;
@@ -27,6 +28,8 @@ const DRIFT_BASELINE_NS_MIN: i64 = 10 * SECOND_NS;
 const DRIFT_BASELINE_NS_MAX: i64 = 600 * SECOND_NS;
 const UNCERTAINTY_NS_MIN: i64 = MILLISECOND_NS;
 const UNKNOWN_UNCERTAINTY_NS: i64 = 500 * MILLISECOND_NS;
+/// The margin covers the errors of two groups with tighter anchors.
+const LOOSE_ANCHOR_NS: i64 = MARGIN_NS / 2;
 /// Samples from before a jump keep arriving for as long as agents may be late.
 const UNSETTLED_NS: i64 = 10 * SECOND_NS;
 const FAR_OFF_NS: i64 = SECOND_NS;
@@ -69,6 +72,8 @@ struct Clock {
     /// Oldest first. Every seat is told, since one that has handed the host over still seals traces that begin there.
     former: Vec<FormerClock>,
     uncertainty_ns: i64,
+    /// How far its whole group may be off, if loose anchors have placed that.
+    group_error_ns: i64,
     anchor: Option<ClockAnchor>,
     /// Its anchor's offsets before that moved by over a second, each with when that was heard. Spans of then may still come.
     leapt_from: Vec<(i64, i64)>,
@@ -217,6 +222,11 @@ impl Clocks {
         self.clocks.get(host).map_or(UNKNOWN_UNCERTAINTY_NS, |clock| clock.uncertainty_ns)
     }
 
+    /// Against cluster time, and so against any time that was dated earlier or on another seat.
+    pub(crate) fn dating_error_ns(&self, host: Name) -> i64 {
+        self.clocks.get(host).map_or(UNKNOWN_UNCERTAINTY_NS, |it| it.uncertainty_ns.saturating_add(it.group_error_ns))
+    }
+
     pub(crate) fn is_unsettled(&self, host: Name, now_ns: i64) -> bool {
         self.clocks.get(host).is_some_and(|clock| clock.is_unsettled(now_ns))
     }
@@ -239,6 +249,7 @@ impl Clocks {
         }
         if clock.group.is_none() {
             clock.set(anchor.offset_ns, anchor.uncertainty_ns, now_ns);
+            clock.group_error_ns = 0;
         }
     }
 
@@ -312,11 +323,11 @@ impl Clocks {
         self.forest.extend(self.fresh.drain().map(|(_, sample)| sample));
         self.clocks.values_mut().for_each(|clock| clock.group = None);
         for (number, group) in clock_tree::solve(&mut self.forest).iter().enumerate() {
-            let shift_ns = self.shift_to_cluster_time(group);
+            let (shift_ns, error_ns) = (self.shift_to_cluster_time(group), self.group_error_ns(group));
             for member in group {
                 let clock = self.clocks.get_or_default(member.host);
                 clock.set(member.offset_ns.saturating_add(shift_ns), member.uncertainty_ns, now_ns);
-                clock.group = Some(number);
+                (clock.group, clock.group_error_ns) = (Some(number), error_ns);
                 clock.measure_drift();
             }
         }
@@ -381,6 +392,15 @@ impl Clocks {
         // Of two middle values, the one that leaves the group's first host, a caller, nearer to cluster time.
         let middle = [witnesses[(best - 1) / 2].1, witnesses[best / 2].1];
         middle.into_iter().min_by_key(|shift_ns| shift_ns.unsigned_abs()).unwrap_or(0)
+    }
+
+    /// The middle anchor is no further off than most are.
+    fn group_error_ns(&self, group: &[Relative]) -> i64 {
+        let mut errors_ns = Vec::from_iter(
+            group.iter().filter_map(|member| Some(self.clocks.get(member.host)?.anchor?.uncertainty_ns)),
+        );
+        errors_ns.sort_unstable();
+        errors_ns.get(errors_ns.len() / 2).copied().filter(|&ns| ns > LOOSE_ANCHOR_NS).unwrap_or(0)
     }
 
     pub fn reports(&self) -> Vec<ClockReport> {

@@ -17,7 +17,6 @@ pub(crate) use self::holes::{Hole, Hosts, Why};
 use self::lapses::Lapses;
 use self::survey::Survey;
 use crate::dense_map::DenseMap;
-use crate::fleet::MARGIN_NS;
 use crate::progress::Progress;
 use crate::reasons::Gap;
 use crate::roles::Roles;
@@ -33,8 +32,6 @@ const QUIET_NS: i64 = SECOND_NS;
 const WATCHED_NS_MIN: i64 = 10 * SECOND_NS;
 /// A smaller change of an anchor is not told, and nor is one within a quarter of its uncertainty.
 const ANCHOR_CHANGE_NS_MIN: i64 = MILLISECOND_NS;
-/// The margin covers the errors of two tighter anchors.
-const LOOSE_ANCHOR_NS: i64 = MARGIN_NS / 2;
 
 /// Batches of a host that exist and have not been joined, and that the horizon does not wait for.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -193,10 +190,7 @@ impl Host {
         }
         let by_anchor_ns = own_ns.saturating_sub(anchor.map_or(0, |anchor| anchor.offset_ns));
         anchor.into_iter().for_each(|anchor| clocks.anchor(name, anchor, now_ns));
-        let surely_ns = clocks.correct_at_earliest(name, own_ns, now_ns).saturating_sub(clocks.uncertainty_ns(name));
-        // Calls place a host among others, and its group's anchors may all be as loose. Later ones then move the group.
-        let loose = anchor.filter(|anchor| anchor.uncertainty_ns > LOOSE_ANCHOR_NS);
-        let surely_ns = loose.map_or(surely_ns, |it| surely_ns.min(by_anchor_ns.saturating_sub(it.uncertainty_ns)));
+        let surely_ns = clocks.correct_at_earliest(name, own_ns, now_ns).saturating_sub(clocks.dating_error_ns(name));
         let reported_ns = if last { i64::MAX } else { surely_ns };
         let unlinked_ns = i64::from(unlinked_s) * SECOND_NS;
         let linked_ns = if unlinked_s == 0 { reported_ns } else { surely_ns.saturating_sub(unlinked_ns) };

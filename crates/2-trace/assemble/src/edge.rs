@@ -451,7 +451,7 @@ impl<'a> LoneSpan<'a> {
     }
 
     fn uncertainty_ns(&self) -> i64 {
-        self.fleet.clocks.uncertainty_ns(self.span.instance.host())
+        self.fleet.clocks.dating_error_ns(self.span.instance.host())
     }
 
     /// The cluster times between which its other side was open, if there is one.

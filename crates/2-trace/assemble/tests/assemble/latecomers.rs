@@ -2,7 +2,7 @@
 
 use reqpath_assemble::{Assembler, Backlog, ForgottenCalls, Holder};
 use reqpath_records::{
-    ClockAnchor, Endpoint, Fragment, Instance, KnownHost, Lapse, MILLISECOND_NS, SECOND_NS, SECTORS, Seat, Span,
+    ClockAnchor, Endpoint, Fragment, Instance, Kind, KnownHost, Lapse, MILLISECOND_NS, SECOND_NS, SECTORS, Seat, Span,
     SpanId, Trace, Uncovered, View,
 };
 
@@ -294,21 +294,37 @@ fn nor_is_that_call_denied_if_an_earlier_seat_may_have_sealed_it() {
     assert_eq!(callee_of_a_vanished_call(40), ["3 caller_apart"]);
 }
 
-/// Their first answers were slow. Host 2's next is quick, in second 15, and host 1 is heard again only in second 17.
+/// Host 1's anchor is tight, and it is not heard in seconds 15 to 18. Hosts 2 and 3 are off by 2 s until `tight_s`.
+fn traces_beside_loose_anchors(offset_s: i64, tight_s: i64, calls: &[([Span; 2], [i64; 2])]) -> Vec<String> {
+    let traces = play(0..30, |seat, second| {
+        for host in (1..=3).filter(|&host| host > 1 || !(15..19).contains(&second)) {
+            seat.know(KnownHost { name: host_name(host), ..greeted(call(0, host, host, 0, 0)[0].local, i64::MAX) });
+            let spans = calls.iter().flat_map(|(spans, comes_s)| spans.iter().zip(comes_s));
+            let spans = spans.filter(|&(span, &at_s)| at_s == second && span.instance.host() == host_name(host));
+            let fragment =
+                |(&span, _): (&Span, _)| if span.kind == Kind::Client { lone(span) } else { request(span, &[]) };
+            let (_, mut linked) = batch(host, at_ns(second), spans.map(fragment).collect());
+            let offset_ns = if host > 1 && second < tight_s { offset_s * SECOND_NS } else { 0 };
+            linked.progress.anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: offset_ns.abs() + 1 });
+            seat.accept(&[&linked]);
+        }
+    });
+    outline(&traces)
+}
+
 #[test]
 fn a_host_does_not_vouch_for_more_than_it_has_reported_when_tighter_anchors_move_all_clocks() {
-    for (error_ms, from_ms) in [(640, 13_200), (2000, 14_500)] {
-        let calls = [call(1, 1, 2, 3000, 3005), call(2, 1, 2, 12_000, 12_005), call(3, 1, 2, from_ms, from_ms + 5)];
-        let traces = play(0..30, |seat, second| {
-            for (side, comes_s, tight_s) in [(0, [5, 14, 17], 17), (1, [5, 15, 16], 15)] {
-                let spans = calls.iter().zip(comes_s).filter(|it| it.1 == second).map(|it| it.0[side]);
-                let fragments = spans.map(|span| if side == 0 { lone(span) } else { request(span, &[]) });
-                let (_, mut linked) = batch(1 + side as u8, at_ns(second), fragments.collect());
-                let error_ns = if second < tight_s { error_ms * MILLISECOND_NS } else { 0 };
-                linked.progress.anchor = Some(ClockAnchor { offset_ns: -error_ns, uncertainty_ns: error_ns + 1 });
-                seat.accept(&[&linked][..usize::from(!(15..tight_s).contains(&second))]);
-            }
-        });
-        assert_eq!(outline(&traces), ["2 3", "4 5", "6 7"]);
-    }
+    let calls = [
+        (call(1, 1, 2, 3000, 3005), [5, 5]),
+        (call(2, 3, 2, 3000, 3005), [5, 5]),
+        (call(3, 3, 2, 13_000, 13_005), [15, 15]),
+        (call(4, 1, 2, 13_500, 13_505), [19, 17]),
+    ];
+    assert_eq!(traces_beside_loose_anchors(-2, 15, &calls), ["2 3", "4 5", "6 7", "8 9"]);
+}
+
+#[test]
+fn a_request_that_loose_anchors_date_too_early_waits_for_a_caller_outside_its_group() {
+    let calls = [(call(1, 3, 2, 3000, 3005), [5, 5]), (call(2, 1, 2, 13_500, 13_505), [19, 15])];
+    assert_eq!(traces_beside_loose_anchors(2, 30, &calls), ["2 3", "4 5"]);
 }
