@@ -13,6 +13,8 @@ use super::{processes, remember};
 use crate::identity::{End, Pair};
 
 const CALLERS_MAX: usize = 4;
+/// Among a server's last 32 new connections. From about one in ten on, a guess is too often wrong to pass for sure.
+const CHANGES_MIN: u32 = 3;
 
 pub(super) struct Caller {
     pub program: Program,
@@ -26,6 +28,8 @@ pub(super) struct Clients {
     dialled: HashMap<Pair, Member>,
     /// Of each server, one process of each program that has called it, the latest first.
     callers: HashMap<Endpoint, Vec<Member>>,
+    /// Of each server, a bit for each new connection that was found: whether a guess would have missed its program.
+    changes: HashMap<Endpoint, u32>,
     /// The servers that have a caller whose sockets cannot be found.
     hidden: HashMap<Endpoint, ()>,
 }
@@ -46,7 +50,7 @@ impl Clients {
         {
             remember(&mut self.dialled, pair, member);
             if census.is_own_address(pair.client.ip()) {
-                self.note_caller(pair.server, member);
+                self.note_found(pair, member);
             }
         }
     }
@@ -63,7 +67,7 @@ impl Clients {
                 pair = opened.then(|| census.translated(pair, Kind::Client))??;
                 census.holder(pair.client, pair.server, 0.0)
             });
-            found.into_iter().filter(|_| container.is_none()).for_each(|member| self.note_caller(pair.server, member));
+            found.into_iter().filter(|_| container.is_none()).for_each(|member| self.note_found(pair, member));
         }
         let Some(member) = found else {
             let server = SocketAddr::new(pair.server.ip(), pair.server.port);
@@ -88,6 +92,18 @@ impl Clients {
         })
     }
 
+    fn note_found(&mut self, Pair { server, syn_seq, .. }: Pair, member: Member) {
+        if let Some(latest) = self.callers.get(&server).and_then(|it| it.first()).filter(|_| syn_seq.is_some()) {
+            let changes = self.changes.get(&server).unwrap_or(&0) << 1 | u32::from(latest.program != member.program);
+            remember(&mut self.changes, server, changes);
+        }
+        self.note_caller(server, member);
+    }
+
+    fn do_callers_take_turns(&self, server: Endpoint) -> bool {
+        self.changes.get(&server).is_some_and(|changes| changes.count_ones() >= CHANGES_MIN)
+    }
+
     pub fn note_caller(&mut self, server: Endpoint, member: Member) {
         let mut callers = self.callers.remove(&server).unwrap_or_default();
         callers.retain(|caller| caller.program != member.program);
@@ -96,21 +112,18 @@ impl Clients {
         remember(&mut self.callers, server, callers);
     }
 
-    /// The instances that may have made a call whose owner is a guess. Most guesses are right, so only a failure, which
-    /// would make its request name itself, is worth doubting all of the server's callers for.
+    /// The instances that may have made a call whose owner is a guess. Most guesses are right unless the server's callers
+    /// take turns. Otherwise only a failure, which would make its request name itself, is worth doubting them all for.
     pub fn rivals(&self, call: &Span, census: &Census) -> Vec<Instance> {
         if self.hidden.contains_key(&call.peer) {
             return Some(census.instances()).filter(|_| census.sole_program.is_none()).unwrap_or_default();
         }
-        let Some(callers) = self.doubted_callers(call) else { return Vec::new() };
+        let is_in_doubt = call.failed() || self.do_callers_take_turns(call.peer);
+        let Some(callers) = self.callers.get(&call.peer).filter(|_| is_in_doubt) else { return Vec::new() };
         let services = Vec::from_iter(callers.iter().filter_map(|caller| Some(caller.program.instance()?.service())));
         let mut rivals = census.instances();
         rivals.retain(|rival| services.contains(&rival.service()));
         if rivals.iter().all(|rival| *rival == call.instance) { Vec::new() } else { rivals }
-    }
-
-    fn doubted_callers(&self, call: &Span) -> Option<&Vec<Member>> {
-        self.callers.get(&call.peer).filter(|_| call.failed())
     }
 
     /// A service that still runs is likelier than a command that has come and gone since.
@@ -123,20 +136,30 @@ impl Clients {
 
 #[cfg(test)]
 mod tests {
-    use reqpath_records::SpanId;
-
     use super::*;
+
+    /// Each letter is a connection that was found, by its service.
+    fn take_turns(services: &str, syn_seq: Option<u32>) -> bool {
+        let [client, server] = [40_000, 80].map(|port| Endpoint::new([10, 0, 0, 1].into(), port));
+        let mut clients = Clients::default();
+        for service in services.chars().map(String::from) {
+            let program = Program::Service(Instance::named("host", &service, &service));
+            clients.note_found(Pair { client, server, syn_seq }, Member { program, pid: 1, founder: 1 });
+        }
+        clients.do_callers_take_turns(server)
+    }
+
+    #[test]
+    fn guesses_are_in_doubt_only_while_a_servers_callers_take_turns() {
+        assert!(take_turns("aababba", Some(1)));
+        assert!(!take_turns("aaaabbbbbbbbaaaa", Some(1)), "a pool was filled");
+        assert!(!take_turns("abababab", None), "these are older than the agent");
+        assert!(!take_turns(&("abababab".to_owned() + &"a".repeat(32)), Some(1)), "one has stopped");
+    }
 
     #[test]
     #[should_panic(expected = "the guess passes for sure")]
-    fn known_issue_a_guess_among_callers_that_take_turns_is_in_doubt() {
-        let [cart, billing] = ["cart", "billing"].map(|service| Instance::named("host", service, service));
-        let (peer, mut clients) = (Endpoint::new([10, 0, 0, 1].into(), 80), Clients::default());
-        for instance in [cart, billing].repeat(8) {
-            clients.note_caller(peer, Member { program: Program::Service(instance), pid: 1, founder: 1 });
-        }
-        let call = Span { peer, ..Span::new(SpanId(1), billing, Kind::Client, "GET /items".into(), 0) };
-        assert!(clients.doubted_callers(&Span { error: Some(true), ..call }).is_some());
-        assert!(clients.doubted_callers(&call).is_some(), "the guess passes for sure");
+    fn known_issue_a_guess_is_in_doubt_beside_a_rare_second_caller() {
+        assert!(take_turns("aaaaaaaabaaaaaaaa", Some(1)), "the guess passes for sure");
     }
 }
