@@ -395,9 +395,9 @@ impl<I: Identity> Tracker<I> {
         self.closed.forget_old(now_ns);
         self.rejected.forget_old(now_ns);
         self.unsent.forget_old(now_ns);
+        self.annotate(now_ns + FORESIGHT_NS, &mut open);
         self.count_losses(now_ns);
         undecided_ns = undecided_ns.min(self.departures.undecided_since_ns().unwrap_or(now_ns));
-        self.annotate(now_ns + FORESIGHT_NS, &mut open);
         let signal_ns = self.observer.as_ref().and_then(Observer::undecided_since_ns);
         self.consumers.note_stalls(&stalls);
         let settled_ns = self.follow_consumers(undecided_ns.min(signal_ns.unwrap_or(now_ns)), &mut open);
@@ -414,8 +414,8 @@ impl<I: Identity> Tracker<I> {
         let all: Vec<_> = self.connections.keys().copied().collect();
         all.into_iter().for_each(|ends| _ = self.remove(ends));
         self.lookups.finish(&mut self.cutter);
-        self.count_losses(now_ns + UNSENT_NS_MAX);
         self.annotate(i64::MAX, &mut []);
+        self.count_losses(now_ns + UNSENT_NS_MAX);
         self.follow_consumers(i64::MAX, &mut Vec::new());
         self.cutter.finish(now_ns)
     }

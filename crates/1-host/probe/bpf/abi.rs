@@ -49,6 +49,8 @@ pub enum Action {
     Rouse,
     /// The loop has read that.
     Roused,
+    /// A write to the `socket` sent nothing, since its peer had gone.
+    Fail,
 }
 
 /// Bits for the ends of a hidden socket that are known to hear no more, unlike one that has shut only its sending half.

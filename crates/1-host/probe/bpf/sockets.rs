@@ -12,6 +12,7 @@ const SHUT_RD: u32 = 0;
 const BESIDE_STREAM: u64 = 0x2003;
 /// Of an `eventfd`.
 const COUNTER_BYTES: u64 = 8;
+const EPIPE: i32 = 32;
 const ECONNRESET: i32 = 104;
 
 #[inline(always)]
@@ -84,10 +85,17 @@ unsafe fn report_hidden_close(task: Task, sock: u64, gone: u64) -> Option<()> {
 program! {
     "tp_btf/sock_send_length" fn sock_send_length(task, context) {
         let (sock, len) = (context.argument(0), context.argument(1) as i32);
-        (len > 0).then_some(())?;
+        (len > 0 || len == -EPIPE || len == -ECONNRESET).then_some(())?;
         let task = task.with_thread()?;
-        dns::report_query(task, sock);
+        if len > 0 {
+            dns::report_query(task, sock);
+        }
         let event = &mut Event::default();
+        if len < 0 {
+            task.begin(event, Action::Fail)?;
+            event.socket = typed_inode(sock)?;
+            return emit(event);
+        }
         describe::<TYPED>(task, sock, Action::Write, len as u32, event)?;
         // Its reader may have acted on it by now.
         let since_ns = core::mem::take(&mut task.known_thread()?.entered_ns);

@@ -330,19 +330,16 @@ fn a_refused_unix_connection_is_an_attempt_on_its_servers_port() {
     });
 }
 
-/// Where probes cannot be loaded, it fails for want of them.
 #[test]
-#[should_panic(expected = "the write is unseen")]
-fn known_issue_a_write_to_a_peer_that_has_gone_is_reported() {
-    let mut found = Vec::new();
+fn a_write_to_a_peer_that_has_gone_is_reported_with_its_socket() {
     watching(HOST, |_, events| {
         let (mut client, server) = unix_connection();
         drop(server);
-        drain(events);
+        let socket = drain(events)[0].0.socket;
         client.write_all(b"ping").unwrap_err();
-        found = actions(events);
+        let found = Vec::from_iter(drain(events).iter().map(|(event, _)| (event.action, event.socket)));
+        assert_eq!(found, [(Action::Fail, socket)]);
     });
-    assert!(!found.is_empty(), "the write is unseen");
 }
 
 #[test]

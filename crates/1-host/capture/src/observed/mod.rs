@@ -33,6 +33,7 @@ use crate::recent::Recent;
 /// About 14 MiB. A batch is cut early once this many wait.
 const WAITING_EVENTS_MAX: usize = 120_000;
 const CONTAINERS_KEPT: usize = 1024;
+const IDLE_CALLERS_KEPT: usize = 14_000;
 
 #[derive(Default)]
 pub(crate) struct Observer {
@@ -48,6 +49,10 @@ pub(crate) struct Observer {
     pub lost_until_ns: i64,
     /// By address, of the containers that are newer than the agent. Earlier calls within them gave no events.
     pub watched_since_ns: Recent<IpAddr, i64, CONTAINERS_KEPT>,
+    /// Of the sockets whose last call was answered. A write that fails on one may be a call that has no span.
+    idle_callers: Recent<SocketId, Instance, IDLE_CALLERS_KEPT>,
+    /// Who made such a write, and when.
+    pub failed_writes: Vec<(Instance, i64)>,
 }
 
 impl Observer {
@@ -67,6 +72,7 @@ impl Observer {
                 | Action::Schedule
                 | Action::Rouse
                 | Action::Roused
+                | Action::Fail
         ) {
             let event = &Event { ports: self.sockets.agreed_ports(event).unwrap_or(event.ports), ..*event };
             self.sockets.handle(event);
@@ -111,6 +117,10 @@ impl Observer {
                     self.sockets.retire_unless_joined(event.socket);
                     continue;
                 }
+                Action::Fail => {
+                    self.failed_writes.extend(self.idle_callers.remove(event.socket).map(|it| (it, event.time_ns)));
+                    continue;
+                }
                 Action::Read | Action::Write => match self.sockets.messages(event.socket) {
                     Some(messages) => messages.pass(&event, &mut passed, &mut self.notes),
                     None => Act::Other,
@@ -129,6 +139,15 @@ impl Observer {
         self.sockets.forget_retired();
         self.plaintexts.forget_unclaimed(until_ns);
         self.parents.pause(until_ns, &mut |id, link| self.notes.link(id, link));
+    }
+
+    /// A call that is open, or has broken off, stands for a failed write itself.
+    pub fn see_call(&mut self, socket: SocketId, call: &Span) {
+        if call.end_ns.is_some() && call.resp_bytes > 0 && !call.was_left() {
+            self.idle_callers.insert(socket, call.instance);
+        } else {
+            self.idle_callers.remove(socket);
+        }
     }
 
     pub fn annotate(&mut self, span: &mut Span) {

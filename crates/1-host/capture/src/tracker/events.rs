@@ -70,6 +70,10 @@ impl<I: Identity> Tracker<I> {
         if let Some(observer) = &mut self.observer {
             observer.replay(until_ns);
             self.cutter.waiting.iter_mut().chain(open).for_each(|span| observer.annotate(span));
+            for (caller, time_ns) in observer.failed_writes.drain(..) {
+                self.doubts.add([caller], time_ns, time_ns + 1);
+                self.cutter.count("writes_to_closed_connections", 1);
+            }
         }
     }
 }
@@ -110,8 +114,11 @@ pub(super) fn reveal(
 pub(super) fn place(call: &Call, span: &Span, connection: &Connection, observer: &mut Option<Observer>) {
     let client = connection.conversation.client();
     let side = if span.kind == Kind::Client { client } else { client.other() };
-    if let Some((observer, (socket, _))) = observer.as_mut().zip(connection.sockets[side as usize])
-        && span.req_bytes > 0
+    let Some((observer, (socket, _))) = observer.as_mut().zip(connection.sockets[side as usize]) else { return };
+    if span.kind == Kind::Client {
+        observer.see_call(socket, span);
+    }
+    if span.req_bytes > 0
         && span.facts.exchange != Some(Exchange::Process)
         && connection.conversation.open_calls().len() < OPEN_CALLS_MAX
         && let Some(messages) = observer.sockets.messages(socket)

@@ -3,6 +3,7 @@ use reqpath_records::{Instance, MILLISECOND_NS, SECOND_NS};
 
 use super::*;
 use crate::identity::{End, Pair, Queue};
+use crate::observed::SocketId;
 use crate::unsent::Attempt;
 
 /// A socket to this port is found closed with bytes in it, and one to the next open.
@@ -332,4 +333,47 @@ fn known_issue_a_chunked_answer_whose_write_is_cut_has_no_outcome() {
     let answer = b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n1\r\nb\r\n0\r\n\r\n";
     assert_eq!(answered_call(None, answer, 0), (200, Some(false)));
     assert_eq!(answered_call(None, &answer[..answer.len() - 11], 11), (200, Some(false)), "its answer was whole");
+}
+
+const NO_CONTENT: &[u8] = b"HTTP/1.1 204 No Content\r\n\r\n";
+
+/// After one call, from socket 1 to socket 2, which got this answer.
+fn after_a_failed_write(answer: &[u8], socket: SocketId) -> Report {
+    let options = Options::new("host".into());
+    let mut tracker = Tracker::new(&options, Clients, Names::new(&options.rules.routes()), 0);
+    let request: &[u8] = b"GET / HTTP/1.1\r\n\r\n";
+    let client = Event { socket: 1, ports: [40_000, 80], is_hidden: true, ..Event::default() };
+    let server = Event { socket: 2, ports: [80, 40_000], ..client };
+    let events = [
+        (Action::Connect, 0, Event { seq: u32::MAX, ..client }, &[][..]),
+        (Action::Write, 0, client, request),
+        (Action::Payload, 0, client, request),
+        (Action::Read, 0, server, request),
+        (Action::Payload, 5, Event { ack: request.len() as u32, ..server }, answer),
+        (Action::Fail, 900, Event { socket, ..Event::default() }, &[]),
+    ];
+    for (action, ms, event, payload) in events {
+        let event = Event { action, time_ns: SECOND_NS + ms * MILLISECOND_NS, len: payload.len() as u32, ..event };
+        tracker.observer.get_or_insert_default().handle(&event, payload);
+    }
+    tracker.cut(2 * SECOND_NS)
+}
+
+#[test]
+fn a_write_that_fails_on_an_idle_clients_socket_is_a_counted_loss() {
+    let losses = |answer: &[u8], socket| {
+        let report = after_a_failed_write(answer, socket);
+        let losses = report.batch.coverage.unwrap().losses;
+        assert_eq!(report.unseen.get("writes_to_closed_connections").copied().unwrap_or(0), losses.len() as u64);
+        Vec::from_iter(losses.iter().map(|loss| (loss.from_ns / MILLISECOND_NS, loss.instance.is_some())))
+    };
+    assert_eq!(losses(NO_CONTENT, 1), [(1900, true)]);
+    assert_eq!(losses(NO_CONTENT, 2), [], "a server has lost its client");
+    assert_eq!(losses(&NO_CONTENT[..20], 1), [], "the open call stands for it");
+}
+
+#[test]
+#[should_panic(expected = "no span failed")]
+fn known_issue_a_call_whose_write_fails_has_a_span() {
+    assert!(after_a_failed_write(NO_CONTENT, 1).batch.spans.iter().any(Span::failed), "no span failed");
 }
