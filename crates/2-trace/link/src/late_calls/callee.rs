@@ -30,6 +30,8 @@ const PROMPT_NS_MIN: i64 = 50_000;
 const LESSONS_PER_ROUND_MAX: usize = 16;
 const MEMORY_ROUNDS: f32 = 200.0;
 const SEQUEL_SHARE_MIN: f32 = 0.3;
+/// If this share of a class goes on from late calls, the rest may have done so too.
+const LATE_SEQUEL_SHARE_MIN: f32 = 0.2;
 /// The share of waiters that is assumed among late calls, before the class's share of background work is added.
 const WAITING_PRIOR: f32 = 0.3;
 /// The same beside a job that waits for nothing.
@@ -68,6 +70,8 @@ pub struct Callee {
     lone: Share,
     /// Of its lone calls: those that follow another lone call's return, beyond chance.
     sequels: Share,
+    /// Of the same: those that follow a call which was given to a request.
+    late_sequels: Share,
     waiters: Waiters,
     /// The time up to which `waiters` has counted.
     counted_ns: i64,
@@ -105,6 +109,14 @@ impl Callee {
     /// Whether its lone calls go on from others too often for chance.
     pub fn has_sequels(&self) -> bool {
         self.sequels.leaning_on(0.0, 3.0) > SEQUEL_SHARE_MIN
+    }
+
+    pub fn note_late_sequel(&mut self, confidence: f32) {
+        self.late_sequels.add_fading(1.0, confidence, MEMORY_ROUNDS);
+    }
+
+    pub fn has_late_sequels(&self) -> bool {
+        self.has_sequels() && self.late_sequels.leaning_on(0.0, 3.0) > LATE_SEQUEL_SHARE_MIN
     }
 
     pub fn is_mostly_lone(&self) -> bool {

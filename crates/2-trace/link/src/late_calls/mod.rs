@@ -138,10 +138,10 @@ impl LateCalls {
         self.note_lone_calls(fragments);
         self.learn(open);
         fragments.iter_mut().for_each(|fragment| self.doubt_trailing(fragment, tally));
-        if self.callees.values().any(Callee::has_late_calls) {
+        if self.callees.values().any(|it| it.has_late_calls() || it.has_late_sequels()) {
             fragments.iter_mut().for_each(|fragment| self.link(fragment, tally));
         }
-        if self.callees.values().any(|callee| callee.source.is_some() || callee.may_be_unawaited()) {
+        if self.callees.values().any(|it| it.source.is_some() || it.may_be_unawaited() || it.has_late_sequels()) {
             fragments.iter_mut().for_each(|fragment| self.doubt_lone(fragment));
         }
         if self.responders.values().any(|responder| responder.errors.part > 0.0) {
@@ -227,14 +227,18 @@ impl LateCalls {
 
     fn link(&mut self, fragment: &mut Fragment, tally: &mut Tally) {
         let call = *fragment.head();
-        let Some(callee) = self.callees.get(&call.method) else { return };
+        let Some(callee) = self.callees.get_mut(&call.method) else { return };
         let was_lone = match fragment {
             Fragment::Lone { why: Parentless::Background, .. } if !call.is_blind_mark() => true,
             // In a crowd some happen to come just as another request responds, and are taken for calls that it did not await.
             Fragment::Detached { late: false, .. } if callee.is_mostly_lone() && call.facts.observed.is_none() => false,
             _ => return,
         };
-        if let Some(followed) = self.returns.followed_by(&call).filter(|_| was_lone && callee.has_sequels()) {
+        let followed = self.returns.followed_by(&call).filter(|_| was_lone && callee.has_sequels());
+        if was_lone {
+            callee.note_late_sequel(followed.flatten().map_or(0.0, |(_, confidence)| confidence));
+        }
+        if let Some(followed) = followed {
             if let Some((cause, confidence)) = followed {
                 self.detach(fragment, cause, Inference { confidence, runners_up: Box::default() }, tally);
             }
@@ -268,7 +272,7 @@ impl LateCalls {
             self.responders.entry(kind).or_default().errors.add(0.0, belief);
             self.errors.add(0.0, belief);
         } else if let Fragment::Lone { call, why: why @ Parentless::Background } = fragment
-            && self.callees.get(&call.method).is_some_and(Callee::may_be_unawaited)
+            && self.callees.get(&call.method).is_some_and(|it| it.may_be_unawaited() || it.has_late_sequels())
         {
             *why = Parentless::Unproven;
         }

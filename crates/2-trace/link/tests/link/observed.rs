@@ -439,14 +439,26 @@ fn with_late_jobs_of_two_calls(per_second: f64, read_ms: f64) -> Process {
 }
 
 #[test]
-#[should_panic(expected = "sure links are wrong")]
-fn known_issue_a_late_jobs_second_call_is_not_surely_anothers() {
-    let process = with_late_jobs_of_two_calls(200.0, 0.1);
-    let outcome = process.link();
-    let is_sure = |call: &&Span| outcome.links.get(&call.id).is_some_and(|link| link.1.confidence >= 0.9);
-    let sure = process.spans.iter().filter(|call| call.method.as_str() == "users").filter(is_sure);
-    let (all, wrong) = (sure.clone().count(), sure.filter(|call| !outcome.is_right(call.id)).count());
-    assert!(50 * wrong <= all, "{wrong} of {all} sure links are wrong");
+fn a_late_jobs_second_call_is_neither_surely_anothers_nor_sure_background_work() {
+    for (per_second, read_ms) in [(200.0, 0.1), (100.0, 0.3)] {
+        let process = with_late_jobs_of_two_calls(per_second, read_ms);
+        let outcome = process.link();
+        let seconds = process.spans.iter().filter(|call| call.method.as_str() == "users");
+        let is_sure = |call: &&Span| outcome.links.get(&call.id).is_some_and(|link| link.1.confidence >= 0.9);
+        let (all, sure) = (seconds.clone().count(), seconds.filter(is_sure));
+        let (sure, wrong) = (sure.clone().count(), sure.filter(|call| !outcome.is_right(call.id)).count());
+        let disowned = percent_disowned(&process, &outcome, "users", 5.0);
+        assert!(50 * wrong < sure && 2 * sure > all, "{wrong} of {sure} sure links are wrong, among {all}");
+        assert!(disowned < 1.0, "{disowned}% pass for background work");
+    }
+}
+
+#[test]
+#[should_panic(expected = "pass for background work")]
+fn known_issue_a_late_jobs_second_call_is_no_background_work_though_replies_are_read_slowly() {
+    let process = with_late_jobs_of_two_calls(60.0, 10.0);
+    let disowned = percent_disowned(&process, &process.link(), "users", 5.0);
+    assert!(disowned < 1.0, "{disowned}% pass for background work");
 }
 
 /// Probes name no request for a `connect` that is refused, and timing cannot place it in a busy process.
