@@ -22,6 +22,7 @@ pub struct Hop {
     calls: Vec<Hop>,
     /// It begins together with the call before it.
     is_parallel: bool,
+    is_awaited: bool,
     instance: u8,
     /// The service whose address it has.
     address: &'static str,
@@ -41,6 +42,7 @@ pub fn hop(service: &'static str, method: &'static str, own_ms: i64) -> Hop {
         is_seen: true,
         calls: Vec::new(),
         is_parallel: false,
+        is_awaited: true,
         instance: 0,
         address: service,
         port: 80,
@@ -67,6 +69,10 @@ impl Hop {
 
     pub fn in_parallel(self) -> Self {
         Hop { is_parallel: true, ..self }
+    }
+
+    pub fn unawaited(self) -> Self {
+        Hop { is_awaited: false, ..self }
     }
 
     pub fn far(self, transit_ms: i64) -> Self {
@@ -150,7 +156,8 @@ impl Hop {
         let mut began_ns = end_ns;
         for call in &self.calls {
             began_ns = if call.is_parallel { began_ns } else { end_ns };
-            end_ns = end_ns.max(call.lay_out(Some((self.service, parent)), began_ns, spans) + 1_000);
+            let ended_ns = call.lay_out(Some((self.service, parent)), began_ns, spans) + 1_000;
+            end_ns = if call.is_awaited { end_ns.max(ended_ns) } else { end_ns };
         }
         spans[first..last].iter_mut().for_each(|span| span["end_ns"] = end_ns.into());
         end_ns

@@ -40,12 +40,17 @@ fn with_stock(mut mesh: Mesh) -> Mesh {
 
 /// It looks every 5 s. An operator may close each incident at once.
 async fn watched(traces: &[Trace], closes: bool) -> Oversight {
+    watched_beside(traces, &[], closes).await
+}
+
+async fn watched_beside(traces: &[Trace], unended: &[Trace], closes: bool) -> Oversight {
     let round_of = |trace: &Trace| (trace.root().start_ns - START_NS) / (5_000 * MILLISECOND_NS);
-    let store = Arc::new(MemoryTraces::new([]));
-    let (mut watch, mut oversight) = (Watch::new(store.clone(), Stage::begin()), Oversight::default());
+    let (store, stage) = (Arc::new(MemoryTraces::new([])), Stage::begin());
+    let (mut watch, mut oversight) = (Watch::new(store.clone(), stage.clone()), Oversight::default());
     for more in traces.chunk_by(|a, b| round_of(a) == round_of(b)) {
         sleep(Duration::from_secs(5)).await;
         store.add(more);
+        stage.hold(unended);
         let mut commands = watch.look_around(Past::of(&oversight)).await.unwrap();
         commands.extend(
             oversight.ongoing().filter(|_| closes).map(|it| OversightCommand::Close { id: it.id, until_ms: it.id }),
@@ -325,5 +330,46 @@ async fn a_caller_whose_instances_come_back_one_by_one_gets_none() {
         });
         let incidents = watched(&traces, false).await.incidents;
         assert_eq!(Vec::from_iter(incidents.iter().map(|it| &*it.charge.service)), ["pay"], "{closed:?}");
+    }
+}
+
+/// It opens after five failures, and then lets one call through every 10 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the healthy caller has an incident")]
+async fn known_issue_a_caller_whose_breaker_opens_after_five_failures_gets_none() {
+    for onset in [400, 413, 426, 439] {
+        let traces = play(0..90, |tick| {
+            let (fails, is_open) = (tick >= onset, tick >= onset + 5 && (tick - onset - 4) % 100 != 0);
+            let stock = (!is_open).then(|| hop("stock", "GET /stock", 20).failing_if(fails));
+            let calls = [hop("prices", "GET /prices", 20)].into_iter().chain(stock);
+            let orders = hop("orders", "GET /orders", 1).calling(calls).failing_if(fails);
+            [hop("web", "GET /orders", 1).calling([orders]).failing_if(fails)]
+        });
+        let incidents = watched(&traces, false).await.incidents;
+        let services = Vec::from_iter(incidents.iter().map(|it| &*it.charge.service));
+        assert!(!services.contains(&"orders"), "the healthy caller has an incident: {services:?} from tick {onset}");
+        assert_eq!(services, ["stock"]);
+    }
+}
+
+/// From 40 s, `stock` fails 60% of its calls. From 65 s, `audit` hangs, and no request waits for it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it ended beside the hang")]
+async fn known_issue_that_of_a_retried_callee_goes_on_when_an_unawaited_one_hangs() {
+    let audit = |tick: i64, own_ms| (tick % 3 == 0).then(|| hop("audit", "GET /status", own_ms).unawaited());
+    for (hangs_from, complaint) in [(EVER, "it ended by itself"), (650, "it ended beside the hang")] {
+        let hung = |tick| audit(tick, 900_000).filter(|_| tick >= hangs_from);
+        let traces = play(0..130, |tick| {
+            let failures = if tick < 400 { 0 } else { [0, 1, 0, 3, 2, 0, 1, 6, 0, 2][tick as usize % 10] };
+            let tries = (0..=failures).map(|n| hop("stock", "GET /stock", 20).failing_if(n < failures));
+            let calls = audit(tick, 20).into_iter().chain([hop("prices", "GET /prices", 20)]).chain(tries);
+            let orders = hop("orders", "GET /orders", 1 + 150 * failures).calling(calls);
+            // A trace with an open call is not stored yet.
+            hung(tick).is_none().then(|| hop("web", "GET /orders", 1).calling([orders]))
+        });
+        let unended = play(0..130, |tick| hung(tick).map(|it| it.called_by("orders")));
+        let incidents = watched_beside(&traces, &unended, false).await.incidents;
+        let incident = incidents.iter().find(|it| it.charge.service == "stock").expect("stock has an incident");
+        assert_eq!(incident.end_reason(), None, "{complaint}");
     }
 }

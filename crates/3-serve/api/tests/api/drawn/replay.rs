@@ -47,6 +47,11 @@ impl Stage {
     pub fn begin() -> Arc<Self> {
         Arc::new(Stage { began: Instant::now(), stuck: Default::default() })
     }
+
+    /// Reports the spans of these traces that are open now.
+    pub fn hold(&self, unended: &[Trace]) {
+        *self.stuck.lock() = stuck_in(unended, START_NS + self.began.elapsed().as_nanos() as i64);
+    }
 }
 
 #[async_trait]
