@@ -4,7 +4,7 @@
 
 **How it showed.** `stock` fails 60% of its calls, and `orders` retries them, so requests are only slower. 25 s later `audit` hangs, which `orders` calls without waiting. The incident of `stock` ended there while its fault went on, in 2 of 2 runs and in 1 of 1 on an earlier build. Without the hang it stays open.
 
-**Cause.** Not fully traced. In made-up traffic the entry's slowness passes to `audit`'s incident, and that of `stock` ends as no longer seen, with no harmed figure left. It stayed open in variants where `orders` had no third callee, or `audit`'s calls were in no request's trace.
+**Cause.** Not fully traced. In made-up traffic the entry's slowness passes to `audit`'s incident, and that of `stock` ends as no longer seen, with no harmed figure left. It depends on the scene's details: 7 of 10 variants with the hang showed it.
 
 **No fix has been tried**, for lack of time.
 
