@@ -19,3 +19,5 @@ In another, ten kept connections went idle in the drop while five requests hung 
 
 **Cost and limits.** One look at a socket for each such call. A real hang also gets no end if it spans a drop and its socket is out of view or under a translated address, or if its connection opened or was last answered just as the drop began.
 By reading, an attempt to connect whose answer alone is dropped can still pass for a timeout.
+
+**Review.** An independent reviewer (a model) read that a server which sends its headers during a drop, and then stalls, has its call closed with no end too. That was not run.

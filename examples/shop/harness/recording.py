@@ -49,7 +49,7 @@ class Run:
     at_once: float = 0
     # How long web waited for a core, over how long it ran. Timing says less the higher this is.
     core_wait: float | None = None
-    # The share of the traffic's time in which web ran or waited for a core.
+    # The share of the traffic's time in which web ran.
     core_use: float = 0
     # A core that is shared or slow shows only in this.
     slow_reaction_ms: float = 0

@@ -16,8 +16,9 @@ TIMED_LINKS_MIN, LINKS_MIN, TRACES_MIN = 0.9, 0.97, 0.85
 # The machine had too little CPU for the declared run if the kernel kept web waiting for this share of the time that it
 # ran, and a tenth of its requests took this long to make their first call.
 STARVED_CORE_WAIT, STARVED_REACTION_MS = 0.1, 10
-# Web's own core is too slow for the load if it needs more than this share of it. That only blurs timing.
-SATURATED_CORE_USE = 0.7
+# Web's own core is too slow for the load if it runs for over this share of the time and reacts so slowly, which
+# no healthy run did. That only blurs timing.
+SATURATED_CORE_USE, SATURATED_REACTION_MS = 0.7, 6
 SAMPLES_MIN = 20
 
 
@@ -60,7 +61,7 @@ def percent(counts: Mapping[str, int], part: str, whole: str) -> str:
 def print_links(run: Run, scores: dict[str, Score], excuses_starved: bool) -> bool:
     print(f"\n{run.name}: {run.at_once:.0f} requests at once in web; {run.during}. {run.void}")
     if run.core_wait is not None:
-        print(f"Web waited for a core {run.core_wait:.0%} as long as it ran, and needed {run.core_use:.0%} of one.")
+        print(f"Web waited for a core {run.core_wait:.0%} as long as it ran, and used {run.core_use:.0%} of one.")
     if run.slow_reaction_ms:
         print(f"A tenth of its requests took over {run.slow_reaction_ms:.1f} ms to make their first call.")
     print(f"{'':18}" + "".join(f"{title:>22}" for title in scores) + f"{'ids passed on from':>22}")
@@ -78,7 +79,8 @@ def print_links(run: Run, scores: dict[str, Score], excuses_starved: bool) -> bo
     is_starved = excuses_starved and has_waited and run.slow_reaction_ms > STARVED_REACTION_MS
     if is_starved:
         print("NOT RUN: the floors for web and for whole traces, as the machine was short of CPU")
-    missed = missed_floors(scores, is_starved, is_saturated=excuses_starved and run.core_use > SATURATED_CORE_USE)
+    is_saturated = run.core_use > SATURATED_CORE_USE and run.slow_reaction_ms > SATURATED_REACTION_MS
+    missed = missed_floors(scores, is_starved, excuses_starved and is_saturated)
     if missed != missed_floors(scores, is_starved):
         fate = "NOT RUN" if list(scores) == [TIMING_ALONE] else "Left to a run without probes"
         print(f"{fate}: web's floor from timing alone, as its core was too slow for the load")

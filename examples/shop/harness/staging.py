@@ -112,7 +112,7 @@ class Staging:
     def run(self, seed: int, out: Path, score: bool) -> Run:
         incident, stage = self.incident, Stage(self.stack, self.agents)
         customers = self.stack.start_customers(f"{seed} {incident.name}")
-        began_ns, used_ns = time.time_ns(), sum(processor_ns(self.stack.running["web"])) if score else 0
+        began_ns, used_ns = time.time_ns(), processor_ns(self.stack.running["web"])[0] if score else 0
         onset_ns = play(incident, stage)
         # The question is asked while the incident and the traffic go on.
         asked_ns = time.time_ns()
@@ -134,7 +134,7 @@ class Staging:
             evidence = self.keep(result, out, score)
             if score:
                 result.core_wait = waiting_ns / running_ns
-                result.core_use = (running_ns + waiting_ns - used_ns) / (asked_ns - began_ns)
+                result.core_use = (running_ns - used_ns) / (asked_ns - began_ns)
                 truth = Truth(evidence, spans_of(traces))
                 missed = truth.missed(onset_ns, asked_ns)
                 result.live_score = links.score(traces, truth.rows(), missed, onset_ns, asked_ns)
