@@ -46,3 +46,14 @@ Three alternating runs of each commit on a virtual machine with 32 AMD EPYC core
 
 The median of spans per CPU second rose by 5%, and that of p99 halved. In both, every new run beat every old one. The cause is not traced.
 The other ranges overlap. The last row's median doubled, which three runs cannot tell from chance.
+
+## The mends since `3a4a3335`
+
+The same command and kind of machine, three alternating runs of each. These are medians, with their ranges.
+
+| | `3a4a3335` | `6d7328de` |
+| --- | --- | --- |
+| Spans per CPU second | 56,836 (54,905 to 62,039) | 61,725 (59,245 to 62,158) |
+| Time to final, p99 | 6.5 s (2.0 to 6.9) | 5.5 s (2.0 to 5.7) |
+
+Both medians lie inside the old range, so no cost shows. But `3a4a3335` has nearly the code of `81cfe257`, so the halving of p99 above did not hold, and K449 is not mended.

@@ -47,9 +47,9 @@ class Run:
     # The rest is there only if spans were recorded.
     names: verdict.Names = field(default_factory=dict)
     at_once: float = 0
-    # How long web waited for a core, over how long it ran. Timing says less the higher this is.
+    # How long web waited for a core, also a hypervisor's, over how long it ran. Timing says less the higher this is.
     core_wait: float | None = None
-    # The share of the traffic's time in which web ran.
+    # The share of the traffic's time in which web had a core.
     core_use: float = 0
     # A core that is shared or slow shows only in this.
     slow_reaction_ms: float = 0

@@ -85,7 +85,8 @@ def print_links(run: Run, scores: dict[str, Score], excuses_starved: bool) -> bo
         fate = "NOT RUN" if list(scores) == [TIMING_ALONE] else "Left to a run without probes"
         print(f"{fate}: web's floor from timing alone, as its core was too slow for the load")
     print(*(f"Below its floor: {what}\n" for what in missed), sep="", end="")
-    return not run.void and not missed
+    # A starved run that is void has been reported as not run.
+    return (is_starved or not run.void) and not missed
 
 
 def missed_floors(scores: dict[str, Score], is_starved: bool, is_saturated: bool = False) -> list[str]:

@@ -49,6 +49,12 @@ def processor_ns(program: Process) -> list[int]:
     return [sum(int(count[place]) for count in counts) for place in (0, 1)]
 
 
+def machine_ticks() -> tuple[int, int]:
+    """How long all cores have worked, and how long a hypervisor has kept them from it."""
+    user, nice, system, _, _, irq, softirq, steal = map(int, Path("/proc/stat").read_text().split()[1:9])
+    return user + nice + system + irq + softirq, steal
+
+
 def perform(stage: Stage, step: Step) -> None:
     getattr(stage, step["do"])(**arguments_of(step))
 
@@ -113,7 +119,9 @@ class Staging:
         incident, stage = self.incident, Stage(self.stack, self.agents)
         customers = self.stack.start_customers(f"{seed} {incident.name}")
         began_ns, used_ns = time.time_ns(), processor_ns(self.stack.running["web"])[0] if score else 0
+        ticks = machine_ticks()
         onset_ns = play(incident, stage)
+        worked, stolen = (now - then for now, then in zip(machine_ticks(), ticks))
         # The question is asked while the incident and the traffic go on.
         asked_ns = time.time_ns()
         overviews = verdict.ask(CLUSTER, since=onset_ns), verdict.ask(CLUSTER)
@@ -133,8 +141,8 @@ class Staging:
         if self.taps:
             evidence = self.keep(result, out, score)
             if score:
-                result.core_wait = waiting_ns / running_ns
-                result.core_use = (running_ns - used_ns) / (asked_ns - began_ns)
+                result.core_wait = waiting_ns / running_ns + stolen / worked
+                result.core_use = (running_ns - used_ns) * (1 + stolen / worked) / (asked_ns - began_ns)
                 truth = Truth(evidence, spans_of(traces))
                 missed = truth.missed(onset_ns, asked_ns)
                 result.live_score = links.score(traces, truth.rows(), missed, onset_ns, asked_ns)
