@@ -25,7 +25,7 @@ A second reviewer (a model) judged the check weaker than before. Two of its thre
 
 **It failed once more,** in a full run with nothing else on the machine. Without probes Express was 11.8 s behind, the run was void, and 4% of its links were right. Yet it had run for only 61% of the time, and had hardly waited.
 The machine is virtual, and its hypervisor had taken 2.4% of all its time since boot, which a thread's counters leave out. That this caused it is inferred, since nothing recorded it then.
-Stolen time now counts as a wait for a core, and a starved run that is void says `NOT RUN` where it failed. That too is a wider excuse.
+The whole machine's stolen time now counts as a wait for a core, and toward the 70% too, and a starved run that is void says `NOT RUN` where it failed. That too is a wider excuse, and a third reviewer (a model) judged it not as strict.
 
 **Not tried.** A lower rate with longer delays, which is an easier scene. Steering packets to other cores, which would reorder them in every check that shares the network.
 

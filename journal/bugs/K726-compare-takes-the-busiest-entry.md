@@ -21,3 +21,4 @@ Each rise must pass the test that the calls get. To displace the busiest entry, 
 One that only got better, or makes as many calls to others in the same time, is not preferred, so the roll-back of that release is compared at the busiest entry. The weight of a quarter is a judgement, and was not measured.
 
 **Left.** An independent reviewer (a model) read that the busiest entry needs no clear growth, so a drift of 10% there outranks 30% failures on a route with a tenth of its traffic. That was not run.
+An independent tester (a model) found that a release which only mends or speeds up a less busy route gets "No call differs", in 2 of 2 runs, since only harm counts.

@@ -17,7 +17,11 @@
 **Tests.** Those in `drops.rs`, and `both_sockets_tell_when_the_server_last_spoke_and_that_it_has_closed`. The tester's scene is calm with nothing pending, once with probes and once without.
 In another, ten kept connections went idle in the drop while five requests hung through it. 13 spans stayed pending before, and none now. The five kept their true 35 s.
 
-**Cost and limits.** One look at a socket for each such call. A real hang also gets no end if it spans a drop and its socket is out of view or under a translated address, or if its connection opened or was last answered just as the drop began.
+**Cost and limits.** One look at a socket for each such call. A real hang also gets no end if it spans a drop and its socket is under a translated address, or if its connection opened or was last answered just as the drop began.
 By reading, an attempt to connect whose answer alone is dropped can still pass for a timeout.
 
 **Review.** An independent reviewer (a model) read that a server which sends its headers during a drop, and then stalls, has its call closed with no end too. That was not run.
+
+**A regression.** At first a call whose socket was out of view got no end either. An independent tester (a model) showed that this holds for every container of one process: after a drop the overview was `calm` while 20 requests hung, in 2 of 2 runs.
+Such a call now stays open, as before the fix (`a_call_whose_socket_is_out_of_view_may_hang`, which replaces the test of the opposite). So the bug remains there, until such containers' sockets are opened too.
+Outside containers, repeated drops cost about a fifth of hung calls their ends. That is not traced.

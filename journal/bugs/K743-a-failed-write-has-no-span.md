@@ -10,8 +10,9 @@
 It makes no span, since such a write may as well be a goodbye, such as TLS's `close_notify`.
 
 In one run each, 0 of 39 and 0 of 28 such traces were sure. They said `unrecorded_call` at 0.5, the overview hedged, and a run with no closes had no count.
-It can mark traces in any crash, and does not help without probes. No tester has tried it.
+It can mark traces in any crash, and does not help without probes.
 
 **Tests.** `a_write_to_a_peer_that_has_gone_is_reported_with_its_socket`, `a_write_that_fails_on_an_idle_clients_socket_is_a_counted_loss` and `known_issue_a_call_whose_write_fails_has_a_span`.
 
 **Review.** An independent reviewer (a model) read that a goodbye on a reset idle connection also marks that instance's requests of the moment, and that over eight in a batch merge into one period.
+A tester then had 5% of a Go client's requests marked when its idle TLS connections were reset, where none were.

@@ -8,7 +8,7 @@
 
 **Fix, in part.** The agent notes whether its guess would have missed each of a server's last 32 new connections that it did find. From 3 misses on, it doubts every guess.
 In one run, 0 of 17 misnamed calls were in sure traces, and 4 of 22 requests that lacked their call were still sure. 34 of 600 requests were marked. With a server of 10 ms 1 was, and 1 misnamed call stayed sure.
-No tester has tried it.
+A tester had 20% of requests marked where two services share Redis, where none were. Sure traces that lacked their call fell from 103 to 5.
 
 **Not tried.** Doubting every guess where a server has two callers. One service's idle pool would then mark all of another's brief calls.
 

@@ -29,3 +29,13 @@ Each was run once on real nodes. "Whole" means that an export had every span tha
 | An export after a restore warned only of a gap in capture | By reading, it now prints all that a search's coverage says, which has the periods of loss |
 | An old copy of a spool declares a gap from the copy's time, though that time is stored | Not changed. The agent cannot tell it from a machine that was off, and it only warns too much |
 | An agent whose disk is full from its first start | [Mended](K423-disk-unwritable-at-the-start.md) |
+
+## Tried later on real processes
+
+| Lead | Result |
+| --- | --- |
+| Retention after a young backup | Under a retention of 60 s, a backup of 100 s expired at once, counted. One of 305 s got its full time. The guide now names the limit of 5 minutes |
+| A trial's cursor on the original cluster | Nothing was skipped or doubled. The message wrongly says that the cluster was restored |
+| An export's warning after a restore | A bug, [K770](K770-a-gap-hides-a-loss.md) |
+| Notices and counters across a restore | No notice came twice in 5 runs. The counters are [K771](K771-counters-fall-at-a-restore.md) |
+| Grafana | Not run |

@@ -59,6 +59,8 @@ impl<I: Identity> Tracker<I> {
             };
             match self.identity.server_speech(connection.view(side), end) {
                 None if now_ns - *doubt.looked_ns.get_or_insert(now_ns) < LOOKS_NS_MAX => return true,
+                // It may really hang, and an all-clear would be worse than a false alarm.
+                None => {}
                 // In both cases its last packets may be yet to be handled.
                 Some(Speech::Over) if *doubt.over_ns.get_or_insert_with(&clock) - now_ns > CAUGHT_UP_NS => return true,
                 Some(Speech::Last { ago_ns }) if clock() - ago_ns > now_ns - TICKS_NS => return true,
@@ -185,9 +187,16 @@ mod tests {
     }
 
     #[test]
-    fn a_socket_out_of_view_is_given_a_second() {
+    fn a_call_whose_socket_is_out_of_view_may_hang() {
         let mut tracker = after_drop(request(13_000), None);
-        assert_eq!([20_000, 20_500, 21_000].map(|time_ms| cut(&mut tracker, time_ms).0), [1, 1, 0]);
+        assert_eq!([20_000, 20_500, 21_000, 30_000].map(|time_ms| cut(&mut tracker, time_ms).0), [1; 4]);
+    }
+
+    #[test]
+    #[should_panic(expected = "it passes for a hang")]
+    fn known_issue_a_dropped_answer_on_a_socket_out_of_view_is_no_hang() {
+        let mut tracker = after_drop(request(13_000), None);
+        assert_eq!([20_000, 30_000].map(|time_ms| cut(&mut tracker, time_ms).0)[1], 0, "it passes for a hang");
     }
 
     #[test]
