@@ -9,8 +9,8 @@ use std::rc::Rc;
 use reqpath_probe::{Action, Event};
 use reqpath_records::Rule;
 
+use super::apartness::{Apartness, Writer};
 use super::ledger::{Ledger, Work};
-use super::proof::Credit;
 use super::{Act, Follow, KEPT, Message};
 use crate::recent::Recent;
 
@@ -72,8 +72,7 @@ impl Task {
 #[derive(Default)]
 pub(super) struct Ancestry {
     tasks: Recent<u64, Rc<Task>, KEPT>,
-    /// That a task which stems from an answered request does not serve later ones.
-    keeps_apart: Credit,
+    apartness: Apartness,
 }
 
 impl Ancestry {
@@ -82,11 +81,17 @@ impl Ancestry {
         (id != 0).then(|| &*self.tasks.get_or_insert_with(id, old))
     }
 
-    fn note_response(&mut self, event: &Event, answered: Option<(Work, i64)>) {
-        let Some(task) = self.task(event.task) else { return };
-        let is_apart = task.outlived().is_none();
-        task.answered.set(answered);
-        self.keeps_apart.record(is_apart);
+    fn note_response(&mut self, event: &Event, response: &Message, answered: Option<(Work, i64)>) {
+        let writer = self.task(event.task).map(|task| {
+            let writer = match answered {
+                _ if task.outlived().is_some() => Writer::Outlived,
+                Some((_, read_ns)) if read_ns <= task.made_ns => Writer::Own,
+                _ => Writer::Other,
+            };
+            task.answered.set(answered);
+            writer
+        });
+        self.apartness.respond(response, writer);
     }
 
     /// For a read or a write of a client's connection.
@@ -111,16 +116,19 @@ impl Follow for Ancestry {
             let task = self.task(event.task).map(|task| task.made_ns);
             if act == Act::Respond {
                 let own = Work::of_request(message);
-                self.note_response(event, ledger.read_ns(&own).map(|read_ns| (own, read_ns)));
+                self.note_response(event, message, ledger.read_ns(&own).map(|read_ns| (own, read_ns)));
                 let branch = self.branch_of(event).inspect(|branch| branch.answered_ns.set(event.time_ns));
                 ledger.respond(message, branch.and_then(|it| it.work.take()).map(|work| Work { task, ..work }));
             } else if act == Act::TakeRequests {
+                self.apartness.read(event, message);
                 self.branch_of(event).inspect(|branch| branch.work.set(Some(Work::of_request(message))));
             } else if act == Act::Call
-                && self.keeps_apart.holds()
+                && self.apartness.holds() != Some(false)
                 && let Some(work) = self.task(event.task).and_then(|task| task.outlived())
             {
-                ledger.call(message, work);
+                if self.apartness.holds().is_some() {
+                    ledger.call(message, work);
+                }
             } else if act == Act::Call
                 && let Some(caller) = self.task(event.task)
                 && let Some(branch) = caller.branch().filter(|branch| !caller.is_left_over(branch))

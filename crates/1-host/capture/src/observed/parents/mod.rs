@@ -2,11 +2,12 @@
 //!
 //! A rule says which work a thread is doing as it writes. Every rule that can apply runs on every process, and is put
 //! to the test at each response, whose request is known. Only a rule that keeps passing gives links.
-//! Some mistakes pass that test, and have their own in `helpers`, `riders`, `leftovers`, `buffers`, `openings` and `between`.
+//! Some mistakes pass that test, and have their own in `helpers`, `riders`, `apartness`, `leftovers`, `buffers`, `openings` and `between`.
 //!
 //! A further rule is a file here that implements [`Follow`], and a line in `rules`.
 
 mod ancestry;
+mod apartness;
 mod between;
 mod buffers;
 mod helpers;

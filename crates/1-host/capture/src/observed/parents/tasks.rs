@@ -7,8 +7,9 @@ use std::num::NonZeroI64;
 use reqpath_probe::{Action, Event};
 use reqpath_records::{Name, Rule, SECOND_NS, SpanId};
 
+use super::apartness::{Apartness, Writer};
 use super::ledger::{Ledger, Work};
-use super::proof::{Credit, Proof};
+use super::proof::Proof;
 use super::{Act, Follow, KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
 
@@ -23,8 +24,7 @@ pub(super) struct Tasks {
     /// Those of answered requests move here, so that they push out no others.
     outliving: Recent<u64, (SpanId, Name, Option<NonZeroI64>), OUTLIVING_KEPT>,
     aged_ns: i64,
-    /// That a task which stems from an answered request does not serve later ones.
-    keeps_apart: Credit,
+    apartness: Apartness,
     /// The requests that a task has read together, and will make a task for in turn.
     dealt: Recent<u64, VecDeque<Work>, 1024>,
     /// By socket, the work of the task that has handed its next call over.
@@ -63,7 +63,7 @@ impl Tasks {
             works,
             outliving,
             aged_ns: 0,
-            keeps_apart: Credit::TRUST,
+            apartness: Apartness::on_trust(),
             dealt,
             handed_over,
             streams,
@@ -86,16 +86,19 @@ impl Tasks {
     }
 
     fn call(&self, call: &Message, work: Work, ledger: &mut Ledger) {
-        if self.keeps_apart.holds() || ledger.is_open(&work) {
+        if self.apartness.holds() == Some(true) || ledger.is_open(&work) {
             ledger.call(call, work);
         }
     }
 
     fn respond(&mut self, event: &Event, response: &Message, work: Option<Work>, ledger: &mut Ledger) {
         let open = work.filter(|work| ledger.is_open(work));
-        if work.is_some() && ledger.awaits_response(response.id) {
-            self.keeps_apart.record(open.is_some());
-        }
+        let writer = work.filter(|_| ledger.awaits_response(response.id)).map(|_| match open {
+            Some(work) if work.first == response.id => Writer::Own,
+            Some(_) => Writer::Other,
+            None => Writer::Outlived,
+        });
+        self.apartness.respond(response, writer);
         ledger.respond(response, open);
         if let Some(own) = self.works.get_mut(event.task).filter(|work| work.first == response.id) {
             own.task = None;
@@ -113,6 +116,7 @@ impl Tasks {
     fn take(&mut self, event: &Event, requests: &[Message], ledger: &Ledger) {
         let only = requests.first().filter(|_| requests.len() == 1).map(Work::of_request);
         if self.rule == Rule::Context {
+            requests.iter().for_each(|request| self.apartness.read(event, request));
             let work = only.filter(|_| !self.defers || self.last_read != [event.thread, event.round]);
             let is_new = only.is_some_and(|work| ledger.read_ns(&work) == Some(event.time_ns));
             self.just_read =
@@ -145,6 +149,7 @@ impl Tasks {
         let dealt = self.dealt.get_mut(event.parent).and_then(VecDeque::pop_front);
         let work = dealt.or_else(|| self.work_of(event.parent, ledger));
         let work = work.or_else(|| read.unwrap_or_else(|| self.last_work_of(event.parent)));
+        work.into_iter().for_each(|work| self.apartness.note_own_task(work.first));
         self.assign(event.task, work.map(|work| work.passed_on(event)));
     }
 

@@ -413,6 +413,57 @@ fn a_task_that_outlives_its_request_does_not_call_for_the_next_of_its_connection
     assert_eq!(Vec::from_iter(story.links.split_off(&392)), [(392, 390), (400, 401), (401, 401)]);
 }
 
+/// Users ask three times on a connection each, all at once. The first user's connection has its task before its first
+/// read, and the others' right after it.
+/// Gives the last turn's requests that are linked with their calls, and fails if any call names another request.
+fn on_kept_connections(users: u64, has_tasks_for_requests: bool) -> u64 {
+    let mut story = Story::of(Runtime::Python);
+    for turn in 1..=3 {
+        let requests = (1..=users).map(|user| (user, 10_000 * turn + 10 * user));
+        let task_of = |user, id| if has_tasks_for_requests { id } else { user };
+        for (user, id) in requests.clone() {
+            if (turn, user) == (1, 1) {
+                story.round().task(0).spawn(user);
+            }
+            story.round().task(0).act_together(Action::Read, Act::TakeRequests, user as u32, &[id]);
+            if turn == 1 && user > 1 {
+                story.spawn(user);
+            }
+        }
+        for wave in Vec::from_iter(requests).split_inclusive(|&(user, _)| user == 1) {
+            for &(user, id) in wave {
+                if has_tasks_for_requests {
+                    story.round().task(user).spawn(id);
+                }
+                story.round().task(task_of(user, id)).write(id + 1);
+            }
+            for &(user, id) in wave {
+                story.round().task(task_of(user, id)).act_together(Action::Write, Act::Respond, user as u32, &[id]);
+            }
+        }
+    }
+    story.kins_from(0);
+    story.links.range(30_000..).filter(|(from, to)| from != to).count() as u64
+}
+
+#[test]
+fn a_connections_task_that_is_made_after_its_first_read_does_not_go_on_for_that_request() {
+    for has_tasks_for_requests in [true, false] {
+        let linked = [1, 5, 30, 200].map(|users| on_kept_connections(users, has_tasks_for_requests));
+        assert_eq!(linked[2..], [30, 200]);
+    }
+}
+
+#[test]
+fn a_late_call_keeps_its_request_beside_the_first_that_follows_on_its_connection() {
+    let mut story = Story::of(Runtime::Python);
+    story.round().task(0).act_together(Action::Read, Act::TakeRequests, 7, &[10]).spawn(10);
+    story.round().act_together(Action::Write, Act::Respond, 7, &[10]);
+    story.round().task(0).act_together(Action::Read, Act::TakeRequests, 7, &[20]).spawn(20);
+    story.round().task(10).write(11);
+    assert_eq!(story.kins_from(0), [(11, Kin::Answered)]);
+}
+
 #[test]
 fn a_task_keeps_the_calls_that_follow_its_response() {
     let links = Story::of(Runtime::Python).repeat(1, |story, a, b| {
