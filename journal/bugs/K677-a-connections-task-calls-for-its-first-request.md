@@ -19,10 +19,10 @@ and it fell only at a second response. All calls that were sent before then were
 | --- | --- | --- |
 | No fix, aiohttp and `start_server` on both loops | 13 of 15 | 30 |
 | Any second response that is not from an outlived task is a pass | 2 of 38 | 18 |
-| Only one from its own task is | 0 of 68 | 0 |
+| Only one from its own task is | 0 of 62 | 0 |
 
 One connection whose task was made before its first read had vouched for all others.
 
 **Tests.** `a_connections_task_that_is_made_after_its_first_read_does_not_go_on_for_that_request` fails without the fix. `a_late_call_keeps_its_request_beside_the_first_that_follows_on_its_connection` guards uvicorn's late calls.
 
-**Cost.** The calls that were wrong get no observed parent until `Ancestry` has its proof, after 20 responses, and timing links them. With uvicorn, 0 of 6 runs had a wrong late call. One entry for each socket in two tables of bounded size.
+**Cost.** The calls that were wrong get no observed parent until `Ancestry` has its proof, after 20 responses, and timing links them. With uvicorn, none of 12 runs had a wrong late call. One entry for each socket in two tables of bounded size.
