@@ -66,6 +66,7 @@ impl Node {
         if survey.says_removed() {
             return Err(End::Removed);
         }
+        self.session().iter().try_for_each(|session| session.check_running())?;
         if let Some(twin) = self.find_twin(identity, survey) {
             self.wait_because(format!("{twin} runs on a copy of the same disk"));
             return Ok(None);

@@ -78,8 +78,7 @@ impl Node {
     /// Voters ask every member, so that each knows whom it could serve as a leader. Learners ask only the voters,
     /// while any answers.
     async fn look_around(self: &Arc<Self>, session: &Arc<Session>, steward: &mut Steward) -> Result<(), End> {
-        let running = session.raft.metrics().borrow_watched().running_state.clone();
-        running.map_err(|cause| End::Failed(cause.to_string()))?;
+        session.check_running()?;
         session.allow_campaigns_if_safe(self);
         let membership = session.membership();
         let voters: Vec<_> = membership.voter_ids().collect();
@@ -221,6 +220,12 @@ impl Node {
 }
 
 impl Session {
+    /// Raft stops for good at an entry or a snapshot that this release cannot read.
+    pub fn check_running(&self) -> Result<(), End> {
+        let running = self.raft.metrics().borrow_watched().running_state.clone();
+        running.map_err(|cause| End::Failed(cause.to_string()))
+    }
+
     pub fn membership(&self) -> Membership {
         Membership::clone(&self.raft.metrics().borrow_watched().membership_config)
     }

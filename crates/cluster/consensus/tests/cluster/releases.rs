@@ -103,3 +103,33 @@ fn two_releases_work_together_and_an_unknown_command_only_makes_a_node_wait_for_
         assert_eq!(newer.told_level(older.id()), Some(1));
     });
 }
+
+#[test]
+fn a_node_that_starts_with_too_old_a_release_says_so() {
+    for (seed, has_its_disk) in [(1, true), (2, true), (3, false), (4, false)] {
+        run(seed, async |world| {
+            let hosts = ["a", "b", "c"].map(|address| world.host(address));
+            let [first, _, left] = [0, 1, 2].map(|node| start::<Newer>(&hosts, node));
+            first.found_when_possible(|| true).await;
+            sleep(5 * SECOND).await;
+            let id = left.id();
+            hosts[2].process().kill();
+            sleep(3 * SECOND).await;
+            first.propose(NewerCommand::Double).await.unwrap();
+            if !has_its_disk {
+                hosts[2].disk.restore(Default::default());
+            }
+            let older = start::<Older>(&hosts, 2);
+            for _ in 0..3 {
+                sleep(10 * SECOND).await;
+                let reason = older.readiness().unwrap_err();
+                assert!(reason.contains("must be upgraded"), "{reason}");
+            }
+            assert!(!has_its_disk || first.told_level(id) == Some(0));
+
+            let upgraded = start::<Newer>(&hosts, 2);
+            sleep(5 * SECOND).await;
+            assert_eq!(upgraded.propose(NewerCommand::Add { note: noise(0), amount: 1 }).await, Ok(1));
+        });
+    }
+}
