@@ -21,4 +21,11 @@ The other times that an agent sends were read too: they come with an anchor, or 
 
 **Cost and limits.** 12 bytes in the tally and an optional section in frames, which earlier releases pass over. The shipment's format is unchanged.
 Agents of `1cf00ac1` and older still tell gaps by their clocks. If the nodes' clocks have been set back, such an agent's later gaps are now early by that much even if its own clock is right.
-A boot that never had an answer goes by another's clock (A28). With outages, power losses and steps drawn together, one such gap was 14 s off, probably as a power loss brought its removed files back and they were dated anew.
+A boot that never had an answer goes by another's clock (A28). With outages, power losses and steps drawn together, one gap was 14 s off: that was [K810](K810-a-power-loss-forgets-a-boots-answer.md).
+
+**Left**, each with a `known_issue_` test.
+
+| What | A fix would take |
+| --- | --- |
+| `the_gap_of_an_agent_of_the_previous_release_is_dated_by_its_anchor` | A mark that tells the two kinds of report apart, and code only for old agents |
+| `gaps_are_dated_by_the_answer_of_an_earlier_start_that_has_left_no_spool`: a clean stop removes its boot's answer with its files, so a later start in an outage counts as A28's | That answer in a synced file of its own. Not tried |

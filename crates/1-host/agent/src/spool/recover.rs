@@ -75,6 +75,15 @@ impl Recovered {
         }
     }
 
+    /// An answer dates its boot's earlier streams, but only the stream that had it writes it down.
+    fn share_answers(&mut self) {
+        let mut later = Dating::default();
+        for Stream { dating, .. } in self.streams.iter_mut().rev().filter(|it| it.dating.boot.is_some()) {
+            dating.time = dating.time.or(later.time.filter(|_| later.boot == dating.boot));
+            later = *dating;
+        }
+    }
+
     /// Whether the last stream's files lack frames that were synced. One of which nothing is left is made again.
     fn find_damaged_end(&mut self, Entry { order, synced: (id, synced), .. }: Entry, host: Name) -> bool {
         if synced > 0 && self.streams.last().is_none_or(|stream| stream.order < order) {
@@ -142,6 +151,7 @@ pub(crate) async fn recover(log: &Log, boot: u64) -> io::Result<Recovered> {
             None => log.remove_stream(order, found.segments).await,
         }
     }
+    recovered.share_answers();
     Ok(recovered)
 }
 

@@ -140,3 +140,42 @@ fn gaps_keep_their_dates_through_restarts_with_steps_of_the_clock_outages_and_po
         });
     }
 }
+
+/// A start in an outage drops packets. Another start of its boot has an answer, before it or after it.
+async fn lose_power_after_an_outage(world: World, is_answered_first: bool, step_s: i64) {
+    let mut scene = Scene::new(world);
+    for is_cut in [!is_answered_first, is_answered_first] {
+        scene.cut_off(is_cut);
+        let shipper = scene.start().await;
+        scene.ship(&shipper).await;
+        scene.drop_packets(&shipper).await;
+        if !is_cut && is_answered_first {
+            scene.rig.finish(&shipper).await;
+        }
+    }
+    scene.rig.lose_power();
+    scene.step_clock(step_s);
+    scene.cut_off(false);
+    let shipper = scene.start().await;
+    scene.ship(&shipper).await;
+    scene.check(&shipper, ERROR_NS_MAX).await;
+}
+
+/// The power loss brings back the files of the first start, which was shipped to its end.
+#[test]
+fn gaps_that_a_later_start_has_dated_keep_their_dates_through_a_power_loss_and_a_step_of_the_clock() {
+    for (seed, step_s) in (0..12).zip([14, 3600, -3600].into_iter().cycle()) {
+        run(seed, |world| lose_power_after_an_outage(world, false, step_s));
+    }
+}
+
+#[test]
+#[should_panic(expected = "misdated")]
+fn known_issue_gaps_are_dated_by_the_answer_of_an_earlier_start_that_has_left_no_spool() {
+    run(1, |world| lose_power_after_an_outage(world, true, 3600));
+}
+
+#[test]
+fn they_are_dated_rightly_if_the_clock_is_not_stepped() {
+    run(1, |world| lose_power_after_an_outage(world, true, 0));
+}

@@ -181,6 +181,29 @@ fn one_answer_dates_what_every_run_of_its_boot_has_cut() {
 }
 
 #[test]
+fn that_answer_still_dates_a_backlog_after_a_power_loss_and_a_step_of_the_clock() {
+    for step_s in [14, 3600, -3600] {
+        run(1, |world| async move {
+            let rig = Rig::new(world);
+            rig.ingest().silent.extend(URLS.map(Into::into));
+            rig.boot(ROOMY).await.ship(batch(0..10)).await;
+            rig.ingest().silent.clear();
+            rig.ingest().pushing_back = true;
+            let shipper = rig.boot(ROOMY).await;
+            wait_ms(1000).await;
+            shipper.ship(batch(10..20)).await;
+            assert!(rig.ingest().batches.is_empty());
+            rig.lose_power();
+            rig.host.jump_clock(step_s * SECOND_NS);
+            rig.ingest().pushing_back = false;
+            rig.finish(&*rig.boot(ROOMY).await).await;
+            let errors_ns = Vec::from_iter(rig.ingest().batches.iter().map(|it| it.anchor.unwrap().offset_ns.abs()));
+            assert!(matches!(errors_ns[..], [a, b] if a.max(b) < 5 * MILLISECOND_NS), "misdated: {errors_ns:?}");
+        });
+    }
+}
+
+#[test]
 fn a_boot_that_never_had_an_answer_goes_by_the_clock_of_the_next() {
     for offset_s in [3600, -3600] {
         run(1, |world| async move {
