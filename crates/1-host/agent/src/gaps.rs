@@ -75,7 +75,7 @@ impl Gaps {
 
     fn add(&mut self, gap: CaptureGap, dated_ns: Option<i64>, clock: Reading, time: Option<ClusterTime>) {
         self.learn_time(time);
-        // A lasting overload is one gap, which would otherwise push its own beginning out of the list.
+        // A lasting overload is one gap.
         let goes_on = self.ended_ns.replace(gap.until_ns) == Some(gap.from_ns);
         let [from_ns, until_ns] = [dated_ns.unwrap_or(gap.from_ns), gap.until_ns].map(clamp);
         let mut new = [CaptureGap { from_ns, until_ns }];
@@ -86,8 +86,11 @@ impl Gaps {
             }
         }
         let from_ns = self.latest.pop_if(|_| goes_on).unwrap_or(new[0]).from_ns;
-        self.latest.drain(..self.latest.len().saturating_sub(REPORT_ITEMS_MAX - 1));
         self.latest.push(CaptureGap { from_ns, until_ns: new[0].until_ns });
+        if self.latest.len() > REPORT_ITEMS_MAX {
+            // Brief gaps that were joined would cost the present its all-clear.
+            CaptureGap::make_room(&mut self.latest, REPORT_ITEMS_MAX / 2);
+        }
     }
 }
 

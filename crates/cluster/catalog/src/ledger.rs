@@ -8,7 +8,7 @@ mod unverified;
 use std::collections::{BTreeMap, VecDeque};
 
 use reqpath_records::status::Ledger;
-use reqpath_records::{AGENT_CRASHED, CaptureGap, Name, SECOND_NS, StreamId, StreamReport};
+use reqpath_records::{AGENT_CRASHED, CaptureGap, Name, REPORT_ITEMS_MAX, SECOND_NS, StreamId, StreamReport};
 use serde::{Deserialize, Serialize};
 
 use self::branches::Branches;
@@ -220,6 +220,11 @@ impl Account {
 
     fn fold(&mut self, stream: Stream) {
         self.with_last_report(&stream).add_to(&mut self.folded, Some("spool_lost"));
+        let gaps = &mut self.folded.gaps;
+        gaps.extend(&stream.report.gaps);
+        gaps.sort_unstable();
+        gaps.dedup();
+        (REPORT_ITEMS_MAX..gaps.len()).for_each(|_| CaptureGap::make_room(gaps, 0));
         self.memo.unread.retain(|unread| unread.id != stream.id);
         self.memo.branches.fold(&stream);
         self.memo.missed.retain(|missed| missed.stream != stream.id);
@@ -383,7 +388,7 @@ impl Account {
     }
 
     pub fn gaps(&self) -> Vec<CaptureGap> {
-        self.streams.iter().flat_map(|stream| stream.report.gaps.iter().copied()).collect()
+        self.folded.gaps.iter().chain(self.streams.iter().flat_map(|stream| &stream.report.gaps)).copied().collect()
     }
 
     /// Earlier releases went by any stream.

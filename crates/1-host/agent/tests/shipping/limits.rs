@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 
 use reqpath_platform::simulation::run;
-use reqpath_records::{BATCH_SPANS_MAX, Batch, CaptureGap, Instance, Name, REPORT_ITEMS_MAX, Span};
+use reqpath_records::{BATCH_SPANS_MAX, Batch, CaptureGap, Instance, Name, REPORT_ITEMS_MAX, SECOND_NS, Span};
 
 use crate::rig::{ROOMY, Rig, batch, span, wait_ms};
 
@@ -72,6 +72,37 @@ fn a_report_stays_within_its_limits_and_keeps_its_sum() {
         assert_eq!((report.captured, report.dropped.len()), (200, REPORT_ITEMS_MAX));
         assert_eq!((report.gaps.len(), report.gaps.last().unwrap().from_ns), (REPORT_ITEMS_MAX, 199));
     });
+}
+
+/// Brief gaps at these intervals follow a long one. Returns them all, and those that the cluster was told.
+fn tell_gaps(apart_s: impl Iterator<Item = i64>) -> [Vec<CaptureGap>; 2] {
+    let mut gaps = vec![CaptureGap { from_ns: 0, until_ns: 20 * SECOND_NS }];
+    for apart_s in apart_s {
+        let from_ns = gaps[gaps.len() - 1].until_ns + apart_s * SECOND_NS;
+        gaps.push(CaptureGap { from_ns, until_ns: from_ns + SECOND_NS / 4 });
+    }
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        let shipper = rig.boot(ROOMY).await;
+        gaps.iter().for_each(|&gap| shipper.note_gap(gap));
+        [gaps, rig.finish(&shipper).await.gaps]
+    })
+}
+
+#[test]
+fn later_gaps_erase_no_earlier_one_and_the_latest_stay_exact() {
+    for count in [64, 70, 500] {
+        let [gaps, told] = tell_gaps([30].into_iter().chain((1..count).map(|number| 1 + number % 7)));
+        let is_told = |gap: &CaptureGap| told.iter().any(|it| it.from_ns <= gap.from_ns && gap.until_ns <= it.until_ns);
+        assert!(gaps.iter().all(is_told), "{told:?}");
+        assert!(told[0] == gaps[0] && told.ends_with(&gaps[gaps.len() - 32..]), "{told:?}");
+    }
+}
+
+#[test]
+fn rare_gaps_are_not_joined() {
+    let [gaps, told] = tell_gaps([3600; 100].into_iter());
+    assert_eq!(told, gaps[gaps.len() - REPORT_ITEMS_MAX..]);
 }
 
 #[test]

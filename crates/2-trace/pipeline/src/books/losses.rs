@@ -7,8 +7,6 @@ use serde::{Deserialize, Serialize};
 use super::ahead::Origin;
 
 const PERIODS_MAX: usize = 32;
-/// To make room, a period this much older than the newest is forgotten. Otherwise the nearest two become one.
-const KEPT_NS: i64 = 24 * 3600 * SECOND_NS;
 
 /// A stream whose next batch reaches further than this has not run all along.
 const BATCH_NS_MAX: i64 = 10 * SECOND_NS;
@@ -211,14 +209,8 @@ impl Losses {
             (from_ns, until_ns) = (from_ns.min(met.from_ns), until_ns.max(met.until_ns));
         }
         periods.insert(first, CaptureGap { from_ns, until_ns });
-        if periods.len() <= PERIODS_MAX {
-            return;
-        }
-        let apart_ns = |earlier: usize, later: usize| periods[later].from_ns.saturating_sub(periods[earlier].until_ns);
-        let nearest = (0..PERIODS_MAX).min_by_key(|&at| apart_ns(at, at + 1));
-        match nearest.filter(|_| apart_ns(0, PERIODS_MAX) < KEPT_NS) {
-            Some(at) => periods[at].until_ns = periods.remove(at + 1).until_ns,
-            None => _ = periods.remove(0),
+        if periods.len() > PERIODS_MAX {
+            CaptureGap::make_room(periods, 0);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU16;
 
-use reqpath_records::{CaptureGap, Lapse};
+use reqpath_records::{CaptureGap, ClockAnchor, Lapse};
 
 use super::*;
 
@@ -24,6 +24,33 @@ fn spans_that_are_written_off_leave_their_period() {
     books.seal("h", 0..40);
     books.book("h").write_off(20..60);
     assert_eq!(seconds(&books.through_checkpoint().book("h").loss_periods()), [[903, 905]]);
+}
+
+#[test]
+fn a_gap_outlasts_any_number_of_its_agents_restarts() {
+    let mut books = Books::of_all();
+    let gaps = [[100, 120]].into_iter().chain((1..300).map(|start| [200 + 2 * start, 201 + 2 * start]));
+    for (start, [from_s, until_s]) in (1..).zip(gaps.clone()) {
+        let mut shipped = arrival("h", start, 0..1);
+        shipped.report.gaps.push(CaptureGap { from_ns: from_s * SECOND_NS, until_ns: until_s * SECOND_NS });
+        books.ship(shipped);
+    }
+    let kept = seconds(&books.through_checkpoint().book("h").account.gaps());
+    assert!(gaps.into_iter().all(|gap| kept.iter().any(|it| it[0] <= gap[0] && gap[1] <= it[1])), "{kept:?}");
+    assert!(kept.len() <= 128 && kept.contains(&[100, 120]), "{kept:?}");
+}
+
+/// As `1cf00ac1` ships it: by the host's clock, beside a batch whose anchor says that this is five minutes ahead.
+#[test]
+#[should_panic(expected = "the gap is misdated")]
+fn known_issue_the_gap_of_an_agent_of_the_previous_release_is_dated_by_its_anchor() {
+    let (mut books, mut shipped) = (Books::of_all(), dated(300));
+    shipped.batches[0].anchor = Some(ClockAnchor { offset_ns: 300 * SECOND_NS, uncertainty_ns: 0 });
+    shipped.report.gaps.push(CaptureGap { from_ns: 1190 * SECOND_NS, until_ns: 1200 * SECOND_NS });
+    books.ship(shipped);
+    let gaps = books.book("h").account.gaps();
+    assert_eq!(gaps.len(), 1);
+    assert_eq!(seconds(&gaps), [[890, 900]], "the gap is misdated");
 }
 
 #[test]
