@@ -118,6 +118,7 @@ pub struct Capture {
     handled_ns: i64,
     /// Packets have been dropped since this time, if at all.
     drops_counted_ns: i64,
+    /// Packets or probes' events, since the last report.
     has_dropped: bool,
     reported_ns: i64,
     /// An address may have left by this time, and earlier packets are still to be handled.
@@ -248,7 +249,7 @@ impl Capture {
         if let Sockets::Probed(probing) = &mut self.sockets {
             probing.read(&mut self.tracker, self.clock);
             // A loss must be known before the packets of its time are handled.
-            probing.count_lost(&mut self.tracker, self.clock.now_ns())?;
+            self.has_dropped |= probing.count_lost(&mut self.tracker, self.clock.now_ns())?;
         }
         if has_block {
             let stepped = self.restamper.observe(self.clock.wall_lead_ns(), self.clock.now_ns());
@@ -303,7 +304,9 @@ impl Capture {
         self.tracker.cutter.count("connections_with_guessed_owner", self.tracker.identity.take_guessed());
         self.tracker.cutter.count("programs_past_name_limit", self.tracker.identity.take_unnamed());
         match &mut self.sockets {
-            Sockets::Probed(probing) => probing.count_lost(&mut self.tracker, self.clock.now_ns())?,
+            Sockets::Probed(probing) => {
+                self.has_dropped |= probing.count_lost(&mut self.tracker, self.clock.now_ns())?
+            }
             Sockets::Polled(polling) => {
                 polling.find_unsent_attempts(&mut self.tracker, &self.interfaces.indexes, self.clock)
             }

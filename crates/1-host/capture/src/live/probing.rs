@@ -106,8 +106,8 @@ impl Probing {
         });
     }
 
-    /// A lost event may have held a call on a socket that has no packets.
-    pub fn count_lost(&mut self, tracker: &mut Tracker<HostOwners>, now_ns: i64) -> Result<(), Error> {
+    /// A lost event may have held a call on a socket that has no packets. Returns whether any was lost.
+    pub fn count_lost(&mut self, tracker: &mut Tracker<HostOwners>, now_ns: i64) -> Result<bool, Error> {
         let [lost, cut] = [self.events.take_lost(Lost::Event)?, self.events.take_lost(Lost::Bytes)?];
         let cut = cut + std::mem::take(&mut tracker.observer.get_or_insert_default().plaintexts.cut_texts);
         let from_ns = self.counted_ns.replace(now_ns).unwrap_or(now_ns);
@@ -119,6 +119,6 @@ impl Probing {
         if lost > 0 {
             tracker.observer.get_or_insert_default().handle_loss(now_ns);
         }
-        Ok(())
+        Ok(lost > 0)
     }
 }

@@ -1,0 +1,13 @@
+# K812: lost events of the probes left no gap
+
+**Found by** an independent tester (a model).
+
+**How it showed.** An agent was paused for 25 s beside a service on a Unix socket. 11,345 answered requests were in no trace. Searches of that time warned of nothing, and the overview was calm and sure.
+
+**Cause.** An overflow of the probes' ring marked the traces of its time, but only one of the packets' ring noted a gap. Requests with no packets leave no trace to mark.
+
+**Fix.** Either notes a gap.
+
+**Test.** The tester's script. No deterministic test reaches the live capture's rings.
+
+**Cost.** The gap is noted even if the lost events only told of parents. The traces of that time were incomplete already.
