@@ -64,7 +64,7 @@ fn page(trace: &TraceView) -> Page {
         page.line(format!("It is shown inside trace {}, which led to it.", top.id));
     }
     if trace.parts_left_out {
-        page.line("Some linked traces are not shown: they are too many, expired or out of reach.");
+        page.line("Linked traces may be missing: they are too many, expired or out of reach.");
     }
     page.line("");
     page.row(["SPAN", "START", "TOOK", "STATUS", "NOTES"]);

@@ -164,7 +164,9 @@ impl Sources {
         let rollup = rollup.await.flatten().map(|rollup| rollup.noting(unread));
         let mut coverage = pulse.coverage(period, rollup.as_ref(), unread);
         let oldest_ns = answer.next.and(answer.traces.last()).map_or(period.since_ns(), |oldest| oldest.start_ns);
-        coverage.partial_because.extend(self.removals(pulse.now_ns).of_search(oldest_ns, &filter));
+        // With a side it is a span that failed, and its trace may have recovered.
+        let of_traces = Filter { failed: filter.failed.filter(|_| selection.side.is_none()), ..filter };
+        coverage.partial_because.extend(self.removals(pulse.now_ns).of_search(oldest_ns, &of_traces));
         let summary = |(place, trace): (usize, reqpath_store::TraceSummary)| TraceSummary {
             span_duration_ns: spans_ns.get(place).copied().flatten(),
             ..trace.into()

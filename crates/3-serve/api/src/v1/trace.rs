@@ -16,7 +16,7 @@ use super::messages::{self, Deliveries};
 use super::tree::CulpritView;
 use super::{Place, TraceView, wording};
 use crate::problem::{Answer, Nothing, Path, Problem, Query};
-use crate::reads::{Reads, Unread};
+use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
 use crate::text::duration;
 use crate::{Period, wall_ns};
@@ -43,7 +43,7 @@ impl Sources {
     }
 
     async fn view(&self, asked: Trace) -> TraceView {
-        let (mut view, blame) = tokio::join!(view_with_linked(&self.traces, asked.clone()), self.blame(&asked));
+        let (mut view, blame) = tokio::join!(view_with_linked(self, asked.clone()), self.blame(&asked));
         if let Some(shared) = view.first_failure.as_mut().and_then(|failure| failure.shared_call.as_mut())
             && let Some(holder) = self.holder_of_shared_call(&asked).await
         {
@@ -146,7 +146,8 @@ pub(super) async fn runner_up(
 }
 
 /// Follows `caused_by` and messages both ways, the nearest traces first. What cannot be had is left out, and the view says so.
-async fn view_with_linked(store: &Reads, asked: Trace) -> TraceView {
+async fn view_with_linked(sources: &Sources, asked: Trace) -> TraceView {
+    let store = &sources.traces;
     let mut seen = FxHashSet::from_iter([asked.id]);
     let mut spans_left = LINKED_SPANS_MAX;
     let (mut is_cut, unread) = (false, Unread::default());
@@ -173,5 +174,8 @@ async fn view_with_linked(store: &Reads, asked: Trace) -> TraceView {
         }
         family.extend(round);
     }
+    // No trace records its effects, so nothing tells whether retention has taken one.
+    let kept_since_ns = sources.removals(wall_ns()).all_kept_since_ns();
+    is_cut |= family.iter().any(|member| Some(member.id.assembled_ns()) < kept_since_ns);
     TraceView::of(&family, &deliveries, is_cut || unread.cause().is_some())
 }

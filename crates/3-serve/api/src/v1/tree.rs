@@ -27,7 +27,7 @@ pub struct TraceView {
     pub spans: Vec<SpanView>,
     /// This trace, then those that are linked to it by `caused_by` or by a message.
     pub parts: Vec<Part>,
-    /// Some linked traces are not shown: they are too many, not stored, or out of reach.
+    /// Linked traces may be missing: they are too many, not stored or out of reach, or retention has thinned their time.
     pub parts_left_out: bool,
 }
 

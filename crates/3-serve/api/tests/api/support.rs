@@ -67,6 +67,8 @@ pub struct Cluster {
     pub out_of_reach: bool,
     /// Retention has come this far since the status was made.
     pub kept_since_ns: Option<i64>,
+    /// It has spared the failed traces.
+    pub has_only_thinned: bool,
     pub unaccounted_hosts: Vec<Name>,
     pub evidence: Vec<(Name, Name)>,
     /// By service.
@@ -142,7 +144,7 @@ impl Health for Cluster {
     }
 
     fn kept_since_ns(&self) -> [Option<i64>; 2] {
-        [self.kept_since_ns; 2]
+        [self.kept_since_ns, self.kept_since_ns.filter(|_| !self.has_only_thinned)]
     }
 
     fn measures(&self) -> Vec<Measure> {

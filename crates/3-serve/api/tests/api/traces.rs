@@ -1,8 +1,9 @@
 use reqpath_api::v1::{Link, Selection};
-use reqpath_records::{Cause, MILLISECOND_NS, Trace, TraceId};
+use reqpath_records::{Cause, Kind, MILLISECOND_NS, Trace, TraceId};
+use reqpath_store::{TraceSummary, outlasts};
 
 use crate::scene::{hop, play};
-use crate::support::{Cluster, Request, Server, client, traffic};
+use crate::support::{Cluster, Request, START_NS, Server, client, traffic};
 
 fn caused_by(mut effect: Trace, cause: &Trace) -> Trace {
     let span = cause.spans[1].span;
@@ -51,6 +52,41 @@ async fn linked_traces_that_are_not_shown_are_stated() {
     for (trace, parts) in traces.iter().zip([201, 1]) {
         let tree = client.tree(trace.id).await.unwrap();
         assert_eq!((tree.parts.len(), tree.parts_left_out), (parts, true));
+    }
+}
+
+#[tokio::test]
+async fn a_tree_of_a_time_that_retention_has_thinned_may_lack_parts() {
+    let traces = [1, 100].map(|at_s| Request { at_ms: at_s * 1000, fails: true, ..Request::USUAL }.trace(at_s as u64));
+    let kept_since_ns = Some(START_NS + 50_000 * MILLISECOND_NS);
+    let server = Server::with(&traces, Cluster { kept_since_ns, has_only_thinned: true, ..Cluster::default() }).await;
+    for (trace, may_lack_parts) in traces.iter().zip([true, false]) {
+        assert_eq!(client(&[&server.url]).tree(trace.id).await.unwrap().parts_left_out, may_lack_parts);
+    }
+}
+
+#[tokio::test]
+async fn a_search_for_failed_spans_says_that_thinning_has_taken_the_handled_ones() {
+    let kept_since_ns = Some(START_NS + 50_000 * MILLISECOND_NS);
+    let cluster = Cluster { kept_since_ns, has_only_thinned: true, ..Cluster::default() };
+    let server = Server::with(&traffic(90..100, |_, usual| Request { fails: true, ..usual }), cluster).await;
+    for (side, is_partial) in [("", false), ("&side=served", true), ("&side=called", true)] {
+        let query = format!("/api/v1/traces?since={START_NS}&limit=500&service=cart&failed=true{side}");
+        let because = server.json(&query, 200).await["coverage"]["partial_because"].to_string();
+        assert_eq!(because.contains("traces that did not fail"), is_partial, "{side}: {because}");
+    }
+}
+
+#[test]
+fn a_slow_call_that_outlived_its_request_is_kept_as_long_as_failures_are() {
+    let request = Request::USUAL.trace(1);
+    for (callee_ms, is_caused, is_kept) in
+        [(3000, true, true), (700, true, true), (10, true, false), (3000, false, false)]
+    {
+        let mut call = Request { callee_ms, ..Request::USUAL }.trace(2);
+        call.spans[0].span.kind = Kind::Client;
+        let call = if is_caused { caused_by(call, &request) } else { call };
+        assert_eq!(outlasts(&TraceSummary::of(&call)), is_kept, "{callee_ms} ms");
     }
 }
 

@@ -201,7 +201,7 @@ function gapNotices({ parts, parts_left_out, root, spans }) {
       notice(
         "warn",
         "Cut:",
-        "some traces that are linked to this one are not shown, since they are too many, expired or out of reach.",
+        "traces that are linked to this one may be missing, since they are too many, expired or out of reach.",
       ),
   ];
 }

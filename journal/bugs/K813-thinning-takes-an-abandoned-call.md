@@ -1,0 +1,18 @@
+# K813: thinning took the call that explains a timeout
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A request gave up with 504 while its call ran on to a 200, as with `Promise.race`. After the shorter retention, 20 of 20 such trees had lost the call and its slow callee.
+
+**Cause.** Thinning spared a caused trace only if its root was a server's span, as it is when the caller closes its call.
+
+**Fix.** It also spares a caused call of 500 ms or more. Where a quicker one is gone, the tree [says that parts may be missing](K814-thinning-left-no-warning.md).
+
+| Weighed on paper | Why not |
+| --- | --- |
+| Spare every caused call | A service that sends one after each response would keep them all for 14 days |
+| Spare those whose cause failed | Exact, but the cause is mostly in another segment, and can be sealed later. It needs a new stored fact |
+
+**Test.** `a_slow_call_that_outlived_its_request_is_kept_as_long_as_failures_are`.
+
+**Cost.** Slow detached calls of requests that succeeded are kept as long too. `reqpath size` counts them.
