@@ -321,13 +321,17 @@ impl Pulse {
         let stops =
             stops.filter(|(.., gap)| gap.length_ms() > tolerated_lag_ms as i64).map(|&(host, _, gap)| (host, gap));
         let gaps = worst_host(self.gaps.iter().copied().chain(stops), period, tolerated_ms);
-        let losses = || worst_host(self.losses.iter().copied(), period, tolerated_ms);
-        let doubt = |host| if self.restarted.contains(&host) { "no agent ran, or " } else { "" };
         gaps.map(|(host, time)| format!("nothing was captured on {host} for {time}"))
-            .or_else(|| losses().map(|(host, time)| format!("{}spans of {host} were lost within {time}", doubt(host))))
     }
 
-    /// What is missing from the period, if that is enough to hide an incident.
+    /// The hosts that lost spans within more of the period than this.
+    fn lost(&self, period: Period, tolerated_ms: i64) -> Option<String> {
+        let (host, time) = worst_host(self.losses.iter().copied(), period, tolerated_ms)?;
+        let doubt = if self.restarted.contains(&host) { "no agent ran, or " } else { "" };
+        Some(format!("{doubt}spans of {host} were lost within {time}"))
+    }
+
+    /// One thing that is missing from the period, if that is enough to hide an incident. The coverage has them all.
     pub fn blind_spot(&self, period: Period) -> Option<String> {
         let hides =
             |host, lag_ms: u64, tolerated_ms: u64| lag_ms > tolerated_ms && self.lag_touches(host, lag_ms, period);
@@ -347,7 +351,10 @@ impl Pulse {
                 "an agent is late".into()
             }
             () if self.absences.iter().any(is_silent) => "an agent was silent".into(),
-            () => return self.uncaptured(period, BLIND_GAP_MS.min(period.length_ms() / 2), BLIND_LAG_MS),
+            () => {
+                let tolerated_ms = BLIND_GAP_MS.min(period.length_ms() / 2);
+                return self.uncaptured(period, tolerated_ms, BLIND_LAG_MS).or_else(|| self.lost(period, tolerated_ms));
+            }
         };
         Some(why)
     }
@@ -375,7 +382,8 @@ impl Pulse {
             agents(&self.late_by_ms, "late by", true),
             agents(&self.silent_for_ms, "silent for", false),
             rollup.and_then(silences),
-            self.uncaptured(period, 0, USUAL_LAG_MS).or_else(|| self.cut_off(period)),
+            self.uncaptured(period, 0, USUAL_LAG_MS),
+            self.lost(period, 0).or_else(|| self.cut_off(period)),
             self.undecided(period),
             is_behind.then(|| format!("linking is {} s behind", self.lag_ms / 1000)),
             self.unknown.then(|| "the cluster's status is out of reach".to_owned()),

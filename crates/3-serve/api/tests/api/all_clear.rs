@@ -8,7 +8,7 @@ use reqpath_api::v1::{Mood, Overview, OverviewQuery};
 use reqpath_api::{Health, Measure};
 use reqpath_assemble::ClockReport;
 use reqpath_link::InstanceReport;
-use reqpath_records::status::{AgentState, Status};
+use reqpath_records::status::{AgentState, AgentStatus, Status};
 use reqpath_records::{Breakdown, CaptureGap, Kind, Name, SECOND_NS, Stuck, Trace};
 use reqpath_store::MemoryTraces;
 
@@ -746,6 +746,32 @@ async fn a_pause_between_two_runs_is_a_sure_loss_only_if_the_ledger_counts_one()
     for (health, why) in [(paused, "no agent ran, or spans of web-host"), (dropping, "spans of web-host were lost")] {
         let coverage = overview(&traces, health).await.coverage;
         assert!(coverage.partial_because[0].starts_with(why), "{coverage:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_gap_in_capture_hides_no_loss() {
+    fn losing(status: &mut Status) -> &mut AgentStatus {
+        let agent = &mut status.agents[0];
+        (agent.gaps, agent.losses, agent.ledger.dropped) = (flickers(80..81), flickers(30..70), 200);
+        agent
+    }
+    let (gap, loss) = ("nothing was captured on web-host", "spans of web-host were lost within 10");
+    let cut_off = Amended(|it| {
+        let [from_ns, until_ns] = [90, 60].map(|ago_s| NOW_NS - ago_s * SECOND_NS);
+        losing(it).long_requests.push(CaptureGap { from_ns, until_ns });
+    });
+    for (health, period, expected) in [
+        (Amended(|it| _ = losing(it)), "since=100s", &[gap, loss][..]),
+        (Amended(|it| _ = losing(it)), "since=100s&until=75s", &[gap]),
+        (Amended(|it| _ = losing(it)), "since=75s", &[loss]),
+        (cut_off, "since=100s&until=75s", &[gap, "requests of web-host that were still open"]),
+    ] {
+        let server = Server::of(reqpath_api::router(Arc::new(MemoryTraces::new([])), Arc::new(health))).await;
+        let found = server.json(&format!("/api/v1/traces?{period}"), 200).await;
+        let causes = found["coverage"]["partial_because"].as_array().unwrap();
+        let are_told = causes.iter().zip(expected).all(|(cause, start)| cause.as_str().unwrap().starts_with(start));
+        assert!(are_told && causes.len() == expected.len(), "{period}: {causes:?}");
     }
 }
 
