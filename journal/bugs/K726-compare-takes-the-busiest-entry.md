@@ -18,7 +18,17 @@ Each rise must pass the test that the calls get. To displace the busiest entry, 
 `a_release_is_compared_at_its_harmed_main_route_though_a_rare_one_changes_too`, `a_release_is_compared_at_the_route_that_it_fails_though_a_busier_one_drifts`.
 
 **Cost.** One more sample of 2,000 summaries. By arithmetic, an entry needs about 2% of the requests for 30% of failures to show in it.
-One that only got better, or makes as many calls to others in the same time, is not preferred, so the roll-back of that release is compared at the busiest entry. The weight of a quarter is a judgement, and was not measured.
+One that makes as many calls to others in the same time is not preferred. The weight of a quarter is a judgement, and was not measured.
 
-**Left.** An independent reviewer (a model) read that the busiest entry needs no clear growth, so a drift of 10% there outranks 30% failures on a route with a tenth of its traffic. That was not run.
-An independent tester (a model) found that a release which only mends or speeds up a less busy route gets "No call differs", in 2 of 2 runs, since only harm counts.
+## Drift and gains
+
+| Found by | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| An independent reviewer (a model) | A drift of 10% at the busiest entry outranked 30% failures on a rare route | The busiest entry needed no clear growth | It needs a twentieth, and a fifth like the rest if another request fails more |
+| An independent tester (a model) | A release that only mended or sped up a less busy route got "No call differs", in 2 of 2 runs | Only harm counted | Entries with no harm rank by the same measure with the sets swapped |
+
+**Not chosen.** Ranking by the size of a change either way. By arithmetic, a route with 8% of the requests that gets ten times as quick would hide that the main one is 15% slower.
+
+**Tests.** `a_release_is_compared_at_a_rare_route_that_it_fails_though_the_busiest_drifts` and the two after it. The tester's script then took the changed route in 8 of 8 comparisons.
+
+**Cost.** One entry is compared, so a harm hides a gain elsewhere, and a rare route's failures hide a slowdown of under a fifth at the busiest. The twentieth is a judgement: a call is marked from 3%.

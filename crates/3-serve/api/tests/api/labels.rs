@@ -392,6 +392,40 @@ async fn a_release_is_compared_at_the_route_that_it_fails_though_a_busier_one_dr
 }
 
 #[tokio::test]
+async fn a_release_is_compared_at_a_rare_route_that_it_fails_though_the_busiest_drifts() {
+    for prices_ms in [104, 110, 118] {
+        let scene = |is_new: bool, tick: i64| {
+            let prices = hop("web", "GET /prices", if is_new { prices_ms } else { 100 });
+            [vec![prices; 14], vec![hop("web", "POST /orders", 9).failing_if(is_new && tick % 3 == 0)]].concat()
+        };
+        assert_eq!(compared_at(scene).await, ("POST /orders".into(), true), "{prices_ms} ms");
+    }
+}
+
+#[tokio::test]
+async fn a_release_is_compared_at_the_route_that_it_mends_or_speeds_up_unless_it_harms_another() {
+    for (failed, orders_ms) in [(true, 40), (false, 120)] {
+        for (prices_ms, expected) in [(100, "POST /orders"), (102, "POST /orders"), (110, "GET /prices")] {
+            let scene = |is_new: bool, tick: i64| {
+                let prices = hop("web", "GET /prices", if is_new { prices_ms } else { 100 });
+                let order = hop("web", "POST /orders", if is_new { 40 } else { orders_ms });
+                [vec![prices; 3], vec![order.failing_if(failed && !is_new && tick % 3 == 0)]].concat()
+            };
+            assert_eq!(compared_at(scene).await, (expected.into(), true), "{failed}, {prices_ms} ms");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_release_that_speeds_up_all_routes_is_compared_at_the_busiest() {
+    let scene = |is_new: bool, tick: i64| {
+        let (method, ms) = if tick % 10 == 0 { ("POST /orders", [100, 70]) } else { ("GET /prices", [100, 90]) };
+        vec![hop("web", method, ms[usize::from(is_new)])]
+    };
+    assert_eq!(compared_at(scene).await, ("GET /prices".into(), true));
+}
+
+#[tokio::test]
 #[should_panic(expected = "signs of refusals count as requests")]
 async fn known_issue_a_services_instances_count_as_many_requests_as_its_routes_while_it_refuses() {
     let traces = play(900..1000, |tick| {

@@ -30,9 +30,11 @@ const SLOW_MIN: usize = 20;
 /// A time that is this near to a release means that release.
 const NEAR_NS: u64 = 1_000_000_000;
 const ENTRIES_MAX: usize = 20;
-/// To displace the busiest entry, the logarithm of another's time or spans must grow by this much, which is about a fifth.
+/// To displace the busiest entry, the logarithm of another's time or spans must change by this much, which is about a fifth.
 /// Less is the drift of a busy machine.
 const GROWTH_MIN: f64 = 0.2;
+/// The busiest keeps its place with less, but not with so little that none of its calls would be marked.
+const BUSIEST_GROWTH_MIN: f64 = 0.05;
 /// So many requests whose time or spans have doubled weigh as much as one that fails.
 const DOUBLINGS_PER_FAILURE: f64 = 4.0;
 
@@ -203,12 +205,7 @@ pub(super) async fn draw(
     }
     if matches!(query.by, Contrast::Release | Contrast::Label) && ranked.len() > 1 {
         let others = sources.traces.draw(&wanted[1].filter, SURVEYED).await?.noting(unread);
-        let busiest = ranked[0].0;
-        ranked.sort_by_cached_key(|&(entry, ..)| {
-            let growth_min = if entry == busiest { 0.0 } else { GROWTH_MIN };
-            let harm = harm_at(entry, [&survey.traces, &others.traces], growth_min).ceil() as u64;
-            Reverse((harm > 0 && is_request(entry), harm))
-        });
+        put_changed_first(&mut ranked, [&survey.traces, &others.traces]);
     }
     if let Some((entry, _, durations_ns)) = ranked.first() {
         for Wanted { filter, .. } in &mut wanted {
@@ -245,6 +242,20 @@ pub(super) async fn draw(
         release,
         drawn: tokio::try_join!(subject, baseline)?.into(),
     })
+}
+
+/// The most harmed come first, and then those that have gained most. The first is given as the busiest.
+fn put_changed_first(ranked: &mut [(Operation, i64, Vec<i64>)], [subject, baseline]: [&[TraceSummary]; 2]) {
+    let fails_more = |entry| is_request(entry) && harm_at(entry, [subject, baseline], f64::INFINITY) > 0.0;
+    // What may be drift does not hide another's failures.
+    let favoured = Some(ranked[0].0).filter(|_| !ranked[1..].iter().any(|it| fails_more(it.0)));
+    ranked.sort_by_cached_key(|&(entry, ..)| {
+        let growth_min = if Some(entry) == favoured { BUSIEST_GROWTH_MIN } else { GROWTH_MIN };
+        Reverse([[subject, baseline], [baseline, subject]].map(|sets| {
+            let change = harm_at(entry, sets, growth_min).ceil() as u64;
+            (change > 0 && is_request(entry), change)
+        }))
+    });
 }
 
 /// How much worse an entry's requests are in the first set, in all, counted in failures. A probe harms nobody.
