@@ -185,6 +185,16 @@ test("a search's copied address keeps its times, while the search itself moves o
   }
 });
 
+test("a period that is edited in a search's address is the one that is searched", async (t) => {
+  for (const edited of ["since=1h", "since=30s&until=10s", "until=30s"]) {
+    const page = await open(t, `${url}/#/search?since=30s`);
+    await arrive(page, /searched=/);
+    const address = page.url().replace("since=30s", edited);
+    const [request] = await Promise.all([page.waitForRequest(/api\/v1\/traces/), page.goto(address)]);
+    assert.equal(new URL(request.url()).search, `?related=true&${edited}`);
+  }
+});
+
 test("releases' names keep apart and within their chart", async (t) => {
   /** @param {{ releases: import("schema").Release[] }} answer */
   function lengthen(answer) {

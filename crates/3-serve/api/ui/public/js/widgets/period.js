@@ -43,13 +43,16 @@ export function inWholeSteps({ since, until }) {
  */
 export function timesForCopy({ since, until, id, after }, { since_ms, until_ms }) {
   const moves = until ? !fixedMs(until) || !fixedMs(since ?? until) : Boolean(since || !id);
-  return moves && !after && { searched: `${since_ms}-${until_ms}` };
+  return moves && !after && { searched: `${since_ms}-${until_ms}${asked(since, until)}` };
 }
 
+/** Ties the times that were searched to their question, which may be edited in the address. @param {(string | undefined)[]} times */
+const asked = (...times) => (times.some(Boolean) ? `_${times.join("_")}` : "");
+
 /** The period of a search's address that was copied, and so has no state in this history yet. @param {import("../address.js").Address["query"]} query */
-export function periodOfCopy({ searched }) {
-  const [since, until] = searched?.split("-") ?? [];
-  return !history.state && until !== undefined && { since, until };
+export function periodOfCopy(query) {
+  const [, since, until, question] = query.searched?.match(/^(\d+)-(\d+)(.*)/) ?? [];
+  return !history.state && question === asked(query.since, query.until) && { since, until };
 }
 
 /** Whether nothing more will happen in the period. @param {import("../address.js").Address["query"]} query */
