@@ -1,4 +1,4 @@
-# K771: counters fall at a restore (open)
+# K771: counters fall at a restore
 
 **Found by** an independent tester (a model), with a real Prometheus.
 
@@ -6,4 +6,15 @@
 
 **Cause.** The counters go back to the backup's values. Prometheus takes that for a reset, and counts their whole history again.
 
-**Not tried,** for lack of time: starting them at 0, or a label for each history. There is no test.
+**Fix.** A restore marks the catalog's counters as inherited, and they are read as zero until the next count replaces them.
+
+**Not chosen,** by reasoning.
+
+- Emptying them. A service that is down would have no series, and so no error budget and no alert. Its address would be forgotten too.
+- A label for each history. The shipped rules take the `max` over other labels, so they would drop one history's part of each window.
+
+**Test.** `a_restore_keeps_every_series_and_starts_it_at_zero`. The tester's script then peaked at 28.9, in one run.
+
+**Cost.** A restored cluster's counters no longer add up to its stored traces. The few seconds that were not yet counted at the backup are counted by both clusters.
+
+**Left.** The ledger's counters in `/metrics` fall in the same way (`known_issue_the_ledgers_counters_show_no_increase_at_a_restore`). Starting those at zero was not tried: they would no longer agree with `status`, or add up with the spans that are pending.

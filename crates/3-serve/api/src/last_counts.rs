@@ -78,4 +78,17 @@ mod tests {
         let shown = [&part, &whole, &part, &part].map(|status| counts.complete(status));
         assert_eq!(shown, [None, Some(ledger(30, 3)), Some(ledger(30, 7)), Some(ledger(30, 7))]);
     }
+
+    #[test]
+    #[should_panic(expected = "the backup's spans are counted again")]
+    fn known_issue_the_ledgers_counters_show_no_increase_at_a_restore() {
+        // A restored cluster has new nodes, and its backup's ledger.
+        let [before, after] = [30, 20].map(|stored| {
+            let agents = vec![agent("a", ledger(stored, 0))];
+            let status = Status { agents, ledger: ledger(stored, 0), ..Status::default() };
+            LastCounts::default().complete(&status).unwrap().stored
+        });
+        let increase_in_prometheus = after.checked_sub(before).unwrap_or(after);
+        assert_eq!(increase_in_prometheus, 0, "the backup's spans are counted again");
+    }
 }

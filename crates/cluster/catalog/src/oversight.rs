@@ -38,6 +38,9 @@ pub struct Counted {
     pub next_sequence: Option<u64>,
     /// In a form that only the API reads.
     pub counters: Bytes,
+    /// They are a backup's, and nothing has been counted since its restore.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_inherited: bool,
 }
 
 /// Times are Unix milliseconds.
@@ -354,7 +357,7 @@ mod tests {
     fn two_leaders_declare_one_incident_and_count_a_segment_once() {
         let count = |after, next| OversightCommand::Count {
             after,
-            counted: Counted { next_sequence: Some(next), counters: Bytes::new() },
+            counted: Counted { next_sequence: Some(next), ..Counted::default() },
         };
         let mut oversight = Oversight::default();
         let commands =

@@ -28,6 +28,7 @@ impl State {
         members.iter().for_each(|member| self.forget_node(member.id));
         self.blobs.forget_copies();
         self.oversight.disown_incidents(self.now.time_ns);
+        self.oversight.counted.is_inherited = true;
     }
 
     /// Gives the segments that a backup holds unpublished the stamps that its cluster went on to give them, in that order.

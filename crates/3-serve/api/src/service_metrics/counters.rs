@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use reqpath_blame::{Directory, Party};
+use reqpath_catalog::Counted;
 use reqpath_platform::tagged;
 use reqpath_records::Kind;
 use reqpath_store::figures::Listener;
@@ -54,7 +55,7 @@ pub(super) struct Series {
     seen_s: i64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Histogram {
     pub sum_us: u64,
     /// Of the spans that ended. The last is for those beyond every bound.
@@ -85,6 +86,19 @@ pub(super) fn bucket_of(doubling: usize) -> usize {
 }
 
 impl Counters {
+    /// Prometheus takes a counter that falls to have started at zero, and would count all of a backup's again.
+    /// The series stay, since the alerts need those of a service that is down.
+    pub fn of(counted: &Counted) -> Result<Self, Problem> {
+        let mut counters = Counters::decode(&counted.counters)?;
+        if counted.is_inherited {
+            for series in counters.operations.values_mut().chain(counters.edges.values_mut()) {
+                let served = series.served.map(|_| Histogram::default());
+                *series = Series { served, seen_s: series.seen_s, ..Series::default() };
+            }
+        }
+        Ok(counters)
+    }
+
     pub fn decode(bytes: &[u8]) -> Result<Self, Problem> {
         if bytes.is_empty() { Ok(Counters::default()) } else { tagged::decode(bytes).map_err(Problem::unavailable) }
     }
@@ -166,6 +180,28 @@ mod tests {
         let edge = &Counters::decode(&counters.encode()).unwrap().edges[&("web".into(), "cart".into(), false)];
         assert_eq!(edge.served().sum_us, 5_000, "the network's time is in it");
         assert_eq!(edge.durations().sum_us, 80_000);
+    }
+
+    #[test]
+    fn a_restore_keeps_every_series_and_starts_it_at_zero() {
+        let series = || {
+            let (sum_us, buckets) = (900, [2; BOUNDS + 1]);
+            let served = Some(Histogram { sum_us, buckets });
+            let series = Series { count: 30, failed: 3, sum_us, buckets, served, seen_s: 5 };
+            BTreeMap::from([(("web".into(), "cart".into(), false), series)])
+        };
+        let counters = Counters { operations: series(), edges: series(), ..Counters::default() };
+        let mut state = reqpath_catalog::State::default();
+        state.oversight.counted.counters = counters.encode().into();
+        let samples = |counted: &Counted| {
+            let page = super::super::exposition::write(&Counters::of(counted).unwrap(), None, 0);
+            let samples = page.lines().filter_map(|line| line.rsplit_once("} "));
+            samples.map(|(name, value)| (name.to_owned(), value == "0")).unzip::<_, _, Vec<_>, Vec<_>>()
+        };
+        let (names, are_zero) = samples(&state.oversight.counted);
+        assert!(!are_zero.contains(&true));
+        state.begin_restore(1, Vec::new());
+        assert_eq!(samples(&state.oversight.counted), (names, vec![true; are_zero.len()]));
     }
 
     #[test]

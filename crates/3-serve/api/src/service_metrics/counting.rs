@@ -45,7 +45,7 @@ async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) 
         return Ok(0);
     }
     let now_s = catalog.now_ns() / SECOND_NS;
-    let mut counters = Counters::decode(&before.counters)?;
+    let mut counters = Counters::of(&before)?;
     if listeners.is_empty() {
         let last_s = counters.last_added_s().map_or(now_s, |it| it.min(now_s));
         let (from_ns, until_ns) = ((last_s - LISTENERS_FIRST_S).max(0) * SECOND_NS, (last_s + 1) * SECOND_NS);
@@ -74,7 +74,7 @@ async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) 
         counters.owed.splice(..0, unread);
     }
     counters.missed = missed(listeners);
-    let counted = Counted { next_sequence: Some(next), counters: counters.encode().into() };
+    let counted = Counted { next_sequence: Some(next), counters: counters.encode().into(), is_inherited: false };
     let (bytes, command) = (counted.counters.len(), OversightCommand::Count { after: before.next_sequence, counted });
     catalog.propose(Command::Oversight(command)).await.map_err(Problem::unavailable)?;
     Ok(bytes)

@@ -1,7 +1,7 @@
 //! `/metrics/services`: every service's and edge's counters, under the names that Grafana's service graph reads.
 //!
 //! The leader adds each commit's roll-ups to counters that the catalog keeps. So all nodes give the same figures, and no
-//! restart or loss of a node sets them back.
+//! restart or loss of a node sets them back. A restore starts them at zero.
 
 mod counters;
 mod counting;
@@ -45,7 +45,7 @@ async fn scrape(State(sources): Shared, headers: HeaderMap) -> Result<Response, 
 
 fn page(catalog: &Catalog, exemplars: Option<&Exemplars>) -> Result<String, Problem> {
     let (counted, end) = catalog.read(|state| (state.oversight.counted.clone(), state.segments.next_sequence()));
-    let counters = Counters::decode(&counted.counters)?;
+    let counters = Counters::of(&counted)?;
     let owed: u64 = counters.owed.iter().map(|commits| commits.end - commits.start).sum();
     let uncounted = owed + end.saturating_sub(counted.next_sequence.unwrap_or(end));
     Ok(exposition::write(&counters, exemplars, uncounted))
