@@ -14,6 +14,15 @@ pub struct SlowTraces {
 }
 
 impl SlowTraces {
+    /// Takes the other's bounds where they are lower.
+    pub fn lower_to(&mut self, other: &Self) {
+        self.usual_ns = self.usual_ns.min(other.usual_ns);
+        for (entry, usual_ns) in &mut self.usual_by_entry_ns {
+            let others = other.usual_by_entry_ns.iter().find(|it| it.0 == *entry);
+            *usual_ns = others.map_or(*usual_ns, |it| it.1.min(*usual_ns));
+        }
+    }
+
     /// A root with no end counts as slow.
     pub fn hold(&self, entry: [Name; 2], start_ns: i64, duration_ns: Option<i64>) -> bool {
         let usual_ns = || self.usual_by_entry_ns.iter().find(|it| it.0 == entry).map_or(self.usual_ns, |it| it.1);

@@ -58,6 +58,8 @@ pub struct Past {
     /// When each service's last one ended.
     ends_ms: BTreeMap<String, i64>,
     closed: Vec<Incident>,
+    /// With when each ended.
+    slow: Vec<(i64, SlowTraces)>,
 }
 
 impl Past {
@@ -71,6 +73,7 @@ impl Past {
             last_ended: ended.clone().map(|(it, end)| (it.since_ms, end)).max_by_key(|(_, end)| end.until_ms),
             ends_ms: ended.map(|(it, end)| (it.charge.service.clone(), end.until_ms)).collect(),
             closed: closed.cloned().collect(),
+            slow: incidents.iter().map(|it| (it.end.map_or(i64::MAX, |end| end.until_ms), it.slow.clone())).collect(),
         }
     }
 }
@@ -260,7 +263,8 @@ impl Watch {
                 continue;
             }
             let since_ms = self.beginning_ms(&charge, onset, seen, past).await?.min(now_ms - 1);
-            let (id, slow) = (now_ms.max(after.map_or(0, |id| id + 1)), self.slow_traces(since_ms, now_ms).await?);
+            let (id, slow) =
+                (now_ms.max(after.map_or(0, |id| id + 1)), self.slow_traces(since_ms, now_ms, past).await?);
             tracing::info!(id, "an incident: {}", charge.headline);
             let incident = Box::new(Incident { id, since_ms, end: None, charge, slow, told: Default::default() });
             return Ok(Some(OversightCommand::Declare { after, incident }));
@@ -379,7 +383,7 @@ impl Watch {
         })
     }
 
-    async fn slow_traces(&self, since_ms: i64, now_ms: i64) -> Result<SlowTraces, Problem> {
+    async fn slow_traces(&self, since_ms: i64, now_ms: i64, past: &Past) -> Result<SlowTraces, Problem> {
         let (since_ns, unread) = (since_ms * MILLISECOND_NS, Unread::default());
         let rollup = async |from_ns: i64, until_ns| {
             let query = RollupQuery { from_ns: from_ns.max(0), until_ns, ..RollupQuery::default() };
@@ -395,11 +399,15 @@ impl Watch {
         });
         let mut slowed = Vec::from_iter(slowed);
         slowed.sort_by_key(|&(added_ns, ..)| Reverse(added_ns));
-        Ok(SlowTraces {
+        let mut slow = SlowTraces {
             start_ns: Bounds::between(Some(since_ns), None),
             // With nothing before, every trace would be slow.
             usual_ns: if before.steps[0].requests.count > 0 { &before } else { &during }.steps[0].requests.p99_ns,
             usual_by_entry_ns: slowed.into_iter().take(SLOW_ENTRIES_MAX).map(|(_, entry, ns)| (entry, ns)).collect(),
-        })
+        };
+        // An incident in the time before has made its own slowness usual.
+        let recent = past.slow.iter().filter(|(until_ms, _)| *until_ms > since_ms - USUAL_NS / MILLISECOND_NS);
+        recent.for_each(|(_, earlier)| slow.lower_to(earlier));
+        Ok(slow)
     }
 }

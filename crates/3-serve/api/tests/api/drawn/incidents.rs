@@ -103,6 +103,23 @@ async fn it_begins_and_ends_when_its_harm_does() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slowdown_that_returns_keeps_its_slow_traces_each_time_and_no_usual_ones() {
+    for (bouts, slow_ms) in [(&[50..80, 150..190][..], 400), (&[50..80, 200..230, 420..450], 150)] {
+        let is_slow = |second| bouts.iter().any(|bout| bout.contains(&second));
+        let seconds = 0..bouts[bouts.len() - 1].end + 5;
+        let traces = play(seconds, |tick| [hop("web", "GET /", if is_slow(tick / 10) { slow_ms } else { 5 })]);
+        let incidents = watched(&traces, false).await.incidents;
+        assert_eq!(incidents.len(), bouts.len());
+        for (incident, bout) in incidents.iter().zip(bouts) {
+            let at_ns = START_NS + (bout.start + 10) * 1000 * MILLISECOND_NS;
+            let is_kept =
+                |ms: i64| incident.slow.hold(["web".into(), "GET /".into()], at_ns, Some(ms * MILLISECOND_NS));
+            assert_eq!([4, slow_ms * 9 / 10].map(is_kept), [false, true], "{bout:?}: {:?}", incident.slow);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restored_cluster_declares_none_for_the_requests_of_its_backup() {
     let traces = play(0..45, |tick| [hop("web", "GET /", 5).failing_if(tick >= 380)]);
     for (restored_ms, is_declared) in [(0, true), (START_NS / MILLISECOND_NS + 45_000, false)] {
