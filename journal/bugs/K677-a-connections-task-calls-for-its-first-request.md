@@ -13,16 +13,27 @@ all marked `answered`. The check's warm-up mostly used up that state unseen. It 
 It serves the later requests too, and their calls were taken for late calls of the first. One credit guarded against such tasks. But each first response added to it, though it tests nothing,
 and it fell only at a second response. All calls that were sent before then were wrong. `Ancestry` had the same mistake for a server that answers in the connection's task, as with `asyncio.start_server`.
 
-**Fix.** `Apartness`, which both rules now share. While a request is open that follows another on its connection and has no task of its own, late calls are linked only if such requests have been answered by tasks that were made for them.
+**Fix.** `Apartness`, which both rules now share. Once a connection has had a second request, its first keeps late calls only while such *successors* are answered by tasks that were made for them: 20 at first, and 20 more for each that is not.
 
 | Tried | Runs with a wrong call | Most in 150 |
 | --- | --- | --- |
 | No fix, aiohttp and `start_server` on both loops | 13 of 15 | 30 |
-| Any second response that is not from an outlived task is a pass | 2 of 38 | 18 |
-| Only one from its own task is | 0 of 62 | 0 |
+| No late links while any successor with no task is open, until one is answered by a task that has not outlived a request | 2 of 38 | 18 |
+| The same, until one is answered by its own task | 0 of 62, and then 13 of 13 of a tester's | 24 |
+| Only for that connection's first request, until 20 are | 0 of 79, with 8 of that tester's | 0 |
 
-One connection whose task was made before its first read had vouched for all others.
+In the second, one connection whose task was made before its first read vouched for all others. An independent tester (a model) broke the third twice.
+uvloop can copy a context at a read in TLS, which passed for the successor's task. And one long poll cost all other connections their late calls: 0 of 450 were observed, against 436 before.
 
-**Tests.** `a_connections_task_that_is_made_after_its_first_read_does_not_go_on_for_that_request` fails without the fix. `a_late_call_keeps_its_request_beside_the_first_that_follows_on_its_connection` guards uvicorn's late calls.
+**Tests.** `a_connections_task_that_is_made_after_its_first_read_does_not_go_on_for_that_request` fails without the fix. The two after it guard late calls.
 
-**Cost.** The calls that were wrong get no observed parent until `Ancestry` has its proof, after 20 responses, and timing links them. With uvicorn, none of 12 runs had a wrong late call. One entry for each socket in two tables of bounded size.
+**Cost.** The calls that were wrong get no observed parent until `Ancestry` has its proof, after 20 responses. Once in a process's life, uvicorn loses late calls of connections' first requests: up to 17 in the runs of 150 and 450, against none. Timing links both.
+
+## K780: a connection that is accepted right after another's read
+
+**Found by** that tester, with and without the fix: with a connection for each request in plain text, tornado had up to 10 calls in 450 observed under another request, and aiohttp up to 4.
+
+**Cause,** by reading. `Tasks` gives a request to the first task that is made after its read, and probes report no `accept`. So a new connection's task can inherit another's request.
+Its response then fails the rule, but the calls before that are linked.
+
+**Open,** for lack of time. Test: `known_issue_a_connection_that_is_accepted_right_after_a_read_does_not_call_for_that_request`.

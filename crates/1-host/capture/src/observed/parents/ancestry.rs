@@ -82,7 +82,7 @@ impl Ancestry {
     }
 
     fn note_response(&mut self, event: &Event, response: &Message, answered: Option<(Work, i64)>) {
-        let writer = self.task(event.task).map(|task| {
+        let writer = self.task(event.task).map_or(Writer::Unknown, |task| {
             let writer = match answered {
                 _ if task.outlived().is_some() => Writer::Outlived,
                 Some((_, read_ns)) if read_ns <= task.made_ns => Writer::Own,
@@ -91,7 +91,7 @@ impl Ancestry {
             task.answered.set(answered);
             writer
         });
-        self.apartness.respond(response, writer);
+        self.apartness.respond(event, response, writer);
     }
 
     /// For a read or a write of a client's connection.
@@ -123,10 +123,10 @@ impl Follow for Ancestry {
                 self.apartness.read(event, message);
                 self.branch_of(event).inspect(|branch| branch.work.set(Some(Work::of_request(message))));
             } else if act == Act::Call
-                && self.apartness.holds() != Some(false)
                 && let Some(work) = self.task(event.task).and_then(|task| task.outlived())
+                && self.apartness.holds_for(&work) != Some(false)
             {
-                if self.apartness.holds().is_some() {
+                if self.apartness.holds_for(&work).is_some() {
                     ledger.call(message, work);
                 }
             } else if act == Act::Call

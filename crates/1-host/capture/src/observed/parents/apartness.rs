@@ -1,11 +1,12 @@
 //! Whether the tasks that stem from an answered request keep out of later ones.
 //!
 //! A connection's first request is no test of that. In TLS it is often read with the end of the handshake. The connection's
-//! own task is then made right after it, passes for that request's, and goes on to serve the connection's next requests.
+//! own task is then made right after it, passes for that request's, and goes on to serve its *successors* on the connection.
 
 use reqpath_probe::Event;
 use reqpath_records::SpanId;
 
+use super::ledger::Work;
 use super::proof::Credit;
 use super::{KEPT, LINGERING_KEPT, Message};
 use crate::recent::Recent;
@@ -18,17 +19,18 @@ pub(super) enum Writer {
     /// It stems from an answered one.
     Outlived,
     Other,
+    Unknown,
 }
 
 #[derive(Default)]
 pub(super) struct Apartness {
     of_all: Credit,
-    /// That successors get tasks of their own, once one has been answered.
-    of_successors: Option<Credit>,
-    /// By socket, the last request that was read.
-    latest: Recent<u32, SpanId, KEPT>,
-    /// The open requests that follow another on their connection, and are not known to have a task of their own.
-    successors: Recent<SpanId, (), LINGERING_KEPT>,
+    /// That successors get tasks of their own.
+    of_successors: Credit,
+    /// By socket.
+    first_requests: Recent<u32, SpanId, KEPT>,
+    /// Those of them that have a successor.
+    succeeded: Recent<SpanId, (), LINGERING_KEPT>,
 }
 
 impl Apartness {
@@ -37,31 +39,26 @@ impl Apartness {
     }
 
     pub fn read(&mut self, event: &Event, request: &Message) {
-        if self.latest.get(event.socket).is_some_and(|&before| before != request.id) {
-            self.successors.insert(request.id, ());
-        }
-        self.latest.insert(event.socket, request.id);
-    }
-
-    pub fn note_own_task(&mut self, request: SpanId) {
-        self.successors.remove(request);
-    }
-
-    /// `writer` is `None` if nothing is known of that task.
-    pub fn respond(&mut self, response: &Message, writer: Option<Writer>) {
-        let is_successor = self.successors.remove(response.id).is_some();
-        let Some(writer) = writer else { return };
-        self.of_all.record(writer != Writer::Outlived);
-        if is_successor {
-            self.of_successors.get_or_insert(Credit::TRUST).record(writer == Writer::Own);
+        let first = *self.first_requests.get_or_insert_with(event.socket, || request.id);
+        if first != request.id {
+            self.succeeded.insert(first, ());
         }
     }
 
-    /// `None` while the first successors are open.
-    pub fn holds(&self) -> Option<bool> {
-        match self.of_all.holds() {
-            true if !self.successors.is_empty() => self.of_successors.map(Credit::holds),
-            holds => Some(holds),
+    pub fn respond(&mut self, event: &Event, response: &Message, writer: Writer) {
+        if writer != Writer::Unknown {
+            self.of_all.record(writer != Writer::Outlived);
         }
+        if self.first_requests.get(event.socket).is_some_and(|&first| first != response.id) {
+            self.of_successors.record(writer == Writer::Own);
+        }
+    }
+
+    /// `None` if too few successors have been answered to tell.
+    pub fn holds_for(&self, work: &Work) -> Option<bool> {
+        if !self.of_all.holds() || self.succeeded.get(work.first).is_none() || self.of_successors.holds() {
+            return Some(self.of_all.holds());
+        }
+        (self.of_successors < Credit::default()).then_some(false)
     }
 }

@@ -86,19 +86,20 @@ impl Tasks {
     }
 
     fn call(&self, call: &Message, work: Work, ledger: &mut Ledger) {
-        if self.apartness.holds() == Some(true) || ledger.is_open(&work) {
+        if self.apartness.holds_for(&work) == Some(true) || ledger.is_open(&work) {
             ledger.call(call, work);
         }
     }
 
     fn respond(&mut self, event: &Event, response: &Message, work: Option<Work>, ledger: &mut Ledger) {
         let open = work.filter(|work| ledger.is_open(work));
-        let writer = work.filter(|_| ledger.awaits_response(response.id)).map(|_| match open {
+        let writer = match open {
+            _ if work.is_none() || !ledger.awaits_response(response.id) => Writer::Unknown,
             Some(work) if work.first == response.id => Writer::Own,
             Some(_) => Writer::Other,
             None => Writer::Outlived,
-        });
-        self.apartness.respond(response, writer);
+        };
+        self.apartness.respond(event, response, writer);
         ledger.respond(response, open);
         if let Some(own) = self.works.get_mut(event.task).filter(|work| work.first == response.id) {
             own.task = None;
@@ -149,7 +150,6 @@ impl Tasks {
         let dealt = self.dealt.get_mut(event.parent).and_then(VecDeque::pop_front);
         let work = dealt.or_else(|| self.work_of(event.parent, ledger));
         let work = work.or_else(|| read.unwrap_or_else(|| self.last_work_of(event.parent)));
-        work.into_iter().for_each(|work| self.apartness.note_own_task(work.first));
         self.assign(event.task, work.map(|work| work.passed_on(event)));
     }
 

@@ -416,7 +416,7 @@ fn a_task_that_outlives_its_request_does_not_call_for_the_next_of_its_connection
 /// Users ask three times on a connection each, all at once. The first user's connection has its task before its first
 /// read, and the others' right after it.
 /// Gives the last turn's requests that are linked with their calls, and fails if any call names another request.
-fn on_kept_connections(users: u64, has_tasks_for_requests: bool) -> u64 {
+fn on_kept_connections(users: u64, [has_tasks_for_requests, copies_at_reads]: [bool; 2]) -> u64 {
     let mut story = Story::of(Runtime::Python);
     for turn in 1..=3 {
         let requests = (1..=users).map(|user| (user, 10_000 * turn + 10 * user));
@@ -428,6 +428,8 @@ fn on_kept_connections(users: u64, has_tasks_for_requests: bool) -> u64 {
             story.round().task(0).act_together(Action::Read, Act::TakeRequests, user as u32, &[id]);
             if turn == 1 && user > 1 {
                 story.spawn(user);
+            } else if copies_at_reads {
+                story.spawn(id + 5);
             }
         }
         for wave in Vec::from_iter(requests).split_inclusive(|&(user, _)| user == 1) {
@@ -448,20 +450,40 @@ fn on_kept_connections(users: u64, has_tasks_for_requests: bool) -> u64 {
 
 #[test]
 fn a_connections_task_that_is_made_after_its_first_read_does_not_go_on_for_that_request() {
-    for has_tasks_for_requests in [true, false] {
-        let linked = [1, 5, 30, 200].map(|users| on_kept_connections(users, has_tasks_for_requests));
+    for habits in [[true, false], [false, false], [true, true], [false, true]] {
+        let linked = [1, 5, 30, 200].map(|users| on_kept_connections(users, habits));
         assert_eq!(linked[2..], [30, 200]);
     }
 }
 
+impl Story {
+    /// As uvicorn reads a request and answers it.
+    fn serve_on(&mut self, socket: u32, id: u64) -> &mut Self {
+        self.round().task(0).act_together(Action::Read, Act::TakeRequests, socket, &[id]).spawn(id);
+        self.round().act_together(Action::Write, Act::Respond, socket, &[id])
+    }
+}
+
 #[test]
-fn a_late_call_keeps_its_request_beside_the_first_that_follows_on_its_connection() {
+fn a_first_request_keeps_its_late_call_if_successors_have_had_tasks_of_their_own() {
     let mut story = Story::of(Runtime::Python);
-    story.round().task(0).act_together(Action::Read, Act::TakeRequests, 7, &[10]).spawn(10);
-    story.round().act_together(Action::Write, Act::Respond, 7, &[10]);
-    story.round().task(0).act_together(Action::Read, Act::TakeRequests, 7, &[20]).spawn(20);
-    story.round().task(10).write(11);
-    assert_eq!(story.kins_from(0), [(11, Kin::Answered)]);
+    (10..=300).step_by(10).for_each(|id| _ = story.serve_on(7, id));
+    story.serve_on(8, 1010).round().task(0).act_together(Action::Read, Act::TakeRequests, 8, &[1020]).spawn(1020);
+    assert_eq!(story.round().task(1010).write(1011).kins_from(1000), [(11, Kin::Answered)]);
+}
+
+#[test]
+fn a_successor_that_is_never_answered_costs_other_connections_no_late_call() {
+    let mut story = Story::of(Runtime::Python);
+    story.serve_on(7, 10).round().task(0).act_together(Action::Read, Act::TakeRequests, 7, &[20]);
+    assert_eq!(story.serve_on(8, 30).write(31).kins_from(0), [(31, Kin::Answered)]);
+}
+
+#[test]
+#[should_panic(expected = "a call went to another request")]
+fn known_issue_a_connection_that_is_accepted_right_after_a_read_does_not_call_for_that_request() {
+    let mut story = Story::of(Runtime::Python);
+    story.round().task(0).read(10).task(7).spawn(2).round().task(0).read(20).round().task(2).write(21).kins_from(0);
 }
 
 #[test]
