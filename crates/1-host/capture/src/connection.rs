@@ -399,6 +399,12 @@ impl Connection {
         let proves_loss = has_data || segment.fin || segment.reset || self.directions[to].waiting_since_ns().is_some();
         if proves_loss && (self.owners.is_some() || has_data) && self.is_watched(identity) {
             if let Some(ack) = segment.ack {
+                // The bytes that it shows to be lost may answer a request that waits behind a hole. Were that read after
+                // them, it would take the next one's answer.
+                if self.directions[from].waiting_since_ns().is_some() && self.directions[to].is_short_of(ack) {
+                    let deliver = &mut deliverer(&mut self.conversation, sender, &mut self.read_ns, harvest);
+                    self.directions[from].flush_before(seq, deliver);
+                }
                 let deliver = &mut deliverer(&mut self.conversation, sender.other(), &mut self.read_ns, harvest);
                 self.directions[to].acknowledge(ack, segment.time_ns, deliver);
             }

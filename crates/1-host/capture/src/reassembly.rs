@@ -103,6 +103,19 @@ impl Reassembly {
         self.skip_to(ack, time_ns, deliver);
     }
 
+    /// Whether `ack` covers bytes that have not been delivered.
+    pub fn is_short_of(&self, ack: u32) -> bool {
+        let is_ahead = self.next.is_some_and(|next| ahead(ack, next) > 0);
+        is_ahead && !self.has_ended() && !is_foreign(ack, self.next)
+    }
+
+    /// Stops waiting for the holes that keep back segments before `seq`.
+    pub fn flush_before(&mut self, seq: u32, deliver: &mut impl FnMut(&Chunk)) {
+        while self.early.front().is_some_and(|early| ahead(seq, early.rest.seq) > 0) {
+            self.skip_hole(deliver);
+        }
+    }
+
     /// Stops waiting for holes that should have been filled by `now_ns`.
     pub fn expire(&mut self, now_ns: i64, deliver: &mut impl FnMut(&Chunk)) {
         while self.waiting_since_ns().is_some_and(|since_ns| now_ns.saturating_sub(since_ns) > WAIT_NS) {

@@ -439,11 +439,55 @@ fn the_batch_that_covers_a_missed_call_is_lossy_though_the_watermark_lags() {
 }
 
 #[test]
-#[should_panic(expected = "its calls stay shifted")]
-fn known_issue_a_kept_connection_recovers_from_a_lost_call_and_a_lost_response() {
+fn a_kept_connection_recovers_from_a_lost_call_and_a_lost_response() {
     let mut recording = Recording::connected();
     recording.ask(get("/a")).answer(OK).ask(get("/b")).lose_last().answer(OK).lose_last();
     recording.ask(get("/b")).answer(OK).lose_last();
     (0..60).for_each(|_| _ = recording.ask(get("/c")).answer(OK).wait_ms(50));
     assert_eq!(recording.read().calls().last().unwrap(), "GET /c 200 ok", "its calls stay shifted");
+}
+
+/// Each call has its own status, so that another's answer shows.
+#[test]
+fn whichever_packets_of_five_calls_are_lost_the_next_is_whole_and_none_has_anothers_answer() {
+    let mut wrong = Vec::new();
+    for (lost, has_bare_acks) in (0..1 << 10).flat_map(|lost| [(lost, false), (lost, true)]) {
+        let mut recording = Recording::connected();
+        recording.ask(get("/a")).answer(OK);
+        let first = recording.on.next[CLIENT];
+        for number in 0..6 {
+            let answer = OK.replace("200", &(210 + number).to_string());
+            for (from, bytes) in [(CLIENT, get("/a")), (SERVER, answer)] {
+                recording.send(from, Flag::Ack, bytes.as_bytes());
+                if lost >> (2 * number + from) & 1 == 1 {
+                    recording.lose_last();
+                } else if has_bare_acks {
+                    recording.send(1 - from, Flag::Ack, b"");
+                }
+            }
+        }
+        let spans = recording.send(CLIENT, Flag::Fin, b"").read().spans(Kind::Client);
+        let own_status = |seq: u32| 210 + (seq.wrapping_sub(first) / get("/a").len() as u32) as u16;
+        let is_sound = spans[1..].iter().all(|it| !it.failed() && [0, own_status(it.seq)].contains(&it.status));
+        wrong.extend((!is_sound || spans.last().unwrap().status != 215).then_some((lost, has_bare_acks)));
+    }
+    assert!(wrong.is_empty(), "{} ways, such as {:?}", wrong.len(), wrong[0]);
+}
+
+#[test]
+fn a_request_that_waits_behind_a_hole_has_not_failed_if_its_answer_is_lost_and_its_client_closes() {
+    let mut recording = Recording::connected();
+    recording.ask(get("/a")).answer(OK).ask(get("/b")).lose_last().answer(OK).lose_last();
+    recording.ask(get("/c")).answer(OK).lose_last().wait_ms(100).send(CLIENT, Flag::Fin, b"");
+    assert_eq!(recording.send(SERVER, Flag::Fin, b"").read().calls(), ["GET /a 200 ok", "GET /c 0 endless"]);
+}
+
+#[test]
+fn a_repeated_segment_fills_its_hole_though_it_tells_of_a_lost_response() {
+    let (mut recording, request) = (Recording::connected(), get("/b"));
+    let hole = recording.ask(get("/a")).on.next[CLIENT];
+    let end = recording.ask(&request[..10]).lose_last().ask(&request[10..]).answer(OK).lose_last().on.next[CLIENT];
+    recording.on.next[CLIENT] = hole;
+    recording.ask(&request[..10]).on.next[CLIENT] = end;
+    assert_eq!(recording.answer(OK).read().calls(), ["GET /a 0 endless", "GET /b 200 ok"]);
 }
