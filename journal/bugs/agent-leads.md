@@ -48,5 +48,5 @@ Each was run on the real programs, and none showed a fault.
 | Ruby's fibers that yield in an SNI callback | The server lived with up to four parked inside `SSL_accept` and resumed out of order. 600 of 600 calls were read |
 | Calls after a response under the JDK's server and Puma got no `caused_by` | 580 of 585 and 716 of 726 now go to a request of their route, and none to another. The other 5 and 10 pass for sure background work, which was not traced. One run each, on starved cores |
 | Request ids from headers | 60 of 60, under six names, found just their trace. None was stored as text |
-| Complete traces lacked spans after a pause of 3 s | Repeated, and open: [K762 and K763](K762-after-dropped-packets.md) |
+| Complete traces lacked spans after a pause of 3 s | Repeated: [K762 and K763](K762-after-dropped-packets.md) |
 | The kernel's own TLS | Not tried. The kernel at hand lists no such module |

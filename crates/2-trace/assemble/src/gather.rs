@@ -198,7 +198,8 @@ impl Gatherer {
             self.note(home, linked.is_undated.then(|| Gap::Late.into()), None);
             self.serials.push(home.serial);
             if let Fragment::Lone { call, why: Parentless::Background | Parentless::Unproven } = fragment {
-                self.note(home, unseen_parent(call, uncovered).filter(|_| !call.is_blind_mark()).map(Into::into), None);
+                let gap = unseen_parent(call, uncovered, &self.habits).filter(|_| !call.is_blind_mark());
+                self.note(home, gap.map(Into::into), None);
             }
             let Fragment::Request { request, calls, .. } = fragment else { continue };
             if linked.robbed.binary_search(&request.id).is_ok() {

@@ -130,6 +130,10 @@ impl Habits {
             .then(|| Habit { stopped: counts[calls].into(), went_on: total(&counts[calls + 1..]) })
     }
 
+    pub fn has_served(&self, service: Name) -> bool {
+        self.services.get(service).is_some()
+    }
+
     pub fn calls_one_at_a_time(&self, request: &Span) -> bool {
         self.operations.get(operation(request)).is_some_and(|it| it.sequential >= IN_A_ROW_TO_BELIEVE)
     }

@@ -64,10 +64,13 @@ impl Doubt {
     }
 }
 
-/// For a call that seems to be background work, if its process had requests then that its agent could not see.
-pub(crate) fn unseen_parent(call: &Span, uncovered: &[Uncovered]) -> Option<Gap> {
-    let covers =
-        |it: &Uncovered| it.instance == Some(call.instance) && (it.from_ns..=it.until_ns).contains(&call.start_ns);
+/// For a call that seems to be background work, if its process may have had requests then that its agent did not see.
+pub(crate) fn unseen_parent(call: &Span, uncovered: &[Uncovered], habits: &Habits) -> Option<Gap> {
+    let hides_requests = |period: &Uncovered| match period.instance {
+        Some(instance) => instance == call.instance,
+        None => period.lapse == Lapse::Dropped && habits.has_served(call.instance.service()),
+    };
+    let covers = |it: &Uncovered| (it.from_ns..=it.until_ns).contains(&call.start_ns) && hides_requests(it);
     uncovered.iter().any(covers).then(|| Gap::ParentNotFound(call.instance.host()))
 }
 

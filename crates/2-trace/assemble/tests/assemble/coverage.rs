@@ -222,11 +222,20 @@ fn a_loss_of_one_process_marks_its_requests_and_lone_calls_of_then_and_no_others
 }
 
 #[test]
-#[should_panic(expected = "it passes for background work")]
-fn known_issue_a_lone_call_amid_a_loss_of_its_whole_host_is_marked() {
+fn a_lone_call_amid_a_loss_of_its_whole_host_is_marked() {
     let fragments = [visits(|_| 1), vec![lone(call(5012, 1, 200, 10_021, 10_023)[0])]].concat();
     let marked = marked(&assemble_declaring(fragments, 1, 10_000..10_030, None));
     assert!(marked.iter().any(|line| line.starts_with("10024 ")), "it passes for background work");
+}
+
+#[test]
+fn one_from_before_or_after_that_loss_or_of_a_service_that_gets_no_requests_is_not() {
+    let job = Span { instance: Instance::named("h1", "job", "job-1"), ..call(7003, 1, 200, 8500, 8502)[0] };
+    let timed = [(7000, 7990), (7001, 8500), (7002, 9010)].map(|(number, ms)| call(number, 1, 200, ms, ms + 2)[0]);
+    let fragments = visits(|_| 1).into_iter().chain(timed.into_iter().chain([job]).map(lone)).collect();
+    let mut marked = marked(&assemble_declaring(fragments, 1, 8000..9000, None));
+    marked.retain(|line| line.contains("parent_not_found"));
+    assert_eq!(marked, ["14002 parent_not_found:h1"]);
 }
 
 #[test]
