@@ -82,6 +82,8 @@ pub(crate) struct Connection {
     is_unsent: bool,
     phase: Phase,
     syn_seq: Option<u32>,
+    /// The number of its server's first byte, if the handshake was seen.
+    server_seq: Option<u32>,
     /// It has come further than an attempt to connect.
     opened: bool,
     /// How often calls have ended on it, up to a point.
@@ -132,6 +134,7 @@ impl Connection {
             is_unsent: false,
             phase: if first.opens() { connecting } else { Phase::Open },
             syn_seq: first.opens().then_some(first.seq),
+            server_seq: None,
             opened: !first.opens(),
             answers: 0,
             directions: Default::default(),
@@ -371,6 +374,7 @@ impl Connection {
         let seq = segment.seq.wrapping_add(segment.syn.into());
         let (from, to) = (sender as usize, sender.other() as usize);
         if segment.syn {
+            self.server_seq = self.server_seq.or(segment.ack.map(|_| seq));
             self.directions[from].start_at(seq);
             segment.ack.into_iter().for_each(|ack| self.directions[to].start_at(ack));
         }
@@ -599,6 +603,12 @@ impl Connection {
     pub fn awaiting_since_ns(&self) -> Option<i64> {
         let is_awaiting = self.conversation.open_calls().any(|call| call.for_client || call.for_server);
         (self.is_captured && self.phase == Phase::Open && is_awaiting).then_some(self.read_ns)
+    }
+
+    /// How many bytes its server is known to have sent, on the circle of sequence numbers.
+    #[cfg(target_os = "linux")]
+    pub fn server_bytes(&self) -> Option<u32> {
+        Some(self.directions[self.conversation.client().other() as usize].next()?.wrapping_sub(self.server_seq?))
     }
 
     fn is_client_waiting(&self) -> bool {

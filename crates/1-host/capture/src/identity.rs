@@ -72,8 +72,8 @@ pub(crate) struct Queue {
 #[derive(Clone, Copy, Debug, PartialEq)]
 #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
 pub(crate) enum Speech {
-    /// When it last sent data, or else the connection opened.
-    Last { ago_ns: i64 },
+    /// When it last sent data, or else the connection opened. Newer kernels also tell the lowest bits of how much it has sent.
+    Last { ago_ns: i64, bytes: Option<u32> },
     /// No answer can come any more.
     Over,
 }

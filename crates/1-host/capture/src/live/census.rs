@@ -25,6 +25,8 @@ const WALK_RESERVE: f64 = 0.75;
 const WATCH_RESERVE: f64 = 0.8;
 /// Of reading which program a process runs, roughly.
 const IMAGE_TIME: Duration = Duration::from_micros(15);
+/// Of opening a container's sockets, roughly.
+const VISIT_TIME: Duration = Duration::from_micros(200);
 
 /// These hold a namespace open for the program that really uses it.
 const STAND_INS: [&str; 16] = [
@@ -56,6 +58,8 @@ pub(super) struct Container {
     pub network: u64,
     /// Only if it has workers to tell apart.
     sockets: Option<Arc<Sockets>>,
+    /// It can be entered and has one process, so no sidecar's redirect hides its sockets.
+    is_plain: bool,
 }
 
 pub(super) struct Census {
@@ -76,6 +80,8 @@ pub(super) struct Census {
     holders: Holders,
     /// For looks at clients that wait. The search for owners would leave them too little.
     watch_budget: Budget,
+    /// By network, the sockets of plain containers that were asked since the last count. They keep it alive.
+    visited: HashMap<u64, Option<Sockets>>,
     /// When a walk last found no socket of a connection to each server.
     walked_in_vain: foldhash::HashMap<(Kind, Endpoint), Instant>,
     counted_at: Instant,
@@ -98,6 +104,7 @@ impl Census {
             pids: Vec::new(),
             holders: Holders::default(),
             watch_budget: Budget::default(),
+            visited: HashMap::new(),
             walked_in_vain: Default::default(),
             counted_at: Instant::now(),
         };
@@ -143,6 +150,19 @@ impl Census {
     /// The same for a look that healthy uploads ask for, which must not starve those of calls in trouble.
     pub fn idle_look(&mut self, client: Endpoint) -> Option<&Sockets> {
         (self.watch_budget.share_left() > WATCH_RESERVE).then(|| self.spare_look(client))?
+    }
+
+    /// The same for a look after dropped packets, which is rare enough to be worth entering a container for.
+    pub fn look_after_drop(&mut self, end: Endpoint) -> Option<&Sockets> {
+        let Some(&Container { founder, network, is_plain: true, .. }) = self.container(end) else {
+            return self.spare_look(end);
+        };
+        if self.watch_budget.share_left() <= 0.0 {
+            return None;
+        }
+        self.watch_budget.spend(if self.visited.contains_key(&network) { LOOK_UP_TIME } else { VISIT_TIME });
+        let open = || Sockets::open_beside(founder).ok().filter(|_| processes::network_of(founder) == Some(network));
+        self.visited.entry(network).or_insert_with(open).as_ref()
     }
 
     /// A connection as the socket at one end has it, if this host translates it.
@@ -231,27 +251,31 @@ impl Census {
         self.read_addresses();
         let others = self.list_processes();
         self.programs.forget_replaced();
+        self.visited.clear();
         let earlier = std::mem::take(&mut self.containers);
         for (network, pids) in others.into_iter().filter(|_| self.adopts_containers) {
             let Some(pid) = main_process(&pids) else {
                 // Its program may be back at any moment, and nothing would announce that.
                 let own = earlier.iter().filter(|(_, container)| container.network == network);
                 let own = own.filter(|(address, _)| processes::addresses_of(pids[0]).contains(address));
-                self.containers.extend(own.map(|(address, it)| (*address, Container { sockets: None, ..*it })));
+                self.containers
+                    .extend(own.map(|(address, it)| (*address, Container { sockets: None, is_plain: false, ..*it })));
                 continue;
             };
             let addresses = processes::addresses_of(pid);
             if let Some(Member { program, founder, .. }) = self.programs.of(pid, &addresses, true) {
                 let has_workers = self.enters_containers && processes::descendants(founder).next().is_some();
                 let sockets = has_workers.then(|| Sockets::open_beside(pid).ok()).flatten().map(Arc::new);
-                let container = Container { program, founder, network, sockets };
+                let is_alone = || pids.iter().all(|&other| other == pid || is_stand_in(other));
+                let is_plain = self.enters_containers && !has_workers && is_alone();
+                let container = Container { program, founder, network, sockets, is_plain };
                 let before = addresses.first().and_then(|address| earlier.get(address));
                 let before = before.filter(|before| before.network == network && before.program != program);
                 self.programs.renamed.extend(before.and_then(|before| before.program.instance()));
                 self.containers.extend(addresses.into_iter().map(|address| (address, container.clone())));
             }
         }
-        let members = self.pids.iter().filter(|&&pid| !STAND_INS.contains(&processes::short_name(pid).as_str()));
+        let members = self.pids.iter().filter(|&&pid| !is_stand_in(pid));
         // The agent knows its own calls, but another `reqpath` command beside it makes others.
         let members = members.filter(|&&pid| pid != std::process::id() as i32);
         let mut programs = members.filter_map(|&pid| Some(self.programs.of(pid, &self.addresses, false)?.program));
@@ -342,6 +366,10 @@ impl Census {
             holds
         }
     }
+}
+
+fn is_stand_in(pid: i32) -> bool {
+    STAND_INS.contains(&processes::short_name(pid).as_str())
 }
 
 /// Of a container's processes, the oldest that is there for its own sake.

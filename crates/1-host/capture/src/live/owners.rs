@@ -384,7 +384,7 @@ impl Identity for HostOwners {
     }
 
     fn server_speech(&mut self, [own, peer]: [Endpoint; 2], end: Kind) -> Option<Speech> {
-        self.state.lock().census.spare_look(own)?.server_speech(own, peer, end)
+        self.state.lock().census.look_after_drop(own)?.server_speech(own, peer, end)
     }
 
     fn datagram_owners(&mut self, pair: Pair, asker: Option<Actor>) -> Owners {

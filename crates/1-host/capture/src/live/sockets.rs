@@ -44,6 +44,9 @@ const ANSWER_ATTRIBUTES: usize = HEADER_BYTES + 72;
 const INET_DIAG_INFO: u16 = 2;
 const INFO_SENT_MS_AGO: usize = 44;
 const INFO_RECEIVED_MS_AGO: usize = 52;
+const INFO_RECEIVED_BYTES: usize = 128;
+const INFO_SENT_BYTES: usize = 200;
+const INFO_REPEATED_BYTES: usize = 208;
 
 /// What has become of a connection's socket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,7 +150,10 @@ impl Sockets {
                 let offset = if end == Kind::Client { INFO_RECEIVED_MS_AGO } else { INFO_SENT_MS_AGO };
                 let info = netlink::value(answer.get(ANSWER_ATTRIBUTES..)?, INET_DIAG_INFO)
                     .filter(|info| info.len() >= offset + 4)?;
-                Some(Speech::Last { ago_ns: i64::from(word(info, offset)) * MILLISECOND_NS })
+                let count = |offset: usize| Some(u64::from_ne_bytes(*info.get(offset..)?.first_chunk()?) as u32);
+                let sent = || Some(count(INFO_SENT_BYTES)?.wrapping_sub(count(INFO_REPEATED_BYTES)?));
+                let bytes = if end == Kind::Client { count(INFO_RECEIVED_BYTES) } else { sent() };
+                Some(Speech::Last { ago_ns: i64::from(word(info, offset)) * MILLISECOND_NS, bytes })
             }
             _ => Some(Speech::Over),
         };
@@ -273,20 +279,20 @@ mod tests {
         let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let [from, to] = [client.local_addr(), client.peer_addr()].map(|it| it.unwrap().to_string().parse().unwrap());
         let look = || [sockets.server_speech(from, to, Kind::Client), sockets.server_speech(to, from, Kind::Server)];
-        let ago_ms = || {
+        let ago_ms = |sent| {
             look().map(|speech| match speech {
-                Some(Speech::Last { ago_ns }) => ago_ns / MILLISECOND_NS,
+                Some(Speech::Last { ago_ns, bytes }) if bytes == Some(sent) => ago_ns / MILLISECOND_NS,
                 other => panic!("{other:?}"),
             })
         };
         std::thread::sleep(Duration::from_millis(100));
         client.write_all(b"?").unwrap();
-        assert!(ago_ms().iter().all(|&ms| ms >= 80), "a request is no answer");
+        assert!(ago_ms(0).iter().all(|&ms| ms >= 80), "a request is no answer");
 
         let (mut server, answered) = (listener.accept().unwrap().0, std::time::Instant::now());
         server.read_exact(&mut [0]).and_then(|()| server.write_all(b"!")).unwrap();
         client.read_exact(&mut [0]).unwrap();
-        assert!(ago_ms().iter().all(|&ms| ms <= answered.elapsed().as_millis() as i64 + 20));
+        assert!(ago_ms(1).iter().all(|&ms| ms <= answered.elapsed().as_millis() as i64 + 20));
 
         server.shutdown(std::net::Shutdown::Write).unwrap();
         assert_eq!((client.read(&mut [0]).unwrap(), look()[0]), (0, Some(Speech::Over)));

@@ -61,10 +61,11 @@ impl<I: Identity> Tracker<I> {
                 None if now_ns - *doubt.looked_ns.get_or_insert(now_ns) < LOOKS_NS_MAX => return true,
                 // It may really hang, and an all-clear would be worse than a false alarm.
                 None => {}
+                Some(Speech::Last { bytes: Some(bytes), .. }) if connection.server_bytes() == Some(bytes) => {}
                 // In both cases its last packets may be yet to be handled.
                 Some(Speech::Over) if *doubt.over_ns.get_or_insert_with(&clock) - now_ns > CAUGHT_UP_NS => return true,
-                Some(Speech::Last { ago_ns }) if clock() - ago_ns > now_ns - TICKS_NS => return true,
-                Some(Speech::Last { ago_ns }) if clock() - ago_ns < doubt.from_ns - TICKS_NS => {}
+                Some(Speech::Last { ago_ns, .. }) if clock() - ago_ns > now_ns - TICKS_NS => return true,
+                Some(Speech::Last { ago_ns, .. }) if clock() - ago_ns < doubt.from_ns - TICKS_NS => {}
                 _ => over.push(*ends),
             }
             false
@@ -130,9 +131,13 @@ mod tests {
 
     /// Packets were dropped at some time from second 10 to 20.
     fn after_drop(request: Segment, speech: Option<Speech>) -> Tracker<Sockets> {
+        after_drop_with(&[request], speech)
+    }
+
+    fn after_drop_with(segments: &[Segment], speech: Option<Speech>) -> Tracker<Sockets> {
         let options = Options::new("host".into());
         let mut tracker = Tracker::new(&options, Sockets(speech), Names::new(&options.rules.routes()), 0);
-        tracker.handle_segment(&request);
+        segments.iter().for_each(|segment| tracker.handle_segment(segment));
         tracker.note_drop(10 * SECOND_NS..20 * SECOND_NS);
         tracker
     }
@@ -146,7 +151,7 @@ mod tests {
     }
 
     fn spoke_at(time_ms: i64) -> Option<Speech> {
-        Some(Speech::Last { ago_ns: (20_100 - time_ms) * MILLISECOND_NS })
+        Some(Speech::Last { ago_ns: (20_100 - time_ms) * MILLISECOND_NS, bytes: None })
     }
 
     #[test]
@@ -161,6 +166,23 @@ mod tests {
         for asked_ms in [5_000, 13_000] {
             let mut tracker = after_drop(request(asked_ms), spoke_at(asked_ms.min(9_000) + 1));
             assert_eq!([20_000, 30_000].map(|time_ms| cut(&mut tracker, time_ms).0), [1, 1]);
+        }
+    }
+
+    #[test]
+    fn so_does_one_whose_connection_opened_or_was_answered_amid_drops_if_no_byte_is_missing() {
+        let [out, back] = [["10.0.0.1:40000", "10.0.0.9:80"], ["10.0.0.9:80", "10.0.0.1:40000"]];
+        let answer = b"HTTP/1.1 204 No Content\r\n\r\n";
+        let segments = [
+            Segment { syn: true, seq: u32::MAX, ack: None, ..sent(out, b"", 0, 13_000) },
+            Segment { syn: true, seq: u32::MAX, ..sent(back, b"", 0, 13_000) },
+            request(13_001),
+            sent(back, answer, REQUEST.len(), 13_002),
+            Segment { seq: REQUEST.len() as u32, ..sent(out, REQUEST, answer.len(), 13_003) },
+        ];
+        for (seen, bytes, open) in [(3, 0, 1), (3, 1, 0), (5, answer.len(), 1), (5, 2 * answer.len(), 0)] {
+            let speech = Speech::Last { ago_ns: 7100 * MILLISECOND_NS, bytes: Some(bytes as u32) };
+            assert_eq!(cut(&mut after_drop_with(&segments[..seen], Some(speech)), 20_000).0, open, "{seen} {bytes}");
         }
     }
 
