@@ -52,6 +52,8 @@ pub(super) struct Inside {
     pub is_reading: bool,
     /// Until then, where the latest request began.
     turn_seq: Option<u32>,
+    /// Where the server stood when the first request that is read was sent.
+    first_answer_seq: Option<u32>,
     /// In MySQL, where the client began to speak since the server last did.
     unanswered_seq: Option<u32>,
     /// The server's close, while the client has yet to read what came before it.
@@ -140,7 +142,8 @@ impl Conversation {
             inside.turn_seq =
                 self.open.back().filter(|call| is_unnamed(call)).map(|it| it.request_seq).or(inside.turn_seq);
         }
-        self.inside = (inside.is_reading || self.may_be_tls()).then_some(inside);
+        // Plain text may have come ahead of the packets that ask for TLS.
+        self.inside = (inside.reader.is_some() || self.may_be_tls()).then_some(inside);
     }
 
     fn pump(&mut self, inside: &mut Inside, from: Side, findings: &mut Findings) {
@@ -149,8 +152,15 @@ impl Conversation {
         overlay.pump(&mut |placed| {
             if !inside.is_reading && from == self.client && placed.is_exact {
                 inside.is_reading = self.turn_inward(inside.turn_seq, &placed, has_seen_handshake, findings);
+                inside.first_answer_seq = Some(placed.record.ack);
             }
-            if inside.is_reading {
+            // What a server wrote before that request is no loss of its answer.
+            let is_old_hole = inside.reader == Some(from)
+                && from != self.client
+                && inside.first_answer_seq.take().is_some_and(|seq| seq == placed.record.seq)
+                && !placed.chunk.seen
+                && !placed.record.is_lost;
+            if inside.is_reading && !is_old_hole {
                 self.read_plaintext(inside, from, placed, findings);
             }
         });

@@ -39,6 +39,10 @@ impl Line {
         let record =
             |bytes: usize| [&[23, 3, 3][..], &(bytes as u16 + 17).to_be_bytes(), &vec![0xaa; bytes + 17]].concat();
         let wire = Vec::from_iter((0..bytes).step_by(1 << 14).flat_map(|at| record((bytes - at).min(1 << 14))));
+        self.send_raw(from, &wire)
+    }
+
+    fn send_raw(&mut self, from: Side, wire: &[u8]) -> u32 {
         let first = self.seqs[from as usize];
         for bytes in wire.chunks(1448) {
             self.now_ns += MILLISECOND_NS / 10;
@@ -124,6 +128,47 @@ fn reading_begins_between_calls_and_gives_none_twice() {
         seqs.push(line.call(PRICES, BROKEN));
         line.wait(SECOND_NS);
         assert_eq!((line.finished(), line.seqs()), (vec![("TLS", 0, None), ("TLS", 0, None), NO_PRICES], seqs));
+    }
+}
+
+/// The write that first shows a probe which socket it is for is counted, and not copied.
+#[test]
+fn the_first_call_that_is_read_midway_has_its_answer_unless_that_is_lost() {
+    for (is_lost, first) in [(false, NO_PRICES), (true, ("GET /prices", 0, None))] {
+        let mut line = Line::new(SERVER);
+        line.send(CLIENT, ORDERS.len());
+        line.text(SERVER, OK, false);
+        line.send(SERVER, OK.len());
+        line.say(CLIENT, PRICES);
+        if is_lost {
+            line.text(SERVER, BROKEN, false);
+            line.send(SERVER, BROKEN.len());
+        } else {
+            line.say(SERVER, BROKEN);
+        }
+        (0..3).for_each(|_| _ = line.call(ORDERS, OK));
+        let finished = line.finished();
+        assert_eq!((finished[1], finished.last(), finished.len()), (first, Some(&GOT_ORDERS), 5));
+    }
+}
+
+/// Plain text is handled ahead of the packets.
+#[test]
+fn plain_text_that_comes_before_a_tunnel_or_an_upgrade_is_kept() {
+    let tunnel: [&[u8]; 2] = [b"CONNECT shop:443 HTTP/1.1\r\n\r\n", b"HTTP/1.1 200 OK\r\n\r\n"];
+    for [request, answer] in [tunnel, [b"\0\0\0\x08\x04\xd2\x16\x2f", b"S"]] {
+        let mut line = Line::new(CLIENT);
+        line.conversation = Conversation::new(CLIENT, line.conversation.ends, true);
+        let hello = b"\x16\x03\x01\0\x02\x01\0";
+        let socket_seq = line.seqs[0].wrapping_add((request.len() + hello.len()) as u32);
+        let text = Plaintext { socket_seq, ..line.text(CLIENT, PRICES, false) };
+        line.conversation.reveal(CLIENT, vec![text], 0, &mut line.findings);
+        for (from, bytes) in [(CLIENT, request), (SERVER, answer), (CLIENT, hello), (SERVER, hello)] {
+            line.send_raw(from, bytes);
+        }
+        line.send(CLIENT, PRICES.len());
+        line.say(SERVER, BROKEN);
+        assert_eq!(line.finished().last(), Some(&NO_PRICES));
     }
 }
 
