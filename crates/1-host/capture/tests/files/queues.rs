@@ -65,6 +65,21 @@ fn amqp_messages_are_open_until_they_are_settled() {
 }
 
 #[test]
+fn an_amqp_channel_that_closes_before_a_confirmation_leaves_nothing_to_the_next_of_its_number() {
+    for (late, first) in [(settle(80, 1, false), "send jobs 0 ok"), (Vec::new(), "send jobs 0 ended")] {
+        let found = played(&[
+            (CLIENT, &[method(85, 10, &[1]), publish("jobs", "a"), method(20, 40, &[0, 200, 0, 0, 0, 0, 0])].concat()),
+            (SERVER, &[late, method(20, 41, b"")].concat()),
+            (CLIENT, &[method(85, 10, &[1]), publish("jobs", "b")].concat()),
+            (SERVER, &settle(120, 1, false)),
+            (CLIENT, &publish("jobs", "c")),
+            (SERVER, &settle(80, 2, false)),
+        ]);
+        assert_eq!(found.calls(), [first, "send jobs 0 failed", "send jobs 0 ok"]);
+    }
+}
+
+#[test]
 fn an_old_amqp_channel_shows_by_its_first_acknowledgement_that_it_uses_them() {
     let (mut consumer, mut producer) = (Recording::midway(), Recording::midway());
     for number in 700..703 {

@@ -25,6 +25,7 @@ const OPEN: u64 = 40;
 const OPEN_OK: u64 = 41;
 const CLOSE_CONNECTION: u64 = 50;
 const CLOSE_CHANNEL: u64 = 40;
+const CLOSE_CHANNEL_OK: u64 = 41;
 const SELECT: u64 = 10;
 const CONSUME: u64 = 20;
 const CONSUME_OK: u64 = 21;
@@ -50,6 +51,10 @@ const NUMBER_BITS: u32 = 46;
 
 fn tag(channel: u16, awaits: Awaits, number: u64) -> u64 {
     (u64::from(channel) << 2 | awaits as u64) << NUMBER_BITS | number & ((1 << NUMBER_BITS) - 1)
+}
+
+fn channel_of(tag: u64) -> u16 {
+    (tag >> (NUMBER_BITS + 2)) as u16
 }
 
 /// The id of an answer is just above its request's, which is a multiple of ten.
@@ -186,7 +191,10 @@ impl Amqp {
                 channel.content[role as usize] = Some(Content { whose, route, bytes: 0, passed_bytes: 0 });
             }
             (_, CHANNEL, CLOSE_CHANNEL) | (_, CONNECTION, CLOSE_CONNECTION) => {
-                self.channels.remove(&number);
+                // Until a broker agrees, it still confirms what it has taken.
+                if role == Role::Server {
+                    self.channels.remove(&number);
+                }
                 let code = arguments.number(2)? as u16;
                 close(role, frame, code, calls);
                 // It does not say over which publish, but it drops all that follow that one.
@@ -196,6 +204,11 @@ impl Amqp {
                     self.unconfirmed.refuse(number, None, code, calls);
                 }
                 self.unconfirmed.forget(number);
+            }
+            // Nothing more is settled, and the next channel of this number counts anew.
+            (_, CHANNEL, CLOSE_CHANNEL_OK) => {
+                self.channels.remove(&number);
+                calls.finish_where(|call| channel_of(call.tag) == number);
             }
             (Role::Client, CONFIRM, SELECT) => {
                 channel.published.get_or_insert(0);
@@ -345,7 +358,7 @@ fn close(role: Role, frame: Frame, code: u16, calls: &mut Calls) {
         (Role::Server, _) => (code, Outcome::Error),
     };
     calls.finish_where(|call| {
-        let is_closed = frame.channel == 0 || call.tag >> (NUMBER_BITS + 2) == u64::from(frame.channel);
+        let is_closed = frame.channel == 0 || channel_of(call.tag) == frame.channel;
         // A broker still confirms what it has taken.
         let is_over = is_closed && (role == Role::Server || !call.for_server);
         if is_over {
