@@ -8,6 +8,7 @@ const CLIENT: Side = Side::First;
 const SERVER: Side = Side::Second;
 const OK: &[u8] = b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
 const BROKEN: &[u8] = b"HTTP/1.1 503 Unavailable\r\nContent-Length: 0\r\n\r\n";
+const HELLO: &[u8] = b"\x16\x03\x01\0\x02\x01\0";
 const ORDERS: &[u8] = b"GET /orders HTTP/1.1\r\nHost: shop\r\n\r\n";
 const PRICES: &[u8] = b"GET /prices HTTP/1.1\r\nHost: shop\r\n\r\n";
 
@@ -31,6 +32,12 @@ impl Line {
         let (seqs, offsets) = ([u32::MAX - 100, 7000], [0; 2]);
         let mut line = Line { conversation, findings, reader, seqs, offsets, now_ns: SECOND_NS, lost_ns: 0 };
         line.conversation.reveal(reader, Vec::new(), 0, &mut line.findings);
+        line
+    }
+
+    fn after_handshake(reader: Side) -> Line {
+        let mut line = Line::new(reader);
+        [CLIENT, SERVER].into_iter().for_each(|from| _ = line.send_raw(from, HELLO));
         line
     }
 
@@ -159,16 +166,33 @@ fn plain_text_that_comes_before_a_tunnel_or_an_upgrade_is_kept() {
     for [request, answer] in [tunnel, [b"\0\0\0\x08\x04\xd2\x16\x2f", b"S"]] {
         let mut line = Line::new(CLIENT);
         line.conversation = Conversation::new(CLIENT, line.conversation.ends, true);
-        let hello = b"\x16\x03\x01\0\x02\x01\0";
-        let socket_seq = line.seqs[0].wrapping_add((request.len() + hello.len()) as u32);
+        let socket_seq = line.seqs[0].wrapping_add((request.len() + HELLO.len()) as u32);
         let text = Plaintext { socket_seq, ..line.text(CLIENT, PRICES, false) };
         line.conversation.reveal(CLIENT, vec![text], 0, &mut line.findings);
-        for (from, bytes) in [(CLIENT, request), (SERVER, answer), (CLIENT, hello), (SERVER, hello)] {
+        for (from, bytes) in [(CLIENT, request), (SERVER, answer), (CLIENT, HELLO), (SERVER, HELLO)] {
             line.send_raw(from, bytes);
         }
         line.send(CLIENT, PRICES.len());
         line.say(SERVER, BROKEN);
         assert_eq!(line.finished().last(), Some(&NO_PRICES));
+    }
+}
+
+#[test]
+fn a_mysql_login_has_its_outcome() {
+    let packet = |number: u8, payload: &[u8]| [&[payload.len() as u8, 0, 0, number], payload].concat();
+    let login = packet(2, &[&[0x0d, 0xaa, 0x3a, 0, 0, 0, 0, 1, 45][..], &[0; 23], b"shop\0\0"].concat());
+    let (ok, refusal) = (b"\0\0\0\x02\0\0\0", b"\xff\x15\x04#28000Access denied");
+    for reader in [CLIENT, SERVER] {
+        let mut line = Line::after_handshake(reader);
+        line.call(&login, &packet(3, refusal));
+        assert_eq!(line.finished(), [("login", 1045, Some(true))]);
+
+        let mut line = Line::after_handshake(reader);
+        line.call(&login, &packet(3, b"\xfemysql_native_password\0"));
+        line.call(&packet(4, &[7; 20]), &packet(5, ok));
+        line.call(&packet(0, b"\x0e"), &packet(1, ok));
+        assert_eq!(line.finished(), [("login", 0, Some(false)), ("PING", 0, Some(false))]);
     }
 }
 

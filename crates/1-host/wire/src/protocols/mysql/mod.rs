@@ -81,6 +81,9 @@ impl Recognise for Mysql {
 
     /// A server is known only by its first words.
     fn recognise(sample: &Sample) -> Match {
+        if sample.place == Place::Opening && is_login_in_tls(sample.bytes) {
+            return Match::CLIENT;
+        }
         let sender = sniff(sample.bytes, sample.wire_bytes);
         Match::of(sender.filter(|sender| *sender == Role::Client || sample.place == Place::Unknown))
     }
@@ -99,6 +102,12 @@ fn sniff(bytes: &[u8], wire_bytes: usize) -> Option<Role> {
         [0, COM_STMT_EXECUTE, _, _, _, _, _, 1, 0, 0, 0, ..] if fits => Some(Role::Client),
         _ => None,
     }
+}
+
+/// It follows the request for TLS, whose flags and reserved zeros it repeats.
+fn is_login_in_tls(bytes: &[u8]) -> bool {
+    let [_, _, 0, 2, payload @ ..] = bytes else { return false };
+    payload.len() > SSL_REQUEST_BYTES && little_endian(payload, 0..4) & CLIENT_SSL != 0 && payload[9..28] == [0; 19]
 }
 
 /// From the sequence number on: protocol 10, then a version such as `8.4.0` or `11.4.2-MariaDB`.
@@ -138,7 +147,7 @@ fn after_result(flags: u32) -> Expect {
 
 impl Mysql {
     fn client_packet(&mut self, head: &Head, payload: &[u8], length: usize, calls: &mut Calls) {
-        if std::mem::take(&mut self.greeted) {
+        if std::mem::take(&mut self.greeted) || (!self.server_has_spoken && is_login_in_tls(head.bytes)) {
             let capabilities = little_endian(payload, 0..4);
             self.compressed = capabilities & (CLIENT_COMPRESS | CLIENT_ZSTD) != 0;
             if capabilities & CLIENT_SSL != 0 && length == SSL_REQUEST_BYTES {
