@@ -138,7 +138,8 @@ impl Framer {
 
     fn lose(&mut self, parser: &mut dyn Parser, role: Role, chunk: &Chunk, calls: &mut Calls) {
         *self = Framer::new(false);
-        calls.may_be_shifted |= chunk.is_blank();
+        // Whole messages may be in a part that was cut off, as in a lost packet.
+        calls.may_be_shifted |= chunk.missing > 0;
         parser.lose(role, !chunk.is_blank(), calls);
     }
 }

@@ -60,7 +60,7 @@ fn is_before(seq: u32, other: u32) -> bool {
 fn holds(record: &Record, bytes: u32) -> bool {
     let overhead = record.body_bytes.wrapping_sub(bytes);
     let is_blocks = matches!(record.body_bytes % 16, 0 | 4) && BLOCK_OVERHEADS_BYTES.contains(&overhead);
-    record.is_framed && (OVERHEADS_BYTES.contains(&overhead) || is_blocks)
+    record.is_framed && !record.ends_handshake && (OVERHEADS_BYTES.contains(&overhead) || is_blocks)
 }
 
 impl Overlay {

@@ -7,6 +7,10 @@ use crate::protocols::tls::{APPLICATION_DATA, HANDSHAKE, HEADER_BYTES, may_be_al
 
 /// TLS 1.3 disguises an alert and a key update as data. These are their sizes, also with Java's padding.
 const CONTROL_BYTES: [u32; 4] = [19, 22, 35, 38];
+/// It disguises the handshake's last message too. These are its sizes with SHA-256 and SHA-384.
+const FINISHED_BYTES: [u32; 2] = [53, 69];
+/// In TLS 1.2 that message is a handshake's record of at most this size. A hello of 1.3 is longer.
+const OLD_FINISHED_BYTES_MAX: u32 = 96;
 
 /// A record of application data, or a packet in which no header could be found.
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +21,8 @@ pub(super) struct Record {
     pub is_framed: bool,
     /// It stands for any number of records, in packets that the capture missed.
     pub is_lost: bool,
+    /// It holds no plain text, though a process may write some of just its size before it is sent.
+    pub ends_handshake: bool,
     /// Of its first packet, and of its last.
     pub times_ns: [i64; 2],
     pub ack: u32,
@@ -43,6 +49,8 @@ pub(super) struct Records {
     pub has_seen_handshake: bool,
     /// The latest record, if it may be an alert.
     pub alert: Option<Record>,
+    /// No data has followed a hello yet.
+    is_after_hello: bool,
     header: Vec<u8>,
     /// The passing record, and how much of its body is to come.
     passing: Option<(Record, u32)>,
@@ -61,6 +69,7 @@ impl Records {
             body_bytes: left,
             is_framed: false,
             is_lost: false,
+            ends_handshake: false,
             times_ns: [chunk.time_ns; 2],
             ack: chunk.ack,
             crossed: chunk.crossed,
@@ -85,7 +94,11 @@ impl Records {
             let passed = left.min(*to_come);
             (left, *to_come, record.times_ns[1]) = (left - passed, *to_come - passed, chunk.time_ns);
             if *to_come == 0 {
-                self.has_seen_handshake |= self.header[0] == HANDSHAKE;
+                if self.header[0] == HANDSHAKE {
+                    (self.has_seen_handshake, self.is_after_hello) = (true, record.body_bytes > OLD_FINISHED_BYTES_MAX);
+                } else if self.header[0] == APPLICATION_DATA && std::mem::take(&mut self.is_after_hello) {
+                    record.ends_handshake = FINISHED_BYTES.contains(&record.body_bytes);
+                }
                 self.alert = Some(*record).filter(|it| may_be_alert(self.header[0], it.body_bytes as usize));
                 self.log.extend(Some(*record).filter(|_| self.header[0] == APPLICATION_DATA));
                 self.header.clear();

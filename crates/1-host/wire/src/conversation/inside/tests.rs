@@ -196,6 +196,41 @@ fn a_mysql_login_has_its_outcome() {
     }
 }
 
+/// Node writes before its handshake's last record has left. In TLS 1.2 that is no record of data.
+#[test]
+fn a_first_write_of_any_size_is_not_laid_over_the_end_of_the_handshake() {
+    let handshake =
+        |bytes: u8| [&[22, 3, 3, 0, bytes, 1, 0, 0, bytes - 4][..], &vec![3; usize::from(bytes) - 4]].concat();
+    for (bytes, finished) in (18..60).flat_map(|bytes| [None, Some(36), Some(52)].map(|finished| (bytes, finished))) {
+        let mut line = Line::new(CLIENT);
+        line.send_raw(CLIENT, &handshake(200));
+        line.send_raw(SERVER, HELLO);
+        let request = format!("GET /{} HTTP/1.1\r\n\r\n", "a".repeat(bytes - 18));
+        line.show(CLIENT, request.as_bytes(), false);
+        match finished {
+            Some(bytes) => line.send(CLIENT, bytes),
+            None => line.send_raw(CLIENT, &handshake(40)),
+        };
+        let first = line.send(CLIENT, bytes);
+        line.say(SERVER, OK);
+        let seqs = vec![first, line.call(PRICES, BROKEN)];
+        assert_eq!((line.seqs(), line.finished()[1]), (seqs, NO_PRICES), "{bytes} after {finished:?}");
+    }
+}
+
+#[test]
+fn a_request_in_the_uncopied_part_of_a_write_gives_its_answer_to_no_other() {
+    let mut line = Line::new(CLIENT);
+    line.call(ORDERS, OK);
+    let text = Plaintext { bytes: ORDERS.into(), ..line.text(CLIENT, &[ORDERS, ORDERS].concat(), false) };
+    line.conversation.reveal(CLIENT, vec![text], 0, &mut line.findings);
+    line.send(CLIENT, 2 * ORDERS.len());
+    line.say(CLIENT, PRICES);
+    [OK, OK, BROKEN].into_iter().for_each(|answer| _ = line.say(SERVER, answer));
+    line.call(ORDERS, OK);
+    assert_eq!(line.finished()[2..], [("GET /prices", 0, None), GOT_ORDERS]);
+}
+
 #[test]
 fn requests_that_are_read_together_and_in_parts_have_their_own_records() {
     let mut line = Line::new(SERVER);
