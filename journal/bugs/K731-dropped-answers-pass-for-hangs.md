@@ -23,5 +23,12 @@ By reading, an attempt to connect whose answer alone is dropped can still pass f
 **Review.** An independent reviewer (a model) read that a server which sends its headers during a drop, and then stalls, has its call closed with no end too. That was not run.
 
 **A regression.** At first a call whose socket was out of view got no end either. An independent tester (a model) showed that this holds for every container of one process: after a drop the overview was `calm` while 20 requests hung, in 2 of 2 runs.
-Such a call now stays open, as before the fix (`a_call_whose_socket_is_out_of_view_may_hang`, which replaces the test of the opposite). So the bug remains there, until such containers' sockets are opened too.
-Outside containers, repeated drops cost about a fifth of hung calls their ends. That is not traced.
+Such a call now stays open, as before the fix (`a_call_whose_socket_is_out_of_view_may_hang`, which replaces the test of the opposite).
+Outside containers, repeated drops cost about a fifth of hung calls their ends.
+
+**Containers.** A container of one process is now entered for such a look, and for no other (`look_after_drop`). That needs `CAP_SYS_ADMIN`.
+One with a sidecar is not: a redirect hides its sockets, which would pass for closed.
+
+**That fifth.** A socket's times cannot tell a dropped answer from an opening or an earlier answer just then. Its count of the server's bytes can, if the handshake was seen.
+A call now stays open if that count is the capture's (`so_does_one_whose_connection_opened_or_was_answered_amid_drops_if_no_byte_is_missing`).
+In the tester's container, 0 of 40 hung spans lost their ends in one drop, and 0 of 30 in repeated drops. Each ran once.
