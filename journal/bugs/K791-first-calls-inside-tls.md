@@ -23,7 +23,8 @@ Test: `a_mysql_login_has_its_outcome`.
 
 With ioredis in TLS 1.3, 300 of 300 calls had the next one's reply and no end, and the overview surely accused a healthy Redis.
 Node writes before its `Finished` has left. That record looks like data, and fitted a first write of one of eight sizes.
-The first such record after a hello now holds no plain text, if it has a `Finished`'s size. Test: `a_first_write_of_any_size_is_not_laid_over_the_end_of_the_handshake`.
+The first such record after a hello now holds no plain text, if it has a `Finished`'s size. 0 of 300 calls are wrong, and 0 of 120 connections in a sweep of sizes.
+Test: `a_first_write_of_any_size_is_not_laid_over_the_end_of_the_handshake`.
 
 By reading, the bug remains for a client that sends a certificate, since its `Finished` is not the first. A later record of that size may be data.
 
@@ -31,5 +32,7 @@ By reading, the bug remains for a client that sends a certificate, since its `Fi
 
 5 to 105 failed `INCR`s were `ok`. A probe copies only a write's first MiB, and a shift was expected only after bytes of which none was seen. It now is after any cut that loses the framing.
 Test: `a_request_in_the_uncopied_part_of_a_write_gives_its_answer_to_no_other`.
+
+**Open.** The tester's scene still had 3 false successes and 3 false failures in 1,230 calls. By reading, the shift is taken to be over too early if no request that was seen is open behind the hidden ones.
 
 **Cost.** After such a cut, also in a file with a snap length, a pipeline's calls have no end until its server has answered all that it has received.
