@@ -1,4 +1,4 @@
-# K791 to K795: first calls and large writes inside TLS
+# K791 to K796: first calls and large writes inside TLS
 
 **Found by** an independent tester (a model), with real clients and servers and no fault. The tests are in `conversation/inside/tests.rs`. Each of the tester's scenes ran once after its fix.
 
@@ -26,13 +26,20 @@ Node writes before its `Finished` has left. That record looks like data, and fit
 The first such record after a hello now holds no plain text, if it has a `Finished`'s size. 0 of 300 calls are wrong, and 0 of 120 connections in a sweep of sizes.
 Test: `a_first_write_of_any_size_is_not_laid_over_the_end_of_the_handshake`.
 
-By reading, the bug remains for a client that sends a certificate, since its `Finished` is not the first. A later record of that size may be data.
+**Open** for a client that sends a certificate, since its `Finished` is not the first, and a later record of that size may be data. Only a made-up connection has shown that: `known_issue_a_first_write_behind_a_certificate_has_its_own_record`.
 
 ## K795: a pipelined write of over 1 MiB shifted some
 
 5 to 105 failed `INCR`s were `ok`. A probe copies only a write's first MiB, and a shift was expected only after bytes of which none was seen. It now is after any cut that loses the framing.
 Test: `a_request_in_the_uncopied_part_of_a_write_gives_its_answer_to_no_other`.
 
-**Open.** The tester's scene still had 3 false successes and 3 false failures in 1,230 calls. By reading, the shift is taken to be over too early if no request that was seen is open behind the hidden ones.
+**Open.** The tester's scene still had 3 false successes and 3 false failures in 1,230 calls. The shift is taken to be over too early if no request that was seen is open behind the hidden ones: `known_issue_a_request_behind_a_cut_write_takes_no_answer_that_is_still_due`.
+Their number is unknown, so only a pause would show its end. That was not built.
 
 **Cost.** After such a cut, also in a file with a snap length, a pipeline's calls have no end until its server has answered all that it has received.
+
+## K796: large HTTP/2 bodies cost a connection its outcomes
+
+With 300 KB both ways and only Node's server read, 27 to 43% of calls had no outcome, and up to 21 no end.
+A write's last 16,385 bytes fitted a full record at ChaCha20's overhead. The record of its last byte then passed for lost plain text, and the table of headers was forgotten.
+No record now holds more than 16,384. Test: `a_write_that_is_a_little_longer_than_whole_records_costs_the_next_nothing`.

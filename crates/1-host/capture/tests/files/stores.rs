@@ -104,6 +104,18 @@ fn mongodbs_heartbeat_is_no_call_and_a_tailing_cursor_waits() {
 }
 
 #[test]
+#[should_panic(expected = "its first batch passes for all")]
+fn known_issue_an_exhaust_cursor_that_fails_later_is_no_success() {
+    let mut first = mongodb(9, 1, &[number("ok", 1)]);
+    // More is to come.
+    first[16] = 2;
+    let mut recording = Recording::connected();
+    recording.ask(mongodb(1, 0, &[number("getMore", 77), string("collection", "orders")])).answer(first);
+    let found = recording.answer(mongodb(10, 9, &[number("ok", 0), number("code", 139)])).read();
+    assert_ne!(found.spans(Kind::Client)[0].error, Some(false), "its first batch passes for all");
+}
+
+#[test]
 fn memcacheds_text_commands_are_told_from_their_data() {
     let asked = "set a 0 0 7 noreply\r\nget b\r\n\r\nget a b\r\ncas a 0 0 1 7\r\nx\r\nmg a v q\r\nmg b v q\r\nmn\r\nincr a 1\r\n";
     let answered = "VALUE a 0 5\r\nEND\r\n\r\nEND\r\nEXISTS\r\nVA 2\r\nMN\r\nMN\r\nCLIENT_ERROR no number\r\n";

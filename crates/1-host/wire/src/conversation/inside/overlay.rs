@@ -15,6 +15,8 @@ const OVERHEADS_BYTES: [u32; 4] = [17, 16, 24, 33];
 const BLOCK_OVERHEADS_BYTES: std::ops::RangeInclusive<u32> = 21..=84;
 /// No library cuts a write into smaller records (RFC 6066, 4).
 const FRAGMENT_BYTES_MIN: u32 = 512;
+/// No record holds more, though a full one and a little more would fit a smaller overhead.
+const FRAGMENT_BYTES_MAX: u32 = 1 << 14;
 /// Plain text comes at once, and its packets only as they are sent and their turn comes.
 const WAITING_BYTES_MAX: usize = 16 << 20;
 /// A longer text is mostly of a body.
@@ -60,7 +62,8 @@ fn is_before(seq: u32, other: u32) -> bool {
 fn holds(record: &Record, bytes: u32) -> bool {
     let overhead = record.body_bytes.wrapping_sub(bytes);
     let is_blocks = matches!(record.body_bytes % 16, 0 | 4) && BLOCK_OVERHEADS_BYTES.contains(&overhead);
-    record.is_framed && !record.ends_handshake && (OVERHEADS_BYTES.contains(&overhead) || is_blocks)
+    let may_hold = record.is_framed && !record.ends_handshake && bytes <= FRAGMENT_BYTES_MAX;
+    may_hold && (OVERHEADS_BYTES.contains(&overhead) || is_blocks)
 }
 
 impl Overlay {

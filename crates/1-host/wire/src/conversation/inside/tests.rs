@@ -232,6 +232,43 @@ fn a_request_in_the_uncopied_part_of_a_write_gives_its_answer_to_no_other() {
 }
 
 #[test]
+fn a_write_that_is_a_little_longer_than_whole_records_costs_the_next_nothing() {
+    for bytes in [1 << 14, 2 << 14].into_iter().flat_map(|full| full - 40..full + 40) {
+        let mut line = Line::new(SERVER);
+        let head = |length: usize| format!("HTTP/1.1 200 OK\r\nContent-Length: {length}\r\n\r\n");
+        let length = bytes - head(bytes).len();
+        line.call(ORDERS, (head(length) + &"x".repeat(length)).as_bytes());
+        line.call(PRICES, BROKEN);
+        assert_eq!(line.finished(), [GOT_ORDERS, NO_PRICES], "{bytes}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is laid over the handshake")]
+fn known_issue_a_first_write_behind_a_certificate_has_its_own_record() {
+    let mut line = Line::after_handshake(CLIENT);
+    line.show(CLIENT, ORDERS, false);
+    [900, 264, ORDERS.len()].into_iter().for_each(|bytes| _ = line.send(CLIENT, bytes));
+    let first = line.send(CLIENT, ORDERS.len());
+    line.say(SERVER, OK);
+    assert_eq!((ORDERS.len(), line.seqs().last()), (36, Some(&first)), "it is laid over the handshake");
+}
+
+#[test]
+#[should_panic(expected = "it has a hidden request's answer")]
+fn known_issue_a_request_behind_a_cut_write_takes_no_answer_that_is_still_due() {
+    let mut line = Line::new(CLIENT);
+    line.call(ORDERS, OK);
+    let text = Plaintext { bytes: ORDERS.into(), ..line.text(CLIENT, &[ORDERS, ORDERS].concat(), false) };
+    line.conversation.reveal(CLIENT, vec![text], 0, &mut line.findings);
+    line.send(CLIENT, 2 * ORDERS.len());
+    line.say(SERVER, OK);
+    line.say(CLIENT, PRICES);
+    [OK, BROKEN].into_iter().for_each(|answer| _ = line.say(SERVER, answer));
+    assert_ne!(line.finished()[2], ("GET /prices", 200, Some(false)), "it has a hidden request's answer");
+}
+
+#[test]
 fn requests_that_are_read_together_and_in_parts_have_their_own_records() {
     let mut line = Line::new(SERVER);
     let seqs = [line.call(ORDERS, OK), line.send(CLIENT, ORDERS.len()), line.send(CLIENT, PRICES.len())];
