@@ -8,6 +8,6 @@
 
 **Fix.** Either notes a gap.
 
-**Test.** The tester's script. No deterministic test reaches the live capture's rings.
+**Test.** The tester's script, in which a pause from 34.7 s now leaves a gap until 59.9 s, and every search of lost requests warns. No deterministic test reaches the live capture's rings.
 
 **Cost.** The gap is noted even if the lost events only told of parents. The traces of that time were incomplete already.

@@ -13,6 +13,6 @@
 | Spare every caused call | A service that sends one after each response would keep them all for 14 days |
 | Spare those whose cause failed | Exact, but the cause is mostly in another segment, and can be sealed later. It needs a new stored fact |
 
-**Test.** `a_slow_call_that_outlived_its_request_is_kept_as_long_as_failures_are`.
+**Test.** `a_slow_call_that_outlived_its_request_is_kept_as_long_as_failures_are`, and `known_issue_a_quick_call_that_outlived_its_failed_request_is_kept_as_long_as_that` for the rest. The tester's script now keeps 20 of 20.
 
 **Cost.** Slow detached calls of requests that succeeded are kept as long too. `reqpath size` counts them.

@@ -10,4 +10,7 @@
 
 **Test.** `a_slowdown_that_returns_keeps_its_slow_traces_each_time_and_no_usual_ones`.
 
-**Left.** A hiccup that is no incident, and slows over 1% of those minutes' requests, still raises the bound.
+**Left.** A hiccup that is no incident, and slows over 1% of those minutes' requests, still raises the bound: one of 2.5 s left the tester 304 of 802 slow traces. `known_issue_a_slowdown_after_a_hiccup_keeps_its_slow_traces` shows it.
+The median of shorter steps' bounds should mend it. That changes what every incident keeps, and was not tried.
+
+The tester's script now keeps 802 of 802.

@@ -213,6 +213,23 @@ fn a_count_that_could_be_neither_written_nor_sent_outlasts_more_crashes() {
 }
 
 #[test]
+#[should_panic(expected = "it does not start")]
+fn known_issue_an_agent_that_restarts_on_a_failing_disk_ships_from_memory() {
+    run(1, |world| async move {
+        let rig = Rig::new(world);
+        let shipper = rig.boot(ROOMY).await;
+        shipper.ship(batch(0..10)).await;
+        rig.host.disk.set_failing(true);
+        shipper.ship(batch(10..20)).await;
+        wait_ms(2000).await;
+        assert_eq!(rig.ingest().span_ids().len(), 20);
+        rig.try_boot(ROOMY).await.expect("it does not start").ship(batch(20..30)).await;
+        wait_ms(2000).await;
+        assert_eq!(rig.ingest().span_ids().len(), 30);
+    });
+}
+
+#[test]
 fn a_disk_that_hangs_holds_up_neither_the_source_nor_the_shipping() {
     for is_killed in [false, true] {
         run(1, |world| async move {

@@ -100,6 +100,14 @@ fn later_gaps_erase_no_earlier_one_and_the_latest_stay_exact() {
 }
 
 #[test]
+#[should_panic(expected = "they are overstated")]
+fn known_issue_old_gaps_cover_no_time_that_was_captured() {
+    let lengths_ns =
+        tell_gaps([60; 100].into_iter()).map(|gaps| gaps.iter().map(|it| it.until_ns - it.from_ns).sum::<i64>());
+    assert_eq!(lengths_ns[0], lengths_ns[1], "they are overstated");
+}
+
+#[test]
 fn rare_gaps_are_not_joined() {
     let [gaps, told] = tell_gaps([3600; 100].into_iter());
     assert_eq!(told, gaps[gaps.len() - REPORT_ITEMS_MAX..]);

@@ -90,6 +90,15 @@ fn a_slow_call_that_outlived_its_request_is_kept_as_long_as_failures_are() {
     }
 }
 
+#[test]
+#[should_panic(expected = "it is thinned")]
+fn known_issue_a_quick_call_that_outlived_its_failed_request_is_kept_as_long_as_that() {
+    let mut call = Request { callee_ms: 300, ..Request::USUAL }.trace(2);
+    call.spans[0].span.kind = Kind::Client;
+    let request = Request { callee_ms: 200, fails: true, ..Request::USUAL }.trace(1);
+    assert!(outlasts(&TraceSummary::of(&caused_by(call, &request))), "it is thinned");
+}
+
 #[tokio::test]
 async fn a_cycle_of_causes_still_gives_a_tree() {
     let [one, other] = [1, 2].map(|number| Request::USUAL.trace(number));

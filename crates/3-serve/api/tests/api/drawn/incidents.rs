@@ -120,6 +120,17 @@ async fn a_slowdown_that_returns_keeps_its_slow_traces_each_time_and_no_usual_on
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "they pass for usual")]
+async fn known_issue_a_slowdown_after_a_hiccup_keeps_its_slow_traces() {
+    let is_slow = |tick| (800..820).contains(&tick) || tick >= 1500;
+    let traces = play(0..190, |tick| [hop("web", "GET /", if is_slow(tick) { 400 } else { 5 })]);
+    let incidents = watched(&traces, false).await.incidents;
+    assert_eq!(Vec::from_iter(incidents.iter().map(|it| second_of(it.since_ms))), [150]);
+    let (entry, at_ns) = (["web".into(), "GET /".into()], START_NS + 160_000 * MILLISECOND_NS);
+    assert!(incidents[0].slow.hold(entry, at_ns, Some(360 * MILLISECOND_NS)), "they pass for usual");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restored_cluster_declares_none_for_the_requests_of_its_backup() {
     let traces = play(0..45, |tick| [hop("web", "GET /", 5).failing_if(tick >= 380)]);
     for (restored_ms, is_declared) in [(0, true), (START_NS / MILLISECOND_NS + 45_000, false)] {
