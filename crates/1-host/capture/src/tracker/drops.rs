@@ -226,4 +226,12 @@ mod tests {
         let mut tracker = after_drop(Segment { window: None, ..request(13_000) }, Some(Speech::Over));
         assert_eq!(cut(&mut tracker, 20_000), (1, vec![]));
     }
+
+    #[test]
+    #[should_panic(expected = "it passes for a hang")]
+    fn known_issue_a_call_whose_answer_the_probes_have_lost_is_no_hang() {
+        let mut tracker = after_drop(Segment { window: None, ..request(13_000) }, Some(Speech::Over));
+        tracker.observer.get_or_insert_default().handle_loss(20 * SECOND_NS);
+        assert_eq!([20_000, 30_000].map(|time_ms| cut(&mut tracker, time_ms).0)[1], 0, "it passes for a hang");
+    }
 }
