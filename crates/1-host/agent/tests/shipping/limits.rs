@@ -108,6 +108,13 @@ fn known_issue_old_gaps_cover_no_time_that_was_captured() {
 }
 
 #[test]
+#[should_panic(expected = "it is forgotten")]
+fn known_issue_a_gap_of_days_ago_outlasts_later_ones() {
+    let [gaps, told] = tell_gaps([3600; 100].into_iter());
+    assert_eq!(told[0].from_ns, gaps[0].from_ns, "it is forgotten");
+}
+
+#[test]
 fn rare_gaps_are_not_joined() {
     let [gaps, told] = tell_gaps([3600; 100].into_iter());
     assert_eq!(told, gaps[gaps.len() - REPORT_ITEMS_MAX..]);
