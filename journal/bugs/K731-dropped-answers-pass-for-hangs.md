@@ -28,6 +28,7 @@ Outside containers, repeated drops cost about a fifth of hung calls their ends.
 
 **Containers.** A container of one process is now entered for such a look, and for no other (`look_after_drop`). That needs `CAP_SYS_ADMIN`.
 One with a sidecar is not: a redirect hides its sockets, which would pass for closed.
+Of 40 spans whose answers were dropped in such a container, none was stored 10 s later, and now all are. That was one live run, and no test enters a container.
 
 **That fifth.** A socket's times cannot tell a dropped answer from an opening or an earlier answer just then. Its count of the server's bytes can, if the handshake was seen.
 A call now stays open if that count is the capture's (`so_does_one_whose_connection_opened_or_was_answered_amid_drops_if_no_byte_is_missing`).
