@@ -1,6 +1,6 @@
 # K761: on an old AMQP channel, a publish can get an earlier one's confirmation
 
-**Found by** a developer (a model), by reading. **Narrowed, and open.** It was shown on a made-up capture, and not with a real broker.
+**Found by** a developer (a model), by reading. **Open.** It was shown on a made-up capture, and not with a real broker.
 
 **How it shows.** The capture begins while publish 700 awaits its confirmation. Publish 702 then gets that of 701, and is `ok` though the broker refuses it.
 A lost packet does the same, since the channels are learned again after it.
@@ -16,11 +16,7 @@ That is too low by the publishes that were still open. A confirmation ahead of t
 | Add the publishes that were seen before the first confirmation | It does not mend the case above. A broker confirms out of order across queues, so the count could be too high, which nothing corrects |
 | Give outcomes only after a pause with nothing open | A pause shows that the count is right, but a publisher that never pauses would have no outcomes |
 
-**What was done.** While all are confirmed, a shift changes no outcome. So only a refusal acts: the channel's latest successes lose their outcome, if their batch has not left.
-A count is right, and nothing is taken back, once `confirm.select` was seen or the channel has been idle for 250 ms.
+**Tried and undone.** While all are confirmed, a shift changes no outcome. So only a refusal acted: on a channel whose count was a guess, the latest successes lost their outcome. The commit is "Doubt an old AMQP channel's latest successes at a refusal".
+An independent tester (a model) ran it against RabbitMQ, with one publish at a time and one in 20 refused. 1,362 of 1,900 good sends lost their outcome, against 1 without it. And a refusal still failed a later publish. That was worse than the bug.
 
-**Cost.** A publisher on an old channel that never pauses loses up to 256 successes at each refusal, even if it awaits each confirmation.
-
-**Left.** The refusal still fails a later publish, so that the rate of failures stays right. Durations are too short. A refused publish whose batch has left, or that 1,024 other spans have followed, stays `ok`.
-
-**Tests.** `a_refused_publish_on_an_old_busy_channel_is_not_ok` and the one after it. `known_issue_a_good_publish_on_an_old_busy_channel_does_not_fail` shows the rest.
+**Test.** `known_issue_a_refused_publish_on_an_old_busy_channel_is_not_ok`.

@@ -87,13 +87,6 @@ pub(crate) fn refuse(id: SpanId, status: u16, ended: &mut [Span]) {
     }
 }
 
-/// Takes a span's outcome away.
-pub(crate) fn doubt(id: SpanId, ended: &mut [Span]) {
-    if let Some(span) = latest(id, ended) {
-        (span.error, span.facts.outcome) = (None, None);
-    }
-}
-
 pub(crate) fn latest(id: SpanId, ended: &mut [Span]) -> Option<&mut Span> {
     ended.iter_mut().rev().take(LATEST_SPANS).find(|span| span.id == id)
 }

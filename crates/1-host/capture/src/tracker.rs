@@ -263,11 +263,6 @@ impl<I: Identity> Tracker<I> {
         for (number, status) in self.harvest.findings.late_refusals.drain(..) {
             late_answer::refuse(id_of(number, Kind::Client, self.first_id), status, &mut self.cutter.waiting);
         }
-        for number in self.harvest.findings.late_doubts.drain(..) {
-            for kind in [Kind::Client, Kind::Server] {
-                late_answer::doubt(id_of(number, kind, self.first_id), &mut self.cutter.waiting);
-            }
-        }
         self.load.add(connection);
         if self.harvest.findings.losses.multiplexed_connections > multiplexed {
             let server = connection.pair().server;

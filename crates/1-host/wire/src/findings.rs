@@ -31,8 +31,6 @@ pub struct Findings {
     pub late_resets: Vec<u32>,
     /// The numbers of sends that had ended when their broker refused them, each with its code. The caller takes them.
     pub late_refusals: Vec<(u64, u16)>,
-    /// The numbers of sends that have ended well, of which a refusal may have meant any. The caller takes them.
-    pub late_doubts: Vec<u64>,
     /// When the connection carried a call that has no span. The caller takes it.
     pub unrecorded_ns: Option<i64>,
     /// Calls that began before this time may have been reported as open.

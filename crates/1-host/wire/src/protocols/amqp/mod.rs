@@ -2,7 +2,6 @@
 //! acknowledgement. Where the channel uses none, they end with their last byte.
 
 mod frame;
-mod guesses;
 
 use reqpath_records::{Outcome, Protocol};
 use rustc_hash::FxHashMap;
@@ -11,7 +10,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use self::frame::{
     BASIC, CHANNEL, CONFIRM, CONNECTION, CONTENT_BODY, CONTENT_HEADER, Frame, HEADER_BYTES, METHOD, Request,
 };
-use self::guesses::{Count, Guesses};
 use super::unconfirmed::Unconfirmed;
 use crate::calls::Calls;
 use crate::cursor::Cursor;
@@ -68,7 +66,6 @@ fn answer_tag(channel: u16, class: u64, method: u64) -> u64 {
 struct Channel {
     /// The number of its latest publish, if the broker confirms those.
     published: Option<u64>,
-    count: Count,
     /// Its latest consume or get will acknowledge what it is given.
     will_acknowledge: bool,
     /// By role.
@@ -112,7 +109,6 @@ pub(super) struct Amqp {
     /// By a hash of the channel and the consumer's tag.
     consumers: FxHashMap<u64, Consumer>,
     unconfirmed: Unconfirmed,
-    guesses: Guesses,
     /// By role, what ends with the passing frame: a tag, and whether the lower numbers of its kind do too.
     ending: [Option<(u64, bool)>; 2],
 }
@@ -178,7 +174,6 @@ impl Amqp {
         match (role, class, method) {
             (Role::Client, BASIC, PUBLISH) => {
                 arguments.take(2)?;
-                channel.count.see_publish(at.time_ns);
                 channel.published = channel.published.map(|latest| latest.wrapping_add(1));
                 awaited = Some(channel.published.map(|published| tag(number, Awaits::Confirmation, published)));
             }
@@ -216,9 +211,7 @@ impl Amqp {
                 calls.finish_where(|call| channel_of(call.tag) == number);
             }
             (Role::Client, CONFIRM, SELECT) => {
-                if channel.published.is_none() {
-                    (channel.published, channel.count) = (Some(0), Count::Right);
-                }
+                channel.published.get_or_insert(0);
                 self.unconfirmed.forget(number);
             }
             (Role::Client, ..) => {
@@ -327,21 +320,13 @@ impl Amqp {
         let (number, is_multiple) = (arguments.number(8)?, arguments.number(1)? & 1 == 1 && method != REJECT);
         let awaits = if role == Role::Server { Awaits::Confirmation } else { Awaits::Acknowledgement };
         let settled = (tag(frame.channel, awaits, if number == 0 { u64::MAX } else { number }), is_multiple);
-        let mut is_guess = false;
         if role == Role::Server {
             // On a channel that is older than the capture, publishes are numbered on from the first confirmation. One
             // that is ahead of that count shows that more were under way, so the open ones have wrong numbers.
-            let Channel { published, count, .. } = self.channels.entry(frame.channel).or_default();
+            let published = &mut self.channels.entry(frame.channel).or_default().published;
             if *published < Some(number) {
-                (*published, *count) = (Some(number), Count::Guessed);
+                *published = Some(number);
                 calls.abandon_where(|call| covers((settled.0, true), call.tag));
-            }
-            is_guess = *count != Count::Right;
-            if is_guess && *published == Some(number) {
-                *count = Count::Idle(calls.now_ns);
-            }
-            if is_guess && method != ACK {
-                self.guesses.take(frame.channel, &mut calls.findings.late_doubts);
             }
         }
         let tried =
@@ -350,14 +335,7 @@ impl Amqp {
         let open = calls.open.iter_mut().filter(|call| covers(settled, call.tag));
         for call in open.take(if is_multiple { usize::MAX } else { 1 }) {
             call.add_bytes(Role::Server, frame.length());
-            if method == ACK {
-                call.succeed()
-            } else {
-                call.fail(0, Outcome::Error)
-            }
-            if is_guess && call.error == Some(false) {
-                self.guesses.add(frame.channel, call.number);
-            }
+            if method == ACK { call.succeed() } else { call.fail(0, Outcome::Error) }
         }
         self.ending[role as usize] = Some(settled);
         Ok(())
@@ -433,6 +411,5 @@ impl Parser for Amqp {
         self.channels.capacity() * size_of::<(u16, Channel)>()
             + self.consumers.capacity() * size_of::<(u64, Consumer)>()
             + self.unconfirmed.heap_bytes()
-            + self.guesses.heap_bytes()
     }
 }
