@@ -416,7 +416,7 @@ impl Connection {
                 let (ack, time_ns) = (segment.ack.unwrap_or(0), segment.time_ns);
                 let crossed = self.directions[to].is_beyond(ack);
                 let (bytes, missing) = (segment.payload, segment.missing);
-                let chunk = Chunk { bytes, missing, seen: true, seq, ack, crossed, time_ns };
+                let chunk = Chunk { bytes, missing, seen: true, is_copy: false, seq, ack, crossed, time_ns };
                 self.directions[from]
                     .push(chunk, &mut deliverer(&mut self.conversation, sender, &mut self.read_ns, harvest));
             }

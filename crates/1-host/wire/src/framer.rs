@@ -138,8 +138,8 @@ impl Framer {
 
     fn lose(&mut self, parser: &mut dyn Parser, role: Role, chunk: &Chunk, calls: &mut Calls) {
         *self = Framer::new(false);
-        // Whole messages may be in a part that was cut off, as in a lost packet.
-        calls.may_be_shifted |= chunk.missing > 0;
+        // Whole messages may be in the rest of a long write, as in a lost packet. A snap length cuts too often to assume so.
+        calls.may_be_shifted |= chunk.is_blank() || (chunk.is_copy && chunk.missing > 0);
         parser.lose(role, !chunk.is_blank(), calls);
     }
 }

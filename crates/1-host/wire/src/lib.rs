@@ -68,6 +68,8 @@ pub struct Chunk<'a> {
     pub missing: u32,
     /// Whether a packet was seen at all. If not, `time_ns` is only when the loss was noticed.
     pub seen: bool,
+    /// A probe copied it, inside TLS.
+    pub is_copy: bool,
     pub seq: u32,
     pub ack: u32,
     /// It was sent before its sender had received all that the other end had sent.

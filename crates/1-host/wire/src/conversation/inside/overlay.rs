@@ -265,5 +265,5 @@ impl Overlay {
 
 fn chunk_at(record: &Record, offset: u32) -> Chunk<'static> {
     let Record { seq, ack, crossed, times_ns, .. } = *record;
-    Chunk { seq: seq.wrapping_add(offset), ack, crossed, time_ns: times_ns[1], ..Chunk::default() }
+    Chunk { seq: seq.wrapping_add(offset), ack, crossed, time_ns: times_ns[1], is_copy: true, ..Chunk::default() }
 }
