@@ -11,3 +11,6 @@
 **Tests.** `a_tree_of_a_time_that_retention_has_thinned_may_lack_parts` and `a_search_for_failed_spans_says_that_thinning_has_taken_the_handled_ones`.
 
 **Cost.** Every tree from before the shorter retention, or from before a write-off's newest lost trace, has the notice.
+
+**Left.** Only the traces that remain are held against the thinned time. So a consumer whose sender was thinned 45 s earlier has no notice: 10 of 10 of a second tester's.
+Test: `known_issue_a_consumer_whose_sender_was_thinned_may_lack_parts`.

@@ -1,7 +1,7 @@
 use reqpath_api::v1::{Link, TraceView};
 use reqpath_records::{Exchange, Fingerprint, Instance, MILLISECOND_NS, Trace};
 
-use crate::support::{Cluster, Request, Server, client};
+use crate::support::{Cluster, Request, START_NS, Server, client};
 
 /// A request whose call sends a message, 1 ms after this time.
 fn producer(number: u64, at_ms: i64, key: u64) -> Trace {
@@ -145,4 +145,13 @@ async fn all_of_jaegers_routes_give_a_message_the_same_kinds() {
             assert_eq!(answer[list].as_array().unwrap().len(), 1, "{route} {kind}");
         }
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "its tree passes for whole")]
+async fn known_issue_a_consumer_whose_sender_was_thinned_may_lack_parts() {
+    let kept = [consumer(2, 100_000, 7, "mailer")];
+    let kept_since_ns = Some(START_NS + 50_000 * MILLISECOND_NS);
+    let server = Server::with(&kept, Cluster { kept_since_ns, has_only_thinned: true, ..Cluster::default() }).await;
+    assert!(client(&[&server.url]).tree(kept[0].id).await.unwrap().parts_left_out, "its tree passes for whole");
 }
