@@ -8,4 +8,6 @@
 
 **Fix.** A gap and a loss are separate entries of `partial_because`. An overview's headline still names one reason for giving no all-clear, above a banner with all.
 
+A second tester then got a false warning of lost spans at each clean restart, which is both a gap and a loss that is up to 40 ms longer. So a loss that a gap of its host covers, to within 100 ms, is left out.
+
 **Test.** `a_gap_in_capture_hides_no_loss`.

@@ -1,4 +1,4 @@
-# K813: thinning took the call that explains a timeout
+# K813: thinning took the call that explains a timeout (open)
 
 **Found by** an independent tester (a model).
 
@@ -6,13 +6,12 @@
 
 **Cause.** Thinning spared a caused trace only if its root was a server's span, as it is when the caller closes its call.
 
-**Fix.** It also spares a caused call of 500 ms or more. Where a quicker one is gone, the tree [says that parts may be missing](K814-thinning-left-no-warning.md).
+**Tried and undone.** Sparing a caused call of 500 ms or more. A second tester had each request send an unawaited call of 700 ms. Those pushed failed traces out of a tight disk budget: 39 of 127 were kept, against all.
+That loss is worse. Where the call is gone, the tree [says that parts may be missing](K814-thinning-left-no-warning.md).
 
 | Weighed on paper | Why not |
 | --- | --- |
 | Spare every caused call | A service that sends one after each response would keep them all for 14 days |
 | Spare those whose cause failed | Exact, but the cause is mostly in another segment, and can be sealed later. It needs a new stored fact |
 
-**Test.** `a_slow_call_that_outlived_its_request_is_kept_as_long_as_failures_are`, and `known_issue_a_quick_call_that_outlived_its_failed_request_is_kept_as_long_as_that` for the rest. The tester's script now keeps 20 of 20.
-
-**Cost.** Slow detached calls of requests that succeeded are kept as long too. `reqpath size` counts them.
+**Test.** `known_issue_a_call_that_outlived_its_failed_request_is_kept_as_long_as_that`.

@@ -37,6 +37,8 @@ const USUAL_LAG_MS: u64 = 3_000;
 const BLIND_LAG_MS: u64 = 15_000;
 /// A shorter gap in capture is an agent's restart, in which no incident can hide.
 const BLIND_GAP_MS: i64 = 2_000;
+/// How far a restart's loss may reach beyond its gap.
+const GAP_EDGE_MS: i64 = 100;
 /// A host whose agent has been gone for this long is taken to be retired. The traces of its callers tell if it is not.
 const RETIRED_AFTER_MS: i64 = 10 * 60_000;
 /// The status tells only of requests that were open for longer than this, and rounds their ages down to it.
@@ -305,7 +307,9 @@ impl Pulse {
 
     /// Names a host that lost spans after the period, while requests of the period were open.
     fn cut_off(&self, period: Period) -> Option<String> {
-        let (host, _) = self.losses.iter().find(|&&(host, gap)| self.touches(Some(host), gap, period))?;
+        let mut outside =
+            self.losses.iter().filter(|(_, loss)| loss.overlap(period).is_none_or(|it| it.length_ms() == 0));
+        let (host, _) = outside.find(|&&(host, gap)| self.touches(Some(host), gap, period))?;
         Some(format!("requests of {host} that were still open after this period may have been lost"))
     }
 
@@ -326,7 +330,14 @@ impl Pulse {
 
     /// The hosts that lost spans within more of the period than this.
     fn lost(&self, period: Period, tolerated_ms: i64) -> Option<String> {
-        let (host, time) = worst_host(self.losses.iter().copied(), period, tolerated_ms)?;
+        // A restart is both a gap and a slightly longer loss, and the gap tells of it.
+        let is_told = |&(host, loss): &(_, Period)| {
+            let covers = |gap: Period| {
+                gap.since_ms.saturating_sub(loss.since_ms).max(loss.until_ms.saturating_sub(gap.until_ms)) < GAP_EDGE_MS
+            };
+            self.gaps.iter().any(|&(own, gap)| own == host && covers(gap))
+        };
+        let (host, time) = worst_host(self.losses.iter().copied().filter(|it| !is_told(it)), period, tolerated_ms)?;
         let doubt = if self.restarted.contains(&host) { "no agent ran, or " } else { "" };
         Some(format!("{doubt}spans of {host} were lost within {time}"))
     }

@@ -3,7 +3,7 @@
 //! Large parts are copied as they are, and indexes and roll-ups are added up, so under load no span is decoded.
 //! Small parts, whose dictionaries outweigh their spans, are encoded again together.
 
-use reqpath_records::{Kind, MILLISECOND_NS, Name, Trace};
+use reqpath_records::{Kind, Name, Trace};
 use rustc_hash::FxHashMap;
 
 use crate::format::body::{Dictionary, encode_part};
@@ -19,14 +19,9 @@ use crate::{Bounds, Cut, EncodedSegment, Operation, Pieces, Segment, SlowTraces,
 /// Parts with fewer spans are encoded again.
 const SMALL_PART_SPANS: u64 = 32_000;
 
-/// A trace does not tell whether its cause failed. A quicker call that outlived its request has seldom outlasted a
-/// timeout, and some services make one in every request.
-const ABANDONED_CALL_NS_MIN: i64 = 500 * MILLISECOND_NS;
-
-/// Failed traces, and the abandoned calls and callees that explain their timeouts, have the longer retention.
+/// Failed traces, and the abandoned callees that explain their timeouts, have the longer retention.
 pub fn outlasts(trace: &TraceSummary) -> bool {
-    let may_be_abandoned = trace.entry.kind == Kind::Server || trace.duration_ns >= Some(ABANDONED_CALL_NS_MIN);
-    trace.failure.is_some() || (trace.caused && may_be_abandoned)
+    trace.failure.is_some() || (trace.caused && trace.entry.kind == Kind::Server)
 }
 
 /// So have the slow traces of incidents.

@@ -765,6 +765,7 @@ async fn a_gap_in_capture_hides_no_loss() {
         (Amended(|it| _ = losing(it)), "since=100s", &[gap, loss][..]),
         (Amended(|it| _ = losing(it)), "since=100s&until=75s", &[gap]),
         (Amended(|it| _ = losing(it)), "since=75s", &[loss]),
+        (Amended(|it| losing(it).losses = flickers(80..81)), "since=100s", &[gap]),
         (cut_off, "since=100s&until=75s", &[gap, "requests of web-host that were still open"]),
     ] {
         let server = Server::of(reqpath_api::router(Arc::new(MemoryTraces::new([])), Arc::new(health))).await;

@@ -30,7 +30,7 @@ const SLOW_MIN: usize = 20;
 /// A time that is this near to a release means that release.
 const NEAR_NS: u64 = 1_000_000_000;
 const ENTRIES_MAX: usize = 20;
-/// To displace the busiest entry, the logarithm of another's time or spans must change by this much, which is about a fifth.
+/// To displace the busiest entry, the logarithm of another's time or spans must grow by this much, which is about a fifth.
 /// Less is the drift of a busy machine.
 const GROWTH_MIN: f64 = 0.2;
 /// The busiest keeps its place with less, but not with so little that none of its calls would be marked.
@@ -205,7 +205,7 @@ pub(super) async fn draw(
     }
     if matches!(query.by, Contrast::Release | Contrast::Label) && ranked.len() > 1 {
         let others = sources.traces.draw(&wanted[1].filter, SURVEYED).await?.noting(unread);
-        put_changed_first(&mut ranked, [&survey.traces, &others.traces]);
+        put_harmed_first(&mut ranked, [&survey.traces, &others.traces]);
     }
     if let Some((entry, _, durations_ns)) = ranked.first() {
         for Wanted { filter, .. } in &mut wanted {
@@ -244,17 +244,15 @@ pub(super) async fn draw(
     })
 }
 
-/// The most harmed come first, and then those that have gained most. The first is given as the busiest.
-fn put_changed_first(ranked: &mut [(Operation, i64, Vec<i64>)], [subject, baseline]: [&[TraceSummary]; 2]) {
+/// The first is given as the busiest.
+fn put_harmed_first(ranked: &mut [(Operation, i64, Vec<i64>)], [subject, baseline]: [&[TraceSummary]; 2]) {
     let fails_more = |entry| is_request(entry) && harm_at(entry, [subject, baseline], f64::INFINITY) > 0.0;
     // What may be drift does not hide another's failures.
     let favoured = Some(ranked[0].0).filter(|_| !ranked[1..].iter().any(|it| fails_more(it.0)));
     ranked.sort_by_cached_key(|&(entry, ..)| {
         let growth_min = if Some(entry) == favoured { BUSIEST_GROWTH_MIN } else { GROWTH_MIN };
-        Reverse([[subject, baseline], [baseline, subject]].map(|sets| {
-            let change = harm_at(entry, sets, growth_min).ceil() as u64;
-            (change > 0 && is_request(entry), change)
-        }))
+        let harm = harm_at(entry, [subject, baseline], growth_min).ceil() as u64;
+        Reverse((harm > 0 && is_request(entry), harm))
     });
 }
 
