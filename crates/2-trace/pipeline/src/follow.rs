@@ -11,12 +11,11 @@ use reqpath_records::{SECOND_NS, Seat, Seats, View};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::assemble_stage::Input;
-use crate::books::{Books, Loading, load, read_packs, read_receipts, resumes};
+use crate::books::{Loading, load, read_packs, read_receipts, resumes};
 use crate::express::Express;
 use crate::fetch::fetch_all;
-use crate::lane::Lane;
-use crate::stay::Stay;
+use crate::lane::{Input, Lane, Stay};
+use crate::linking::Books;
 
 /// The catalog changes hundreds of times a second in a large cluster.
 const TURN_INTERVAL_MIN: Duration = Duration::from_millis(10);
@@ -183,13 +182,10 @@ impl Follower {
         let next = match reading.slice.zip(reading.express_view) {
             // The ways to the other seats are opened as the main assembler enters the view.
             Some((_, (view, ..))) if main.assembled.lock().view != view.number => return,
-            Some((slice, (view, peers, _))) => Some(Express::start(
-                main,
-                slice,
-                main.with_assembler(move |it| it.fork(slice.from_ns)).await,
-                view,
-                peers,
-            )),
+            Some((slice, (view, peers, _))) => {
+                let assembler = main.with_assembler(move |it| it.fork(slice.from_ns)).await;
+                Some(Express::start(main, slice, self.express.as_ref(), assembler, view, peers))
+            }
             None => None,
         };
         let books = &mut *main.books.lock();
@@ -312,7 +308,7 @@ async fn load_patiently(main: Arc<Lane>, groups: Vec<(Group, u64)>) -> Vec<(Book
             resumes(kept.map(|&(group, _)| (group, state.groups.get(group))))
         });
         let loads = resumes.iter().map(async |(resume, groups)| {
-            let books = load(context, resume, groups).await?;
+            let books: Books = load(context, resume, groups).await?;
             for lore in fetch_all(context, books.lore.as_slice()).await?.into_iter().flatten() {
                 main.with_assembler(move |assembler| assembler.take_lore(&lore)).await;
             }

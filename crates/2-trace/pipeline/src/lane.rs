@@ -1,6 +1,6 @@
 //! One pass from batches to trees: a linker for each host, and an assembler.
 //!
-//! The main lane takes every host's batches in order, and answers for every span. The [express](crate::express) lane
+//! The main lane takes every host's batches in order, and answers for every span. The express lane
 //! exists only while the main one is behind.
 
 use std::ops::Range;
@@ -8,21 +8,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Result;
 use parking_lot::Mutex;
-use reqpath_assemble::Assembler;
-use reqpath_catalog::{Moment, Pacing, Slice, State};
-use reqpath_platform::owned;
-use reqpath_records::{Name, Seat};
-use tokio::sync::{Notify, mpsc};
-use tokio::task::JoinSet;
+use reqpath_assemble::{Assembler, ForgottenCalls, Origin};
+use reqpath_catalog::{Moment, Pacing, Slice, State, Worker};
+use reqpath_records::{Announced, Linked, Name, Seat, Span, View};
+use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::assemble_stage::{self, Input};
-use crate::books::Books;
-use crate::seal_stage::SealQueue;
-use crate::{Context, linking};
-
-pub(crate) type SharedAssembler = Arc<tokio::sync::Mutex<Assembler>>;
+use crate::context::{Context, SharedAssembler};
+use crate::linking::{Books, Spares};
+use crate::receipt::SealedOrdinals;
+use crate::seal_queue::SealQueue;
 
 pub(crate) struct Lane {
     pub context: Arc<Context>,
@@ -30,6 +25,8 @@ pub(crate) struct Lane {
     /// `None` in the main lane.
     pub slice: Option<Slice>,
     pub books: Mutex<Books>,
+    /// Only in an express lane.
+    pub spares: Option<Spares>,
     /// Taken after `books`, if both are.
     pub flow: Mutex<Flow>,
     pub assembled: Mutex<Assembled>,
@@ -67,15 +64,68 @@ pub(crate) struct Assembled {
     pub hosts: Vec<Name>,
 }
 
+pub(crate) enum Input {
+    /// All receipts from before the view have come, and none from after it.
+    View(Arc<View>, Vec<(Seat, Worker)>),
+    Announced(Vec<Announced>),
+    Linked(Box<Linked>),
+    /// What seats that took over a sector after this view have not heard.
+    Again {
+        since_view: u64,
+        unfinished: Vec<Span>,
+        sealed_calls: Vec<Span>,
+    },
+    /// And what they cannot be told.
+    Forgotten(ForgottenCalls),
+    /// All that this seat's hosts shipped up to then has come.
+    Horizon(i64),
+    /// From receipts.
+    Sealed(SealedOrdinals),
+    /// Trees that were not committed, because they drew on a seat that was lost.
+    GatherAgain(Vec<Origin>),
+    /// Answered once all that came before it has reached the other seats.
+    Flush(oneshot::Sender<()>),
+}
+
+/// A node's work from when it is given a seat until it loses it. All of that work is dropped together.
+pub(crate) struct Stay {
+    pub main: Arc<Lane>,
+    pub express: Mutex<Option<Arc<Lane>>>,
+}
+
+impl Stay {
+    /// The more urgent first.
+    pub fn lanes(&self) -> impl Iterator<Item = Arc<Lane>> + use<> {
+        self.express.lock().clone().into_iter().chain([self.main.clone()])
+    }
+}
+
+/// The stay that this node has now, if any. Clones share it.
+#[derive(Clone, Default)]
+pub(crate) struct CurrentStay(Arc<Mutex<Option<Arc<Stay>>>>);
+
+impl CurrentStay {
+    pub fn get(&self) -> Option<Arc<Stay>> {
+        self.0.lock().clone()
+    }
+
+    pub fn set(&self, stay: Option<Arc<Stay>>) {
+        *self.0.lock() = stay;
+    }
+
+    pub fn main_lane(&self) -> Option<Arc<Lane>> {
+        self.get().map(|stay| stay.main.clone())
+    }
+}
+
 impl Lane {
-    /// Adds its stages to `stages`.
-    pub fn start(
+    /// Also returns the assembler's inputs.
+    pub fn new(
         (context, seat): (Arc<Context>, Seat),
         slice: Option<Slice>,
-        books: Books,
+        (books, spares): (Books, Option<Spares>),
         assembler: SharedAssembler,
-        stages: &mut JoinSet<Result<()>>,
-    ) -> Arc<Lane> {
+    ) -> (Arc<Lane>, mpsc::UnboundedReceiver<Input>) {
         let horizon_ns = slice.map_or_else(|| context.catalog.read(|state| state.roster.linked_ns()), |it| it.from_ns);
         let (inputs, for_assembler) = mpsc::unbounded_channel();
         let lane = Arc::new(Lane {
@@ -83,6 +133,7 @@ impl Lane {
             seat,
             slice,
             books: books.into(),
+            spares,
             flow: Flow { horizon_ns, ..Flow::default() }.into(),
             assembled: Assembled { horizon_ns, slowest_ns: horizon_ns, ..Assembled::default() }.into(),
             sealing: SealQueue::default(),
@@ -92,9 +143,7 @@ impl Lane {
             assembler,
             inputs,
         });
-        stages.spawn(owned(linking::run(lane.clone())));
-        stages.spawn(owned(assemble_stage::run(lane.clone(), for_assembler)));
-        lane
+        (lane, for_assembler)
     }
 
     /// How long hosts whose blobs cannot be read hold the horizon. While they do, traces are late; afterwards those that

@@ -12,8 +12,7 @@ use tokio::time::Instant;
 
 use crate::Context;
 use crate::exchange::Exchange;
-use crate::lane::Assembled;
-use crate::stay::Stay;
+use crate::lane::{Assembled, CurrentStay, Stay};
 
 const PROBE_LIMIT: Duration = Duration::from_millis(400);
 /// Copies of packs go before fragments, so on full links a long lead of the agents would starve the sealing.
@@ -39,10 +38,10 @@ impl Load {
     }
 }
 
-pub(crate) async fn run(context: Arc<Context>, address: String, url: String) {
+pub(crate) async fn run(context: Arc<Context>, current: CurrentStay, address: String, url: String) {
     let mut load = Load { since: Instant::now(), busy_times: context.busy_times(), percent: 0 };
     loop {
-        let (node, incarnation, stay) = (context.node, context.incarnation(), context.stay());
+        let (node, incarnation, stay) = (context.node, context.incarnation(), current.get());
         let mut cannot_reach = if stay.is_some() { context.exchange.cannot_reach() } else { probe(&context).await };
         cannot_reach.extend(context.blobs.store_write_fault().map(|_| BUCKET));
         let applied = *context.catalog.applied().borrow();

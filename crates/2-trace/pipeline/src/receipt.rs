@@ -13,7 +13,7 @@ use reqpath_catalog::Groups;
 use reqpath_records::{Name, Seat, Trace};
 use rustc_hash::FxHashMap;
 
-use crate::linking::Finding;
+use crate::detached::Finding;
 
 /// Of each host, the ordinals of its spans that are in committed traces.
 pub(crate) type SealedOrdinals = Vec<(Name, Vec<u64>)>;

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::Pipeline;
-use crate::books::{Book, Books};
+use crate::books::Book;
+use crate::linking::Books;
 
 /// In uptime. After this much silence the status says so, and nothing is known of a host's present.
 const PRESENT_FOR_NS: i64 = 20 * SECOND_NS;
@@ -36,7 +37,7 @@ impl Book {
     }
 
     fn lacks_reports(&self) -> bool {
-        self.work.reports.is_none() && self.unlinked.iter().any(|batch| !batch.ordinals.is_empty())
+        self.reports.is_none() && self.unlinked.iter().any(|batch| !batch.ordinals.is_empty())
     }
 }
 
@@ -50,7 +51,7 @@ impl Books {
     pub fn instance_reports(&self, now: Moment) -> Reports<InstanceReport> {
         let missing = self.hosts.iter().filter(|(_, book)| book.lacks_reports()).map(|(&host, _)| host);
         let items = self.hosts.values().flat_map(|book| {
-            book.work.reports.iter().flatten().cloned().map(move |mut report| {
+            book.reports.iter().flatten().cloned().map(move |mut report| {
                 report.stuck.retain(|_| book.is_present(now));
                 report
             })
@@ -62,19 +63,19 @@ impl Books {
 impl Pipeline {
     /// As of each host's last step.
     pub fn instance_reports(&self) -> Reports<InstanceReport> {
-        let now = self.0.catalog.read(|state| state.now());
-        self.0.main_lane().map(|main| main.books.lock().instance_reports(now)).unwrap_or_default()
+        let now = self.context.catalog.read(|state| state.now());
+        self.stay.main_lane().map(|main| main.books.lock().instance_reports(now)).unwrap_or_default()
     }
 
     /// Of one host's instances, with their plans. Waits for the end of its step, if it is in one.
     pub async fn plans(&self, host: Name) -> Reports<InstanceReport> {
-        let (Some(main), began) = (self.0.main_lane(), Instant::now()) else { return Reports::default() };
+        let (Some(main), began) = (self.stay.main_lane(), Instant::now()) else { return Reports::default() };
         loop {
             let answer = |books: &Books| {
                 let book = books.hosts.get(&host);
-                let without_plans = || book?.work.reports.clone().filter(|_| began.elapsed() > PLANS_WAIT);
+                let without_plans = || book?.reports.clone().filter(|_| began.elapsed() > PLANS_WAIT);
                 let groups = books.groups_without(book.filter(|book| book.lacks_reports()).map(|_| host).into_iter());
-                let items = book.map_or(Some(Vec::new()), |book| book.work.plans()).or_else(without_plans);
+                let items = book.map_or(Some(Vec::new()), |book| book.plans()).or_else(without_plans);
                 items.map(|items| Reports { groups, items })
             };
             match answer(&main.books.lock()) {
@@ -87,7 +88,7 @@ impl Pipeline {
 
     /// Of every host that this node's assembler knows, whoever owns it.
     pub async fn clock_reports(&self) -> Reports<ClockReport> {
-        let (Some(main), now) = (self.0.main_lane(), self.0.catalog.read(|state| state.now())) else {
+        let (Some(main), now) = (self.stay.main_lane(), self.context.catalog.read(|state| state.now())) else {
             return Reports::default();
         };
         let (mut groups, hosts) = {

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Pipeline;
-use crate::books::{Books, load_accounts, resumes};
+use crate::books::{load_accounts, resumes};
+use crate::linking::Books;
 
 /// An owner that pulses is waited for this long, since working out its books here would only add to its trouble.
 const ANSWER_LIMIT: Duration = Duration::from_secs(4);
@@ -65,7 +66,7 @@ impl Accounts {
 impl Pipeline {
     /// Of the hosts that this node owns. Empty if it cannot read the feed up to `position` in good time.
     pub async fn accounts(&self, position: u64) -> Accounts {
-        let (Some(main), began) = (self.0.main_lane(), Instant::now()) else { return Accounts::default() };
+        let (Some(main), began) = (self.stay.main_lane(), Instant::now()) else { return Accounts::default() };
         loop {
             let is_patient = began.elapsed() < BLOB_WAIT;
             let is_done = |books: &Books| {
@@ -74,7 +75,7 @@ impl Pipeline {
                 books.packs_position >= position && has_receipts && !is_loading
             };
             if let Some(books) = Some(main.books.lock()).filter(|books| is_done(books)) {
-                let now_ns = self.0.catalog.now_ns();
+                let now_ns = self.context.catalog.now_ns();
                 let accounts = Accounts::of(&books, position, now_ns);
                 return Accounts { lag: main.lag(accounts.lag, now_ns), ..accounts };
             }
@@ -86,8 +87,8 @@ impl Pipeline {
     }
 
     fn has_blobs_out_of_reach(&self) -> bool {
-        let peers = self.0.catalog.peers();
-        self.0.catalog.read(|state| state.blobs.totals(&peers).blobs_unreachable > 0)
+        let peers = self.context.catalog.peers();
+        self.context.catalog.read(|state| state.blobs.totals(&peers).blobs_unreachable > 0)
     }
 
     /// `ask` gives a node's [`accounts`](Self::accounts).
@@ -97,9 +98,9 @@ impl Pipeline {
     {
         let began = Instant::now();
         loop {
-            let lists_hosts = self.0.catalog.read(|state| state.has_moved_on());
-            let mut draft = self.0.catalog.draft_status().await.map_err(|cause| cause.to_string())?;
-            draft.status.storage.store_fault = self.0.blobs.store_fault();
+            let lists_hosts = self.context.catalog.read(|state| state.has_moved_on());
+            let mut draft = self.context.catalog.draft_status().await.map_err(|cause| cause.to_string())?;
+            draft.status.storage.store_fault = self.context.blobs.store_fault();
             let intake = self.gather(&draft, &ask).await;
             // An operator needs the status most when blobs are out of reach, but that often passes in moments.
             let StorageStatus { blobs_lost, blobs_unreachable, .. } = draft.status.storage;
@@ -119,7 +120,7 @@ impl Pipeline {
     where
         Answer: Future<Output = Option<Accounts>>,
     {
-        let context = &self.0;
+        let context = &self.context;
         let ask_while_heard = async |worker: &Worker| {
             let falls_quiet = async {
                 while context.catalog.read(|state| state.is_pulsing(worker)) {

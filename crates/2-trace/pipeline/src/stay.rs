@@ -1,4 +1,4 @@
-//! A node's work from when it is given a seat until it loses it. All of that work is dropped together.
+//! Begins a stay whenever the node is given a seat, and ends it when the seat is lost.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,26 +11,14 @@ use reqpath_platform::owned;
 use reqpath_records::Seat;
 use tokio::task::JoinSet;
 
-use crate::books::Books;
-use crate::lane::Lane;
-use crate::{Context, checkpoint_stage, follow, seal_stage};
+use crate::lane::{CurrentStay, Lane, Stay};
+use crate::linking::Books;
+use crate::{Context, checkpoint_stage, follow, seal_stage, stages};
 
 /// Whatever made a node give up its seat may well happen again.
 const RESIGNED_PAUSE: Duration = Duration::from_secs(2);
 
-pub(crate) struct Stay {
-    pub main: Arc<Lane>,
-    pub express: Mutex<Option<Arc<Lane>>>,
-}
-
-impl Stay {
-    /// The more urgent first.
-    pub fn lanes(&self) -> impl Iterator<Item = Arc<Lane>> + use<> {
-        self.express.lock().clone().into_iter().chain([self.main.clone()])
-    }
-}
-
-pub(crate) async fn run(context: Arc<Context>) {
+pub(crate) async fn run(context: Arc<Context>, current: CurrentStay) {
     let mut applied = context.catalog.applied();
     let seat_in = |state: &State| state.roster.seat_of(context.node, context.incarnation());
     loop {
@@ -38,8 +26,8 @@ pub(crate) async fn run(context: Arc<Context>) {
             let _ = applied.changed().await;
             continue;
         };
-        let outcome = work(&context, seat).await;
-        *context.stay.lock() = None;
+        let outcome = work(&context, &current, seat).await;
+        current.set(None);
         context.exchange.leave();
         if let Err(cause) = outcome {
             tracing::error!("this node gives up its seat: {cause:#}");
@@ -50,12 +38,12 @@ pub(crate) async fn run(context: Arc<Context>) {
 }
 
 /// Ends when the seat is lost, or with the reason to give it up.
-async fn work(context: &Arc<Context>, seat: Seat) -> Result<()> {
+async fn work(context: &Arc<Context>, current: &CurrentStay, seat: Seat) -> Result<()> {
     let (position, mut stages) = (context.catalog.read(|state| state.feed.end()), JoinSet::new());
     let (books, assembler) = (Books::at(position, position), context.assembler.clone());
-    let main = Lane::start((context.clone(), seat), None, books, assembler, &mut stages);
+    let main = stages::start(Lane::new((context.clone(), seat), None, (books, None), assembler), &mut stages);
     let stay = Arc::new(Stay { main: main.clone(), express: Mutex::default() });
-    *context.stay.lock() = Some(stay.clone());
+    current.set(Some(stay.clone()));
     stages.spawn(owned(follow::run(stay.clone())));
     stages.spawn(owned(seal_stage::run(stay)));
     stages.spawn(owned(checkpoint_stage::run(main)));

@@ -11,8 +11,8 @@ use reqpath_catalog::{Arrival, Moment};
 use reqpath_records::{BatchId, Overtaken, SECOND_NS, StreamId};
 use serde::{Deserialize, Serialize};
 
-use super::saved::packed;
 use super::{Book, Stored};
+use crate::packed;
 
 /// The batches pin the feed, so a silent agent's backlog is not waited for any longer. If it still comes, it comes after them.
 const AWAITED_NS: i64 = 600 * SECOND_NS;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use reqpath_assemble::{ForgottenCalls, WAIT_NS};
 use reqpath_blobs::BlobId;
 use reqpath_catalog::{Account, Arrival, BatchArrival, CLOCK_SLACK_NS, Hosts, Moment, Taken};
-use reqpath_link::Robbed;
+use reqpath_link::{InstanceReport, Robbed};
 use reqpath_records::status::Ledger;
 use reqpath_records::{
     BATCH_SPANS_MAX, BatchId, CaptureGap, Name, REQUEST_NS_MAX, SECOND_NS, Seat, ServedByService, Span, StreamId,
@@ -25,11 +25,13 @@ use super::former_clocks::{BATCH_GAP_NS_MAX, FormerClocks};
 use super::given_up::GivenUp;
 use super::long_requests::LongRequests;
 use super::losses::Losses;
-use super::salt::Salted;
-use super::saved::{in_runs, packed};
+use super::salt::{Salted, Window};
+use super::saved::in_runs;
 use super::suspects::Suspects;
-use crate::linking::{Detached, Marks, Roll, Work};
+use crate::detached::Detached;
 use crate::ordinals::Ordinals;
+use crate::packed;
+use crate::roll::Roll;
 
 /// More than any packs hold that an owner had read since its checkpoint. An agent's counts can claim any number.
 const PASSED_OVER_MAX: u64 = 1 << 20;
@@ -107,8 +109,9 @@ pub(crate) struct Book {
     /// Of the batches that have come since these were last collected.
     #[serde(skip)]
     pub(super) served: ServedByService,
+    /// As of its last step, here or on an earlier owner.
     #[serde(skip)]
-    pub work: Work,
+    pub reports: Option<Vec<InstanceReport>>,
 }
 
 /// A batch in a pack.
@@ -145,6 +148,27 @@ impl Stored {
 
     pub fn is_overdue(&self) -> bool {
         self.due_ns.saturating_sub(self.cut_ns) > OVERDUE_NS_MIN
+    }
+}
+
+/// What a lane notes on a batch.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Marks {
+    /// The express lane reads it.
+    pub is_copied: bool,
+    /// The other lane answers for its spans.
+    pub is_foreign: bool,
+    /// The linker's lookahead has it.
+    pub is_scanned: bool,
+    /// It is read without its anchor, and so waits for the next.
+    pub has_stale_anchor: bool,
+    /// It is of a branch, whose first spans get new ids.
+    pub salted: Option<Window>,
+}
+
+impl Marks {
+    pub fn is_lent(self) -> bool {
+        self.is_copied && self.is_foreign
     }
 }
 
@@ -404,6 +428,12 @@ impl Book {
         if self.watermark_ns == 0 { self.first_heard_ns.unwrap_or(self.heard.time_ns) } else { self.watermark_ns }
     }
 
+    /// The cluster time since which one of its agents is silent, while another is heard.
+    pub fn namesake_missed_since_ns(&self) -> Option<i64> {
+        let (linked_ns, anchor) = self.former_clocks.left_off_before(None)?;
+        Some(self.namesakes.silent_since_ns(linked_ns)?.saturating_sub(anchor.offset_ns))
+    }
+
     /// How far it has reported ahead of a backlog.
     pub fn present_ns(&self) -> Option<i64> {
         self.ahead.as_ref().map(|ahead| ahead.watermark_ns)
@@ -493,21 +523,19 @@ impl Book {
         self.loans.iter().any(|loan| loan.ordinals.binary_search(&ordinal).is_ok())
     }
 
+    /// How many of the batch's unsealed spans an earlier owner sees through.
+    pub fn lent_spans(&self, Stored { ordinals, .. }: &Stored) -> u64 {
+        let within = |Loan { ordinals: lent, .. }: &Loan| {
+            let [first, end] = [ordinals.start, ordinals.end].map(|bound| lent.partition_point(|&it| it < bound));
+            lent[first..end].iter().filter(|&&ordinal| !self.sealed.contains(ordinal)).count() as u64
+        };
+        self.loans.iter().map(within).sum()
+    }
+
     /// What this seat would lend, given the spans that its linker has finished with.
     pub fn loan(&self, lender: Seat, finished: &Ordinals) -> Loan {
         let unsealed = self.sealed.missing(0..self.next_ordinal);
         Loan { lender, ordinals: unsealed.filter(|&it| finished.contains(it) && !self.is_lent(it)).collect() }
-    }
-
-    /// The spans that a new linker must leave out.
-    pub fn spoken_for(&self) -> Ordinals {
-        let mut all = self.sealed.clone();
-        self.loans
-            .iter()
-            .flat_map(|loan| &loan.ordinals)
-            .chain(&self.work.redone)
-            .for_each(|&ordinal| all.insert(ordinal));
-        all
     }
 
     pub fn batches(&self) -> impl Iterator<Item = &Stored> {
@@ -537,7 +565,6 @@ impl Book {
     pub fn forget_sealed(&mut self, horizon_ns: i64) {
         self.given_up.forget_old(horizon_ns, &mut self.forgotten_calls);
         self.sealed.shrink();
-        self.forget_causes();
         self.survivors.retain(|span| !self.sealed.contains(span.ordinal));
         // A later batch stays, since a new linker learns from it which of the spans listed as open are sealed.
         self.forget_linked(|batch, sealed| sealed.count_missing(batch.ordinals.clone()) == 0);

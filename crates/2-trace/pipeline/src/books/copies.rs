@@ -7,7 +7,7 @@ use reqpath_catalog::Group;
 use reqpath_records::{ServedByService, Span};
 use serde::{Deserialize, Serialize};
 
-use super::{Book, Books};
+use super::{Book, Books, Holder};
 
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -48,7 +48,7 @@ impl Book {
     }
 }
 
-impl Books {
+impl<H: Holder> Books<H> {
     /// The requests to count once a checkpoint of these books is committed. Before that, a next owner would count them too.
     pub fn release_served(&mut self) -> ServedByService {
         for (&host, book) in &mut self.hosts {

@@ -7,11 +7,11 @@ use anyhow::{Context as _, Result, ensure};
 use reqpath_catalog::{Arrival, FeedEntry, Group, Holding, Resume, Start, State};
 use reqpath_records::{Name, SECOND_NS, Seat};
 
-use super::{Book, Books, Kept, Read, read_packs, read_receipts, released, saved};
+use super::{Book, Books, Holder, Kept, Read, read_packs, read_receipts, released, saved};
 use crate::Context;
 use crate::fetch::fetch_all;
-use crate::linking::Roll;
 use crate::receipt::Section;
+use crate::roll::Roll;
 
 /// A batch may repeat one that was sealed this much earlier, which only a lost checkpoint knew.
 const REPEATED_WITHIN_NS: i64 = 60 * SECOND_NS;
@@ -33,8 +33,8 @@ pub(crate) fn resumes<'a>(holdings: impl Iterator<Item = (Group, &'a Holding)>) 
 }
 
 /// The books are read up to what was the end of the feed at some moment of the call.
-pub(crate) async fn load(context: &Context, resume: &Resume, groups: &[(Group, u64)]) -> Result<Books> {
-    let mut books = load_checkpoint(context, resume, groups).await?;
+pub(crate) async fn load<H: Holder>(context: &Context, resume: &Resume, groups: &[(Group, u64)]) -> Result<Books<H>> {
+    let mut books = load_checkpoint::<H>(context, resume, groups).await?;
     let is_lost = matches!(resume.start, Start::Loss { .. });
     // Batches that are given up still tell their repeats from new ones.
     if is_lost {
@@ -70,8 +70,12 @@ pub(crate) async fn load(context: &Context, resume: &Resume, groups: &[(Group, u
 }
 
 /// The same without the receipts, which are most of the reads and tell only how much is still pending.
-pub(crate) async fn load_accounts(context: &Context, resume: &Resume, groups: &[(Group, u64)]) -> Result<Books> {
-    let mut books = load_checkpoint(context, resume, groups).await?;
+pub(crate) async fn load_accounts<H: Holder>(
+    context: &Context,
+    resume: &Resume,
+    groups: &[(Group, u64)],
+) -> Result<Books<H>> {
+    let mut books = load_checkpoint::<H>(context, resume, groups).await?;
     let (entries, end) = context.catalog.read(|state| (state.feed.since(books.packs_position), state.feed.end()));
     let packs = read_packs(context, &entries.context("the feed has moved on")?, &resume.readers).await?;
     books.take_packs_with(context, packs, end, context.catalog.read(|state| state.roster.linked_ns()));
@@ -81,8 +85,8 @@ pub(crate) async fn load_accounts(context: &Context, resume: &Resume, groups: &[
     Ok(books)
 }
 
-async fn load_checkpoint(context: &Context, resume: &Resume, groups: &[(Group, u64)]) -> Result<Books> {
-    let mut books = Books::at(resume.packs_position, resume.receipts_position);
+async fn load_checkpoint<H: Holder>(context: &Context, resume: &Resume, groups: &[(Group, u64)]) -> Result<Books<H>> {
+    let mut books = Books::<H>::at(resume.packs_position, resume.receipts_position);
     context.catalog.read(|state| {
         let kept =
             |group, tenure| Kept { tenure, counts_from: state.groups.get(group).since_position, ..Kept::default() };
@@ -105,7 +109,8 @@ async fn load_checkpoint(context: &Context, resume: &Resume, groups: &[(Group, u
             let hosts = state.hosts.iter().filter(|&(name, _)| books.groups.contains_key(&Group::of(name)));
             for (name, host) in hosts {
                 let namesakes = Roll::of_addresses(host.shared_addresses());
-                books.hosts.insert(name, Book { namesakes, ..Book::after_loss(host.ended.after_loss(), next_ordinal) });
+                let book = Book { namesakes, ..Book::after_loss(host.ended.after_loss(), next_ordinal) };
+                books.hosts.insert(name, book.into());
             }
         }),
     }
@@ -121,7 +126,7 @@ pub(super) fn restarted_after_a_lost_pack(packs: &[Read<Vec<Arrival>>]) -> BTree
     first.map(|arrival| (arrival.host, packs[lost].entry.position)).collect()
 }
 
-impl Books {
+impl<H: Holder> Books<H> {
     /// `entries` must reach back to the last receipt that was read. Returns the time of the last lost pack.
     pub async fn catch_up(
         &mut self,

@@ -4,7 +4,6 @@
 //! take the hosts over or to report on them while their owner is away.
 
 mod ahead;
-pub(crate) mod archive;
 mod book;
 mod capture_losses;
 mod copies;
@@ -22,6 +21,7 @@ mod saved;
 mod suspects;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::DerefMut;
 
 use reqpath_catalog::{Arrival, FeedEntry, FeedItem, Group, Moment, QuietStream, State, add_intake};
 use reqpath_records::status::Ledger;
@@ -29,14 +29,12 @@ use reqpath_records::{Name, SECOND_NS, Seats, ServedByService, Span};
 use rustc_hash::FxHashMap;
 
 use self::book::Entered;
-pub(crate) use self::book::{Book, Loan, Stored};
+pub(crate) use self::book::{Book, Loan, Marks, Stored};
 use self::doubt::Doubt;
 pub(crate) use self::former_clocks::{BATCH_GAP_NS_MAX, Dated};
 pub(crate) use self::load::{load, load_accounts, resumes};
 pub(crate) use self::read::{Read, read_packs, read_receipts};
 pub(crate) use self::recount::{Identity, Sealed, identity, sealed_between, sealed_from_snapshot};
-pub(crate) use self::salt::Window;
-pub(crate) use self::saved::packed;
 pub(crate) use self::suspects::{Fork, Period, Suspects};
 use crate::Context;
 use crate::fetch::Piece;
@@ -45,14 +43,15 @@ use crate::receipt::{Causes, Section};
 /// An agent that is not heard for this much uptime no longer holds the horizon back.
 const HEARD_WITHIN_NS: i64 = 3 * SECOND_NS;
 const QUIET_AFTER_NS: i64 = SECOND_NS;
-const FORGOTTEN_AFTER_NS: i64 = 30 * 24 * 3600 * SECOND_NS;
+pub(crate) const FORGOTTEN_AFTER_NS: i64 = 30 * 24 * 3600 * SECOND_NS;
 const RECEIPTS_COUNTED: usize = 4096;
 
+/// A book, and whatever its owner keeps beside it in memory.
+pub(crate) trait Holder: Default + From<Book> + DerefMut<Target = Book> {}
+
 #[derive(Default)]
-pub(crate) struct Books {
-    /// Only in an express lane.
-    pub spares: Option<crate::linking::Spares>,
-    pub hosts: FxHashMap<Name, Book>,
+pub(crate) struct Books<H> {
+    pub hosts: FxHashMap<Name, H>,
     pub groups: BTreeMap<Group, Kept>,
     /// The feed has been read up to these. Receipts never run ahead of packs.
     pub packs_position: u64,
@@ -125,7 +124,7 @@ impl Book {
     }
 }
 
-impl Books {
+impl<H: Holder> Books<H> {
     pub fn at(packs_position: u64, receipts_position: u64) -> Self {
         Books { packs_position, receipts_position, ..Books::default() }
     }
@@ -139,7 +138,7 @@ impl Books {
                     let entered = Entered { position, blob: *blob, at, horizon_ns, may_salt: self.has_fifth_level };
                     for arrival in content.into_iter().flatten() {
                         let Some(kept) = self.groups.get(&Group::of(arrival.host)) else { continue };
-                        let book = self.hosts.entry(arrival.host).or_default();
+                        let book = &mut **self.hosts.entry(arrival.host).or_default();
                         book.hear(arrival, entered);
                         let served = std::mem::take(&mut book.served);
                         if position >= kept.counts_from {
@@ -183,7 +182,7 @@ impl Books {
         context.catalog.read(|state| {
             for (name, host) in state.hosts.iter().filter(|&(name, _)| self.groups.contains_key(&Group::of(name))) {
                 // One that was in no other pack needs a book too, to keep what was sealed of it.
-                let book = self.hosts.entry(name).or_insert_with(|| Book { heard, ..Book::default() });
+                let book = self.hosts.entry(name).or_insert_with(|| Book { heard, ..Book::default() }.into());
                 book.account.note_unread(&host.ended);
             }
         });
@@ -226,7 +225,7 @@ impl Books {
     /// had come, until it has fallen quiet and the catalog is told.
     pub fn oldest_position(&self, now: Moment) -> u64 {
         // A batch that went ahead of a backlog is earlier in the feed than those before it in the book.
-        let batches = self.hosts.values().flat_map(Book::batches).map(|batch| batch.position);
+        let batches = self.hosts.values().flat_map(|book| book.batches()).map(|batch| batch.position);
         let arrivals = self.hosts.values().filter(|book| !book.is_quiet(now)).filter_map(|book| book.heard_position);
         batches.chain(arrivals).fold(self.receipts_position, u64::min)
     }
@@ -234,8 +233,7 @@ impl Books {
     /// What the catalog does not know of the streams that have fallen quiet.
     pub fn quiet_streams(&self, state: &State) -> Vec<(Name, QuietStream)> {
         let quiet = self.hosts.iter().filter(|(_, book)| book.is_quiet(state.now()));
-        let news =
-            |(&host, book): (&Name, &Book)| Some((host, book.account.quiet_stream(&state.hosts.get(host)?.ended)?));
+        let news = |(&host, book): (&Name, &H)| Some((host, book.account.quiet_stream(&state.hosts.get(host)?.ended)?));
         quiet.filter_map(news).collect()
     }
 
@@ -246,12 +244,12 @@ impl Books {
 
     /// The hosts that the catalog doubts, and whose times can be believed again.
     pub fn trusted(&self, doubted: &[Name]) -> Vec<Name> {
-        let is_trusted = |book: &Book| !book.doubt.covers(book.next_ordinal);
+        let is_trusted = |book: &H| !book.doubt.covers(book.next_ordinal);
         doubted.iter().copied().filter(|host| self.hosts.get(host).is_some_and(is_trusted)).collect()
     }
 
     fn forget(&mut self, host: Name, now: Moment) {
-        let is_silent = |book: &Book| now.uptime_ns - book.heard.uptime_ns > FORGOTTEN_AFTER_NS;
+        let is_silent = |book: &H| now.uptime_ns - book.heard.uptime_ns > FORGOTTEN_AFTER_NS;
         if self.hosts.get(&host).is_some_and(is_silent)
             && let Some((mut book, kept)) = self.hosts.remove(&host).zip(self.groups.get_mut(&Group::of(host)))
         {
@@ -261,7 +259,7 @@ impl Books {
     }
 
     /// Both must have been read up to the same positions.
-    pub fn adopt(&mut self, other: Books) {
+    pub fn adopt(&mut self, other: Self) {
         assert_eq!((self.packs_position, self.receipts_position), (other.packs_position, other.receipts_position));
         self.loading.retain(|group, _| !other.groups.contains_key(group));
         self.groups.extend(other.groups);

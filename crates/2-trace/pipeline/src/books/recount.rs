@@ -11,7 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{sleep, timeout};
 
 use super::salt::unsalted;
-use super::{Books, Period, Stored};
+use super::{Books, Holder, Period, Stored};
 use crate::Context;
 use crate::fetch::fetch_all;
 
@@ -39,7 +39,7 @@ pub(crate) struct Sealed {
     pub gone_until_ns: Option<i64>,
 }
 
-impl Books {
+impl<H: Holder> Books<H> {
     /// Marks the pending spans that are in traces which were committed between these times. Returns the time up to
     /// which some of those are gone.
     pub(super) async fn recount(&mut self, context: &Context, between_ns: (i64, i64)) -> Result<Option<i64>> {

@@ -8,7 +8,7 @@ use reqpath_records::Span;
 
 use super::doubt::Doubt;
 use super::given_up::GivenUp;
-use super::{Book, Books, Stored};
+use super::{Book, Books, Holder, Stored};
 use crate::fetch::fetch_all;
 use crate::ordinals::Ordinals;
 use crate::{Context, receipt};
@@ -16,7 +16,7 @@ use crate::{Context, receipt};
 /// Its version, the ordinal before which all spans are sealed but for the survivors, those, and the models.
 type Checkpoint = (u8, u64, Vec<Span>, Bytes);
 
-pub(super) async fn load(context: &Context, books: &mut Books) -> Result<()> {
+pub(super) async fn load(context: &Context, books: &mut Books<impl Holder>) -> Result<()> {
     let is_wanted = |host| books.groups.contains_key(&Group::of(host));
     let left = context.catalog.read(|state| state.released.as_ref().map(|released| released.left(is_wanted)));
     let Some(Left { hosts, receipts }) = left.filter(|left| !left.hosts.is_empty()) else { return Ok(()) };
@@ -26,7 +26,7 @@ pub(super) async fn load(context: &Context, books: &mut Books) -> Result<()> {
     for host in hosts {
         let checkpoint = host.checkpoint.as_ref().and_then(|_| checkpoints.next().flatten());
         is_whole &= checkpoint.is_some() == host.checkpoint.is_some();
-        books.hosts.insert(host.name, book_of(host, checkpoint, linked_ns)?);
+        books.hosts.insert(host.name, book_of(host, checkpoint, linked_ns)?.into());
     }
     for section in fetch_all(context, &receipts).await? {
         is_whole &= section.is_some();

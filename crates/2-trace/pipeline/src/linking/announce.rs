@@ -8,9 +8,9 @@ use tokio::time::Instant;
 
 use super::credit::{REACH_NS, WINDOW_NS};
 use super::job::{decode, keep_wanted};
-use super::work::Moment;
+use super::{Host, Moment};
 use crate::Context;
-use crate::books::{Book, Stored};
+use crate::books::Stored;
 use crate::fetch::fetch_all;
 use crate::ordinals::Ordinals;
 
@@ -20,12 +20,12 @@ const STEP_SPANS_MAX: u64 = 100_000;
 /// A host with more than this announced is left behind.
 const HOST_SPANS_MAX: u64 = 1_000_000;
 /// A seat with more than this holds the horizon.
-pub(super) const SEAT_SPANS_MAX: u64 = 3 * HOST_SPANS_MAX;
+pub(crate) const SEAT_SPANS_MAX: u64 = 3 * HOST_SPANS_MAX;
 const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 /// Batches are counted from the first that this owner had.
 #[derive(Default)]
-pub(super) struct Joined {
+pub(crate) struct Joined {
     linked: usize,
     announced: usize,
     announced_spans: u64,
@@ -41,7 +41,7 @@ pub(super) struct Joined {
     is_left_behind: bool,
 }
 
-pub(super) struct Announcement {
+pub(crate) struct Announcement {
     pub host: Name,
     view: u64,
     first: usize,
@@ -89,23 +89,23 @@ impl Joined {
     }
 }
 
-impl Book {
+impl Host {
     fn next_unjoined(&self) -> Option<&Stored> {
         self.unlinked.get(self.work.joined.ahead())
     }
 
     /// The horizon waits here.
-    pub(super) fn unjoined_since_ns(&self) -> Option<i64> {
+    pub(crate) fn unjoined_since_ns(&self) -> Option<i64> {
         self.next_unjoined().filter(|_| !self.work.joined.is_left_behind).map(|batch| batch.due_ns)
     }
 
     /// And here, since what the cluster left in a spool was offered in time.
-    pub(super) fn refused_since_ns(&self, now: Moment) -> Option<i64> {
+    pub(crate) fn refused_since_ns(&self, now: Moment) -> Option<i64> {
         let is_waited_for = self.was_just_refused(now.read_at) && !self.work.joined.is_left_behind;
         Some(self.shipped_through_ns).filter(|&ns| is_waited_for && ns >= now.slowest_ns)
     }
 
-    pub(super) fn follow_joining(&mut self, view: u64, now: Moment) {
+    pub(crate) fn follow_joining(&mut self, view: u64, now: Moment) {
         if std::mem::replace(&mut self.work.joined.view, view) != view {
             self.work.joined.forget_announced();
         }
@@ -118,7 +118,7 @@ impl Book {
     }
 
     /// A host that is no further behind than the middle one holds nobody up, so an overload announces little.
-    pub(super) fn announce(&mut self, host: Name, median_ns: i64, now: Moment) -> Option<Announcement> {
+    pub(crate) fn announce(&mut self, host: Name, median_ns: i64, now: Moment) -> Option<Announcement> {
         let (work, joined, due_ns) = (&self.work, &self.work.joined, self.unjoined_since_ns()?);
         let is_wanted = match now.time_ns - median_ns > FINAL_WITHIN_NS {
             true => due_ns < median_ns - 2 * WINDOW_NS,
@@ -161,13 +161,13 @@ impl Book {
     }
 
     /// Returns what its linker has not overtaken.
-    pub(super) fn finish_announcing(&mut self, announcement: Announcement, now: Moment) -> Vec<Announced> {
+    pub(crate) fn finish_announcing(&mut self, announcement: Announcement, now: Moment) -> Vec<Announced> {
         let (Announcement { view, first, made, .. }, joined) = (announcement, &mut self.work.joined);
         joined.failed = made.is_empty().then_some(now.instant);
         if !std::mem::take(&mut joined.is_announcing) || view != joined.view || first > joined.announced {
             return Vec::new();
         }
-        let news = made.into_iter().skip(joined.announced - first).zip(self.unlinked.range(joined.ahead()..));
+        let news = made.into_iter().skip(joined.announced - first).zip(self.book.unlinked.range(joined.ahead()..));
         let news = news.take_while(|(_, batch)| !batch.marks.is_lent());
         let enter = |((mut announced, end), batch): ((Announced, BatchEnd), &Stored)| {
             if joined.ahead() == 0 {

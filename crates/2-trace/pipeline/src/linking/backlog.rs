@@ -5,8 +5,9 @@ use reqpath_catalog::{Backlog, Cause, Pacing};
 use reqpath_records::{FINAL_WITHIN_NS, Name, SECOND_NS};
 
 use super::credit::WINDOW_NS;
-use super::work::{Moment, SILENT_AFTER_NS};
-use crate::books::{Book, Books, Stored};
+use super::{Books, Host, Moment};
+use crate::books::Stored;
+use crate::roll::SILENT_AFTER_NS;
 
 /// More than shipping and linking usually take.
 const BACKLOG_NS_MIN: i64 = 2 * SECOND_NS;
@@ -23,7 +24,7 @@ const BACKLOG_BATCHES_MAX: usize = 240;
 
 /// An agent that trails the fleet is waited for while it ships a quarter faster than time passes.
 #[derive(Default)]
-pub(super) struct Patience {
+pub(crate) struct Patience {
     /// It is given up past [`PATIENCE_NS`], and must gain as much again to be sure of another chance.
     debt_ns: i64,
     /// The uptime at the last look, how far it had shipped, and whether it was being heard.
@@ -43,14 +44,14 @@ fn came_late(batch: &Stored) -> bool {
     batch.due_ns.saturating_sub(batch.cut_ns) > BACKLOG_NS_MIN
 }
 
-impl Book {
+impl Host {
     /// All that was cut before this is linked.
-    pub(super) fn position_ns(&self) -> i64 {
+    pub(crate) fn position_ns(&self) -> i64 {
         self.unlinked.front().map_or(self.shipped_through_ns, |batch| batch.cut_ns)
     }
 
     /// Of its next batch.
-    pub(super) fn came_late(&self) -> bool {
+    pub(crate) fn came_late(&self) -> bool {
         self.unlinked.front().is_some_and(came_late)
     }
 
@@ -62,7 +63,7 @@ impl Book {
     }
 
     /// The horizon waits here while the fleet is cut off, and for the last of its agents to return.
-    pub(super) fn cut_off_since_ns(&self, now: Moment) -> Option<i64> {
+    pub(crate) fn cut_off_since_ns(&self, now: Moment) -> Option<i64> {
         self.work
             .patience
             .cut_off_ns
@@ -72,12 +73,12 @@ impl Book {
     }
 
     /// Its linker must let go of what it holds before the horizon leaps past all their deadlines.
-    pub(super) fn is_cut_off_for_good(&self, now: Moment) -> bool {
+    pub(crate) fn is_cut_off_for_good(&self, now: Moment) -> bool {
         self.cut_off_since_ns(now).is_some() && now.read_at.uptime_ns - self.heard.uptime_ns >= FLEET_AWAITED_NS
     }
 
     /// Time that passed in a pause of the nodes, or in a leap of their clocks, gave its agent no chance to report.
-    pub(super) fn has_time_just_leapt(&self, now: Moment) -> bool {
+    pub(crate) fn has_time_just_leapt(&self, now: Moment) -> bool {
         self.work.patience.leapt_ns.is_some_and(|ns| now.read_at.uptime_ns - ns < SILENT_AFTER_NS)
     }
 
@@ -91,7 +92,7 @@ impl Book {
         let (position_ns, patience) = (self.position_ns(), &mut self.work.patience);
         // The fleet counts as cut off only once its new owners have said that they wait for it.
         let begins_afresh = is_expected && is_near_horizon && fleet_shipped_ns.is_none();
-        let waited_since_ns = if begins_afresh { uptime_ns } else { self.heard.uptime_ns };
+        let waited_since_ns = if begins_afresh { uptime_ns } else { self.book.heard.uptime_ns };
         let before = patience.seen.replace(seen).unwrap_or((waited_since_ns, shipped_ns, is_live));
         let fleet_shipped_ns = fleet_shipped_ns.unwrap_or(now.read_at.time_ns);
         let lost_ns = ((uptime_ns - before.0) / 4 * 5).saturating_sub(shipped_ns.saturating_sub(before.1).max(0));
@@ -107,11 +108,11 @@ impl Book {
         if before.2 && looked_ns > 0 && now.read_at.time_ns - looked_ns > SILENT_AFTER_NS / 2 {
             patience.leapt_ns = Some(uptime_ns);
         }
-        patience.heard_ns = self.heard.uptime_ns;
+        patience.heard_ns = self.book.heard.uptime_ns;
         patience.gathering.take_if(|(until_ns, _)| uptime_ns >= *until_ns);
     }
 
-    pub(super) fn backlog(&self, now: Moment) -> Option<Backlog> {
+    pub(crate) fn backlog(&self, now: Moment) -> Option<Backlog> {
         let Patience { debt_ns, gathering, .. } = self.work.patience;
         let front_ns = gathering.map_or(i64::MAX, |(_, front_ns)| front_ns).min(self.position_ns());
         let (cause, is_awaited) = match () {
@@ -131,7 +132,7 @@ impl Book {
     }
 
     /// How much its agent has shipped since the next batch that is this lane's to link.
-    pub(super) fn waited_ns(&self) -> i64 {
+    pub(crate) fn waited_ns(&self) -> i64 {
         self.next_batch().map_or(0, |batch| self.shipped_through_ns.saturating_sub(batch.cut_ns).max(0))
     }
 
@@ -146,7 +147,7 @@ impl Book {
 }
 
 /// `unloaded` are the hosts whose books cannot be read.
-pub(super) fn survey(books: &mut Books, unloaded: &[Name], fleet_shipped_ns: Option<i64>, now: Moment) -> Pacing {
+pub(crate) fn survey(books: &mut Books, unloaded: &[Name], fleet_shipped_ns: Option<i64>, now: Moment) -> Pacing {
     let (mut pacing, mut positions_ns, mut shipped_ns, mut delays_ns) = (Pacing::default(), vec![], vec![], vec![]);
     let is_catching_up = now.time_ns - now.slowest_ns > BEHIND_NS;
     for (&host, book) in &mut books.hosts {

@@ -12,7 +12,7 @@ use super::work::Moment;
 use crate::books::Stored;
 
 /// How far a host that keeps in step may be ahead of the last.
-pub(super) const WINDOW_NS: i64 = 2 * SECOND_NS;
+pub(crate) const WINDOW_NS: i64 = 2 * SECOND_NS;
 /// Hosts that are further apart have backlogs of their own, and neither waits for the other.
 pub(crate) const REACH_NS: i64 = 60 * SECOND_NS;
 /// What late batches may add to the spans in memory, in seconds of the seat's traffic and at least.
@@ -23,13 +23,13 @@ const TIMELY_CREDIT: (f32, u64) = (10.0, 50_000);
 const PAUSE_MAX: Duration = Duration::from_millis(700);
 
 #[derive(Default)]
-pub(super) struct Credit {
+pub(crate) struct Credit {
     /// The spans in memory that no pause would free.
     standing: u64,
     paused_since: Option<Instant>,
 }
 
-pub(super) struct Grant {
+pub(crate) struct Grant {
     pub now: Moment,
     fronts_ns: Vec<i64>,
     admits_late: bool,

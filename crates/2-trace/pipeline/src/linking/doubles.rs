@@ -7,7 +7,7 @@ use bytes::Bytes;
 use reqpath_records::{Batch, Lapse, Name, Span, StreamId, Uncovered};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::REACH_NS;
+use super::credit::REACH_NS;
 use super::job::{Output, decode};
 use crate::Context;
 use crate::books::{
@@ -18,7 +18,7 @@ use crate::ordinals::Ordinals;
 
 /// What a linker keeps between jobs, so that the traces of one time are read once.
 #[derive(Default)]
-pub(super) struct Doubles {
+pub(crate) struct Doubles {
     suspects: Suspects,
     /// The unsealed spans before the job's, while a snapshot has yet to be looked up.
     earlier: (Vec<Stored>, Vec<Identity>),
@@ -28,7 +28,7 @@ pub(super) struct Doubles {
 }
 
 #[derive(Default)]
-pub(super) struct Known {
+pub(crate) struct Known {
     /// Of the unexplained periods.
     pub sealed: Vec<Sealed>,
     /// The times of the snapshots that were looked up, and the spans from before them that the cluster has.

@@ -11,7 +11,7 @@ const SEALING_NS: i64 = 3 * SECOND_NS;
 pub(crate) struct HeldCalls(Vec<(CaptureGap, i64)>);
 
 impl HeldCalls {
-    pub(super) fn period<'a>(calls: impl Iterator<Item = &'a Span>, anchor: Option<ClockAnchor>) -> Option<CaptureGap> {
+    pub(crate) fn period<'a>(calls: impl Iterator<Item = &'a Span>, anchor: Option<ClockAnchor>) -> Option<CaptureGap> {
         let (offset_ns, error_ns) = anchor.map_or((0, 0), |it| (it.offset_ns, it.uncertainty_ns));
         let error_ns = error_ns.saturating_add(ClockAnchor::STEP_NS_MIN);
         let around =
@@ -34,7 +34,7 @@ impl HeldCalls {
         now_ns.saturating_sub(trace.root().last_ns()) > FINAL_WITHIN_NS - SEALING_NS / 2
     }
 
-    pub(super) fn note(&mut self, period: Option<CaptureGap>, now_ns: i64) {
+    pub(crate) fn note(&mut self, period: Option<CaptureGap>, now_ns: i64) {
         self.0.retain(|&(known, held_ns)| Some(known) != period && now_ns < held_ns + SEALING_NS);
         self.0.extend(period.map(|period| (period, now_ns)));
     }

@@ -8,20 +8,19 @@ use reqpath_records::SECOND_NS;
 use rustc_hash::FxHashSet;
 
 use super::credit::WINDOW_NS;
-use super::work::Moment;
-use crate::books::{Book, Books};
+use super::{Books, Host, Moment};
 
 /// How far the middle host usually trails the clock, by the time that other seats hear of it.
 const SLACK_NS: i64 = 3 * SECOND_NS / 2;
 
 /// As far as it would be if this seat had joined all that it has.
-pub(super) fn limit_ns(books: &Books, fleet_median_ns: Option<i64>, now: Moment) -> i64 {
+pub(crate) fn limit_ns(books: &Books, fleet_median_ns: Option<i64>, now: Moment) -> i64 {
     let limits_ns = [fleet_median_ns.map(|ns| ns.saturating_add(SLACK_NS).max(now.slowest_ns)), books.inherited_ns];
     limits_ns.into_iter().flatten().fold(now.read_at.time_ns, i64::min)
 }
 
 /// No deadline may pass for a host that is waited for until every seat can know that it is.
-pub(super) fn untold_ns(pacing: &Pacing, told: &Pacing) -> Option<i64> {
+pub(crate) fn untold_ns(pacing: &Pacing, told: &Pacing) -> Option<i64> {
     let is_awaited = |backlog: &&Backlog| backlog.is_awaited;
     let told: FxHashSet<u32> = told.backlogs.iter().filter(is_awaited).flat_map(|it| &it.hosts).copied().collect();
     let untold = pacing.backlogs.iter().filter(is_awaited).filter(|it| it.hosts.iter().any(|key| !told.contains(key)));
@@ -29,12 +28,12 @@ pub(super) fn untold_ns(pacing: &Pacing, told: &Pacing) -> Option<i64> {
 }
 
 /// `None` until every host that can be read has been heard of in the present view.
-pub(super) fn horizon_ns(books: &Books, limit_ns: i64, now: Moment) -> Option<i64> {
+pub(crate) fn horizon_ns(books: &Books, limit_ns: i64, now: Moment) -> Option<i64> {
     let counted = || books.hosts.values().filter(|book| !book.work.is_stuck(now));
     let is_loading = books.loading.values().any(|loading| !loading.is_stuck);
-    let is_untold = |book: &Book| book.work.announced_view != books.view || book.has_lost_lender(&books.seats);
+    let is_untold = |book: &Host| book.work.announced_view != books.view || book.has_lost_lender(&books.seats);
     let is_known = books.view > 0 && !is_loading && !counted().any(is_untold);
-    let waits_at_ns = |book: &Book| {
+    let waits_at_ns = |book: &Host| {
         book.unjoined_since_ns().or_else(|| book.refused_since_ns(now)).or_else(|| book.cut_off_since_ns(now))
     };
     is_known.then(|| counted().filter_map(waits_at_ns).fold(limit_ns, i64::min))

@@ -13,7 +13,7 @@ const BATCH_NS_MAX: i64 = SECOND_NS / 3;
 
 /// The unwanted spans of batches that the linker has not reached.
 #[derive(Default)]
-pub(super) struct Lookahead {
+pub(crate) struct Lookahead {
     /// Only those that may have been listed as open, which are few.
     ids: FxHashSet<SpanId>,
     /// The end of the ordinals and the watermark of the last batch that was scanned.
@@ -47,7 +47,7 @@ impl Lookahead {
 
 impl Book {
     /// Those to scan before the first `taken` unlinked batches are linked.
-    pub(super) fn unscanned(&mut self, taken: usize, unwanted: &mut Ordinals) -> Vec<Stored> {
+    pub(crate) fn unscanned(&mut self, taken: usize, unwanted: &mut Ordinals) -> Vec<Stored> {
         let end = self.sealed.end().max(unwanted.end());
         let Some(last) = self.unlinked.range(..taken).next_back() else { return Vec::new() };
         let (until_ns, mut found) = (last.cut_ns.saturating_add(LOOKAHEAD_NS), Vec::new());

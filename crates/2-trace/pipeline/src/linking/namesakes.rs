@@ -6,8 +6,7 @@ use std::mem::take;
 
 use reqpath_records::{Batch, BatchEnd, Span, StreamId, Uncovered};
 
-use super::roll::{Roll, Run, machine};
-use super::work::SILENT_AFTER_NS;
+use crate::roll::{Roll, Run, SILENT_AFTER_NS, machine};
 
 /// The linker marks the open requests of any more, as it does those of a silent one.
 const AGENTS_MAX: usize = 16;
@@ -15,10 +14,10 @@ const AGENTS_MAX: usize = 16;
 const WAITING_BATCHES_MAX: usize = 64;
 
 /// A batch's stream, and when it was cut.
-pub(super) type Source = (StreamId, i64);
+pub(crate) type Source = (StreamId, i64);
 
 #[derive(Default)]
-pub(super) struct Namesakes {
+pub(crate) struct Namesakes {
     /// The latest to be heard is last.
     agents: Vec<Agent>,
     /// One was heard again after another. A restarted agent's streams only follow each other.
@@ -188,7 +187,7 @@ mod tests {
     use reqpath_records::{Coverage, Fragment, Instance, Kind, Lapse, MILLISECOND_NS, SpanId};
 
     use super::*;
-    use crate::linking::tests::call;
+    use crate::link_stage::tests::call;
 
     const START_MS: i64 = 1_000_000;
 

@@ -41,7 +41,7 @@ const HURRY_FOR: Duration = Duration::from_secs(5);
 
 /// Whether the node as a whole is short of time. The cheaper way of linking takes a second or two to start, so it is
 /// taken before traces are late.
-pub(super) struct Hurry {
+pub(crate) struct Hurry {
     window: (Instant, Duration),
     until: Instant,
 }
@@ -68,7 +68,7 @@ impl Hurry {
 
 /// What one step took.
 #[derive(Default)]
-pub(super) struct Effort {
+pub(crate) struct Effort {
     share: f32,
     spans: usize,
     covered_ns: i64,
@@ -90,7 +90,7 @@ impl Effort {
 }
 
 #[derive(Clone)]
-pub(super) struct Pace {
+pub(crate) struct Pace {
     /// The share of its usual work that its last step could do.
     effort: f32,
     /// Sums that fade.

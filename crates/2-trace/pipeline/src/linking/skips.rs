@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use reqpath_assemble::WAIT_NS;
 use reqpath_link::{HostLinker, Library, Options};
-use reqpath_records::{Batch, Fragment, Lapse, Linked, SECOND_NS, Span, Uncovered};
+use reqpath_records::{Batch, ClockAnchor, Fragment, Lapse, Linked, SECOND_NS, Span, Uncovered};
 
-use super::job::{Job, Linker, link};
+use super::job::{Cutoff, Job, Linker, link};
 use super::namesakes::Namesakes;
-use super::work::Moment;
-use crate::books::{Book, Books, Stored};
+use super::{Books, Host, Moment};
+use crate::books::{BATCH_GAP_NS_MAX, Stored};
 
 /// A linker leaves to the main lane what began this soon after a skip, having missed the first calls of open requests.
 const WARM_UP_NS: i64 = SECOND_NS / 4;
@@ -17,15 +17,15 @@ const WARM_UP_NS: i64 = SECOND_NS / 4;
 const SPREAD_NS: i64 = 6 * SECOND_NS;
 
 /// Where a host's next job lies among the skips.
-pub(super) struct Stretch {
+pub(crate) struct Stretch {
     /// The end of the skip that the host has reached, and the start of the next.
     pub within_ns: Range<i64>,
     /// How many of its next batches lie in that skip.
     pub skipped: usize,
 }
 
-impl Book {
-    pub(super) fn stretch(&self, skips_ns: &[Range<i64>]) -> Stretch {
+impl Host {
+    pub(crate) fn stretch(&self, skips_ns: &[Range<i64>]) -> Stretch {
         let linked_ns = self.work.linked_ns();
         let (reached, ahead) =
             skips_ns.split_at(skips_ns.partition_point(|it| it.start <= linked_ns.unwrap_or(i64::MIN)));
@@ -37,12 +37,12 @@ impl Book {
 }
 
 /// See [`Pacing::front_ns`](reqpath_catalog::Pacing::front_ns). The middle host moves by whole steps, and this does not.
-pub(super) fn front_ns(books: &Books, skips_ns: &[Range<i64>], median_ns: i64, now: Moment) -> Option<i64> {
+pub(crate) fn front_ns(books: &Books, skips_ns: &[Range<i64>], median_ns: i64, now: Moment) -> Option<i64> {
     let closed_up = |ns: i64| {
         skips_ns.iter().fold(ns, |sum, it| sum.saturating_add(it.end.saturating_sub(it.start.max(ns)).max(0)))
     };
     let (median_ns, mut sum, mut weights) = (closed_up(median_ns), 0.0, 0.0);
-    for Book { work, .. } in books.hosts.values().filter(|book| book.is_live(now.read_at) && !book.work.pace.is_hot()) {
+    for Host { work, .. } in books.hosts.values().filter(|book| book.is_live(now.read_at) && !book.work.pace.is_hot()) {
         let lead_ns = closed_up(work.linked_ns().unwrap_or(0)).saturating_sub(median_ns);
         let weight = if (-SPREAD_NS..SPREAD_NS).contains(&lead_ns) { 1.0 + work.pace.spans_per_s() } else { 0.0 };
         (sum, weights) = (sum + weight * lead_ns as f32, weights + weight);
@@ -52,7 +52,7 @@ pub(super) fn front_ns(books: &Books, skips_ns: &[Range<i64>], median_ns: i64, n
 
 /// Takes a job's linker across a skip, or into its slice.
 #[derive(Default)]
-pub(super) struct Seam {
+pub(crate) struct Seam {
     from_ns: i64,
     has_unread: bool,
     /// The last of the job's first batches that lie in the skip, without its spans.
@@ -73,10 +73,12 @@ impl Seam {
         let early_ns = anchor.map_or(0, |_| self.from_ns.saturating_sub(batch.cluster_watermark_ns()));
         // Its clock may have been set back meanwhile.
         linker.foreign.take_if(|_| is_first && self.has_unread && self.early.is_none());
-        let (end, until_ns) = linker.foreign.get_or_insert((0, watermark_ns.saturating_add(WARM_UP_NS / 2)));
+        let started_by_ns = watermark_ns.saturating_add(WARM_UP_NS / 2);
+        let foreign = linker.foreign.get_or_insert(Cutoff { before_ordinal: 0, started_by_ns });
         if early_ns > 0 || stored.marks.is_foreign {
             let after_ns = if early_ns > 0 { early_ns.saturating_add(WARM_UP_NS) } else { 0 };
-            (*end, *until_ns) = (stored.ordinals.end, watermark_ns.saturating_add(after_ns).max(*until_ns));
+            foreign.before_ordinal = stored.ordinals.end;
+            foreign.started_by_ns = watermark_ns.saturating_add(after_ns).max(foreign.started_by_ns);
         }
         if early_ns > 0 {
             (batch.spans, batch.open) = Default::default();
@@ -111,4 +113,10 @@ impl Seam {
         linked.unfinished.extend(open);
         linked.progress.uncovered.extend(self.overshoot);
     }
+}
+
+/// For a lane's first batch of a host. If that begins a run, its agent was away as the slice began, however briefly.
+pub(crate) fn left_off_before_run(first: &Batch) -> Option<(i64, ClockAnchor)> {
+    let run = first.coverage.as_ref().filter(|coverage| coverage.from_ns == coverage.began_ns)?;
+    Some((run.began_ns.saturating_sub(BATCH_GAP_NS_MAX), first.anchor?))
 }

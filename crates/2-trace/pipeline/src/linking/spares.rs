@@ -13,11 +13,11 @@ use rustc_hash::FxHashMap;
 pub(crate) struct Spares(Arc<Mutex<FxHashMap<Name, HostLinker>>>);
 
 impl Spares {
-    pub(super) fn put(&self, host: Name, matcher: HostLinker) {
+    pub(crate) fn put(&self, host: Name, matcher: HostLinker) {
         self.0.lock().insert(host, matcher);
     }
 
-    pub(super) fn take(&self, host: Name) -> Option<HostLinker> {
+    pub(crate) fn take(&self, host: Name) -> Option<HostLinker> {
         let matcher = self.0.lock().remove(&host);
         matcher.map(HostLinker::without_spans)
     }

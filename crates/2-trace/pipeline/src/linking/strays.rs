@@ -15,7 +15,7 @@ const BY_CHANCE_ONE_IN: i64 = 20;
 
 /// The start and end of each sealed call, in order, and whether a sealed request could be its parent.
 #[derive(Default)]
-pub(super) struct Strays(FxHashMap<Instance, Vec<(i64, i64, bool)>>);
+pub(crate) struct Strays(FxHashMap<Instance, Vec<(i64, i64, bool)>>);
 
 impl Strays {
     /// For the spans of a step that were linked elsewhere. A call that lies in none of those requests had no parent.

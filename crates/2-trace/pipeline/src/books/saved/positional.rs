@@ -48,7 +48,7 @@ struct Appendix {
 impl Appendix {
     fn add_to(self, book: &mut Book) {
         (book.account.memo, book.robbed) = (self.streams, self.robbed);
-        (book.losses, book.work.reports) = (self.losses, self.reports);
+        (book.losses, book.reports) = (self.losses, self.reports);
         (book.first_heard_ns, book.former_clocks) = (self.first_heard_ns, self.former_clocks);
         book.former_horizon_ns = self.horizon_ns;
         book.overrun_ns = self.overrun_between_ns;

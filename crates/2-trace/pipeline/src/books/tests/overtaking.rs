@@ -1,7 +1,7 @@
 //! Write-offs, snapshots and further cuts while an agent's present goes ahead of its backlog.
 
 use super::*;
-use crate::linking::tests::link_with_some_gone;
+use crate::link_stage::tests::link_with_some_gone;
 
 /// Its batches are cut a second apart from this time on, each a little after its watermark.
 fn dated(first_s: i64, arrival: Arrival) -> Arrival {

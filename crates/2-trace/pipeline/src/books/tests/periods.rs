@@ -114,7 +114,7 @@ fn spans_that_are_missing_before_a_hosts_first_known_batch_are_dated_from_the_ba
     let mut books = Books::of_all();
     books.ship(dated(5));
     assert_eq!(books.ledger("h").dropped, 50);
-    let (mut state, book) = (State::default(), books.book("h"));
+    let (mut state, book) = (State::default(), &mut books.book("h").book);
     state.begin_restore(1, Vec::new());
     book.date_first_loss(book.losses.undated_until_ns.unwrap(), "h".into(), &state.hosts);
     assert_eq!(seconds(&book.loss_periods()), [[0, 905]]);

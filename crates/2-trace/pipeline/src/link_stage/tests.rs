@@ -1,4 +1,4 @@
-use reqpath_link::InstanceReport;
+use reqpath_link::{InstanceReport, Library};
 use reqpath_records::{
     Batch, ClockAnchor, Endpoint, FormerClock, Fragment, Instance, Kind, Linked, Parentless, Rating, Seats, Span,
     SpanId, Stuck,
@@ -6,10 +6,10 @@ use reqpath_records::{
 
 use rustc_hash::FxHashSet;
 
-use super::job::Output;
-use super::work::Moment;
 use super::*;
 use crate::books::identity;
+use crate::library::SharedLibrary;
+use crate::linking::job::Output;
 
 const START_NS: i64 = 1000 * SECOND_NS;
 
@@ -76,24 +76,24 @@ pub(super) fn grant(now: Moment) -> Grant {
     Credit::default().grant(0, 0.0, Vec::new(), now)
 }
 
-fn begin(book: &mut Book) -> Job {
+fn begin(book: &mut Host) -> Job {
     book.begin("host".into(), &grant(at(START_NS)), &[], &Seats::default(), false)
 }
 
 /// Returns the given-up calls that the assemblers are told of.
-fn step(book: &mut Book, output: Output) -> Vec<u64> {
+fn step(book: &mut Host, output: Output) -> Vec<u64> {
     let Job { host, linker, .. } = begin(book);
     let (_, told) = book.finish(Done { host, linker: Some(linker), output: Some(output) }, at(START_NS));
     ordinals(told)
 }
 
 /// Runs a real job on the book's next batches, with these contents. `sealed_ids` stands for the stored traces.
-pub(crate) fn link(book: &mut Book, batches: &[Batch], sealed_ids: impl Fn((i64, i64)) -> FxHashSet<SpanId>) -> Linked {
+pub(crate) fn link(book: &mut Host, batches: &[Batch], sealed_ids: impl Fn((i64, i64)) -> FxHashSet<SpanId>) -> Linked {
     link_with_some_gone(book, batches, sealed_ids, None)
 }
 
 pub(crate) fn link_with_some_gone(
-    book: &mut Book,
+    book: &mut Host,
     batches: &[Batch],
     sealed_ids: impl Fn((i64, i64)) -> FxHashSet<SpanId>,
     gone_until_ns: Option<i64>,
@@ -106,7 +106,7 @@ pub(crate) fn link_with_some_gone(
         let spans = sealed_ids(period.between_ns).into_iter().map(|id| identity(&Span { id, ..call(0) })).collect();
         crate::books::Sealed { period, spans, gone_until_ns }
     });
-    let sealed = doubles::Known { sealed: sealed.collect(), ..Default::default() };
+    let sealed = crate::linking::doubles::Known { sealed: sealed.collect(), ..Default::default() };
     let done = job.run(bodies.into_iter(), &sealed, &Library::default(), &SharedLibrary::default());
     book.finish(done, at(START_NS)).0.unwrap()
 }
@@ -135,10 +135,12 @@ fn a_batch_stays_for_as_long_as_any_survivor() {
 fn a_next_owner_tells_once_of_the_given_up_calls_that_were_sealed_and_keeps_them_for_new_seats() {
     let given_up =
         |ordinals: &[u64]| Output { given_up: ordinals.iter().copied().map(call).collect(), ..Output::default() };
-    let mut book = Book::default();
+    let mut book = Host::default();
     assert_eq!(step(&mut book, given_up(&[0, 1, 3])), [0; 0]);
 
-    let mut successor: Book = reqpath_platform::tagged::decode(&reqpath_platform::tagged::encode(&book)).unwrap();
+    let mut successor = Host::from(
+        reqpath_platform::tagged::decode::<crate::books::Book>(&reqpath_platform::tagged::encode(&book.book)).unwrap(),
+    );
     [0, 1, 3, 6, 9].into_iter().for_each(|ordinal| successor.sealed.insert(ordinal));
     assert_eq!(step(&mut successor, given_up(&[3, 6, 7, 9])), [6, 9]);
     assert_eq!(step(&mut successor, given_up(&[9])), [0; 0]);
@@ -152,10 +154,13 @@ fn a_next_owner_tells_once_of_the_given_up_calls_that_were_sealed_and_keeps_them
 #[test]
 fn a_next_owner_knows_until_when_calls_were_given_up_that_it_does_not_have() {
     for (calls, age_s, is_forgotten) in [(2000, 119, false), (2001, 0, true), (1, 121, true), (1, 1801, false)] {
-        let mut book = Book::default();
+        let mut book = Host::default();
         step(&mut book, Output { given_up: (0..calls).map(call).collect(), ..Output::default() });
         book.forget_sealed(START_NS + age_s * SECOND_NS);
-        let successor: Book = reqpath_platform::tagged::decode(&reqpath_platform::tagged::encode(&book)).unwrap();
+        let successor = Host::from(
+            reqpath_platform::tagged::decode::<crate::books::Book>(&reqpath_platform::tagged::encode(&book.book))
+                .unwrap(),
+        );
         let may_have = |time_ns| successor.forgotten_calls.may_have(Some(call(0).method), time_ns);
         assert_eq!([START_NS, START_NS + SECOND_NS].map(may_have), [is_forgotten, false]);
     }
@@ -177,13 +182,13 @@ fn a_span_that_is_sealed_in_a_later_batch_is_not_linked_as_an_open_one() {
     let open = |ordinal| Span { end_ns: None, ordinal: 0, ..call(ordinal) };
     let batch = |spans, open| Batch { spans, open, ..Batch::empty("host".into(), START_NS) };
     let batches = vec![batch(vec![call(0)], vec![open(1), open(2)]), batch(vec![call(1), call(2)], Vec::new())];
-    let left = begin(&mut Book::default()).only(batches, |ordinal| ordinal != 1);
+    let left = begin(&mut Host::default()).only(batches, |ordinal| ordinal != 1);
     assert_eq!(left, [batch(vec![call(0)], vec![open(2)]), batch(vec![call(2)], Vec::new())]);
 }
 
 #[test]
 fn an_idle_host_gives_up_its_linker_and_its_models_after_ten_minutes() {
-    let mut book = Book::default();
+    let mut book = Host::default();
     step(&mut book, Output { models: Some("models".into()), ..Output::default() });
     book.rest_if_dormant(599 * SECOND_NS);
     assert!(!book.work.has_stopped() && !book.models.is_empty());
@@ -194,11 +199,11 @@ fn an_idle_host_gives_up_its_linker_and_its_models_after_ten_minutes() {
 
 #[test]
 fn what_was_open_stays_so_when_a_silent_host_is_flushed() {
-    let mut book = Book::default();
+    let mut book = Host::default();
     for report in [hanging(), InstanceReport { stuck: Vec::new(), ..hanging() }] {
         step(&mut book, Output { reports: Some(vec![report]), ..Output::default() });
     }
-    assert_eq!(book.work.reports, Some(vec![hanging()]));
+    assert_eq!(book.reports, Some(vec![hanging()]));
 }
 
 /// A next owner links them again, and would take a hole for a pause of the agent.
@@ -211,7 +216,7 @@ fn an_empty_batch_stays_among_the_linked_ones() {
 }
 
 /// A backlog of 300 s with 1,000 spans in each, which has all arrived behind the horizon.
-pub(super) fn with_backlog() -> Book {
+pub(super) fn with_backlog() -> Host {
     let batch = |second: u64| crate::books::Stored {
         position: 0,
         blob: Default::default(),
@@ -224,14 +229,14 @@ pub(super) fn with_backlog() -> Book {
         sent_after_ns: 0,
         marks: Default::default(),
     };
-    let mut book = Book::default();
-    book.unlinked = (0..300).map(batch).collect();
+    let mut book = Host::default();
+    book.unlinked.extend((0..300).map(batch));
     book
 }
 
 #[test]
 fn a_next_owner_tells_of_a_former_clock_once_the_batches_of_the_jump_are_gone() {
-    let told = |book: &mut Book, batches: &[(usize, i64)]| {
+    let told = |book: &mut Host, batches: &[(usize, i64)]| {
         let batch = |&(_, offset_ns): &(usize, i64)| {
             let anchor = Some(ClockAnchor { offset_ns, uncertainty_ns: 1 });
             Batch { anchor, ..Batch::empty("host".into(), START_NS + offset_ns) }
@@ -271,7 +276,7 @@ fn a_next_owner_marks_the_requests_that_may_have_made_a_call_which_went_to_a_van
 
 #[test]
 fn an_agents_pause_is_told_though_its_host_moved_meanwhile() {
-    let pause_ns = |book: &mut Book, number: usize, after_ms: i64| {
+    let pause_ns = |book: &mut Host, number: usize, after_ms: i64| {
         let anchor = Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
         let batch = Batch { anchor, ..Batch::empty("host".into(), START_NS + after_ms * 1_000_000) };
         (book.linked, book.unlinked) = (Default::default(), [with_backlog().unlinked[number].clone()].into());
@@ -298,7 +303,8 @@ fn a_next_owner_is_not_sure_of_a_request_around_a_call_that_was_sealed_alone() {
     let sealed = [span(2, Kind::Client, 2, 8), span(3, Kind::Server, 11, 18), span(4, Kind::Client, 12, 17)];
     let fragments =
         requests.map(|request| Fragment::Request { request, calls: Vec::new(), confidence: Rating::CERTAIN }).into();
-    let (mut strays, mut linked) = (strays::Strays::default(), Linked { fragments, ..Linked::empty("host".into()) });
+    let (mut strays, mut linked) =
+        (crate::linking::strays::Strays::default(), Linked { fragments, ..Linked::empty("host".into()) });
     strays.note(sealed.iter());
     strays.doubt_requests(&mut linked);
     let are_sure =

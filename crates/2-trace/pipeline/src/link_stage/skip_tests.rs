@@ -1,10 +1,13 @@
 //! One host through both lanes or two owners, with its real matchers.
 
+use reqpath_link::Library;
 use reqpath_records::{Batch, ClockAnchor, Fragment, Kind, MILLISECOND_NS, Parentless, Seats, Span, SpanId};
 use rustc_hash::FxHashMap;
 
 use super::tests::{at, call, grant, with_backlog};
 use super::*;
+use crate::books::Marks;
+use crate::library::SharedLibrary;
 use crate::receipt::tests::through_receipt;
 
 const BATCH_NS: i64 = SECOND_NS / 4;
@@ -40,7 +43,7 @@ fn traffic(call_ms: [i64; 2]) -> Vec<Batch> {
     (0..4 * SECONDS).map(batch).collect()
 }
 
-fn store(book: &mut Book, batches: &[Batch], numbers: Range<usize>) {
+fn store(book: &mut Host, batches: &[Batch], numbers: Range<usize>) {
     for number in numbers {
         let [start, end] = [number, number + 1].map(|end| batches[..end].iter().map(|it| it.spans.len() as u64).sum());
         let (position, cut_ns) = (number as u64, batches[number].watermark_ns);
@@ -49,7 +52,7 @@ fn store(book: &mut Book, batches: &[Batch], numbers: Range<usize>) {
     }
 }
 
-fn link_all(book: &mut Book, batches: &[Batch], skips_ns: &[Range<i64>]) -> Vec<Fragment> {
+fn link_all(book: &mut Host, batches: &[Batch], skips_ns: &[Range<i64>]) -> Vec<Fragment> {
     let mut fragments = Vec::new();
     while let Some(next) = book.next_batch() {
         let instant = Instant::now() + Duration::from_nanos(next.position * BATCH_NS as u64);
@@ -65,7 +68,7 @@ fn link_all(book: &mut Book, batches: &[Batch], skips_ns: &[Range<i64>]) -> Vec<
 
 /// The seconds in which calls began that lack their true cause unmarked, once the matcher has had time to learn.
 fn parted_by_skips(call_ms: [i64; 2]) -> Vec<i64> {
-    let (batches, mut main) = (traffic(call_ms), Book::default());
+    let (batches, mut main) = (traffic(call_ms), Host::default());
     let skips_ns = [i64::MIN..time_ns(20), time_ns(24)..time_ns(30), time_ns(34)..time_ns(40)];
     store(&mut main, &batches, 0..76);
     let mut fragments = link_all(&mut main, &batches, &[]);
@@ -148,7 +151,7 @@ fn one_whose_cause_an_heir_cannot_find_again_does_not_pass_as_background_work() 
     let heir = heirs.hosts.entry("host".into()).or_default();
     store(heir, &batches, 160..batches.len());
     // The batches in between are sealed and gone, and were no pause of the agent.
-    heir.sealed.insert_all(0..heir.unlinked[0].ordinals.start);
+    heir.book.sealed.insert_all(0..heir.book.unlinked[0].ordinals.start);
     heir.former_clocks = Default::default();
     let lone = link_all(heir, &batches, &[]).into_iter().filter_map(|fragment| match fragment {
         Fragment::Lone { call, why } if call.start_ns < time_ns(40) => Some(why),

@@ -1,9 +1,11 @@
 use reqpath_catalog::Cause;
+use reqpath_link::Library;
 use reqpath_records::{Announced, Batch, BatchEnd, ClockAnchor, Coverage, Fragment, Kind, Seats, Span, Uncovered};
 
-use super::job::Output;
 use super::tests::{at, call, grant, link, with_backlog};
 use super::*;
+use crate::library::SharedLibrary;
+use crate::linking::job::Output;
 
 const NOW_NS: i64 = 2000 * SECOND_NS;
 
@@ -17,7 +19,7 @@ fn after(seconds: f64, now: Moment) -> Moment {
     }
 }
 
-fn shipped_through(time_ns: i64, mut book: Book) -> Book {
+fn shipped_through(time_ns: i64, mut book: Host) -> Host {
     (book.heard, book.shipped_through_ns) = (at(NOW_NS).read_at, time_ns);
     book
 }
@@ -58,7 +60,7 @@ fn a_backlog_is_linked_in_order_of_time_and_within_its_credit() {
 fn an_agent_whose_shipment_waits_for_a_node_holds_the_horizon_and_is_not_given_up() {
     for is_delayed in [true, false] {
         let (mut books, host) = (Books::default(), Name::new("a"));
-        books.hosts.insert(host, shipped_through(NOW_NS, Book::default()));
+        books.hosts.insert(host, shipped_through(NOW_NS, Host::default()));
         let states = Vec::from_iter((1..=30).map(|second| {
             let now = after(second.into(), at(NOW_NS));
             books.hosts.values_mut().filter(|_| is_delayed).for_each(|book| book.note_delay(now.read_at));
@@ -72,9 +74,9 @@ fn an_agent_whose_shipment_waits_for_a_node_holds_the_horizon_and_is_not_given_u
 #[test]
 fn an_agent_that_has_caught_up_is_not_blamed_while_its_backlog_is_linked() {
     let mut book = shipped_through(NOW_NS, with_backlog());
-    let cause = |book: &Book, seconds| book.backlog(after(seconds, at(NOW_NS))).unwrap().cause;
+    let cause = |book: &Host, seconds| book.backlog(after(seconds, at(NOW_NS))).unwrap().cause;
     assert_eq!(cause(&book, 5.0), Cause::Lateness);
-    book.unlinked.push_back(Stored { due_ns: NOW_NS, cut_ns: NOW_NS, ..book.unlinked[0].clone() });
+    book.book.unlinked.push_back(Stored { due_ns: NOW_NS, cut_ns: NOW_NS, ..book.book.unlinked[0].clone() });
     assert_eq!([cause(&book, 1.0), cause(&book, 5.0)], [Cause::Lateness, Cause::FormerLateness]);
 }
 
@@ -82,7 +84,7 @@ fn an_agent_that_has_caught_up_is_not_blamed_while_its_backlog_is_linked() {
 fn an_agent_that_trails_the_fleet_is_waited_for_while_it_gains() {
     let awaited_for_s = |speed: f64, fleet_speed: f64| {
         let (mut books, host, from_ns) = (Books::default(), Name::new("host"), NOW_NS / 2);
-        books.hosts.insert(host, shipped_through(from_ns, Book::default()));
+        books.hosts.insert(host, shipped_through(from_ns, Host::default()));
         let is_awaited = |&second: &i32| {
             let (now, book) = (after(second.into(), at(NOW_NS)), books.hosts.get_mut(&host).unwrap());
             let shipped_ns = |speed: f64| from_ns + (speed * f64::from(second) * 1e9) as i64;
@@ -132,12 +134,12 @@ fn a_next_owner_takes_short_steps_and_gives_no_call_to_a_request_that_is_sealed_
 
 #[test]
 fn an_express_linker_tells_of_the_pause_of_an_agent_that_returns_within_its_slice() {
-    let (anchor, stored) = (Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 }), with_backlog().unlinked);
+    let (anchor, stored) = (Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 }), with_backlog().book.unlinked);
     let run = |began_ns: i64| {
         let coverage = Some(Coverage { began_ns, from_ns: began_ns, ..Coverage::default() });
         [Batch { anchor, coverage, ..Batch::empty("host".into(), began_ns + SECOND_NS) }]
     };
-    let mut main = Book::default();
+    let mut main = Host::default();
     main.unlinked.push_back(stored[0].clone());
     link(&mut main, &run(99 * SECOND_NS), |_| unreachable!());
     main.unlinked.push_back(stored[30].clone());
@@ -183,7 +185,7 @@ fn a_next_owner_that_announces_before_its_first_step_knows_where_the_host_left_o
     let (mut book, now) = (shipped_through(NOW_NS, with_backlog()), at(NOW_NS));
     let anchor = Some(ClockAnchor { offset_ns: 0, uncertainty_ns: 1 });
     let last = Batch { anchor, ..Batch::empty("host".into(), 50 * SECOND_NS) };
-    book.former_clocks.follow(crate::books::Dated::of(&book.unlinked.pop_front().unwrap(), &last).unwrap());
+    book.book.former_clocks.follow(crate::books::Dated::of(&book.book.unlinked.pop_front().unwrap(), &last).unwrap());
     let announcement = book.announce("host".into(), NOW_NS, now).unwrap();
     assert_eq!(announcement.before.map(|end| end.watermark_ns), Some(last.watermark_ns));
 }

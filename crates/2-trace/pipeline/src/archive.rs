@@ -17,8 +17,9 @@ use reqpath_catalog::{Fingerprints, Group, Recall};
 use reqpath_platform::{Disk, Handler, Service, tagged};
 use reqpath_records::{Name, SECOND_NS, StreamId};
 
-use super::FORGOTTEN_AFTER_NS;
 use crate::Context;
+use crate::books::FORGOTTEN_AFTER_NS;
+use crate::lane::CurrentStay;
 
 const FOLDER: &str = "fingerprints";
 /// Half of what a checkpoint remembers, so that the next owner files what a crash left unfiled.
@@ -112,14 +113,16 @@ async fn prune(disk: &dyn Disk, bytes_max: u64, now_ns: i64) -> io::Result<()> {
     Ok(())
 }
 
-pub(crate) async fn run(context: Arc<Context>) {
-    let recaller = Recaller { context: Arc::downgrade(&context), copies: Default::default() };
+pub(crate) async fn run(context: Arc<Context>, stay: CurrentStay) {
+    // The network outlives the tasks, and must not keep the node's work alive.
+    let shared = Arc::new((context.clone(), stay.clone()));
+    let recaller = Recaller { shared: Arc::downgrade(&shared), copies: Default::default() };
     context.platform.network.serve(Service::Fingerprints, Arc::new(recaller));
     let (disk, mut filing) = (&*context.platform.disk, Filing::default());
     loop {
         for _ in 0..FILINGS_PER_PRUNING {
             tokio::time::sleep(FILING_PAUSE).await;
-            let Some(main) = context.main_lane() else { continue };
+            let Some(main) = stay.main_lane() else { continue };
             let unfiled = Vec::from_iter(main.books.lock().hosts.values_mut().flat_map(|it| it.account.take_unfiled()));
             join(filing.add(disk, unfiled.clone(), context.catalog.now_ns()), send_copies(&context, unfiled)).await;
         }
@@ -147,17 +150,17 @@ async fn send_copies(context: &Context, prints: Vec<Fingerprints>) {
 }
 
 struct Recaller {
-    context: Weak<Context>,
+    shared: Weak<(Arc<Context>, CurrentStay)>,
     copies: tokio::sync::Mutex<Filing>,
 }
 
 #[async_trait]
 impl Handler for Recaller {
     async fn handle(&self, request: Bytes) -> Result<Bytes, String> {
-        let context = self.context.upgrade().ok_or("it is stopping")?;
+        let (context, stay) = &*self.shared.upgrade().ok_or("it is stopping")?;
         let found = match tagged::decode(&request).map_err(|cause| cause.to_string())? {
             Recall::OfStream { host, stream, numbers, is_suspect } => {
-                gather(&context, host, stream, numbers, is_suspect).await
+                gather(context, stay, host, stream, numbers, is_suspect).await
             }
             Recall::Filed { branches, numbers } => {
                 find(&*context.platform.disk, &branches, numbers).await.map_err(|cause| cause.to_string())?
@@ -173,12 +176,13 @@ impl Handler for Recaller {
 
 async fn gather(
     context: &Context,
+    stay: &CurrentStay,
     host: Name,
     stream: StreamId,
     numbers: Range<u64>,
     is_suspect: bool,
 ) -> Vec<Fingerprints> {
-    let own = context.main_lane().and_then(|main| {
+    let own = stay.main_lane().and_then(|main| {
         let books = main.books.lock();
         if !books.groups.contains_key(&Group::of(host)) {
             // Only the book knows of branches.

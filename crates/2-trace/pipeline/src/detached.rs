@@ -7,11 +7,11 @@ use reqpath_records::{Call, Fragment, Inference, Instance, Name, Parentless, REQ
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::books::packed;
 use crate::ordinals::Ordinals;
+use crate::packed;
 
 /// By process and method.
-pub(super) type LateClasses = FxHashMap<(Instance, Name), LateClass>;
+pub(crate) type LateClasses = FxHashMap<(Instance, Name), LateClass>;
 
 /// Times are the host's.
 #[derive(Default, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub(crate) struct Detached {
     /// Of the unsealed calls.
     #[serde(with = "packed")]
     causes: FxHashMap<SpanId, Cause>,
-    pub(super) late_classes: LateClasses,
+    pub(crate) late_classes: LateClasses,
     /// When each process last began such a call of each method.
     #[serde(with = "packed")]
     classes: FxHashMap<(Instance, Name), i64>,
@@ -56,7 +56,7 @@ impl Cause {
 }
 
 /// The detached calls that a matcher holds or has just let go, each after its request.
-pub(super) fn found_by(matcher: &HostLinker, fragments: &[Fragment]) -> impl Iterator<Item = (SpanId, Call)> {
+pub(crate) fn found_by(matcher: &HostLinker, fragments: &[Fragment]) -> impl Iterator<Item = (SpanId, Call)> {
     let ended = fragments.iter().filter_map(|fragment| match fragment {
         Fragment::Detached { call, cause, late: false } => Some((*cause, call.clone())),
         _ => None,
@@ -95,7 +95,7 @@ impl Detached {
     }
 
     /// For all that a matcher has found by the end of a step. An earlier finding stays, since its matcher saw the request.
-    pub(super) fn note(&mut self, found: Vec<(SpanId, Call)>, is_own: bool) {
+    pub(crate) fn note(&mut self, found: Vec<(SpanId, Call)>, is_own: bool) {
         let open = FxHashMap::from_iter(self.causes.extract_if(|_, cause| cause.is_own && cause.ordinal.is_none()));
         for (request, call) in found {
             let (span, inference) = (call.span, call.inference());
@@ -112,7 +112,7 @@ impl Detached {
     }
 
     /// Gives calls the causes that were found elsewhere, wherever this lane's matcher has put them.
-    pub(super) fn restore(&mut self, fragments: &mut Vec<Fragment>) {
+    pub(crate) fn restore(&mut self, fragments: &mut Vec<Fragment>) {
         if self.causes.values().all(|cause| cause.is_own) {
             return;
         }
@@ -138,7 +138,7 @@ impl Detached {
 
     /// For the fragments of a matcher that began at this time. It has missed the responses before that, and needs seconds to
     /// learn the late classes again. Meanwhile their calls must not pass as background work.
-    pub(super) fn doubt_lone(&mut self, fragments: &mut [Fragment], began_ns: i64, watermark_ns: i64) {
+    pub(crate) fn doubt_lone(&mut self, fragments: &mut [Fragment], began_ns: i64, watermark_ns: i64) {
         for fragment in fragments {
             if let Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::Unproven) } = fragment
                 && self
@@ -153,7 +153,7 @@ impl Detached {
     }
 
     /// For the fragments of a matcher that may have missed requests up to this time.
-    pub(super) fn doubt_outliving(&self, fragments: &mut [Fragment], blind_until_ns: i64) {
+    pub(crate) fn doubt_outliving(&self, fragments: &mut [Fragment], blind_until_ns: i64) {
         for fragment in fragments {
             if let Fragment::Lone { call, why: why @ (Parentless::Background | Parentless::Unproven) } = fragment
                 && call.start_ns <= blind_until_ns
@@ -165,7 +165,7 @@ impl Detached {
     }
 
     /// A call that was open may never come.
-    pub(super) fn forget(&mut self, sealed: &Ordinals, watermark_ns: i64) {
+    pub(crate) fn forget(&mut self, sealed: &Ordinals, watermark_ns: i64) {
         let is_recent = |start_ns: i64| watermark_ns.abs_diff(start_ns) < 2 * REQUEST_NS_MAX as u64;
         self.causes.retain(|_, cause| cause.ordinal.map_or(is_recent(cause.start_ns), |it| !sealed.contains(it)));
         self.classes.retain(|_, start_ns| is_recent(*start_ns));

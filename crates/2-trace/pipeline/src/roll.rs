@@ -4,13 +4,12 @@
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 
-use reqpath_records::{Batch, Instance, Lapse, SECOND_NS, StreamId, Uncovered};
+use reqpath_records::{Batch, Instance, Lapse, MILLISECOND_NS, SECOND_NS, StreamId, Uncovered};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
-use super::work::SILENT_AFTER_NS;
-use crate::books::Book;
-
+/// Long enough for an agent to find another node, and too long for any trace that waits on it to be on time.
+pub(crate) const SILENT_AFTER_NS: i64 = 6500 * MILLISECOND_NS;
 /// One that is silent this long is taken to be dead, as a host is.
 const MISSED_NS_MAX: i64 = 120 * SECOND_NS;
 /// Answers warn of it for this long, as they do of a host.
@@ -19,7 +18,7 @@ const MISSED_MAX: usize = 32;
 
 /// One stream of one agent.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Run {
+pub(crate) struct Run {
     pub stream: StreamId,
     /// When it cut its first and its latest batch, in cluster time.
     pub cuts_ns: (i64, i64),
@@ -41,7 +40,7 @@ pub(super) struct Run {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Roll(Vec<Run>);
 
-pub(super) fn machine(addresses: &[IpAddr]) -> u64 {
+pub(crate) fn machine(addresses: &[IpAddr]) -> u64 {
     addresses.iter().fold(0, |sum, address| sum.wrapping_add(FxBuildHasher.hash_one(address)))
 }
 
@@ -62,7 +61,7 @@ impl Roll {
         Roll(runs)
     }
 
-    pub(super) fn hear_addresses(&mut self, batch: &Batch) {
+    pub(crate) fn hear_addresses(&mut self, batch: &Batch) {
         self.0.retain(|missed| missed.address.is_none_or(|address| !batch.addresses.contains(&address)));
         for missed in self.0.iter_mut().filter(|missed| missed.address.is_some()) {
             missed.heard_ns = batch.anchor.map_or(missed.heard_ns, |it| missed.cuts_ns.1.saturating_add(it.offset_ns));
@@ -73,7 +72,7 @@ impl Roll {
         self.0.is_empty()
     }
 
-    pub(super) fn add(&mut self, runs: impl Iterator<Item = Run>) {
+    pub(crate) fn add(&mut self, runs: impl Iterator<Item = Run>) {
         for run in runs {
             if self.0.len() < MISSED_MAX && self.0.iter().all(|missed| missed.stream != run.stream) {
                 self.0.push(run);
@@ -82,13 +81,13 @@ impl Roll {
     }
 
     /// How many agents the host has, while these are heard.
-    pub(super) fn company(&self, heard: &[Run]) -> usize {
+    pub(crate) fn company(&self, heard: &[Run]) -> usize {
         self.0.iter().map(|missed| missed.company).fold(side_by_side(heard), usize::max)
     }
 
     /// For runs that take turns. A later one stands for one that is missed only if it is on that machine, and makes the
     /// number full again: machines may share their addresses.
-    pub(super) fn tick_off(&mut self, heard: &[Run]) {
+    pub(crate) fn tick_off(&mut self, heard: &[Run]) {
         self.0.retain(|missed| {
             let goes_on = |run: &Run| run.stream == missed.stream && run.cuts_ns.1 > missed.cuts_ns.1;
             let follows = |run: &Run| run.machine == missed.machine && run.cuts_ns.0 > missed.cuts_ns.1;
@@ -97,7 +96,7 @@ impl Roll {
     }
 
     /// For each batch. One that stops is missed too, since its machine runs on, and its next run may reach no node.
-    pub(super) fn hear(&mut self, run: Run, takes_turns: bool) {
+    pub(crate) fn hear(&mut self, run: Run, takes_turns: bool) {
         let place = self.0.iter().position(|missed| missed.stream == run.stream);
         match place.map(|place| &mut self.0[place]) {
             None => self.add((run.has_stopped && takes_turns).then_some(run).into_iter()),
@@ -112,13 +111,19 @@ impl Roll {
         }
     }
 
-    pub(super) fn forget_dead(&mut self, watermark_ns: i64) {
+    pub(crate) fn forget_dead(&mut self, watermark_ns: i64) {
         let kept_ns = |missed: &Run| if missed.has_stopped { MISSED_NS_MAX } else { REMEMBERED_NS };
         self.0.retain(|missed| watermark_ns.saturating_sub(missed.heard_ns) < kept_ns(missed));
     }
 
+    /// The oldest watermark of those that are silent though the others have reached this one.
+    pub fn silent_since_ns(&self, watermark_ns: i64) -> Option<i64> {
+        let heard_ns = self.0.iter().filter(|run| !run.has_stopped).map(|run| run.heard_ns).min()?;
+        (watermark_ns.saturating_sub(heard_ns) >= SILENT_AFTER_NS).then_some(heard_ns)
+    }
+
     /// What the missed agents have left uncovered, up to this batch of the others.
-    pub(super) fn holes(&self, newest: &Batch) -> impl Iterator<Item = Uncovered> {
+    pub(crate) fn holes(&self, newest: &Batch) -> impl Iterator<Item = Uncovered> {
         self.0
             .iter()
             .filter(|missed| (1..MISSED_NS_MAX).contains(&newest.watermark_ns.saturating_sub(missed.heard_ns)))
@@ -128,14 +133,5 @@ impl Roll {
                 let instance = Some(Instance::named(newest.host.as_str(), "", ""));
                 Uncovered { anchor: newest.anchor, lapse: Lapse::Missing, instance, ..period }
             })
-    }
-}
-
-impl Book {
-    /// The cluster time since which one of its agents is silent, while another is heard.
-    pub(crate) fn namesake_missed_since_ns(&self) -> Option<i64> {
-        let (linked_ns, anchor) = self.former_clocks.left_off_before(None)?;
-        let heard_ns = self.namesakes.0.iter().filter(|run| !run.has_stopped).map(|run| run.heard_ns).min()?;
-        (linked_ns.saturating_sub(heard_ns) >= SILENT_AFTER_NS).then(|| heard_ns.saturating_sub(anchor.offset_ns))
     }
 }
