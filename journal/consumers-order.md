@@ -61,6 +61,23 @@ Then 1,000 further seeds passed. Larger sweeps found more, each about once in 1,
 | 541 | In a pool, a message that was slow to begin passed for skipped | Such a step is rated 0.95. At 0.7, only 72% of single messages stayed sure |
 | 4774 | A call that might have opened a message was left unclaimed, but the next call followed it surely | The chain is rated 0.5 from there |
 | 8556 | The order had run 20 messages ahead, as values showed, and so each message seemed to wait alone | That too is a backlog, and a refuted order gives no sure link in such a pool |
-| 8813, 10390 | **Open.** In 10390 the consumer is never idle, and its last call is the named one. It is learned the other way round, and 2% of its calls are surely wrong | Raising the 0.5% to 1% changed nothing. Nor did asking for one idle moment before a named chain is followed surely |
+| 8813, 10390 | In 10390 the consumer is never idle, and its last call is the named one. It is learned the other way round, and 2% of its calls are surely wrong | Raising the 0.5% to 1% changed nothing. Nor did asking for one idle moment before a named chain is followed surely |
 
 Of the last 3,000 fresh seeds, one failed.
+
+## The fallback: no habit is a proof
+
+A habit that is shifted by one call fits every time, and values agree with it. So a call with no value is now rated 0.7 at most if it has a rival (`rivals.rs`):
+a later message that may be waiting, or other work of its own thread that may go on. The audit can only lower that. This replaces the second row of [the rule](#the-rule).
+
+| 840 drawn consumers, shares of all calls | Right | Sure | Surely wrong |
+| --- | --- | --- | --- |
+| Before | 0.886 | 0.590 | 0.0002 |
+| Now | 0.886 | 0.485 | 0.00006 |
+
+An event loop of six with no values fell from 0.95 sure to about 0.4, and orderly batches with a value in every third message from over 0.9 to under 0.35.
+None of the 6,000 seeds from 200000 is over-rated, nor of those from 100000. Before, 200896 was too, for another cause than the two known ones.
+
+**A wrong guess:** that the rivals are the messages beyond the order's frontier. In 10390 the frontier had run to the last message, and those still waiting had been given up. They count too.
+
+The tests' floors on sure "singles" now count calls that were made with one message in hand. Every call with a value must be sure, and no floor on right links has fallen.

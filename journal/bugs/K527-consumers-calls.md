@@ -76,3 +76,5 @@ To wait for the answer would hold the host's watermark, and so every trace. Both
 - Python's threads never write at once. With batches on overloaded cores, 143 of 2,803 sure links were wrong.
 - An unproven link has half its confidence, and not its own chance.
 - A long pause is not learned from its first dozen cases, nor in an event loop that works on other messages meanwhile.
+
+**Since then:** [no habit is a proof](../consumers-order.md#the-fallback-no-habit-is-a-proof).

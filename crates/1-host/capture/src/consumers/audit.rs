@@ -1,12 +1,13 @@
 //! How far a consumer's order of delivery can be trusted.
 //!
 //! One that sorts, skips or deals out the messages that wait leaves the same times as one that takes them in turn. Only a
-//! shared value can tell, so the order is as sure as such values have borne it out.
+//! shared value can tell. Values can refute the order, but not prove it: a call that is always given to the message before
+//! its own agrees with them as well.
 
 use super::{EXCEPTION_CASES, Habit};
 
-/// The most that an untested order gives. It counts as so many cases, so that 32 right ones make the order sure.
-const UNTESTED_CHANCE: f32 = 0.7;
+/// The most that order and time give among several messages. It counts as so many cases.
+pub(super) const UNPROVEN_CHANCE: f32 = 0.7;
 const UNTESTED_CASES: f32 = 16.0;
 
 #[derive(Default)]
@@ -19,11 +20,11 @@ impl Audit {
     }
 
     pub fn is_refuted(&self) -> bool {
-        self.chance() < UNTESTED_CHANCE
+        self.chance() < UNPROVEN_CHANCE
     }
 
     pub fn chance(&self) -> f32 {
         let Habit { cases, share } = self.0;
-        (cases * share + UNTESTED_CASES * UNTESTED_CHANCE) / (cases + UNTESTED_CASES)
+        UNPROVEN_CHANCE.min((cases * share + UNTESTED_CASES * UNPROVEN_CHANCE) / (cases + UNTESTED_CASES))
     }
 }

@@ -49,6 +49,8 @@ pub(super) struct Chain {
     pub in_order: f32,
     /// That the `guessed` calls are all one message's, whichever that is.
     pub is_one: f32,
+    /// Another message was in hand at one of its calls, since the last that a value has named.
+    pub has_rivals: bool,
     /// Its calls, until one names a message.
     pub guessed: Option<Vec<SpanId>>,
     pub last: LastCall,
@@ -194,7 +196,7 @@ impl Steps {
         self.0.get(step)?.sequels.iter().find(|sequel| sequel.method == call.method)
     }
 
-    fn mostly_ends(&self, step: Step) -> bool {
+    pub fn mostly_ends(&self, step: Step) -> bool {
         self.0.get(step).is_none_or(|it| it.ended > it.followed)
     }
 

@@ -5,7 +5,7 @@
 //!
 //! A call that shares a value with a message is that message's. Any other is placed by time: it goes on with one of its
 //! thread's `chains`, or opens a message in `order`. Which of the two a method does is learned while there is only one choice.
-//! Where several messages wait, the order is only as sure as its `audit` has shown.
+//! With several messages in hand, a call that is so placed is never sure (`rivals`).
 
 mod audit;
 mod chains;
@@ -13,6 +13,7 @@ mod fan_outs;
 mod lag;
 mod order;
 mod placing;
+mod rivals;
 mod rounds;
 mod runs;
 #[cfg(test)]
@@ -27,7 +28,7 @@ use reqpath_records::{
     Chance, Exchange, Instance, Kind, MILLISECOND_NS, Name, Protocol, Rule, SECOND_NS, Span, SpanId, Unproven,
 };
 
-use self::audit::Audit;
+use self::audit::{Audit, UNPROVEN_CHANCE};
 use self::chains::{PAUSE_NS_MAX, Step, Steps, Thread};
 use self::fan_outs::FanOuts;
 use self::order::Order;
@@ -98,6 +99,8 @@ struct Message {
     is_in_doubt: bool,
     /// It waited while the order alone gave a call to some message.
     is_contested: bool,
+    /// It was next in line, or its work went on, while a call with no value went to another.
+    is_rival: bool,
     step: Option<Step>,
     /// The first place of its run, once it is taken up.
     run: u64,
@@ -116,6 +119,7 @@ impl Message {
             is_named,
             is_in_doubt,
             is_contested: false,
+            is_rival: false,
             step: None,
             run: 0,
         }
@@ -127,11 +131,13 @@ struct Claim {
     message: SpanId,
     /// That the call is that message's. With none, the matcher decides.
     chance: Option<f32>,
+    /// Another message was in hand, and no value speaks for this one.
+    has_rivals: bool,
 }
 
 impl Claim {
     fn sure(message: SpanId) -> Self {
-        Claim { message, chance: Some(1.0) }
+        Claim { message, chance: Some(1.0), has_rivals: false }
     }
 
     fn is_sure(&self) -> bool {
@@ -274,10 +280,10 @@ impl Consumers {
         }
         self.passed_ns = self.passed_ns.max(held_ns);
         for span in ended.iter_mut().chain(open) {
-            if let Some(&Claim { message, chance: Some(chance) }) =
+            if let Some(&Claim { message, chance: Some(chance), has_rivals }) =
                 self.claims.get(span.id).filter(|_| span.kind == Kind::Client)
             {
-                let facts = &mut span.facts;
+                let (facts, chance) = (&mut span.facts, if has_rivals { chance.min(UNPROVEN_CHANCE) } else { chance });
                 facts.observed = Some(message);
                 facts.observed_by = Some(if chance >= SURE { Rule::Message } else { Rule::Unproven });
                 facts.observed_as = None;
@@ -456,6 +462,7 @@ impl Consumer {
                 None => 1.0,
             };
             let in_order = if message.is_contested && !message.is_named { self.audit.chance() } else { 1.0 };
+            let in_order = if message.is_rival { in_order.min(UNPROVEN_CHANCE) } else { in_order };
             let is_whole = is_over.min(in_order).min(if message.is_in_doubt { 0.5 } else { 1.0 });
             span.facts.observed_by = (is_whole < SURE).then_some(Rule::Unproven);
             span.facts.observed_chance = stated(is_whole);

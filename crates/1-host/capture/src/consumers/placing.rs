@@ -193,7 +193,12 @@ impl Consumer {
         let is_new = known.opens.cases < 3.0;
         let habit = known.opens.holds().or(when_named.filter(|_| is_new && opens.is_none()));
         if let Some(message) = named {
-            return self.name(message, call, current.filter(|_| habit != Some(true)), claims);
+            self.name(message, call, current.filter(|_| habit != Some(true)), claims);
+            // A value from an earlier call's answer proves no more than that call's own link.
+            if call.shares.and_then(|id| claims.get(id)).is_some_and(|it| it.has_rivals) {
+                claims.get_mut(call.id).into_iter().for_each(|claim| claim.has_rivals = true);
+            }
+            return;
         }
         if (is_idle || (strays && current.is_none())) && known.keeps_time.share < 0.5 {
             self.note_late_call(call);
@@ -320,10 +325,11 @@ impl Consumer {
             chance,
             in_order,
             is_one: opens,
+            has_rivals: false,
             guessed: Some(Vec::new()),
             last: LastCall::new(call, None),
         };
-        self.extend(chain, call, true, claims);
+        self.extend_by_time(chain, call, true, claims);
     }
 
     /// A thread with several messages in hand may be going on with one whose work has paused for too long to be followed.
@@ -356,7 +362,7 @@ impl Consumer {
         if chance.is_none() && self.order.newest_at(call.start_ns) > chain.place {
             chain.in_order = chain.in_order.min(0.5);
         }
-        self.extend(chain, call, is_claimed, claims);
+        self.extend_by_time(chain, call, is_claimed, claims);
     }
 
     /// The calls that order gave to the `current` chain's message were the first of this one, unless one has named that.
@@ -384,7 +390,8 @@ impl Consumer {
         let (mut chain, mut begun_ns) = (index.map(|index| chains.remove(index)), None);
         if let Some(chain) = &mut chain {
             let guessed = chain.guessed.take().filter(|_| guess.is_some());
-            let claim = Claim { message: id, chance: Some(follows * chain.is_one) };
+            let has_rivals = chain.has_rivals || chain.message != id;
+            let claim = Claim { message: id, chance: Some(follows * chain.is_one), has_rivals };
             guessed.into_iter().flatten().for_each(|call| claims.insert(call, claim));
             if let Some(other) = self.messages.get_mut(&chain.place).filter(|it| it.span.id != id && !it.is_named) {
                 (begun_ns, other.sure_ns, other.step) = (other.begun_ns.take(), other.ready_ns, None);
@@ -403,7 +410,16 @@ impl Consumer {
         }
         let last = chain.map_or_else(|| LastCall::new(call, None), |chain| chain.last);
         self.extend(
-            Chain { message: id, place, chance: 1.0, in_order: 1.0, is_one: 1.0, guessed: None, last },
+            Chain {
+                message: id,
+                place,
+                chance: 1.0,
+                in_order: 1.0,
+                is_one: 1.0,
+                has_rivals: false,
+                guessed: None,
+                last,
+            },
             call,
             true,
             claims,
@@ -449,10 +465,16 @@ impl Consumer {
         chain.last = LastCall::new(call, Some(chain.last));
     }
 
+    /// For a call that no value names.
+    pub(super) fn extend_by_time(&mut self, mut chain: Chain, call: &Span, is_claimed: bool, claims: &mut Claims) {
+        chain.has_rivals |= self.mark_rivals(chain.place, call);
+        self.extend(chain, call, is_claimed, claims);
+    }
+
     /// A call that is not claimed is left to the matcher.
-    pub(super) fn extend(&mut self, mut chain: Chain, call: &Span, is_claimed: bool, claims: &mut Claims) {
+    fn extend(&mut self, mut chain: Chain, call: &Span, is_claimed: bool, claims: &mut Claims) {
         let chance = is_claimed.then(|| chain.chance.min(chain.in_order));
-        claims.insert(call.id, Claim { message: chain.message, chance });
+        claims.insert(call.id, Claim { message: chain.message, chance, has_rivals: chain.has_rivals });
         chain.guessed.iter_mut().filter(|it| it.len() < GUESSED_MAX).for_each(|guessed| guessed.push(call.id));
         if let Some(message) = self.messages.get_mut(&chain.place).filter(|message| message.begun_ns.is_none()) {
             (message.begun_ns, message.sure_ns, message.last_ns) =

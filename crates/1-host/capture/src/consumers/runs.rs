@@ -72,7 +72,7 @@ impl Consumer {
         chain.guessed.iter_mut().for_each(Vec::clear);
         self.messages.range_mut(first..=last).for_each(|(_, message)| message.is_in_doubt = true);
         self.follow(&mut chain, call);
-        self.extend(chain, call, true, claims);
+        self.extend_by_time(chain, call, true, claims);
         true
     }
 }

@@ -57,7 +57,7 @@ fn check(right_min: f64, sure_min: f64, work: impl Fn(&mut Worker, &[u64])) {
 
 #[test]
 fn plain_work_with_loops_and_one_call_for_the_whole_batch_is_right() {
-    check(0.99, 0.97, |worker, batch| {
+    check(1.0, 0.9, |worker, batch| {
         for &number in batch {
             worker.call("GET /prices", number);
             (0..worker.random.random_range(0..3)).for_each(|_| _ = worker.call("GET /stock", number));
@@ -194,9 +194,9 @@ fn with_some_values(is_sorted: bool) -> Score {
 }
 
 #[test]
-fn an_order_is_sure_once_values_have_borne_it_out_and_not_if_they_refute_it() {
+fn values_in_some_calls_make_only_those_sure_whether_the_order_is_kept_or_not() {
     let [kept, sorted] = [false, true].map(with_some_values);
-    assert!(kept.right > 0.99 && kept.sure > 0.9, "{kept:?}");
+    assert!(kept.right > 0.99 && kept.sure_of_named == 1.0 && kept.sure < 0.35, "{kept:?}");
     assert!(sorted.sure < 0.35, "{sorted:?}");
     sorted.assert_not_overrated(2.0, "a sorted batch");
 }

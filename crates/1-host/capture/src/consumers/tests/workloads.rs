@@ -59,8 +59,10 @@ pub const POOL: Workload = Workload { has_threads: true, ..EVENT_LOOP };
 pub struct Score {
     pub right: f64,
     pub sure: f64,
-    /// Of the calls for messages that never waited beside another, once the agent has seen 30.
+    /// Of the calls that were made with a single message in hand, once the agent has seen 30.
     pub sure_of_singles: f64,
+    /// Of those that hold their message's value.
+    pub sure_of_named: f64,
     pub surely_wrong: f64,
     /// From 0.9, 0.97 and 0.995 up: how many links are wrong, and how many their chances admit.
     pub bands: [[f64; 2]; 3],
@@ -74,8 +76,12 @@ impl Score {
             |is_so: &dyn Fn(&Span) -> bool| calls.iter().filter(|it| is_so(it)).count() as f64 / calls.len() as f64;
         let is_right = |call: &Span| call.facts.observed == Some(SpanId(call.req_bytes.into()));
         let is_sure = |call: &Span| call.facts.observed_by == Some(Rule::Message);
-        let singles = script.single_messages();
-        let is_single = |call: &Span| call.req_bytes > 30 && singles.contains(&call.req_bytes.into());
+        let singles = script.single_calls();
+        let is_single = |call: &Span| call.req_bytes > 30 && singles.contains(&call.id);
+        let sure_among = |is_so: &dyn Fn(&Span) -> bool| match share(is_so) {
+            0.0 => 1.0,
+            all => share(&|it| is_so(it) && is_sure(it)) / all,
+        };
         let chance = |call: &Span| call.facts.observed_chance.map_or(0.998, |it| f64::from(it.percent()) / 100.0);
         let band = |least: f64| {
             let within = || calls.iter().filter(|call| is_sure(call) && chance(call) >= least);
@@ -83,7 +89,8 @@ impl Score {
         };
         Score {
             bands: [0.9, 0.97, 0.995].map(band),
-            sure_of_singles: share(&|it| is_single(it) && is_sure(it)) / share(&is_single).max(f64::MIN_POSITIVE),
+            sure_of_singles: sure_among(&is_single),
+            sure_of_named: sure_among(&|it| it.shares.is_some()),
             right: share(&is_right),
             sure: share(&is_sure),
             surely_wrong: share(&|it| is_sure(it) && !is_right(it)),
@@ -103,6 +110,28 @@ impl Score {
 }
 
 impl Script {
+    /// Those of single messages, until another waits or shares their thread.
+    fn single_calls(&self) -> HashSet<SpanId> {
+        let (singles, mut works) = (self.single_messages(), BTreeMap::<u64, Vec<&Span>>::new());
+        let calls = self.0.iter().filter(|it| it.kind == Kind::Client);
+        calls.for_each(|call| works.entry(call.req_bytes.into()).or_default().push(call));
+        let messages = Vec::from_iter(self.0.iter().filter(|it| is_message(it)));
+        let has_company = |number: u64, call: &Span| {
+            let newest = messages[..messages.partition_point(|it| it.start_ns <= call.start_ns)].last();
+            let is_waiting = |it: &&&Span| works.get(&it.id.0).is_none_or(|calls| calls[0].start_ns > call.start_ns);
+            let is_under_way = |calls: &[&Span]| {
+                let (first, last) = (calls[0], calls[calls.len() - 1]);
+                first.thread == call.thread && first.start_ns < call.start_ns && call.start_ns < last.start_ns
+            };
+            let mut others = works.range(number.saturating_sub(100)..number + 100).filter(|it| *it.0 != number);
+            newest.filter(|it| it.id.0 > number).filter(is_waiting).is_some() || others.any(|it| is_under_way(it.1))
+        };
+        let single_works = works.iter().filter(|(number, _)| singles.contains(number));
+        let calls =
+            single_works.flat_map(|(&number, calls)| calls.iter().take_while(move |it| !has_company(number, it)));
+        calls.map(|call| call.id).collect()
+    }
+
     /// A message waits from its delivery to its first call, or with none until the next message's.
     fn single_messages(&self) -> HashSet<u64> {
         let mut opened_ns = HashMap::default();
@@ -172,7 +201,7 @@ impl Workload {
         for score in (1..=3).map(|seed| self.score(seed)) {
             assert!(score.surely_wrong <= 0.03, "sure links are wrong: {score:?}");
             assert!(score.right >= right_min && score.sure_of_singles >= sure_min, "{score:?}");
-            assert!(self.named.is_none() || score.sure >= sure_min, "shared values leave too few sure: {score:?}");
+            assert!(score.sure_of_named == 1.0, "shared values leave too few sure: {score:?}");
         }
     }
 }
@@ -233,7 +262,7 @@ fn so_does_a_busier_one_that_pauses_for_seconds_after_naming_its_message() {
 #[test]
 fn threads_that_overtake_each_other_are_sure_only_where_they_could_not() {
     let score = Workload { lead_ms: 3.0, ..POOL }.score(1);
-    assert!(score.surely_wrong <= 0.002 && score.sure_of_singles >= 0.99, "{score:?}");
+    assert!(score.surely_wrong == 0.0 && score.right >= 0.91 && score.sure_of_singles >= 0.95, "{score:?}");
 }
 
 #[test]
@@ -266,10 +295,13 @@ fn assert_drawn_not_overrated(seeds: impl IntoIterator<Item = u64>) {
             gap_ms,
             ..SERIAL
         };
-        workload.score(seed).assert_not_overrated(methods.len() as f64, &format!("seed {seed}, {workload:?}"));
+        let score = workload.score(seed);
+        println!("{seed}: {score:.4?}");
+        score.assert_not_overrated(methods.len() as f64, &format!("seed {seed}, {workload:?}"));
     }
 }
 
+/// `FIRST_SEED` draws others, and `--no-capture` shows each.
 #[test]
 fn drawn_consumers_are_overrated_in_no_band() {
     let first = std::env::var("FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
@@ -293,9 +325,8 @@ fn an_order_that_values_show_to_be_ahead_is_not_sure() {
 
 /// Each message's first call follows the last one of the message before as steadily as if it were that one's own.
 #[test]
-#[should_panic(expected = "sure links are wrong")]
-fn known_issue_a_consumer_that_is_never_idle_and_named_at_its_last_call_is_not_surely_shifted() {
-    assert_drawn_not_overrated([10390]);
+fn a_consumer_that_is_never_idle_and_named_at_its_last_call_is_not_surely_shifted() {
+    assert_drawn_not_overrated([8813, 10390]);
 }
 
 #[test]
