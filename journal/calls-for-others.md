@@ -97,6 +97,28 @@ Charging calls only to the requests that came and went meanwhile mended both, bu
 **A doubt could cost a link.** In one CI run a starved FastAPI had 86% of its links right. Both rules for asyncio are called `context`, and a rule may replace its own link by one with a chance.
 So the second rule's chain at 0.99 replaced the first rule's request, while the response kept the first rule's link and never claimed the chain. Now the first of two namesakes holds.
 
+## The fallback: no credit in a crowd
+
+Seeds 10320 and 11843 had a loader amid about 1,000 open requests. A sweep of 6,000 more found eight scenes, and only one was of that kind. So "2 in 3,000" had understated the number of causes.
+
+| Seeds | Cause | Change, where numbers vary |
+| --- | --- | --- |
+| 10320, 11843, 103887 | A call in doubt was charged equally to all open requests, though few were at the step that shares | Among four or more, each gets its process's estimate, undivided. So does one with no call, while its route is new |
+| 100662, 101349, 105222, 105536 | Workers that are seldom all busy passed the test of queues | In a crowd that test does not count for helpers that go from call to call |
+| 102959, 103068 | Calls that the rule had missed explained a full buffer's uneven numbers | Uneven late calls in company are always in doubt |
+| 101276 | Batches grew with the load faster than their intervals showed | Their share is doubled |
+| 202371 | A calm history of lone requests discounted a batch's first call | No such discount in a crowd |
+
+Giving the estimate to routes with constant numbers too made a plain queue's requests unsure, and was dropped. Ignoring the intervals in a crowd cost pools 11 points of sure links, and mended nothing.
+
+| 400 scenes of own calls, from seed 10000 | Sure links, %: itself; helper; pool; late | Sure requests, % |
+| --- | --- | --- |
+| Before | 98.9; 94.7; 93.8; 63.4 | 96.8; 88.8; 91.4; 100 |
+| Now | 98.9; 64.6; 93.2; 63.4 | 94.9; 73.3; 88.0; 100 |
+
+The same links are right. Seeds 100000 to 105999 and 200000 to 205999 led to these changes. Then none of 300000 to 305999 was over-rated.
+The test of own calls now leaves uneven helpers out of its floor on sure links, and wants 99.9% of all links right where it wanted 98%.
+
 ## The changed tests
 
 A model that wrote none of the first attempt checked the tests that it changed.
@@ -114,7 +136,6 @@ A model that wrote none of the first attempt checked the tests that it changed.
 
 ## Left
 
-- Seeds 10320 and 11843: a loader amid about 1,000 open requests. Of the requests rated 0.9 to 0.98 as that crowd gathers or leaves, 44% and 18% lack a call.
 - A loader's and several workers' calls still go to their starter. They are unsure, and no more right.
 - A pool whose turns are mixed loses its threads' evidence in the matcher, which cost the saturated Java pool its few right links.
 - The counting code is larger than the three detectors were.

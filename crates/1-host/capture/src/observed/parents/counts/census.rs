@@ -7,7 +7,7 @@ use reqpath_records::{MILLISECOND_NS, Name, SECOND_NS, SpanId};
 use super::class::{Class, Occasion};
 use super::odds::SHOWN_MIN;
 use super::tally::Tally;
-use super::{Arrival, KEPT, Key, LINGERING_KEPT, Message, PAIRS_MAX, UNPROVEN, Work};
+use super::{Arrival, CROWD_MIN, KEPT, Key, LINGERING_KEPT, Message, PAIRS_MAX, UNPROVEN, Work};
 use crate::recent::Recent;
 
 const NAMES_KEPT: usize = 1024;
@@ -67,7 +67,11 @@ impl Census {
     /// For a work whose request is open, as so many are in all. Gives how many such calls it has now made, and the chance
     /// that this one is another request's.
     pub fn call(&mut self, key: Key, call: &Message, work: &Work, requests: u32) -> (u16, f32) {
-        let occasion = Occasion { is_alone: requests <= 1, ..self.count(key, call, work, false, requests) };
+        let occasion = Occasion {
+            is_alone: requests <= 1,
+            is_in_crowd: requests >= CROWD_MIN,
+            ..self.count(key, call, work, false, requests)
+        };
         self.class(key).note_company(occasion);
         match work.unclaimed_since_ns {
             None => (occasion.nth, self.enrol(work.method, key, false).doubt_of_route(work, false, occasion)),
@@ -113,7 +117,7 @@ impl Census {
         self.unanswered.insert(call.id, Sent { first: work.first, key, at_ns: call.passed_ns });
         // Only a known route can tell what is rare for it.
         let is_beside = step.is_beside && work.unclaimed_since_ns.is_none();
-        Occasion { nth, is_alone: false, task_goes_on: step.is_next && work.task.is_some(), is_beside }
+        Occasion { nth, task_goes_on: step.is_next && work.task.is_some(), is_beside, ..Occasion::default() }
     }
 
     fn sweep(&mut self, now_ns: i64) {

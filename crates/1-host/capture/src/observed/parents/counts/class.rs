@@ -22,6 +22,8 @@ const MEMORY_CALLS: f32 = 1024.0;
 const SUSPECT_FACTOR: f32 = 10.0;
 /// The requests that may lack a call, for each surplus one. This makes up for `UNPROVEN`, and for the starters' first calls.
 const LACKING_FACTOR: f32 = 3.0;
+/// While a load rises, batches hold up to so many times the calls that their intervals have yet shown.
+const BATCHES_FACTOR: f32 = 2.0;
 /// Where the numbers vary, a sharing that moves this share of the calls leaves no trace that a test could find in time.
 const UNSEEN_SHARE: f32 = 0.015;
 
@@ -31,6 +33,7 @@ pub(super) struct Occasion {
     pub nth: u16,
     /// No other request can be waiting for it.
     pub is_alone: bool,
+    pub is_in_crowd: bool,
     /// A task that another has made goes on to it from a reply.
     pub task_goes_on: bool,
     /// Its work has another out.
@@ -52,6 +55,13 @@ pub(super) struct Habit {
 }
 
 impl Habit {
+    /// How far its helpers look like shared workers, before any test.
+    fn suspicion_of_workers(&self, occasion: Occasion) -> f32 {
+        // Workers that are seldom all busy seldom go on, so such a call is suspect by itself.
+        let of_this_call = if occasion.task_goes_on { 1.0 - SUSPECT_FACTOR * self.by_responders } else { 0.0 };
+        (SUSPECT_FACTOR * self.by_helpers).max(of_this_call).min(1.0)
+    }
+
     pub fn add(&mut self, count: Option<&Count>, responder: Option<i64>, crowd: f32, had_time: bool, missed: u32) {
         let calls = count.map_or(0, |it| it.calls);
         self.spread.add(calls, had_time, missed);
@@ -173,7 +183,8 @@ impl Class {
     }
 
     /// The share of a route's calls that may be others', if they vary at all. Nobody waits for one that `is_alone`.
-    fn foreign_share(&self, habit: &Habit, Occasion { is_alone, task_goes_on, is_beside, .. }: Occasion) -> f32 {
+    fn foreign_share(&self, habit: &Habit, occasion: Occasion) -> f32 {
+        let Occasion { is_alone, is_beside, .. } = occasion;
         if is_alone {
             return habit.balance.foreign_share();
         }
@@ -195,10 +206,8 @@ impl Class {
             }
             false => of_batches * (SUSPECT_FACTOR * habit.parallel.max(habit.by_helpers)).min(1.0),
         };
-        // Workers that are seldom all busy seldom go on, so such a call is suspect by itself.
-        let of_this_call = if task_goes_on { 1.0 - SUSPECT_FACTOR * habit.by_responders } else { 0.0 };
-        let of_workers = self.workers.probability((SUSPECT_FACTOR * habit.by_helpers).max(of_this_call).min(1.0));
-        of_batches.max(UNPROVEN * of_workers).max(habit.balance.foreign_share())
+        let of_workers = self.workers.probability(habit.suspicion_of_workers(occasion));
+        (BATCHES_FACTOR * of_batches).max(UNPROVEN * of_workers).max(habit.balance.foreign_share())
     }
 
     pub fn doubt_of_route(&mut self, work: &Work, is_late: bool, occasion: Occasion) -> f32 {
@@ -232,6 +241,15 @@ impl Class {
                 share = self.foreign_share(habit, occasion) * habit.spread.concentration(nth);
                 share = share.min(habit.spread.suspect_share(nth));
                 share /= if is_alone { 1.0 } else { 1.0 - self.alone };
+                // A crowd gets no credit from calm times, and shared workers pass the test of queues too often in one.
+                if occasion.is_in_crowd {
+                    let of_batches = self.batches.foreign_share() * (SUSPECT_FACTOR * habit.parallel).min(1.0);
+                    share = share.max(of_batches).max(UNPROVEN * habit.suspicion_of_workers(occasion));
+                }
+            }
+            // Calls that the rule has missed may explain a lack, but so may a buffer that is sent when full.
+            if habit.is_late && !is_alone && habit.spread.is_uneven() {
+                share = share.max(UNPROVEN);
             }
             let may_be_unseen = !is_alone && !habit.spread.is_constant() && self.surplus > 0.0;
             doubt += requests * share.max(if may_be_unseen { UNSEEN_SHARE } else { 0.0 });

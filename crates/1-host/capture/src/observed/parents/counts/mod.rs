@@ -27,6 +27,8 @@ use super::{KEPT, LINGERING_KEPT, Message};
 const PAIRS_MAX: usize = 256;
 /// A rule that follows a mere order is taken to have seen so many strays of each class.
 const STRAYS_PRIOR: f32 = 0.3;
+/// So many open requests are a crowd. Among fewer, a call that is another's can hardly hide from the tests.
+const CROWD_MIN: u32 = 4;
 /// The doubt in a call or a request that nothing speaks for.
 pub(super) const UNPROVEN: f32 = 0.5;
 
@@ -121,8 +123,10 @@ impl Counts {
             self.methods.class(opener).note(-1.0, 0.0);
         }
         self.loans.respond();
-        let of_loans = self.loans.doubt_since(arrival.charges);
-        let of_new_route = of_loans * self.loans.chance_of_unseen(self.methods.responses_of(response.method));
+        let [of_its_part, of_loans] = self.loans.doubts_since(arrival.charges);
+        let has_called = [response.id, own.first].into_iter().any(|first| self.methods.opener(first).is_some());
+        let of_new_route = if has_called { of_its_part } else { of_loans }
+            * self.loans.chance_of_unseen(self.methods.responses_of(response.method));
         let doubts = [&mut self.methods, &mut self.callees].map(|it| it.respond(response, arrival, own, of_loans));
         doubts.into_iter().fold(of_new_route, f32::max).min(UNPROVEN)
     }

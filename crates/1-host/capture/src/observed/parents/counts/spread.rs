@@ -156,6 +156,11 @@ impl Spread {
         self.requests.len() == 1
     }
 
+    /// Whether its numbers differ by more than one.
+    pub fn is_uneven(&self) -> bool {
+        self.most > self.fewest().saturating_add(1)
+    }
+
     pub fn has_extras(&self) -> bool {
         self.most > self.usual
     }

@@ -72,10 +72,11 @@ impl Scene {
         (self.needs.start + self.needs.end - 1) as f64 / 2.0
     }
 
-    /// Nothing tells these from the tasks that send a full buffer.
-    fn has_uneven_late_jobs(&self) -> bool {
+    /// Nothing tells these from the tasks that send a full buffer, or in a crowd from shared workers.
+    fn has_uneven_jobs(&self) -> bool {
         let fewest = if self.share < 1.0 { 0 } else { self.needs.start };
-        self.maker == Maker::LateJob && self.needs.end > fewest + 2
+        let is_job = self.maker == Maker::LateJob || (self.maker == Maker::Helper && !self.is_stepwise);
+        is_job && self.needs.end > fewest + 2
     }
 
     fn draw(rng: &mut StdRng, is_shared: bool) -> Self {
@@ -386,9 +387,13 @@ struct Score {
     requests: Bands,
 }
 
-fn scores(is_shared: bool, first_request: usize) -> Vec<(Scene, Score)> {
+fn seeds() -> Range<u64> {
     let seeds = std::env::var("SCENE_SEEDS").unwrap_or("0..120".into());
     let (from, until) = seeds.split_once("..").expect("a range");
+    from.parse().unwrap()..until.parse().unwrap()
+}
+
+fn scores(seeds: impl IntoIterator<Item = u64>, is_shared: bool, first_request: usize) -> Vec<(Scene, Score)> {
     let score = |seed| {
         let mut rng = StdRng::seed_from_u64(seed);
         let scene = Scene::draw(&mut rng, is_shared);
@@ -396,16 +401,29 @@ fn scores(is_shared: bool, first_request: usize) -> Vec<(Scene, Score)> {
         println!("{seed}: {score:?} in {scene:.2?}");
         (scene, score)
     };
-    (from.parse().unwrap()..until.parse().unwrap()).map(score).collect()
+    seeds.into_iter().map(score).collect()
 }
 
 /// Two requests that trade calls make two errors at once, and a request's calls go astray together.
+fn is_over_rated((scene, score): &(Scene, Score)) -> bool {
+    score.links.is_over_rated(2.0 * scene.calls_needed()) || score.requests.is_over_rated(2.0)
+}
+
+#[test]
+fn a_loaders_requests_are_not_over_rated_as_a_crowd_gathers_or_leaves() {
+    assert!(!scores([10320, 11843, 103887], true, 0).iter().any(is_over_rated));
+}
+
+#[test]
+fn workers_and_buffers_that_pass_the_tests_by_luck_are_not_over_rated() {
+    assert!(
+        !scores([100662, 101276, 101349, 102959, 103068, 105222, 105536, 202371], true, 0).iter().any(is_over_rated)
+    );
+}
+
 #[test]
 fn no_band_is_over_rated_where_requests_call_for_each_other() {
-    let is_over_rated = |(scene, score): &(Scene, Score)| {
-        score.links.is_over_rated(2.0 * scene.calls_needed()) || score.requests.is_over_rated(2.0)
-    };
-    let scores = scores(true, 0);
+    let scores = scores(seeds(), true, 0);
     let sum = |of: fn(&Score) -> usize| scores.iter().map(|(_, it)| of(it)).sum::<usize>();
     assert!(20 * sum(|it| it.links.wrong()) < sum(|it| it.links.sure()));
     assert!(50 * sum(|it| it.requests.wrong()) < sum(|it| it.requests.sure()));
@@ -415,10 +433,10 @@ fn no_band_is_over_rated_where_requests_call_for_each_other() {
 
 #[test]
 fn requests_keep_their_own_calls_and_come_to_be_sure_of_them() {
-    let scores = scores(false, 3 * REQUESTS / 4);
+    let scores = scores(seeds(), false, 3 * REQUESTS / 4);
     let mean = |shares: Vec<f32>| shares.iter().sum::<f32>() / shares.len() as f32;
     let right = mean(scores.iter().map(|(_, it)| it.right as f32 / it.calls as f32).collect());
-    let provable = scores.iter().filter(|(scene, _)| !scene.has_uneven_late_jobs());
+    let provable = scores.iter().filter(|(scene, _)| !scene.has_uneven_jobs());
     let sure = mean(provable.map(|(_, it)| it.links.sure() as f32 / it.calls as f32).collect());
-    assert!(right > 0.98 && sure > 0.9, "{right} of the calls are right, and {sure} sure");
+    assert!(right > 0.999 && sure > 0.9, "{right} of the calls are right, and {sure} sure");
 }
