@@ -103,7 +103,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Requests whose calls were never recorded](unrecorded-calls.md)
 - [Sealing on full links](full-links.md)
 - [A lost checkpoint](lost-checkpoints.md)
-- [Freeing the names of departed pods](freeing-names.md)
+- [The names of departed pods](freeing-names.md)
 - [Completeness by declared coverage](coverage.md)
 - [Assembly in a large fleet](cohorts.md)
 

@@ -1,13 +1,14 @@
-# Freeing the names of departed pods
+# The names of departed pods
 
 ## The problem
 
-A `Name` is a `Copy` pointer to text that lasts as long as its process, and every span holds several. A pod takes about 200 bytes of a table of 512 MiB.
-So after 2 million pods every node refused new pods' batches, all at about the same time. A host's share was for life too, so one that runs a job a second was refused after two days.
+A `Name` is a `Copy` pointer to text that lasts as long as its process, and every span holds several. A pod takes 200 to 400 bytes, and `production` brings a million pods in 21 hours.
+At first a full table of 512 MiB made every node refuse new pods' batches. Then nodes restarted themselves in turns, about daily, and a cluster of one or two was away meanwhile.
+A question about 14 days meets 16 million pods, so reading could bring a restart on too.
 
 ## Options
 
-Only the last was built. The others were weighed on paper.
+The last two were built. The others were weighed on paper.
 
 | Option | Against it |
 | --- | --- |
@@ -16,23 +17,25 @@ Only the last was built. The others were weighed on paper.
 | Handles with a generation | Safe for memory, but a stale handle in a cached dictionary is a wrong answer. And `as_str` can no longer give `&'static str`, which every crate relies on |
 | Trace all holders | Every type that holds a name must take part, for ever, and all threads must stop for it |
 | Scan the heap for pointers | Rust does not promise that a pointer is stored as one |
-| Keep the table in a mapped file, and let the kernel evict it | Sound, and free for a span. But it only moves the growth to the disk, and a cold name stalls ingest on a read |
-| **Start the process again** | Each node is away for a moment, once in a million pods |
+| Keep only a hash of a pod's name and labels, with the text in a cache that each batch and page renews | A span that outwaits its entry, as in a long outage, is stored under no name. Hosts, routes and statements still grow. Every reader of a name or label changes |
+| Start the process again, in turns | It worked: three nodes were back after 0.2 to 0.6 s, and lost nothing. But each restart is a lost seat, and a round of them takes 7 hours among 200 nodes |
+| **Keep later names in mapped files, and let the kernel evict them** | The disk's use still grows, by about 400 MB a day on `production`, until the node next starts |
 
-A node already keeps nothing that it must save first, and already replaces itself after an override. So the only new logic is when.
-Every node meets nearly every name, so their tables fill together. Turns by cluster time keep them apart with no message and no command, so it needs no new level.
+The files were first turned down, because they only move the growth and a cold name stalls ingest. But a node writes terabytes of traces in that day, and a cold name costs a few reads, once.
+It is the only option that can never give a wrong name, serves every kind of name alike, and costs a span nothing.
 
-Hosts' shares are now given anew each day. A flooding host can thereby fill half the table in about eleven days, and so restart each node that often. Before, it stayed refused for good.
+## How it works
 
-## On real nodes
+- A hash table in a file would be rewritten whole as it grows. So all names are in a trie with four branches, whose nodes never move. A new name reads about log₄ n nodes and changes one.
+- Newer names lie deeper, so a search of the trie for the live fleet would keep several old pages in memory for each. A table of at most 900,000 names in use stands in front of it, and is emptied when it is full.
+- The first 64 MiB stay on the heap. So a fleet with little churn never has a file, and the trie's upper levels are always in memory.
+- Files are made ahead, off the path of any span. Without one, the heap and its limit serve as before.
 
-Three nodes took 280,000 names of 1 kB, and were left running until their first hour had passed. Under a light load they then started again 120 s apart, and were back after 0.6, 0.2 and 0.2 s.
-The longest acknowledgement took 588 ms, and all 354,974 spans were in traces. None started a second time in the next round of turns. That is one run, at a load average of 50 to 120.
-
-It also showed a cost. Those names were all routes, and they lay in the verdict's distant baseline, so the leader's looks for incidents kept one core busy for the whole hour.
+`names_beyond_the_heaps_share_lie_in_files_and_are_neither_refused_nor_changed` takes more names than that limit, with no growth of the heap.
 
 ## Not solved
 
-- That run is no test, since it takes over an hour. The choice of the moment has tests, and the restart is the override's.
-- A cluster of one or two nodes answers nothing during a restart. Agents spool meanwhile.
+- Only a restart, such as an upgrade's, gives the disk space back. A host that floods names can add 28 MiB a day.
+- A disk that fails to read a mapped page ends the node.
+- Names that are all routes lie in the verdict's distant baseline. 280,000 of them kept a core of the leader busy for an hour.
 - An agent's own table is never freed. It holds only its host's names.

@@ -57,7 +57,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     match reqpath_node::serve(config, founding, kubernetes.zip(args.kubernetes_node), crate::allocator::tune()).await? {
         Restart::Abandoned => tracing::warn!("an override has left this node out, so it starts again as a new one"),
         Restart::WithOtherFounders => tracing::info!("starting again, with the founders that its file has now"),
-        Restart::ToFreeNames => tracing::info!("starting again, to free the names of departed pods"),
     }
     let restart = program.and_then(|program| Err(Command::new(program).args(std::env::args_os().skip(1)).exec()));
     restart.context("cannot start again")

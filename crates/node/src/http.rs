@@ -24,7 +24,6 @@ use tower::ServiceExt;
 
 use crate::backup::Transfers;
 use crate::kubernetes::{keep_naming_addresses, remember_zone};
-use crate::renewal::await_renewal;
 use crate::{Config, Founding, Node, operator};
 
 const BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,7 +39,6 @@ struct Front {
 pub enum Restart {
     /// An override took it for dead.
     Abandoned,
-    ToFreeNames,
     WithOtherFounders,
 }
 
@@ -66,7 +64,8 @@ pub async fn serve(
         None => KeySource::Machine(MachineKeys::present().remembered(&disk).await),
     };
     let hash_keys = HashKeys::new(keys.hash_keys());
-    let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: Arc::new(disk) };
+    let disk = Arc::new(disk);
+    let platform = Platform { machine: Arc::new(LocalMachine), network: Arc::new(network), disk: disk.clone() };
     let catalog = Node::open_catalog(&platform, &config);
     let transfers = Arc::new(Transfers::new(catalog.clone(), &config));
     let front =
@@ -81,8 +80,8 @@ pub async fn serve(
         biased;
         never = server.serve(hash_keys.give_to(routes)) => match never {},
         never = follow_backlog(catalog.clone(), on_backlog) => match never {},
+        never = crate::name_files::run(&*disk, &config.data) => match never {},
         () = catalog.abandoned() => Ok(Restart::Abandoned),
-        () = await_renewal(&catalog) => Ok(Restart::ToFreeNames),
         () = founding.await_other_founders(&catalog, &config) => Ok(Restart::WithOtherFounders),
         worked = work => worked.map(|never| match never {}),
     }

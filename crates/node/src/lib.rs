@@ -10,9 +10,9 @@ mod health;
 mod http;
 mod kubernetes;
 mod membership;
+mod name_files;
 mod node;
 pub mod operator;
-mod renewal;
 
 pub use config::Config;
 pub use founding::Founding;

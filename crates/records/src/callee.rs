@@ -1,14 +1,14 @@
 //! Who served a call whose other side is in another trace, as after a timeout.
 
-use std::sync::LazyLock;
+use std::hash::BuildHasher;
 
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
+use crate::name::Interner;
 use crate::{Instance, Labels, Member, Name, PlacedSpan};
 
-static CALLEES: LazyLock<Mutex<FxHashMap<Member, Callee>>> = LazyLock::new(Mutex::default);
+static CALLEES: Interner<Member> = Interner::new();
 
 /// Interned, since nearly no span has one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ struct Fields {
 
 impl Callee {
     pub fn new(member: Member) -> Self {
-        *CALLEES.lock().entry(member).or_insert_with(|| Callee(Box::leak(Box::new(member))))
+        Callee(CALLEES.find_or_add(Xxh3DefaultBuilder.hash_one(member), |known| *known == member, || member))
     }
 
     pub fn member(self) -> Member {

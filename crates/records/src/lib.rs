@@ -52,7 +52,7 @@ pub use hash_key::HashKey;
 pub use labels::{Labels, Member};
 pub use lull::Lull;
 pub use message::MessageEnd;
-pub use name::{Instance, NAME_BYTES_MAX, Name};
+pub use name::{Instance, NAME_BYTES_MAX, Name, NameStorage};
 pub use rating::{DoubtCause, Rating, doubt_in_parts};
 pub use record::{Record, Recorder};
 pub use served::{Served, ServedByService};

@@ -2,32 +2,31 @@
 //!
 //! Hashes and order depend on the text alone, never on addresses, so every process agrees on them.
 
+mod interner;
+mod storage;
+
 use std::cell::Cell;
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::LocalKey;
 
-use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) use self::interner::Interner;
+pub use self::storage::NameStorage;
+use self::storage::keep_text;
 
 /// The longest name that input may carry.
 pub const NAME_BYTES_MAX: usize = 1024;
 
-const SHARDS: usize = 64;
 const RECENT_SLOTS: usize = 4096;
-/// What a table slot and the allocator add to each name, roughly.
-pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 80;
+/// What its entry adds to each name, roughly.
+pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 82;
 
-type Table<K, V> = LazyLock<[RwLock<FxHashMap<K, V>>; SHARDS]>;
-
-static NAMES: Table<&'static str, Name> = LazyLock::new(|| std::array::from_fn(|_| RwLock::default()));
-static INSTANCES: Table<[Name; 3], Instance> = LazyLock::new(|| std::array::from_fn(|_| RwLock::default()));
-static TABLE_BYTES: AtomicUsize = AtomicUsize::new(0);
+static NAMES: Interner<NameEntry> = Interner::new();
+static INSTANCES: Interner<InstanceEntry> = Interner::new();
 
 /// Each thread's latest finds, by hash. Taking even a read lock makes cores fight over its cache line.
 type Recent<T> = [Cell<Option<T>>; RECENT_SLOTS];
@@ -65,19 +64,12 @@ impl Name {
     pub fn new(text: &str) -> Self {
         Self::existing(text).unwrap_or_else(|| {
             let hash = xxh3_64(text.as_bytes());
-            let mut shard = NAMES[hash as usize % SHARDS].write();
-            shard.get(text).copied().unwrap_or_else(|| {
-                TABLE_BYTES.fetch_add(text.len() + ENTRY_OVERHEAD_BYTES, Relaxed);
-                let json: &str = Box::leak(serde_json::to_string(text).expect("text serializes").into());
-                let text = if json.len() == text.len() + 2 {
-                    &json[1..=text.len()]
-                } else {
-                    Box::leak(Box::<str>::from(text))
-                };
-                let name = Name(Box::leak(Box::new(NameEntry { hash, text, json })));
-                shard.insert(name.as_str(), name);
-                name
-            })
+            let entry = || {
+                let json = keep_text(&serde_json::to_string(text).expect("text serializes"));
+                let text = if json.len() == text.len() + 2 { &json[1..=text.len()] } else { keep_text(text) };
+                NameEntry { hash, text, json }
+            };
+            Name(NAMES.find_or_add(hash, |entry| entry.text == text, entry))
         })
     }
 
@@ -95,14 +87,7 @@ impl Name {
     fn find(text: &[u8]) -> Option<Self> {
         let hash = xxh3_64(text);
         let is_it = |name: Name| name.stable_hash() == hash && name.as_str().as_bytes() == text;
-        recall(&RECENT_NAMES, hash, is_it, || {
-            NAMES[hash as usize % SHARDS].read().get(str::from_utf8(text).ok()?).copied()
-        })
-    }
-
-    /// Memory held by all names and instances of this process.
-    pub fn table_bytes() -> usize {
-        TABLE_BYTES.load(Relaxed)
+        recall(&RECENT_NAMES, hash, is_it, || NAMES.find(hash, |entry| entry.text.as_bytes() == text).map(Name))
     }
 
     #[inline]
@@ -135,10 +120,7 @@ impl Instance {
         Self::existing(host, service, name).unwrap_or_else(|| {
             let names = [host, service, name];
             let hash = Self::hash_of(names);
-            *INSTANCES[hash as usize % SHARDS].write().entry(names).or_insert_with(|| {
-                TABLE_BYTES.fetch_add(ENTRY_OVERHEAD_BYTES, Relaxed);
-                Instance(Box::leak(Box::new(InstanceEntry { hash, names })))
-            })
+            Instance(INSTANCES.find_or_add(hash, |entry| entry.names == names, || InstanceEntry { hash, names }))
         })
     }
 
@@ -147,7 +129,7 @@ impl Instance {
         let names = [host, service, name];
         let hash = Self::hash_of(names);
         let is_it = |instance: Instance| instance.0.names == names;
-        recall(&RECENT_INSTANCES, hash, is_it, || INSTANCES[hash as usize % SHARDS].read().get(&names).copied())
+        recall(&RECENT_INSTANCES, hash, is_it, || INSTANCES.find(hash, |entry| entry.names == names).map(Instance))
     }
 
     fn hash_of(names: [Name; 3]) -> u64 {

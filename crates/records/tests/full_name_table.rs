@@ -1,6 +1,6 @@
 //! Alone in its process, because it fills the table of names for good.
 
-use reqpath_records::{Batch, DecodeError, NAME_TABLE_BYTES_MAX, Name};
+use reqpath_records::{Batch, DecodeError, NAME_TABLE_BYTES_MAX, NameStorage};
 
 #[test]
 fn a_table_that_new_hosts_have_filled_refuses_only_new_names_and_never_a_stored_batch() {
@@ -13,7 +13,7 @@ fn a_table_that_new_hosts_have_filled_refuses_only_new_names_and_never_a_stored_
         bytes
     };
     let taken = (0..NAME_TABLE_BYTES_MAX / 1000).take_while(|&it| Batch::decode(&of_new_host(it)).is_ok()).count();
-    assert!((NAME_TABLE_BYTES_MAX / 2..=NAME_TABLE_BYTES_MAX + (1 << 20)).contains(&Name::table_bytes()));
+    assert!((NAME_TABLE_BYTES_MAX / 2..=NAME_TABLE_BYTES_MAX + (1 << 20)).contains(&NameStorage::heap_bytes()));
     assert_eq!(Batch::decode(&of_new_host(taken)), Err(DecodeError::NameTableFull));
     assert!(Batch::decode(&known).is_ok() && Batch::decode_stored(&of_new_host(taken)).is_ok());
 }

@@ -1,6 +1,6 @@
 //! Alone in its process, because it takes room in the table of names for good.
 
-use reqpath_records::{Batch, DecodeError, Instance, NAME_TABLE_BYTES_MAX, Name, Record, Span};
+use reqpath_records::{Batch, DecodeError, Instance, NAME_TABLE_BYTES_MAX, NameStorage, Record, Span};
 
 const RECORD: &str = r#"{"id":"00000000000004d2","host":"h1","service":"cart","instance":"cart-3","kind":"client",
     "method":"PUT /items","start_ns":1800000000123456789,"end_ns":1800000000131000000,"local":"10.0.0.1:51234",
@@ -20,7 +20,7 @@ fn with_new_method(host: &str, number: usize) -> Vec<u8> {
 #[test]
 fn a_host_that_floods_names_is_refused_alone_and_a_stored_batch_never() {
     let taken = (0..).take_while(|&number| Batch::decode(&with_new_method("greedy", number)).is_ok()).count();
-    assert!(taken > 20_000 && Name::table_bytes() < NAME_TABLE_BYTES_MAX / 16, "{taken}");
+    assert!(taken > 20_000 && NameStorage::heap_bytes() < NAME_TABLE_BYTES_MAX / 16, "{taken}");
     let refused = with_new_method("greedy", taken);
     assert_eq!(Batch::decode(&refused), Err(DecodeError::NameTableFull));
     assert!(Batch::decode(&with_new_method("greedy", 0)).is_ok());

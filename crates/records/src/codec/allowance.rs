@@ -1,7 +1,7 @@
 //! Names last as long as their process, so input may add only so many, and each host only its share of those.
 //!
 //! A host's share is a fixed part of the room that is left. So a few greedy hosts take little, and however many there
-//! are, they stop before a modest one does.
+//! are, they stop before a modest one does. Names that lie in [files](NameStorage) take none of that room.
 
 use std::sync::LazyLock;
 
@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::DecodeError;
 use crate::name::ENTRY_OVERHEAD_BYTES;
-use crate::{Instance, Name};
+use crate::{Instance, Name, NameStorage};
 
 pub const NAME_TABLE_BYTES_MAX: usize = 512 << 20;
 
@@ -57,6 +57,7 @@ impl Allowance {
         };
         let (spent, bytes) = (&mut *SPENT.lock(), text_bytes + ENTRY_OVERHEAD_BYTES);
         let own_bytes = host.and_then(|host| spent.by_host.get(&host)).unwrap_or(&0) + bytes;
+        spent.bytes = spent.bytes.min(NameStorage::heap_bytes());
         if own_bytes > (NAME_TABLE_BYTES_MAX - spent.bytes) / parts {
             return Err(DecodeError::NameTableFull);
         }
