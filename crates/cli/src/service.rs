@@ -1,10 +1,12 @@
 //! `reqpath service`: one service's routes, statements, instances, versions, callers and callees.
 
 use reqpath_api::text::{count, duration, percent, period, rate};
-use reqpath_api::v1::{ServiceQuery, ServiceRow, ServiceRows};
+use reqpath_api::v1::{ServiceQuery, ServiceRow, ServiceRows, StatusCount};
 
 use crate::remote::Remote;
 use crate::terminal::{Page, print_json};
+
+const STATUSES_SHOWN: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,11 +24,15 @@ pub struct Args {
     json: bool,
 }
 
-fn cells(ServiceRow { name, detail, traffic, refusals, .. }: &ServiceRow) -> [String; 5] {
+fn cells(ServiceRow { name, detail, traffic, refusals, statuses, .. }: &ServiceRow) -> [String; 6] {
     let name = detail.as_ref().map_or(name.clone(), |detail| format!("{name} {detail}"));
     let name = if *refusals > 0 { format!("{name} (refused connections)") } else { name };
     let [median, slow] = [traffic.p50_ns, traffic.p99_ns].map(|ns| ns.map_or("-".into(), duration));
-    [name, rate(traffic.per_second), percent(traffic.failed as f64 / traffic.calls.max(1) as f64), median, slow]
+    let share = |calls: u64| percent(calls as f64 / traffic.calls.max(1) as f64);
+    let statuses = statuses.iter().take(STATUSES_SHOWN).map(|StatusCount { status, class, calls }| {
+        format!("{}{status} ({})", if class == "grpc" { "gRPC " } else { "" }, share(*calls))
+    });
+    [name, rate(traffic.per_second), share(traffic.failed), median, slow, Vec::from_iter(statuses).join(", ")]
 }
 
 #[tokio::main]
@@ -55,7 +61,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     ];
     for (title, ServiceRows { rows, left_out }) in tables.into_iter().filter(|(_, table)| !table.rows.is_empty()) {
         page.line("");
-        page.row([title, "RATE", "FAILED", "MEDIAN", "99TH"]);
+        page.row([title, "RATE", "FAILED", "MEDIAN", "99TH", "OTHER THAN OK"]);
         rows.iter().take(args.limit).for_each(|row| page.row(cells(row)));
         if let more @ 1.. = rows.len().saturating_sub(args.limit) + left_out {
             page.line(format!("and {more} more"));

@@ -12,8 +12,8 @@ use crate::format::{Corrupt, read_page};
 pub struct Codec;
 
 impl SegmentCodec for Codec {
-    fn encode(&self, traces: &[Trace]) -> Vec<EncodedSegment> {
-        crate::encode(traces)
+    fn encode(&self, traces: &[Trace], has_fifth_level: bool) -> Vec<EncodedSegment> {
+        crate::format::draft::encode_for(traces, has_fifth_level)
     }
 
     fn for_each_trace(&self, segment: &Segment, bytes: &[u8], visit: &mut dyn FnMut(Trace)) -> Result<(), Corrupt> {

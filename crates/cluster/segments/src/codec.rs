@@ -12,7 +12,7 @@ pub struct EncodedSegment {
 }
 
 pub trait SegmentCodec: Send + Sync {
-    fn encode(&self, traces: &[Trace]) -> Vec<EncodedSegment>;
+    fn encode(&self, traces: &[Trace], has_fifth_level: bool) -> Vec<EncodedSegment>;
 
     /// The traces have no stamps.
     fn for_each_trace(&self, segment: &Segment, bytes: &[u8], visit: &mut dyn FnMut(Trace)) -> Result<(), Corrupt>;

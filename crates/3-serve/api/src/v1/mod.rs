@@ -62,7 +62,7 @@ pub use overview::{Overview, OverviewQuery};
 pub use releases::{Release, Releases, ReleasesQuery};
 pub use search::{Found, TraceSummary};
 pub use selection::{Order, Selection, Side};
-pub use service::{ServicePage, ServiceQuery, ServiceRow, ServiceRows};
+pub use service::{ServicePage, ServiceQuery, ServiceRow, ServiceRows, StatusCount};
 pub use tally::Place;
 pub use tree::{Link, QueueView, SpanView, TraceView};
 

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use reqpath_blame::{Directory, Party};
 use reqpath_records::{Kind, MILLISECOND_NS, Member, Name};
-use reqpath_store::figures::Site;
+use reqpath_store::figures::{Site, StatusClass};
 use reqpath_store::{Load, OPERATION_GRAIN_NS, ROLLUP_OPERATION_STEPS_MAX, Requests, Rollup, RollupQuery, Spread};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -84,6 +84,17 @@ pub struct ServiceRow {
     /// For an instance or a version: its hosts' signs of connections that failed before any request, about one a second.
     #[serde(default)]
     pub refusals: u64,
+    /// The answers of HTTP and gRPC that were no success, the commonest first. Instances and versions have none.
+    #[serde(default)]
+    pub statuses: Vec<StatusCount>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StatusCount {
+    pub status: u16,
+    /// `3xx`, `4xx` or `5xx`, or `grpc` for one of gRPC's own codes.
+    pub class: String,
+    pub calls: u64,
 }
 
 /// A row's name and detail.
@@ -92,13 +103,21 @@ type Names = (String, Option<String>);
 /// How long the period and each of its steps were watched, in seconds.
 struct Lengths(f64, Vec<f64>);
 
-/// Over the period, and in each step. With the refusals.
-type Loads = (Load, Vec<Load>, u64);
+struct Loads {
+    whole: Load,
+    steps: Vec<Load>,
+    refusals: u64,
+    statuses: BTreeMap<u16, u64>,
+}
 
 impl Lengths {
-    fn row(&self, (name, detail): Names, (all, steps, refusals): Loads) -> ServiceRow {
+    fn row(&self, (name, detail): Names, Loads { whole, steps, refusals, statuses }: Loads) -> ServiceRow {
         let steps = steps.into_iter().zip(&self.1).map(|(step, &seconds)| Traffic::of(step, seconds)).collect();
-        ServiceRow { name, detail, traffic: Traffic::of(all, self.0), steps, refusals }
+        let count =
+            |(status, calls)| Some(StatusCount { status, class: StatusClass::of(status)?.word().into(), calls });
+        let mut statuses = Vec::from_iter(statuses.into_iter().filter_map(count));
+        statuses.sort_by_key(|count| Reverse(count.calls));
+        ServiceRow { name, detail, traffic: Traffic::of(whole, self.0), steps, refusals, statuses }
     }
 
     fn rows(&self, all: BTreeMap<Names, Loads>) -> ServiceRows {
@@ -110,8 +129,19 @@ impl Lengths {
 }
 
 fn by_site(rollup: &Rollup, key: impl Fn(&Site) -> Option<Names>) -> BTreeMap<Names, Loads> {
-    let loads = |steps: Vec<Spread>| (Spread::sum(&steps).load(), steps.iter().map(Spread::load).collect(), 0);
-    rollup.spreads.by(key).into_iter().map(|(names, steps)| (names, loads(steps))).collect()
+    let loads = |steps: Vec<Spread>| Loads {
+        whole: Spread::sum(&steps).load(),
+        steps: steps.iter().map(Spread::load).collect(),
+        refusals: 0,
+        statuses: BTreeMap::new(),
+    };
+    let mut all = BTreeMap::from_iter(rollup.spreads.by(&key).into_iter().map(|(names, steps)| (names, loads(steps))));
+    for (&(site, status), calls) in &rollup.spreads.statuses {
+        if let Some(loads) = key(&site).and_then(|names| all.get_mut(&names)) {
+            *loads.statuses.entry(status).or_default() += calls;
+        }
+    }
+    all
 }
 
 fn by_member(rollup: &Rollup, key: impl Fn(Member) -> Option<Names>) -> BTreeMap<Names, Loads> {
@@ -122,8 +152,11 @@ fn by_member(rollup: &Rollup, key: impl Fn(Member) -> Option<Names>) -> BTreeMap
         *all += &cell.requests;
         steps[cell.step] += &cell.requests;
     }
-    let loads = |(all, steps): (Requests, Vec<Requests>)| {
-        (all.load(), steps.iter().map(Requests::load).collect(), all.refusals())
+    let loads = |(all, steps): (Requests, Vec<Requests>)| Loads {
+        whole: all.load(),
+        steps: steps.iter().map(Requests::load).collect(),
+        refusals: all.refusals(),
+        statuses: BTreeMap::new(),
     };
     sums.into_iter().map(|(names, sums)| (names, loads(sums))).collect()
 }

@@ -401,3 +401,23 @@ async fn a_services_instances_count_as_many_requests_as_its_routes_while_it_refu
     assert_eq!(requests("instances"), 900, "signs of refusals count as requests");
     assert_eq!(page["instances"]["rows"][0]["refusals"], 100);
 }
+
+#[tokio::test]
+async fn a_route_that_answers_only_404_shows_it_also_by_label_and_to_its_callers() {
+    let traces = play(900..1000, |tick| {
+        let carts = hop("cart", "GET /carts", 5).status([200, 200, 302, 429, 429][tick as usize % 5]);
+        [hop("web", "GET /", 2).calling([carts, hop("cart", "GET /gone", 1).status(404)])]
+    });
+    let (server, host) = (Server::with(&traces, Cluster::default()).await, traces[0].root().span.instance.host());
+    let count = |status, class, calls| serde_json::json!({ "status": status, "class": class, "calls": calls });
+    let [gone, throttled, moved] = [count(404, "4xx", 1000), count(429, "4xx", 400), count(302, "3xx", 200)];
+    for query in [String::new(), format!("?label=host={host}")] {
+        let page = server.json(&format!("/api/v1/services/cart{query}"), 200).await;
+        let statuses = |table: &str, name: &str| {
+            page[table]["rows"].as_array().unwrap().iter().find(|row| row["name"] == name).unwrap()["statuses"].clone()
+        };
+        assert_eq!(statuses("routes", "GET /gone"), serde_json::json!([gone]));
+        assert_eq!(statuses("routes", "GET /carts"), serde_json::json!([throttled, moved]));
+        assert_eq!(statuses("callers", "web"), serde_json::json!([gone, throttled, moved]));
+    }
+}

@@ -37,6 +37,16 @@ test("a service's page agrees with its traces, and each row leads on", async (t)
   await rows(page, "Callees").getByRole("link", { name: "ledger", exact: true }).waitFor();
 });
 
+test("a route that answers only 404 shows it, though nothing failed", async (t) => {
+  const page = await open(t, `${url}/#/service?${during(0, 20)}`);
+  await alter(page, "services/ledger", ({ routes }) => {
+    const [route] = routes.rows;
+    route.statuses = [{ status: 404, class: "4xx", calls: route.traffic.calls }];
+  });
+  await rows(page, "Each service").getByRole("link", { name: "ledger", exact: true }).click();
+  await rows(page, "Routes").first().getByText("404: 100%").waitFor();
+});
+
 test("a name that nothing has offers the nearest", async (t) => {
   const page = await open(t, `${url}/#/service?service=ledgre`);
   await see(page, "Nothing was seen of ledgre");

@@ -2,6 +2,7 @@
 
 mod answer;
 mod methods;
+mod status;
 
 use std::ops::AddAssign;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use answer::Answer;
 pub use methods::{always_waits, is_among, is_probe, is_web};
+pub use status::StatusClass;
 
 /// Hidden answers are told apart by size: short ones, as errors are, to the byte, and others more coarsely.
 const EXACT_BYTES_MAX: u32 = 128;

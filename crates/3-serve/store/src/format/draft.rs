@@ -22,6 +22,10 @@ pub(crate) const PART_SPANS: usize = 400_000;
 /// # Panics
 /// If a trace has no span, or lists a child before its parent.
 pub fn encode(traces: &[Trace]) -> Vec<EncodedSegment> {
+    encode_for(traces, true)
+}
+
+pub(crate) fn encode_for(traces: &[Trace], has_fifth_level: bool) -> Vec<EncodedSegment> {
     let mut traces: Vec<&Trace> = traces.iter().collect();
     traces.sort_unstable_by_key(|trace| trace.id);
     let mut spans = 0;
@@ -29,11 +33,15 @@ pub fn encode(traces: &[Trace]) -> Vec<EncodedSegment> {
         spans = if spans >= PART_SPANS { 0 } else { spans } + trace.spans.len();
         spans >= PART_SPANS
     };
-    traces.split_inclusive(is_full).map(|traces| encode_segment(traces, TraceSummary::of)).collect()
+    traces.split_inclusive(is_full).map(|traces| encode_segment(traces, has_fifth_level, TraceSummary::of)).collect()
 }
 
-pub(crate) fn encode_segment(traces: &[&Trace], summarize: impl Fn(&Trace) -> TraceSummary) -> EncodedSegment {
-    let mut draft = Draft::default();
+pub(crate) fn encode_segment(
+    traces: &[&Trace],
+    has_fifth_level: bool,
+    summarize: impl Fn(&Trace) -> TraceSummary,
+) -> EncodedSegment {
+    let mut draft = Draft { cells: Cells::new(has_fifth_level), ..Draft::default() };
     let mut rows = vec![None; traces.len()];
     let part = encode_part(traces, |at| {
         let summary = summarize(traces[at]);

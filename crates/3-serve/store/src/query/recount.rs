@@ -67,7 +67,7 @@ impl Window {
     }
 
     pub(super) async fn recount(&self, open: &OpenSegment<'_>, sum: &mut Cells) -> Result<(), ReadError> {
-        let (filter, strides, mut cells) = (self.filter(), self.strides, Cells::default());
+        let (filter, strides, mut cells) = (self.filter(), self.strides, Cells::new(self.knows_statuses));
         let (passing, stride) = (open.passing(&filter).await?, strides.traces / strides.of_segments(open.segment));
         for (number, page) in open.head.rows.iter().enumerate() {
             let is_in_time = page.coverage.start_ns.overlaps(self.start_ns());

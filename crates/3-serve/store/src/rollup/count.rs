@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::sync::LazyLock;
 
-use crate::figures::{Answer, Beyond, Listener, Site, always_waits, size_class};
+use crate::figures::{Answer, Beyond, Listener, Site, StatusClass, always_waits, size_class};
 use reqpath_records::{Endpoint, Exchange, Kind, Name, PlacedSpan, Reason, Span, Trace, Trouble};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -30,6 +30,7 @@ pub(super) struct Scratch {
     walker: Walker,
     addresses: FxHashMap<Name, FxHashSet<Endpoint>>,
     traces: u64,
+    pub omits_statuses: bool,
     pub versions: super::members::Versions,
 }
 
@@ -132,7 +133,7 @@ impl Cells {
     }
 
     fn add_spans(&mut self, trace: &Trace, group: Group) {
-        let Scratch { sites, walker, addresses, .. } = &mut self.scratch;
+        let Scratch { sites, walker, addresses, omits_statuses, .. } = &mut self.scratch;
         let facts = self.groups.entry(group).or_default();
         for ((placed, site), &own_ns) in trace.spans.iter().zip(sites).zip(walker.own_ns(trace)) {
             let (span, duration_ns, own_ns) =
@@ -148,6 +149,9 @@ impl Cells {
             tally.amount = tally.amount.saturating_add(microseconds(own_ns));
             if let Some(answer) = Answer::to_user(placed, &trace.spans) {
                 facts.entry(Fact::Answers(*site)).or_default().latency.add_to(answer as u8);
+            }
+            if StatusClass::of(span.status).is_some() && span.is_web() && !*omits_statuses {
+                facts.entry(Fact::Status(*site, span.status)).or_default().count += 1;
             }
             if let Some(trouble) = Trouble::proven(span) {
                 let tally = facts.entry(Fact::Trouble(*site, trouble)).or_default();

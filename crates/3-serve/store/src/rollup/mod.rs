@@ -92,6 +92,8 @@ enum Fact {
     KeyCheck(NonZeroU32),
     /// Requests that told of their process's start, which is in Unix seconds.
     Process(Member, i64),
+    /// The spans that ended with this code of HTTP or gRPC, unless it is one of success. From level 5 on.
+    Status(Site, u16),
 }
 
 #[derive(Clone, Default)]
@@ -182,6 +184,13 @@ impl Scope<'_> {
 }
 
 impl Cells {
+    /// Nodes below level 5 cannot read a page that has statuses.
+    pub fn new(counts_statuses: bool) -> Self {
+        let mut cells = Cells::default();
+        cells.scratch.omits_statuses = !counts_statuses;
+        cells
+    }
+
     pub fn merge(&mut self, other: Cells) {
         for (group, mut more) in other.groups {
             let facts = self.groups.entry(group).or_default();

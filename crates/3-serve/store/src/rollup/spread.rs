@@ -16,6 +16,9 @@ pub struct Spreads {
     pub entries: Vec<(Operation, Spread)>,
     /// The callee's side of calls, by caller and callee, over the whole range. Earlier releases' roll-ups have none.
     pub served: BTreeMap<[Name; 2], Spread>,
+    /// The spans by their code, if that has a [class](crate::figures::StatusClass), over the whole range. Roll-ups from
+    /// before level 5 have none.
+    pub statuses: BTreeMap<(Site, u16), u64>,
 }
 
 /// Some spans, and how long those took that ended.

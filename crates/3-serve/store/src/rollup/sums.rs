@@ -22,6 +22,7 @@ pub(super) struct Sums {
     sites: FxHashMap<Site, Vec<(Tally, Figures)>>,
     served: BTreeMap<[Name; 2], Tally>,
     reaches: BTreeMap<Site, u64>,
+    statuses: BTreeMap<(Site, u16), u64>,
     listeners: BTreeMap<Listener, Vec<f64>>,
     failed_connections: BTreeMap<Listener, Vec<f64>>,
     relays: BTreeMap<Name, bool>,
@@ -98,6 +99,7 @@ impl Sums {
             Fact::Version(service, version) => {
                 self.versions.push(VersionStep { service, version, step, requests: tally.count });
             }
+            Fact::Status(site, status) => *self.statuses.entry((site, status)).or_default() += tally.count,
             Fact::Gap(reason) => *self.gaps.entry(reason).or_default() += tally.count,
         }
     }
@@ -167,7 +169,7 @@ impl Sums {
             },
             services,
             calls: Calls(calls),
-            spreads: Spreads { sites: spreads, entries, served },
+            spreads: Spreads { sites: spreads, entries, served, statuses: self.statuses },
             members,
             processes: Vec::from_iter(self.processes),
             versions: self.versions,

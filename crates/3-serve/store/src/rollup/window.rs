@@ -24,6 +24,9 @@ pub(crate) struct Window {
     /// Only while a block's digest is made: the one detail to add up, with its entries kept apart.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub digested: Option<Detail>,
+    /// Whether the asking node can read the counts of statuses. One of the earlier release says nothing.
+    #[serde(default)]
+    pub knows_statuses: bool,
 }
 
 impl Window {
@@ -55,6 +58,7 @@ impl Window {
             strides: Strides::default(),
             relatives: Vec::new(),
             digested: None,
+            knows_statuses: true,
         })
     }
 
@@ -62,7 +66,7 @@ impl Window {
     pub fn for_digest(detail: Detail, step_ns: i64) -> Self {
         let query = RollupQuery { until_ns: i64::MAX, step_ns, ..RollupQuery::default() };
         let (steps, first_fresh_run, strides, relatives) = Default::default();
-        Window { query, steps, first_fresh_run, strides, relatives, digested: Some(detail) }
+        Window { query, steps, first_fresh_run, strides, relatives, digested: Some(detail), knows_statuses: true }
     }
 
     /// Whether a step begins or ends inside one of the cells that these times have at this grain.

@@ -68,7 +68,7 @@ fn calls_whose_rows_have_no_client_are_found_by_it() {
             let summary = TraceSummary::of(trace);
             TraceSummary { client: summary.client.filter(|_| summary.entry.kind == Kind::Server), ..summary }
         };
-        let segment = encode_segment(&Vec::from_iter(&traces), as_first_released);
+        let segment = encode_segment(&Vec::from_iter(&traces), false, as_first_released);
         let mut store = rig.store.backend().store.write();
         let blob = store.put(segment.bytes);
         store.table.add(blob, segment.summary, 0);

@@ -9,7 +9,7 @@ import { filterForm, labelField, listOf, serviceField } from "../widgets/fields.
 import { seriesChart, sparkline } from "../widgets/series.js";
 import { didYouMean, labelNotice, nearNames } from "../widgets/suggestions.js";
 import { figure, table } from "../widgets/table.js";
-import { failedShare, failureTone, refusalsChip, TRAFFIC_COLUMNS } from "../widgets/traffic.js";
+import { failedShare, failureTone, refusalsChip, statusChips, TRAFFIC_COLUMNS } from "../widgets/traffic.js";
 
 /** @typedef {import("schema").ServicePage} ServicePage */
 /** @typedef {import("schema").ServiceRow} Row */
@@ -97,6 +97,7 @@ export async function serviceView({ query }) {
       search("Failed", { failed: true }),
       search("Slowest", { order: "slowest" }),
       whole,
+      shown && statusChips(shown),
     ),
     page.by_callers && notice("muted", "As its callers saw it.", "No agent reported a request that it served."),
     shown ? [figures(shown), charts(shown, page)] : notice("muted", "It served no request.", "It only makes calls."),
@@ -181,6 +182,7 @@ function rowsCard({ key, title, hint, traces, isOfServices }, page, service) {
     return [
       h("a", { href, title: titleOf(row) }, row.name, row.detail && toned("muted", ` ${row.detail}`)),
       refusalsChip(row),
+      statusChips(row),
     ];
   }
   /** @param {Row} row */

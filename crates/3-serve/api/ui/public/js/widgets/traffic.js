@@ -31,3 +31,16 @@ export const TRAFFIC_COLUMNS = [
 
 /** A host tells of about one a second, so their number says little. @param {{ refusals?: number }} row */
 export const refusalsChip = ({ refusals = 0 }) => refusals > 0 && [" ", chip("bad", "refused connections")];
+
+/** Rarer answers are part of any route's day. */
+const STATUS_SHARE_MIN = 0.01;
+
+/** The commonest answers that were no success, with their shares. @param {import("schema").ServiceRow} row */
+export function statusChips({ statuses = [], traffic }) {
+  const common = statuses.filter(({ calls }) => calls >= STATUS_SHARE_MIN * traffic.calls).slice(0, 2);
+  return common.flatMap((it) => {
+    const share = it.calls / traffic.calls;
+    const tone = it.class !== "3xx" && share >= 0.5 ? "warn" : "muted";
+    return [" ", chip(tone, `${it.class === "grpc" ? "gRPC " : ""}${it.status}: ${percent(share)}`)];
+  });
+}
