@@ -39,9 +39,49 @@ Plain turns on a new connection gave no doubt and no mark in 4,000 fresh seeds. 
   In the other a push ended a likeness to TLS, and the next reader had not seen the silence before it. Noting only such a push still failed 4 of 20,000 seeds, where the push came earlier.
   The conversation now remembers any broken silence, and tells each new reader.
 
+## Early pushes
+
+Those were false and proven, and the generator excused them. Until a server first breaks a silence after its own bytes, a push is the same packets as an answer's rest. After a message that awaits no answer, it is the same as an answer.
+So no rule can both prove every plain call of a new connection and doubt every push: the two generators draw some identical beginnings.
+
+| Option | Result |
+| --- | --- |
+| Doubt every call of an unread protocol | Not built. Nobody could be surely named behind one |
+| Doubt only an answer that pauses, and allow its end 6 ms of error | Not built. It needs a looser judge, and misses a push that follows a one-way message |
+| **Doubt what a push could have made, until 32 plain turns** (`plain_turns.rs`) | No false span in 10,000 fresh seeds, with no excuse |
+
+A push can make only two shapes: an answer in parts, and a short request straight after an answer. The count is kept for each server, so that clients which connect for each call are proved too. A pause within either end's turn starts a count of the connection's own.
+HTTP, SMTP, MySQL, PostgreSQL and TDS are exempt if their opening was seen.
+
+| Proven calls, of 61 exchanges with a server never seen before | Before | After |
+| --- | --- | --- |
+| All habits: seeds 4000000..4010000 | 68.1% (other seeds) | 38.5% |
+| Plain turns | 100% | 80.9%, and all after the first 32 or so |
+| Plain turns, with a server that has shown itself | 100% | 100% |
+
+The floor of the first fell from 60 to 35%. An unproven span keeps its trace complete, so the price is only in verdicts, which are hedged.
+
+## One-way messages (K914)
+
+`crates/cli/tests/one_way.rs` draws a service that sends them on an old unread connection, and goes from its packets to its traces. A first draft without TLS found requests that were sure without their call in 14 of 100 services, up to 110 of 119 in one. I had expected one cause.
+
+| Cause | Mend |
+| --- | --- |
+| With a pause under 5 ms the message began the next call, which so began before its request | Such a call is unproven from a pause of 0.1 ms. If it lies in no request, those that it ends in are unsure (`link/early_starts.rs`) |
+| With a pause over 50 ms the connection never gave a first call, and so none | The request begins anew after one such pause |
+| One mark that fell outside every request cleared all methods | Requests near a peer's first three marks are unsure |
+| A mark began with the one-way message, outside its request | It begins with the client's next message |
+| Calls that were taken back, as TLS turned out to overlap, left no mark | They get one, even if a later one has been given |
+| A request left before its mark came | A mark stands for two seconds |
+
+Then 3,000 fresh seeds (6000000..6003000) passed. Sure requests in these short runs fell from 47 to 37% over the last mends.
+
+## Kafka's count of records
+
+A batch's 41 records were taken on trust as 41 bytes were in view, but those were its header's. Each now needs 7 bytes beyond that, or 2 if packed. With 1, a line of calls that has just doubled passes the fuzz target's bound.
+
 ## What is left
 
-- **Early pushes** are false and proven, and the generator only counts them. Until a server first breaks a silence after its own bytes, its push is the same packets as an answer or its rest.
-  Doubting those would doubt every call of an unknown protocol.
+- A first push is still proven if its server has had 32 plain turns, and it comes within 1 ms of an answer or follows a one-way message.
 - In an unknown protocol, or TLS whose opening tells nothing, a tiny prompt request or a tight loop of like ones is unproven even on a new connection.
-- In the Thrift scene of K914, 2 of 574 requests were still sure without their call. That was one run.
+- A request of just the size of a control frame leaves no mark on a connection that passes for HTTP/2: 1 of 3,000 earlier seeds.

@@ -2,12 +2,14 @@
 //! read, or that its port refuses connections or fails their handshakes. Each kind comes at most once a second.
 
 use foldhash::HashMap;
-use reqpath_records::{Endpoint, Instance, Kind, Name, SECOND_NS, Span};
+use reqpath_records::{Endpoint, Instance, Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
 use reqpath_wire::{Call, Findings};
 
 use crate::packet::Segment;
 
 const PERIOD_NS: i64 = SECOND_NS;
+/// A message that follows an answer this closely may await none.
+const TRAILING_NS: i64 = 10 * MILLISECOND_NS;
 const RECENT_MAX: usize = 4096;
 /// HTTP/2's acknowledgements, window updates and pings, alone or together, and what TLS 1.3 and 1.2 add to a record.
 const CONTROL_BYTES: [usize; 6] = [9, 13, 17, 26, 30, 34];
@@ -18,6 +20,8 @@ const RECORD_OVERHEAD_BYTES: [usize; 2] = [22, 29];
 #[derive(Default)]
 pub(crate) struct Exchange {
     asked_ns: Option<i64>,
+    /// When the server last spoke, until the client has asked twice.
+    answered_ns: Option<i64>,
 }
 
 impl Exchange {
@@ -27,6 +31,13 @@ impl Exchange {
         let is_control = |overhead: &usize| CONTROL_BYTES.contains(&bytes.wrapping_sub(*overhead));
         if bytes == 0 || (is_tls && RECORD_OVERHEAD_BYTES.iter().any(is_control)) {
             return None;
+        }
+        if !is_asking {
+            self.answered_ns = Some(now_ns);
+        } else if let Some(asked_ns) = self.asked_ns {
+            // The mark must begin within a request that makes such calls, and not with an earlier one's last message.
+            let is_trailing = self.answered_ns.take().is_some_and(|answered_ns| asked_ns - answered_ns < TRAILING_NS);
+            self.asked_ns.take_if(|_| is_trailing && now_ns - asked_ns < PERIOD_NS);
         }
         let asked_ns = self.asked_ns.take_if(|asked_ns| !is_asking || now_ns - *asked_ns >= PERIOD_NS);
         if is_asking {
@@ -42,24 +53,27 @@ impl Exchange {
 
 #[derive(Default)]
 pub(crate) struct Marks {
-    /// By the server's endpoint, among the rest.
-    made_ns: HashMap<(Instance, Kind, Endpoint, Name), i64>,
+    /// The first and the latest of a run of marks, by the server's endpoint among the rest.
+    made_ns: HashMap<(Instance, Kind, Endpoint, Name), [i64; 2]>,
 }
 
 impl Marks {
-    /// False if a like one is recent.
+    /// False if a like one is recent. One that turns out to be due before all others is for calls that those leave out.
     pub fn admit(&mut self, span: &Span) -> bool {
         let server = if span.kind == Kind::Server { span.local } else { span.peer };
         let key = (span.instance, span.kind, server, span.method);
         let has_room = self.made_ns.len() < RECENT_MAX;
-        let is_due = self.made_ns.get(&key).map_or(has_room, |made_ns| span.last_ns() - made_ns >= PERIOD_NS);
+        let (at_ns, made_ns) = (span.last_ns(), self.made_ns.get(&key).copied());
+        let is_due =
+            made_ns.map_or(has_room, |[first_ns, latest_ns]| at_ns < first_ns || at_ns - latest_ns >= PERIOD_NS);
         if is_due {
-            self.made_ns.insert(key, span.last_ns());
+            let [first_ns, latest_ns] = made_ns.unwrap_or([at_ns; 2]);
+            self.made_ns.insert(key, [first_ns.min(at_ns), latest_ns.max(at_ns)]);
         }
         is_due
     }
 
     pub fn forget_old(&mut self, now_ns: i64) {
-        self.made_ns.retain(|_, made_ns| now_ns - *made_ns < PERIOD_NS);
+        self.made_ns.retain(|_, [_, latest_ns]| now_ns - *latest_ns < PERIOD_NS);
     }
 }

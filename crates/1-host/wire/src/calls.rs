@@ -62,6 +62,8 @@ pub(crate) struct Calls<'a> {
     pub blank_request: Option<(Position, u32)>,
     /// The chunk may hold a call that gets no span, or a wrong one.
     pub has_unread: bool,
+    /// The start of the first call that it has shown to be unreadable, and that has no span after all.
+    pub unread_since: Option<Position>,
     /// How many calls the chunk has ended.
     pub finished: u8,
 }

@@ -83,6 +83,11 @@ impl Initiative {
         self.silence_ns[Role::Server as usize] > FOLLOWING_RATIO * self.silence_ns[Role::Client as usize]
     }
 
+    /// Whether the client's latest turn began as its last one did.
+    pub fn is_client_repeating(&self) -> bool {
+        self.alike_turns > 0
+    }
+
     /// For how many turns a client that has never done more than follow has repeated itself.
     pub fn echoes(&self) -> u8 {
         if self.is_client_following() && !self.has_client_led { self.alike_turns } else { 0 }

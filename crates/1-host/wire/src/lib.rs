@@ -16,6 +16,7 @@ mod names;
 mod opening;
 mod pairing;
 mod parser;
+mod plain_turns;
 mod probation;
 mod protocols;
 mod queues;
@@ -25,6 +26,7 @@ mod turns;
 mod values;
 mod web;
 
+pub use crate::plain_turns::PLAIN_TURNS_MIN;
 pub use call::Call;
 pub use conversation::{Conversation, Ending, Plaintext};
 pub use findings::{Findings, LateOutcome, Losses};

@@ -8,11 +8,12 @@
 
 use std::ops::Range;
 
-use reqpath_records::{MILLISECOND_NS, Name, Unproven};
+use reqpath_records::{MILLISECOND_NS, Name, Protocol, Unproven};
 
 use crate::call::{Lapse, Stage};
 use crate::calls::{Calls, Handover, QUIET_NS};
 use crate::initiative::{Initiative, Pushers};
+use crate::plain_turns::PlainTurns;
 use crate::{Position, Role};
 
 /// Ends that take turns never talk over each other, but a TLS session ticket or a goodbye may cross a request.
@@ -25,6 +26,8 @@ pub(crate) const LAST_WORD_BYTES_MAX: usize = 8;
 
 /// The parts of one request differ in size by more than this.
 pub(crate) const ALIKE_BYTES: u64 = 4;
+/// A connection cannot pass from one request's message to another's sooner than this.
+pub(crate) const HANDOVER_NS_MIN: i64 = MILLISECOND_NS / 10;
 /// The parts of one message are most often written closer together than this.
 pub(crate) const PARTS_APART_NS: i64 = MILLISECOND_NS;
 /// A longer pause within a request may follow a message of its own, so the call may seem to begin too early.
@@ -137,11 +140,26 @@ pub(crate) struct Turns {
     /// Of those that were answered before the server first spoke unasked.
     answered_early: Sizes,
     initiative: Initiative,
+    plain_turns: PlainTurns,
+    /// The connection is one of HTTP, or of another protocol whose server only answers, and whose one-way messages are known.
+    takes_strict_turns: bool,
+    /// The server's latest packet or record was full.
+    may_answer_go_on: bool,
 }
 
 impl Turns {
     pub fn request(&mut self, method: Name, part: Part, calls: &mut Calls) {
         self.is_client_led = calls.is_client_led;
+        self.takes_strict_turns = self.is_client_led || self.always_answers || part.is_to_web_server;
+        let asking = calls.open.front_mut().filter(|call| !call.is_settling() && part.likeness != Likeness::Goodbye);
+        let pause_ns = asking.as_ref().and(self.paused_ns).map_or(0, |since_ns| part.at.time_ns - since_ns);
+        // What came before the pause may await no answer, and be another request's.
+        if let Some(call) = asking.filter(|_| pause_ns > HANDOVER_NS_MIN && !self.takes_strict_turns) {
+            call.unproven |= Unproven::PAIRING;
+        }
+        if pause_ns > PARTS_APART_NS || !calls.is_in_step {
+            self.plain_turns.restart();
+        }
         self.drop_one_way(&part, calls);
         self.see(Role::Client, part.bytes, part.at.time_ns, calls);
         if calls.open.front().is_none_or(|call| call.is_settling()) {
@@ -179,6 +197,10 @@ impl Turns {
             _ => Some((ONE_WAY_WAIT_NS, Lapse::Forgotten)),
         };
         (self.doubt, self.plain_bytes, self.was_asked) = (self.doubt_of(part, calls), 0, true);
+        // Acknowledgements take plain turns too.
+        if !(self.takes_strict_turns || (self.is_prompt(part) && self.initiative.is_client_repeating())) {
+            self.plain_turns.count(calls);
+        }
         let call = calls.begin(method, part.at);
         call.seq = self.turn_seq.unwrap_or(call.seq);
         (call.opaque, call.lapse) = (true, lapse.map(|(wait_ns, lapse)| (part.at.time_ns + wait_ns, lapse)));
@@ -203,6 +225,14 @@ impl Turns {
         !self.always_answers && part.likeness == Likeness::Request && part.plain_bytes <= ACKNOWLEDGEMENT_BYTES_MAX
     }
 
+    fn is_prompt(&self, part: &Part) -> bool {
+        part.at.time_ns - self.answered_ns < TRAILING_NS
+    }
+
+    fn may_be_pushed_to(&self, calls: &mut Calls) -> bool {
+        !self.takes_strict_turns && !self.plain_turns.are_enough(calls)
+    }
+
     fn echoes(&self) -> u8 {
         if self.is_client_led { 0 } else { self.initiative.echoes() }
     }
@@ -216,11 +246,11 @@ impl Turns {
 
     /// For one that does. A loop of calls that never rests leaves the same evidence as acknowledgements.
     fn doubt_of(&self, part: &Part, calls: &mut Calls) -> Option<Doubt> {
-        let is_in_step = calls.is_in_step;
-        let is_prompt = part.at.time_ns - self.answered_ns < TRAILING_NS;
+        let (is_in_step, is_prompt) = (calls.is_in_step, self.is_prompt(part));
         let (echoes, unanswered) = (self.echoes(), self.unanswered.as_ref().filter(|_| is_prompt));
         let is_like_pushes = !is_in_step || (echoes >= ECHOES_MIN && self.initiative.has_waited_unevenly());
         let follows_push = self.initiative.has_server_pushed && is_prompt && !self.answered_early.holds(part.bytes);
+        let follows_push = follows_push || (is_prompt && self.may_be_pushed_to(calls));
         match () {
             _ if !self.may_follow_push(part) => None,
             _ if follows_push || (echoes > 0 && is_like_pushes) => Some(Doubt::UpTo(ACKNOWLEDGEMENT_BYTES_MAX)),
@@ -295,6 +325,12 @@ impl Turns {
             }
             None => calls.breaks_silence || self.initiative.server_pause_ns(began_ns) > QUIET_NS,
         };
+        let parts_apart_ns = if self.may_answer_go_on { DOUBTED_PAUSE_NS } else { PARTS_APART_NS };
+        if self.initiative.server_pause_ns(began_ns) > parts_apart_ns && !may_be_control {
+            self.plain_turns.restart();
+        }
+        self.may_answer_go_on = bytes >= FULL_PACKET_BYTES;
+        let goes_on = calls.open.front().is_some_and(|call| call.is_settling()) && !may_be_control;
         self.see(Role::Server, bytes, now_ns, calls);
         let is_unasked = follows_silence && !may_be_control;
         if is_unasked {
@@ -303,7 +339,7 @@ impl Turns {
             calls.has_unread |= std::mem::take(&mut self.has_answered_last);
         }
         self.answered_ns = now_ns;
-        let may_push = is_unasked || is_server_a_pusher(calls);
+        let may_push = is_unasked || is_server_a_pusher(calls) || (goes_on && self.may_be_pushed_to(calls));
         self.has_answered_last |= !calls.open.is_empty();
         let Some(call) = calls.open.front_mut() else {
             // What was taken to get no answer has got one.
@@ -337,6 +373,12 @@ impl Turns {
     /// Forgets the open calls, which overlap. One that a report has listed stays.
     pub fn take_back(&mut self, calls: &mut Calls) {
         self.lose_turn();
+        let earliest = calls.probation.iter().flat_map(|held| held.finished.first()).chain(calls.open.front()).next();
+        // The capture decides whether the callers of an unknown protocol get marks.
+        let earliest = earliest.filter(|_| calls.protocol == Protocol::Tls);
+        // Only a probation has held the watermark back.
+        let since_ns = if calls.probation.is_some() { i64::MIN } else { calls.findings.reported_ns };
+        calls.unread_since = earliest.map(|call| Position { seq: call.seq, time_ns: call.start_ns.max(since_ns) });
         match calls.probation.take() {
             Some(_) => calls.open.clear(),
             None => calls.take_back(|_| true),

@@ -22,12 +22,18 @@ const PRIOR: Prior = Prior {
 };
 /// An agent's least time between two marks of one peer.
 const PERIOD_NS: i64 = SECOND_NS;
+/// A mark stands for the next period's calls. The next mark comes with an answer, or a period after its call if the
+/// agent has passed over that, and its request may have left by then.
+const SHADOW_NS: i64 = 2 * PERIOD_NS;
 /// By this long after a mark, the requests around it have mostly left.
 const SETTLED_NS: i64 = 750 * MILLISECOND_NS;
 /// With no mark for this long, all is forgotten.
 const FORGOTTEN_NS: i64 = 600 * SECOND_NS;
 const MEMORY_NS: f32 = 20.0 * SECOND_NS as f32;
 const MEMORY_MARKS: f32 = 20.0;
+/// A mark is only one of the calls that it stands for, so the first few cannot clear a method.
+const FIRST_MARKS: usize = 3;
+const FIRST_MARKS_CHANCE_MAX: f32 = 0.8;
 const MARKS_MAX: usize = 64;
 const NAMES_MAX: usize = 1024;
 
@@ -46,6 +52,8 @@ struct Service {
     marks: VecDeque<Mark>,
     /// Fading.
     count: f32,
+    /// That have had a mark.
+    periods: usize,
     /// For each mark: by how many periods it came later than it could have, which is the wait for a call.
     waits: Share,
 }
@@ -119,6 +127,7 @@ impl Blind {
             service.waits.add_fading(1.0, wait, MEMORY_MARKS);
         }
         service.count += 1.0;
+        service.periods += usize::from(service.marks.iter().all(|it| (end_ns - it.end_ns).abs() > PERIOD_NS / 2));
         service.marks.drain(..service.marks.len().saturating_sub(MARKS_MAX));
         service.marks.push_back(Mark { start_ns: clamp_time(mark.start_ns), end_ns, anchors: Some(Vec::new()) });
     }
@@ -126,10 +135,10 @@ impl Blind {
     /// That a request which is leaving made no unread call. It becomes a candidate for the marks within it.
     fn chance_of_none(&mut self, request: &Span, calls: &[Call]) -> f32 {
         let (kind, from_ns, until_ns) = (request.method, clamp_time(request.start_ns), clamp_time(request.last_ns()));
-        let (method, mut chance) = (&self.methods[&kind], 1.0);
+        let (method, mut chance) = (&self.methods[&kind], 1.0_f32);
         for service in self.services.values_mut() {
             let (calls_per_ns, mut is_shadowed) = (service.calls_per_ns(self.time_ns), false);
-            for mark in service.marks.iter_mut().filter(|it| it.start_ns <= until_ns && from_ns < it.end_ns + PERIOD_NS)
+            for mark in service.marks.iter_mut().filter(|it| it.start_ns <= until_ns && from_ns < it.end_ns + SHADOW_NS)
             {
                 is_shadowed = true;
                 if from_ns <= mark.start_ns {
@@ -140,6 +149,9 @@ impl Blind {
                     chance *= 1.0 - service.ties.explain(&[anchor], &PRIOR)[0];
                     mark.anchors.iter_mut().for_each(|anchors| anchors.push(anchor));
                 }
+            }
+            if is_shadowed && service.periods <= FIRST_MARKS {
+                chance = chance.min(FIRST_MARKS_CHANCE_MAX);
             }
             for (belief, share) in service.ties.of(kind).filter(|_| is_shadowed) {
                 chance *= 1.0 - belief * (share * calls_per_ns * self.time_ns / method.requests).min(1.0);

@@ -8,6 +8,7 @@ use reqpath_records::Span;
 use crate::abandoned::Abandoned;
 use crate::blind::Blind;
 use crate::claims::Claims;
+use crate::early_starts::EarlyStarts;
 use crate::holders::Holders;
 use crate::horizon::Horizon;
 use crate::late_calls::LateCalls;
@@ -40,6 +41,7 @@ pub struct Passes {
     pub workers: Workers,
     abandoned: Abandoned,
     blind: Blind,
+    early_starts: EarlyStarts,
     orphans: Orphans,
     pub claims: Claims,
     lone_calls: LoneCalls,
@@ -65,6 +67,7 @@ impl Passes {
         self.workers.rate(decided);
         self.abandoned.follow(finished, decided);
         self.blind.follow(spans, decided, now_ns);
+        self.early_starts.follow(spans, decided, now_ns);
         self.orphans.follow(decided, now_ns, || model.shapes.reaction.quantile_ns(0.99) as i64, robbed);
         // Polls follow their messages' ends just as late calls would, so step 1 may have linked some again.
         self.queues.free_polls(finished, fragments, first);

@@ -9,10 +9,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use reqpath_capture::Options;
 use reqpath_records::{Exchange, Kind, MILLISECOND_NS, SECOND_NS, Span};
-use reqpath_wire::UNDECIDED_NS_MAX;
+use reqpath_wire::{PLAIN_TURNS_MIN, UNDECIDED_NS_MAX};
 
 use crate::opaque::record;
-use crate::recording::{CLIENT, Flag, Found, Packet, Recording, SERVER};
+use crate::recording::{CLIENT, Connection, Flag, Found, Packet, Recording, SERVER};
 
 const MICROSECOND_NS: i64 = 1000;
 /// Of IPv4 and TCP.
@@ -48,7 +48,6 @@ struct Conversation {
     magic: [u8; 2],
     /// From a request's first packet to its answer's last.
     calls: Vec<Range<i64>>,
-    pushed_ns: Vec<i64>,
 }
 
 impl Conversation {
@@ -69,8 +68,7 @@ impl Conversation {
             looks_random,
         };
         let (recording, magic) = (Recording { step_ns: 0, ..Recording::connected() }, [0x7e, random.random()]);
-        let (calls, pushed_ns) = Default::default();
-        let mut conversation = Conversation { random, habits, recording, magic, calls, pushed_ns };
+        let mut conversation = Conversation { random, habits, recording, magic, calls: Vec::new() };
         conversation.play();
         conversation
     }
@@ -98,15 +96,6 @@ impl Conversation {
 
     fn data_packets(&self) -> Vec<&Packet> {
         self.recording.packets.iter().filter(|packet| packet.ip.len() > HEADERS_BYTES).collect()
-    }
-
-    /// When the server first broke a silence after its own bytes. Until then each push is just like an answer or its rest.
-    fn first_evident_push_ns(&self) -> Option<i64> {
-        let packets = self.data_packets();
-        let is_evident = |pair: &&[&Packet]| {
-            pair.iter().all(|it| !is_clients(it)) && pair[1].time_ns - pair[0].time_ns > 300 * MILLISECOND_NS
-        };
-        packets.windows(2).find(is_evident).map(|pair| pair[1].time_ns)
     }
 
     /// What follows it may be read anew.
@@ -168,8 +157,7 @@ impl Conversation {
     }
 
     fn push(&mut self, acknowledgement_bytes: Option<usize>) {
-        let pushed_ns = self.say_any(SERVER, 200..2000);
-        self.pushed_ns.push(pushed_ns);
+        self.say_any(SERVER, 200..2000);
         if let Some(bytes) = acknowledgement_bytes {
             self.pause_about(150);
             self.say(CLIENT, bytes);
@@ -214,8 +202,6 @@ struct Tally {
     marks: usize,
     /// Spans that are no call's, and claim to be with no mark beside them.
     false_spans: usize,
-    /// Those of them that a push has made, before the server was seen to speak unasked.
-    early_pushes: usize,
 }
 
 impl Tally {
@@ -237,15 +223,6 @@ impl Tally {
         let is_true = |span: &Span, call: &Range<i64>| {
             (span.start_ns - call.start).abs() <= TOLERANCE_NS && span.end_ns == Some(call.end)
         };
-        let evident_ns = conversation.first_evident_push_ns();
-        let is_early = |span: &Span| {
-            let holds_push = conversation.pushed_ns.iter().any(|ns| (span.start_ns..=span.last_ns()).contains(ns));
-            // The last acknowledgement awaits the next push.
-            let follows_push = |ns: &i64| (0..TOLERANCE_NS).contains(&(span.start_ns - ns));
-            let is_last = span.end_ns.is_none() && conversation.pushed_ns.last().is_some_and(follows_push);
-            (holds_push || (is_last && !conversation.habits.only_subscribes))
-                && evident_ns.is_none_or(|pushed_ns| span.start_ns < pushed_ns)
-        };
         for call in &conversation.calls {
             let mut near = spans.iter().filter(|span| {
                 span.start_ns <= call.end && call.start <= span.last_ns().max(span.start_ns + TOLERANCE_NS)
@@ -253,9 +230,7 @@ impl Tally {
             let span = spans.iter().find(|span| is_true(span, call));
             self.spanned += usize::from(span.is_some());
             self.proved += usize::from(span.is_some_and(|span| span.facts.unproven.is_empty()));
-            let is_shown = span.is_some()
-                || is_marked(call.clone())
-                || near.any(|it| !it.facts.unproven.is_empty() || is_early(it));
+            let is_shown = span.is_some() || is_marked(call.clone()) || near.any(|it| !it.facts.unproven.is_empty());
             self.silent += usize::from(!is_shown);
             if !is_shown {
                 conversation.show("silent", call.clone(), &found);
@@ -265,10 +240,8 @@ impl Tally {
             let is_false = !conversation.calls.iter().any(|call| is_true(span, call));
             // The sign that an answer has gone on comes only with its rest.
             if is_false && !is_marked(span.start_ns..span.last_ns() + 100 * MILLISECOND_NS) {
-                if !is_early(span) {
-                    conversation.show("false", span.start_ns..span.last_ns(), &found);
-                }
-                *if is_early(span) { &mut self.early_pushes } else { &mut self.false_spans } += 1;
+                conversation.show("false", span.start_ns..span.last_ns(), &found);
+                self.false_spans += 1;
             }
         }
         (self.calls, self.marks) = (self.calls + conversation.calls.len(), self.marks + marks.len());
@@ -294,12 +267,42 @@ fn every_call_of_an_unknown_protocol_has_a_true_span_or_a_mark() {
     }
     println!("{tally:?}");
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    assert!(tally.proved > tally.calls * 6 / 10, "too much is in doubt: {tally:?}");
+    assert!(tally.proved > tally.calls * 35 / 100, "too much is in doubt: {tally:?}");
 }
 
 #[test]
-fn plain_turns_on_a_new_connection_leave_no_doubt() {
+fn plain_turns_on_a_new_connection_leave_no_doubt_once_its_server_has_shown_that_it_only_answers() {
     let mut tally = Tally::default();
-    seeds().for_each(|seed| tally.add(&Conversation::draw(seed, true)));
+    for seed in seeds() {
+        let mut conversation = Conversation::draw(seed, true);
+        let mut earlier = Recording::midway();
+        earlier.wait_ms(-2000).connect(Connection::new("198.18.0.1:40001", "198.18.0.2:8080"));
+        for _ in 0..PLAIN_TURNS_MIN {
+            let asked_ns = earlier.wait_ms(20).ask("What time is it now, by the server's clock?").now_ns;
+            conversation.calls.push(asked_ns..earlier.answer("Noon, or nearly").now_ns);
+        }
+        conversation.recording.packets.splice(..0, earlier.packets);
+        tally.add(&conversation);
+    }
     assert_eq!((tally.proved, tally.marks), (tally.calls, 0), "{tally:?}");
+}
+
+#[test]
+fn before_that_only_a_short_prompt_request_or_an_answer_in_parts_is_in_doubt() {
+    let mut tally = Tally::default();
+    for seed in seeds() {
+        let conversation = Conversation::draw(seed, true);
+        tally.add(&conversation);
+        let found = Found::unchecked(&conversation.recording.raw_pcap(), &Options::new("host".into())).unwrap();
+        let mut answered_ns = 0;
+        for (turn, span) in found.spans(Kind::Client).iter().enumerate() {
+            let is_prompt = span.start_ns - std::mem::replace(&mut answered_ns, span.last_ns()) < 10 * MILLISECOND_NS;
+            let may_be_pushed = (is_prompt && span.req_bytes <= 320) || span.resp_bytes > 1448;
+            // A prompt request that is like the last shows nothing.
+            let is_early = turn < usize::from(PLAIN_TURNS_MIN) + 8;
+            assert!(span.facts.unproven.is_empty() || (is_early && may_be_pushed), "seed {seed}, turn {turn}");
+        }
+    }
+    println!("{tally:?}");
+    assert_eq!((tally.spanned, tally.marks), (tally.calls, 0), "{tally:?}");
 }

@@ -302,11 +302,7 @@ impl Conversation {
     /// The caller keeps one a second of those that a process has for one server.
     fn mark_unread(&mut self, at: Position, findings: &mut Findings) {
         self.is_marked = true;
-        // Their numbers are no call's nor each other's, so that they are joined to nothing.
-        for (offset, for_client) in [(1, true), (2, false)] {
-            let mark = findings.blind_mark(at.seq.wrapping_add(offset), at.time_ns.max(findings.reported_ns));
-            findings.finished.push(Call { protocol: self.protocol, for_client, for_server: !for_client, ..mark });
-        }
+        mark_both_ends(Position { time_ns: at.time_ns.max(findings.reported_ns), ..at }, self.protocol, findings);
     }
 
     fn sniff(&mut self, from: Side, chunk: &Chunk, findings: &mut Findings) {
@@ -444,6 +440,10 @@ impl Conversation {
         if self.opening.is_none() && calls.open.is_empty() {
             self.opening = calls.opening.map(Opening::Awaited);
         }
+        if let Some(at) = calls.unread_since {
+            self.is_marked = true;
+            mark_both_ends(at, self.protocol, calls.findings);
+        }
         let Some(handover) = calls.handover else {
             if calls.has_unread {
                 self.mark_unread(chunk.start(), findings);
@@ -565,6 +565,14 @@ impl Conversation {
     }
 }
 
+fn mark_both_ends(at: Position, protocol: Protocol, findings: &mut Findings) {
+    // Their numbers are no call's nor each other's, so that they are joined to nothing.
+    for (offset, for_client) in [(1, true), (2, false)] {
+        let mark = findings.blind_mark(at.seq.wrapping_add(offset), at.time_ns);
+        findings.finished.push(Call { protocol, for_client, for_server: !for_client, ..mark });
+    }
+}
+
 fn calls_at<'a>(
     open: &'a mut VecDeque<Call>,
     probation: &'a mut Option<Box<Probation>>,
@@ -591,6 +599,7 @@ fn calls_at<'a>(
         opening: None,
         blank_request: None,
         has_unread: false,
+        unread_since: None,
         finished: 0,
     }
 }

@@ -1,8 +1,10 @@
 //! Traffic that no parser knows. It gives calls only once it has been answered and is plainly not noise.
 
+use reqpath_records::Unproven;
+
 use crate::calls::{Calls, QUIET_NS};
 use crate::protocols::tls::record_bytes;
-use crate::turns::{DOUBTED_PAUSE_NS, FULL_PACKET_BYTES, PARTS_APART_NS_MAX, Part, Reply, Turns};
+use crate::turns::{DOUBTED_PAUSE_NS, FULL_PACKET_BYTES, HANDOVER_NS_MIN, PARTS_APART_NS_MAX, Part, Reply, Turns};
 use crate::{Chunk, Position, Role};
 
 /// How much of two messages' beginnings is compared, and how much must agree for both to be requests. Headers differ
@@ -18,8 +20,8 @@ struct FirstRequest {
     bytes: u64,
     /// When its latest packet passed.
     until_ns: i64,
-    /// A pause within it may have followed a message that gets no answer.
-    has_paused: bool,
+    /// The longest pause within it, which may have followed a message that gets no answer.
+    pause_ns: i64,
 }
 
 #[derive(Default)]
@@ -29,6 +31,7 @@ pub(crate) struct UnknownProtocol {
     trusted: bool,
     /// How often the client was answered before that.
     unread_turns: u8,
+    has_server_spoken: bool,
     /// A second request was sent before the first was answered.
     overlapped: bool,
     /// A request that awaits that proof.
@@ -60,6 +63,7 @@ impl UnknownProtocol {
             self.sample(chunk.bytes);
         }
         if role == Role::Server && begins_turn {
+            self.has_server_spoken = true;
             self.has_answered_in_tls = record_bytes(chunk.bytes).is_some();
         }
         if self.overlaps(role, chunk, begins_turn) {
@@ -67,25 +71,26 @@ impl UnknownProtocol {
             self.overlapped = true;
         }
         if !self.trusted {
+            let first = FirstRequest { at: chunk.start(), bytes, until_ns: chunk.time_ns, pause_ns: 0 };
             match (role, self.unproven.take()) {
-                (Role::Client, _) if begins_turn => {
+                (Role::Client, _) if begins_turn => self.unproven = Some(first),
+                (Role::Client, Some(earlier)) if chunk.time_ns - earlier.until_ns <= PARTS_APART_NS_MAX => {
+                    let pause_ns = earlier.pause_ns.max(chunk.time_ns - earlier.until_ns);
                     self.unproven =
-                        Some(FirstRequest { at: chunk.start(), bytes, until_ns: chunk.time_ns, has_paused: false });
+                        Some(FirstRequest { at: earlier.at, bytes: earlier.bytes + bytes, pause_ns, ..first });
                 }
-                (Role::Client, request) => {
-                    // After a long pause it is a stream of messages, as a log is.
-                    let request = request.filter(|earlier| chunk.time_ns - earlier.until_ns <= PARTS_APART_NS_MAX);
-                    self.unproven = request.map(|earlier| FirstRequest {
-                        bytes: earlier.bytes + bytes,
-                        until_ns: chunk.time_ns,
-                        has_paused: earlier.has_paused || chunk.time_ns - earlier.until_ns > DOUBTED_PAUSE_NS,
-                        ..earlier
-                    });
+                // One long pause follows a message that gets no answer. With more it is a stream, as a log is.
+                (Role::Client, Some(earlier)) if self.has_server_spoken && earlier.pause_ns <= PARTS_APART_NS_MAX => {
+                    self.unproven = Some(FirstRequest { pause_ns: chunk.time_ns - earlier.until_ns, ..first });
                 }
+                (Role::Client, _) => {}
                 (Role::Server, Some(request)) if self.is_structured() => {
-                    (self.trusted, calls.has_unread) = (true, request.has_paused);
+                    (self.trusted, calls.has_unread) = (true, request.pause_ns > DOUBTED_PAUSE_NS);
                     let part = Part { may_be_last_word: false, ..Part::plain(request.at, request.bytes) };
                     self.turns.request("TCP".into(), part, calls);
+                    if let Some(call) = calls.open.back_mut().filter(|_| request.pause_ns > HANDOVER_NS_MIN) {
+                        call.unproven |= Unproven::PAIRING;
+                    }
                 }
                 (Role::Server, asked) => self.unread_turns = self.unread_turns.saturating_add(asked.is_some().into()),
             }
