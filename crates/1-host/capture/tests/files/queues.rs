@@ -353,6 +353,16 @@ fn each_record_of_a_packed_batch_has_a_span_or_is_counted() {
 }
 
 #[test]
+fn a_count_of_records_that_their_bytes_cannot_hold_opens_no_spans_for_them() {
+    for (compression, body_bytes, sends) in [(0, 41, 1), (0, 7 * 41 - 1, 1), (0, 7 * 41, 41), (4, 41, 1), (4, 82, 41)] {
+        let header = [&[0, 0, 0, 0, 2, 0, 0, 0, 0, 0, compression, 0, 0, 0, 40][..], &[0; 33], &[41]].concat();
+        let batch = kafka(&[&[0; 8], &kafka(&[&header, &vec![0; body_bytes]])]);
+        let request = kafka(&[b"\0\0\0\x02\0\0\0\x01\0\x03app\0\x01\0\0\0\x09", ONE_PARTITION, &batch]);
+        assert_eq!(recorded(&played(&[(CLIENT, &request)])), (sends, 41 - sends as u64, sends < 41));
+    }
+}
+
+#[test]
 fn a_pop_inside_a_transaction_gives_its_messages() {
     let asked = ["MULTI", "GET a", "LPOP jobs", "GET b", "LPOP events 2", "EXEC"].map(strings).concat();
     let results = format!("*4\r\n$1\r\na\r\n$1\r\nb\r\n$1\r\nc\r\n{}", strings("d e"));

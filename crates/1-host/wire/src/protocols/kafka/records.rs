@@ -12,6 +12,10 @@ pub(super) const START_BYTES: u64 = 23;
 const HEADER_BYTES: u64 = 61;
 /// A larger batch is bulk data, which no request waits for record by record. Only its first record gets a span.
 const RECORDS_MAX: u64 = 500;
+/// A length, attributes, two deltas, and the lengths of a key, a value and the headers.
+const RECORD_BYTES_MIN: u64 = 7;
+/// A batch that is packed more tightly holds little but its records' offsets, and is bulk data too.
+const PACKED_RECORD_BYTES_MIN: u64 = 2;
 const UNPACKED_BYTES_MAX: usize = 1 << 20;
 const UNPACKED_FACTOR_MAX: usize = 256;
 const LINGER_US_MAX: i32 = 2_000_000;
@@ -77,8 +81,10 @@ impl Batch {
             (batch.stamp, batch.checksum) = (stamp, (producer == NO_PRODUCER).then_some(checksum));
             (batch.is_control, batch.compression) = (attributes & CONTROL != 0, Some(attributes & COMPRESSION));
             (batch.records, batch.transactor) = (records, (attributes & TRANSACTIONAL != 0).then_some(producer));
-            // A bare count must not cost memory. No packing leaves less than a byte of a record's own offset.
-            if records <= RECORDS_MAX && head.wait_for(records.min(length))?.len() as u64 >= records {
+            // A bare count must not cost memory, so the bytes that such records take must be in view.
+            let record_bytes = if batch.compression == Some(0) { RECORD_BYTES_MIN } else { PACKED_RECORD_BYTES_MIN };
+            let least = HEADER_BYTES + records * record_bytes;
+            if records <= RECORDS_MAX && head.wait_for(least.min(length))?.len() as u64 >= least {
                 (batch.messages, batch.is_dense) = (records, last_delta + 1 == records);
             }
         }
