@@ -202,6 +202,7 @@ impl Evidence {
         let recovery = match () {
             () if now.amount >= FEW && is_above(LIKELY, limit) => Recovery::Harmed,
             () if ill == Ill::Slow && is_above(LIKELY, bound) => Recovery::Raised,
+            () if self.has_slow_rest(harmed, &change) => Recovery::Raised,
             () if is_above(HINT, limit) || ill != Ill::Slow && now.amount >= MANY && now.rate() >= limit => {
                 Recovery::Raised
             }
@@ -238,6 +239,25 @@ impl Evidence {
         Reading { recovery, hot, is_anothers, rest: has_eased.then_some(rest), bound }
     }
 
+    /// Whether a culprit's own time is still raised by a few slow requests. They hardly move a mean, and may all fall short of
+    /// the class of stalls that the incident keeps, so every bucket of the tail is held against the time before it.
+    fn has_slow_rest(&self, &Harmed { ref indicator, usual, risen_to, .. }: &Harmed, own_time: &Change) -> bool {
+        let Indicator { subject: Subject::Culprit(name, Some(method)), ill: Ill::Slow } = indicator else {
+            return false;
+        };
+        let (each_ns, contrast) = (risen_to - usual, self.timeline.against_the_past());
+        let mut series = self.party_named(name).into_iter().flat_map(|party| self.series_of(party, Ill::Slow));
+        let has_more_stalls = |series: &Series| {
+            (0..series.over(contrast.hot).tail.len()).any(|bucket| {
+                let stalls = series.ratio(|it| it.reaching(bucket), |it| it.spans).rise(contrast);
+                stalls.now.amount >= FEW && stalls.rose(DOUBLED, HINT)
+            })
+        };
+        own_time.factor() >= NUDGED
+            && own_time.excess() >= FEW * each_ns.max(NOTICED_NS)
+            && series.find(|it| it.method == *method).is_some_and(has_more_stalls)
+    }
+
     /// Whether it is an entry's time, and most of its requests fail. They may be quick because they skip the culprit.
     fn is_cut_short(&self, Indicator { subject, ill }: &Indicator) -> bool {
         let (&Subject::Entry(service, method), Ill::Slow | Ill::Stalled(_)) = (subject, ill) else { return false };
@@ -263,7 +283,7 @@ impl Evidence {
         method.map_or(own, |_| own.min(of_method.filter_map(|it| it.held_up(&self.timeline)).sum()))
     }
 
-    fn entries_reaching(&self, party: Party) -> Vec<(Name, &Series)> {
+    pub(crate) fn entries_reaching(&self, party: Party) -> Vec<(Name, &Series)> {
         let callers = self.callers_of(party);
         let leads_there = |it: Party| it == party || it.service().is_some_and(|it| callers.contains(&it));
         let entries = self.entries().filter(|&(service, _, series)| {

@@ -3,7 +3,7 @@
 //! Harm that is new comes before any that was always there, so a service that always fails a little does not hide the one
 //! that broke a minute ago. The first party is as sure as its share of all harm is large.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use reqpath_records::{MILLISECOND_NS, Name};
 use reqpath_store::figures::Accusation;
@@ -142,6 +142,10 @@ impl Case<'_> {
         for harm in ranking.iter_mut().filter(|harm| self.company(harm).is_some()) {
             harm.culprit.doubt(Doubt::InCompany);
         }
+        let rivals = Vec::from_iter(ranking.iter().map(|harm| self.second_fault(harm, &findings)));
+        for (harm, rival) in ranking.iter_mut().zip(rivals) {
+            rival.into_iter().for_each(|it| harm.culprit.doubt(Doubt::Beside(it)));
+        }
         if let Some(first) = ranking.first_mut() {
             let share = weights[&first.culprit.party] / weights.values().sum::<f64>();
             weights.remove(&first.culprit.party);
@@ -150,6 +154,28 @@ impl Case<'_> {
             }
         }
         ranking
+    }
+
+    /// Another party with a fault of its own on the same routes and at the same time, if the harmed traces do not bear this
+    /// culprit out by themselves. Every other proof takes the harm to have one cause.
+    fn second_fault(&self, harm: &Harm, findings: &[&Harm]) -> Option<Party> {
+        let Harm { culprit, unmet, .. } = harm;
+        let is_inferred = unmet.is_some_and(|(share, _)| share > 1.0 - SURE_FROM)
+            || matches!(culprit.fault, Fault::Gone | Fault::Floods);
+        let spell = harm.spell.filter(|_| is_inferred && culprit.is_sure())?.since_onset();
+        let routes =
+            |party| BTreeSet::from_iter(self.fleet.entries_reaching(party).iter().map(|it| (it.0, it.1.method)));
+        let own_routes = routes(culprit.party);
+        let others = findings.iter().filter(|other| {
+            // A little of a trouble always stays with the services that pass it on.
+            let is_echo = culprit.has_passed(other.culprit.party) && other.weight() < SLIGHT * harm.weight();
+            other.culprit.party != culprit.party
+                && other.culprit.is_sure()
+                && !is_echo
+                && !(other.hot() & spell.hot).is_empty()
+                && !routes(other.culprit.party).is_disjoint(&own_routes)
+        });
+        largest(others, |it| it.weight()).map(|it| it.culprit.party)
     }
 
     /// What a slowdown adds to the period's requests, or would if it had lasted throughout and is not over.

@@ -28,6 +28,8 @@ pub(super) struct Vigil {
     clear_since_ms: i64,
     /// The same without the harm of its entries, which may be another's.
     culprit_clear_since_ms: i64,
+    /// The same for the harm that it was accused of, if this watch has seen that.
+    accused_until_ms: Option<i64>,
     /// Since when another service has clearly been accused at every look.
     rival_since_ms: Option<i64>,
     /// When its harm ended, if it waits only for enough requests to prove that.
@@ -107,6 +109,7 @@ impl Vigil {
             harmed_until_ms: now_ms,
             clear_since_ms: now_ms,
             culprit_clear_since_ms: now_ms,
+            accused_until_ms: None,
             rival_since_ms: None,
             abated_ms: None,
         }
@@ -142,6 +145,7 @@ impl Vigil {
             let at_culprit = figures.iter().filter(|it| !is_at_entry(it.0)).filter_map(|(_, check)| check.last_hot);
             let at_culprit = at_culprit.map(|step| step.until_ms).max().max(accused);
             self.culprit_clear_since_ms = at_culprit.map_or(self.culprit_clear_since_ms, |it| it.min(now_ms));
+            self.accused_until_ms = self.accused_until_ms.max(accused);
             self.seen_ms = now_ms;
             let mut charge = declared.clone();
             for harmed in &mut charge.harmed {
@@ -173,6 +177,9 @@ impl Vigil {
         let is_warned = warnings.iter().any(|(_, check)| check.recovery >= Recovery::Raised);
         let (after_ms, reason) =
             if is_warned { (after_ms.max(UNSEEN_FOR_MS[0]), EndReason::NoLongerSeen) } else { (after_ms, reason) };
+        // A rest that was too faint to accuse anyone can pause for half a minute by chance.
+        let had_rest = self.accused_until_ms.is_some_and(|it| self.culprit_clear_since_ms > it + GRAIN_MS);
+        let after_ms = if had_rest { after_ms.max(UNSEEN_FOR_MS[0]) } else { after_ms };
         let bound = figures.iter().filter_map(|(_, check)| check.bound).reduce(f64::min);
         let bound = bound.filter(|&share| share >= TOLD_BOUND_MIN);
         (now_ms - self.seen_ms >= after_ms)

@@ -52,15 +52,16 @@ impl Stalls {
             times_ns.iter().filter(was_held).filter(|it| has_met([from_ns, end_ns], **it)).count()
         };
         let (all, largest) = (times_ns.len() as f64, times_ns.iter().map(met).max().unwrap_or(0) as f64);
-        let others = Change { now: Sample::count(all - largest, self.change.now.exposure), ..self.change };
+        // A long request must not hide the short pauses that came and went while it was open.
+        times_ns.sort_unstable_by_key(|&first| busy_until_ns(first));
+        times_ns.dedup_by(|request, first| has_met(*first, *request));
+        let outside = (all - largest).max(times_ns.len() as f64 - 1.0);
+        let others = Change { now: Sample::count(outside, self.change.now.exposure), ..self.change };
         let is_unheard_of = others.usual.amount == 0.0 && self.from_ns >= SECOND_NS as f64;
         let deviations = if largest >= HALF * (all - others.expected()) { LIKELY } else { HINT };
         if !is_unheard_of && !others.rose(1.0, deviations) {
             return false;
         }
-        // A long request must not hide the short pauses that came and went while it was open.
-        times_ns.sort_unstable_by_key(|&first| busy_until_ns(first));
-        times_ns.dedup_by(|request, first| has_met(*first, *request));
         times_ns.len()
             >= match self.from_ns {
                 ns if ns >= SECOND_NS as f64 => 2,

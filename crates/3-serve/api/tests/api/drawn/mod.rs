@@ -388,18 +388,21 @@ async fn calls_that_are_as_many_as_long_before_a_gap_are_no_flood() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "calm during harm")]
-async fn known_issue_a_rare_routes_slow_requests_withhold_the_all_clear_beside_a_few_hangs() {
+async fn a_rare_routes_slow_requests_withhold_the_all_clear_beside_a_few_hangs() {
     assert_none("calm during harm", &[980_210]).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "early ends")]
-async fn known_issue_a_faint_rest_of_slow_requests_keeps_its_incident_beside_another_fault() {
+async fn a_faint_rest_of_slow_requests_keeps_its_incident_beside_another_fault() {
     assert_none("early ends", &[980_064, 982_293]).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn two_callers_that_break_at_once_do_not_get_their_common_callee_surely_named() {
     assert_none("sure and wrong", &[990_224]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_callee_that_refuses_a_few_calls_is_not_surely_why_its_slow_caller_holds_requests() {
+    assert_none("sure and wrong", &[1_200_263]).await;
 }
