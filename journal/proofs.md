@@ -133,6 +133,30 @@ All six failed before these changes too. **So the aim is still missed:** about o
 
 **What no record tells.** An optional callee that fails every call, just while its caller fails every request after calling it, looks like a needed one and is surely named.
 
+## The fallback beside a second fault
+
+Every proof that does not rest on the harmed traces takes the harm to have one cause. So such a culprit is now hedged while another service surely has a fault on the same route. The other breaches were traced, and only one had to do with a second fault.
+
+| Seed | Cause, traced | Change |
+| --- | --- | --- |
+| 1200263 | A slow caller held its requests before it made its calls. Its callee refused a fifth of the few that came, and passed for down and needed | The fallback |
+| 980210 | One request hung for 12 s, and the slow ones after it passed for its queue | Each separate pause counts as a request outside the largest |
+| 982293 | 3% of requests took 150 ms longer. The incident kept the stalls from 262 ms, and they took 240 | While a culprit's own time is raised, every bucket of the tail is held against the time before |
+| 980064 | Luck: a rest of 4% paused for 32 s | After a rest that accused nobody, the end takes a minute |
+| 1201808 | One fault. A breaker kept requests from an optional callee, and the entry's good figures spoke for it | No all-clear until the culprit's own figures have shown something |
+
+| 2,000 scenes from seed | Build | Sure and wrong | Calm during harm | Early ends | Late ends | Healthy and calm | Sure during harm |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1200000 | Before | 1 | 0 | 1 | 2 | 19,432 of 19,536 | 22,922 of 39,470 |
+| 1200000, not fresh | The first four changes | 0 | 0 | 1 | 2 | 19,432 of 19,536 | 22,851 of 39,470 |
+| 1300000 | The same | 0 | 0 | 0 | 2 | 17,803 of 17,856 | 22,709 of 39,648 |
+| 1400000 | The same | 0 | 0 | 0 | 3 | 19,312 of 19,392 | 22,916 of 38,859 |
+
+**The cost** is 71 sure overviews, or 0.3% of them. Incidents that end within 40 s of their harm fell from 286 to 255 of 1,739. The recorded shop keeps its 16 headlines and its one hedge; its 42 live incidents were not staged again.
+
+**What still fails.** The test also forbids late ends, so none of these runs passed it. In the three that were traced, the other fault kept harming the incident's entry, and left the records of an open breaker. Ending those would take the guess that the fallback refuses.
+And 4,000 clean scenes bound the rate of wrong answers only at about 1 in 1,300.
+
 ## Reviews of the changed tests
 
 Each was made by a model that had not written the change, by reading the diffs.

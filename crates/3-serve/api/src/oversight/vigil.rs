@@ -157,13 +157,16 @@ impl Vigil {
             return (charge != *declared).then(|| Turn::Revised(Box::new(charge)));
         }
         let has_rival = !look.is_blind && self.rival_since_ms.is_some_and(|it| now_ms - it >= GIVES_WAY_AFTER_MS);
+        // Entries are well again while a breaker keeps their requests from a callee that they can do without.
+        let of_culprit = figures.iter().filter(|it| !is_at_entry(it.0)).map(|(_, check)| check.recovery);
+        let is_untried = of_culprit.min() == Some(Recovery::Quiet);
         let (after_ms, reason) = match () {
             // A backlog has no such figures, and nor has what was never better. Another's trouble takes their all-clear away.
             () if declared.harmed.is_empty() && has_rival => (GIVES_WAY_AFTER_MS, EndReason::NoLongerSeen),
             () if declared.harmed.is_empty() && !look.is_all_clear => {
                 (UNSEEN_FOR_MS[usize::from(look.requests < MANY_REQUESTS)], EndReason::NoLongerSeen)
             }
-            () if !have_reached(Recovery::Back, &figures) || look.is_blind => {
+            () if !have_reached(Recovery::Back, &figures) || is_untried || look.is_blind => {
                 let is_cut_off =
                     has_rival && worst < Some(Recovery::Raised) && rival.is_some_and(|it| it.cuts_off(declared));
                 let is_told = is_cut_off || have_reached(Recovery::Ceased, &figures);

@@ -406,3 +406,8 @@ async fn two_callers_that_break_at_once_do_not_get_their_common_callee_surely_na
 async fn a_callee_that_refuses_a_few_calls_is_not_surely_why_its_slow_caller_holds_requests() {
     assert_none("sure and wrong", &[1_200_263]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_open_breaker_does_not_end_its_callees_incident() {
+    assert_none("early ends", &[1_201_808]).await;
+}
