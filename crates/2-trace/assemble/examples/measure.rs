@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use clap::Parser;
-use reqpath_records::{HashKey, SECOND_NS, Trace};
-use reqpath_sim::Options;
+use reqpath_records::{HashKey, Linked, SECOND_NS, Trace};
+use reqpath_sim::{Options, Window};
 
 use crate::cluster::Cluster;
 use crate::oracle::Fleet;
@@ -43,6 +43,9 @@ struct Args {
     unmonitored: f64,
     #[arg(long, default_value_t = 0)]
     dead_agents: usize,
+    /// Have the workload's incident from this second on.
+    #[arg(long)]
+    incident: Option<f64>,
     #[arg(long, default_value_t = 5)]
     members: usize,
     #[arg(long, default_value_t = 1)]
@@ -54,9 +57,27 @@ fn rename_thread(name: &str) {
     _ = std::fs::write("/proc/thread-self/comm", name);
 }
 
+/// Of all that does not depend on when the trace was sealed.
+fn digest(trace: &Trace) -> u64 {
+    let spans = Vec::from_iter(trace.spans.iter().map(|it| (it.span, it.parent, &it.inference, it.unobserved_beyond)));
+    xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&spans).expect("spans serialize"))
+}
+
 fn main() {
-    let Args { workload, seed, seconds, scale, load, prompt_agents, probes, unmonitored, dead_agents, members, shards } =
-        Args::parse();
+    let Args {
+        workload,
+        seed,
+        seconds,
+        scale,
+        load,
+        prompt_agents,
+        probes,
+        unmonitored,
+        dead_agents,
+        incident,
+        members,
+        shards,
+    } = Args::parse();
     let options = Options {
         seconds: Some(seconds),
         scale,
@@ -67,9 +88,18 @@ fn main() {
         hash_key: probes.then(|| HashKey::derive(b"measure")),
         unmonitored,
         dead_agents,
+        incident: incident.map(|from_s| Window { from_s, until_s: seconds }),
         ..Options::seeded(seed)
     };
     let mut fleet = Fleet::simulate(&workload, &options);
+    // The oracle announces open spans again at every step, and a real linker only once in a turn.
+    let mut turns = BTreeMap::new();
+    for (_, Linked { progress, still_unfinished, .. }) in &mut fleet.inputs {
+        let turn = progress.watermark_ns.div_euclid(Linked::ANNOUNCE_EVERY_NS);
+        if turns.insert(progress.host, turn) == Some(turn) {
+            *still_unfinished = Vec::new();
+        }
+    }
     let (warm_ns, end_ns) = (options.start_ns + WARM_UP_NS, options.start_ns + (seconds * 1e9) as i64);
     // The first run only leaves the allocator with touched pages, as a node that has run for a while has them.
     // Each has a thread of its own, so that a profile can tell them from each other and from the simulation.
@@ -98,6 +128,7 @@ fn main() {
         println!("{name}: {} of {} ({:.4}%)", share.hits, share.of, share.percent());
     }
     println!("faults: {:?}", report.faults);
+    println!("digest of trees: {:016x}", cluster.sealed.iter().map(digest).fold(0, u64::wrapping_add));
 
     let rooted = fleet.by_root(&cluster.sealed);
     for (name, lost_records) in [("all records shipped", false), ("some records lost or unmonitored", true)] {
