@@ -31,6 +31,16 @@ the benchmark's limits on time. The new build was a test build, with assertions,
 
 The changes were not measured one by one.
 
+Then with forced moves: `--scale 0.02`, five seeds, and `DRAIN=16..40`, which drained a node every 3 s and moved about 30 of the 48 hosts each time. The machine was too busy for the limits on time, also with one node.
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| Failures | 7,410 | 7,693 | 7,582 | 7,345 | 7,554 |
+| That cannot have begun where searches say, on one node | 0 | 0 | 2 | 1 | 2 |
+| The same on three, with moves | 0 | 0 | 2 | 1 | 2 |
+
+Of the samples with moves, all 3,570 sure first failures were right. Four unsure ones of 3,917 named the wrong service, against none of 3,766 in other samples on one node.
+
 ## Formats
 
 No form here needs a feature level. A receipt's section may now end in tagged parts, and saved models in the flows' with a version of their own. `0bafb08d` reads both up to where it knows them, and skips the rest.
