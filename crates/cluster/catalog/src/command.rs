@@ -187,6 +187,22 @@ pub struct Progress {
     pub long_gone: Vec<Name>,
     #[serde(default)]
     pub quiet: Vec<(Name, QuietStream)>,
+    /// From level 5, as are the fields below. The books that the checkpoint leaves out, and the blob if it is new.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dormant: Option<DormantBooks>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub new_dormant: Option<NewBlob>,
+    /// In order: the groups of whose spans it holds the only copy. `None` stands for all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holds_spans_of: Option<Vec<Group>>,
+}
+
+/// A blob in the form of a checkpoint, with the books of hosts that have long been silent. Many checkpoints share it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DormantBooks {
+    pub blob: reqpath_blobs::BlobId,
+    pub head_start: u32,
+    pub head_end: u32,
 }
 
 /// How far a stream had come when its agent fell quiet. If the checkpoint is lost, no pack is left to tell.

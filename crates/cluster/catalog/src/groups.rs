@@ -9,7 +9,7 @@ use reqpath_blobs::BlobId;
 use reqpath_records::{Name, Seat};
 use serde::{Deserialize, Serialize};
 
-use crate::{Cost, Feed, Moment, Progress};
+use crate::{Cost, DormantBooks, Feed, Moment, Progress};
 
 const GROUPS: u16 = 4096;
 
@@ -63,6 +63,9 @@ pub struct Resume {
     oldest_position: u64,
     /// The seats to which the entries since then are addressed.
     pub readers: Vec<Seat>,
+    /// The packs and the traces have every span that the checkpoint has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_replaceable: bool,
 }
 
 /// What is known of a group at its positions.
@@ -74,22 +77,38 @@ pub enum Start {
         blob: BlobId,
         head_start: u32,
         head_end: u32,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        dormant: Option<DormantBooks>,
     },
     /// Its checkpoint was written off. Its hosts' ordinals go on from here, beyond any that they had.
-    Loss {
-        next_ordinal: u64,
-    },
+    Loss { next_ordinal: u64 },
 }
 
 impl Default for Groups {
     fn default() -> Self {
         let (owner, position) = (Seat::default(), Feed::FIRST_POSITION);
         let (start, readers) = (Start::Beginning, vec![owner]);
-        let resume =
-            Resume { start, packs_position: position, receipts_position: position, oldest_position: 0, readers };
+        let resume = Resume {
+            start,
+            packs_position: position,
+            receipts_position: position,
+            oldest_position: 0,
+            readers,
+            is_replaceable: false,
+        };
         let (heir, lenders, cost) = Default::default();
         let holding = Holding { owner, tenure: 0, since_position: position, heir, lenders, resume, cost };
         Groups { holdings: vec![holding; GROUPS.into()], epoch: 0, changes: 0 }
+    }
+}
+
+impl Start {
+    pub(crate) fn blobs(&self) -> impl Iterator<Item = BlobId> + use<> {
+        let blobs = match *self {
+            Start::Checkpoint { blob, dormant, .. } => [Some(blob), dormant.map(|it| it.blob)],
+            _ => [None; 2],
+        };
+        blobs.into_iter().flatten()
     }
 }
 
@@ -106,6 +125,10 @@ impl Resume {
 }
 
 impl Holding {
+    pub(crate) fn needs(&self, blob: BlobId) -> bool {
+        self.resume.start.blobs().any(|it| it == blob)
+    }
+
     /// The seats that need the receipts for its hosts.
     pub fn keepers(&self) -> impl Iterator<Item = Seat> {
         self.lenders.iter().copied().filter(|&lender| lender != self.owner).chain([self.owner])
@@ -159,8 +182,16 @@ impl Groups {
     pub(crate) fn record(&mut self, seat: Seat, blob: BlobId, progress: &Progress, keeps: &[Group], position: u64) {
         let &Progress { head: Range { start: head_start, end: head_end }, packs_position, receipts_position, .. } =
             progress;
-        let (start, oldest_position) = (Start::Checkpoint { blob, head_start, head_end }, progress.oldest_position);
-        let resume = Resume { start, packs_position, receipts_position, oldest_position, readers: vec![seat] };
+        let (start, oldest_position) =
+            (Start::Checkpoint { blob, head_start, head_end, dormant: progress.dormant }, progress.oldest_position);
+        let resume = Resume {
+            start,
+            packs_position,
+            receipts_position,
+            oldest_position,
+            readers: vec![seat],
+            is_replaceable: false,
+        };
         let is_handed_over = |group| progress.handed_over.binary_search(&group).is_ok();
         for (group, holding) in Group::all().zip(&mut self.holdings).filter(|(_, it)| it.lenders.contains(&seat)) {
             holding.lenders.retain(|&lender| lender != seat || keeps.contains(&group) || is_handed_over(group));
@@ -171,6 +202,8 @@ impl Groups {
                 continue;
             }
             holding.resume.clone_from(&resume);
+            holding.resume.is_replaceable =
+                progress.holds_spans_of.as_ref().is_some_and(|it| it.binary_search(&group).is_err());
             holding.cost = cost;
             if let Some(heir) = holding.heir.filter(|_| is_handed_over(group)) {
                 holding.lenders.extend(Some(seat).filter(|seat| !holding.lenders.contains(seat)));
@@ -181,9 +214,8 @@ impl Groups {
 
     /// The batches that the checkpoint named are still in the feed, and are read again under new ordinals. Lenders go by
     /// the old ones, so where there are any, what came before the present owner is given up.
-    pub(crate) fn write_off(&mut self, lost: BlobId, now: Moment) {
-        let is_lost = |start: &Start| matches!(*start, Start::Checkpoint { blob, .. } if blob == lost);
-        for holding in self.holdings.iter_mut().filter(|holding| is_lost(&holding.resume.start)) {
+    pub(crate) fn write_off(&mut self, is_lost: impl Fn(&Holding) -> bool, now: Moment) {
+        for holding in self.holdings.iter_mut().filter(|holding| is_lost(holding)) {
             let resume = &mut holding.resume;
             let position = match holding.lenders.is_empty() {
                 true => resume.oldest_position.max(Feed::FIRST_POSITION),
@@ -201,9 +233,6 @@ impl Groups {
     }
 
     pub(crate) fn needs(&self) -> impl Iterator<Item = BlobId> {
-        self.holdings.iter().filter_map(|holding| match holding.resume.start {
-            Start::Checkpoint { blob, .. } => Some(blob),
-            _ => None,
-        })
+        self.holdings.iter().flat_map(|holding| holding.resume.start.blobs())
     }
 }

@@ -30,7 +30,9 @@ mod wall_times;
 mod withheld;
 mod write_off;
 
-pub use command::{Command, Decision, Join, Progress, Pulse, QuietStream, Rejection, Reply, Seal, Standing};
+pub use command::{
+    Command, Decision, DormantBooks, Join, Progress, Pulse, QuietStream, Rejection, Reply, Seal, Standing,
+};
 pub use controller::Controller;
 pub use cost::Cost;
 pub use feed::{Feed, FeedEntry, FeedItem};

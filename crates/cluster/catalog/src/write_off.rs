@@ -8,11 +8,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::{MISSING, WRITTEN_OFF, add_count, take_count};
 use crate::migration::Released;
-use crate::{Intake, Rejection, Start, State};
+use crate::{Holding, Intake, Rejection, State};
 
 /// A checkpoint with no copy left keeps its hosts waiting and the whole feed on the disks. Packs and traces can nearly
 /// replace it, so it is waited for only this long, in case a node that was taken for dead brings it back.
 const CHECKPOINT_WAIT_NS: i64 = 600 * SECOND_NS;
+/// A group whose spans are all in packs or traces too loses only what can be worked out again. An owner that is alive has
+/// written its next checkpoint by then, and an operator who has just lost disks has had a look.
+const REPLACEABLE_WAIT_NS: i64 = 45 * SECOND_NS;
 
 /// In spans. Which hosts they came from was known only to the lost blobs.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -93,21 +96,32 @@ impl State {
 
     fn write_off_blob(&mut self, blob: BlobId) {
         self.feed.write_off(blob);
-        self.groups.write_off(blob, self.now);
+        self.groups.write_off(|holding| holding.needs(blob), self.now);
         self.blobs.release(blob);
         self.written_off.has_pending_spans = true;
     }
 
     /// Only where that gives up no span of which a copy is left, as it would during a loan.
     pub(crate) fn replace_lost_checkpoints(&mut self) {
-        let is_old = |at| self.feed.get(at).is_some_and(|it| self.now.uptime_ns - it.at.uptime_ns > CHECKPOINT_WAIT_NS);
-        let is_overdue = |&checkpoint: &BlobId| {
-            let mut holdings = self.groups.iter().map(|(_, holding)| holding);
-            let needs = |start: &Start| matches!(*start, Start::Checkpoint { blob, .. } if blob == checkpoint);
-            holdings.all(|it| !needs(&it.resume.start) || it.lenders.is_empty() && is_old(it.resume.packs_position))
+        let is_older = |holding: &Holding, wait_ns: i64| {
+            let entry = self.feed.get(holding.resume.packs_position).filter(|_| holding.lenders.is_empty());
+            entry.is_some_and(|it| self.now.uptime_ns - it.at.uptime_ns > wait_ns)
         };
-        let lost = self.checkpoints.iter().copied().filter(|&blob| self.blobs.is_lost(blob));
-        Vec::from_iter(lost.filter(is_overdue)).into_iter().for_each(|blob| self.write_off_blob(blob));
+        let lost = Vec::from_iter(self.checkpoints.iter().copied().filter(|&blob| self.blobs.is_lost(blob)));
+        let is_overdue =
+            |&blob: &BlobId| self.groups.iter().all(|(_, it)| !it.needs(blob) || is_older(it, CHECKPOINT_WAIT_NS));
+        let overdue = Vec::from_iter(lost.iter().copied().filter(is_overdue));
+        // Without some of those packs or traces it would give spans up.
+        if lost.len() > overdue.len() && self.blobs.lost(BlobId::default()).all(|(blob, _)| lost.contains(&blob)) {
+            let is_replaced = |holding: &Holding| {
+                holding.resume.is_replaceable
+                    && lost.iter().any(|&it| holding.needs(it))
+                    && is_older(holding, REPLACEABLE_WAIT_NS)
+            };
+            self.written_off.has_pending_spans |= self.groups.iter().any(|(_, holding)| is_replaced(holding));
+            self.groups.write_off(is_replaced, self.now);
+        }
+        overdue.into_iter().for_each(|blob| self.write_off_blob(blob));
     }
 
     /// `None` if no segment is lost.

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use reqpath_catalog::{Arrival, FeedEntry, Group, Holding, Resume, Start, State};
+use reqpath_catalog::{Arrival, DormantBooks, FeedEntry, Group, Holding, Resume, Start, State};
 use reqpath_records::{Name, SECOND_NS, Seat};
 
 use super::{Book, Books, Holder, Kept, Read, read_packs, read_receipts, released, saved};
 use crate::Context;
-use crate::fetch::fetch_all;
+use crate::fetch::{Piece, fetch_all};
 use crate::receipt::Section;
 use crate::roll::Roll;
 
@@ -51,8 +51,10 @@ pub(crate) async fn load<H: Holder>(context: &Context, resume: &Resume, groups: 
     let since_position = context.catalog.read(since).unwrap_or_default();
     let unusable = &entries[..entries.partition_point(|entry| entry.position < since_position)];
     books.receipts_position += unusable.len() as u64;
-    let lost_pack_ns = books.catch_up(context, &entries, &resume.readers).await?;
     let first_ns = entries.first().map_or(context.catalog.now_ns(), |first| first.at.time_ns);
+    // The horizon has gone on without them, and by that their agents would seem to have been late.
+    books.hosts.values_mut().for_each(|book| book.former_horizon_ns = Some(first_ns));
+    let lost_pack_ns = books.catch_up(context, &entries, &resume.readers).await?;
     let unknown_until_ns = lost_pack_ns.unwrap_or(first_ns);
     books.do_without(context, unusable, REPEATED_WITHIN_NS, Some(unknown_until_ns), |_| true).await?;
     for book in books.hosts.values_mut() {
@@ -94,16 +96,11 @@ async fn load_checkpoint<H: Holder>(context: &Context, resume: &Resume, groups: 
     });
     match &resume.start {
         Start::Beginning => released::load(context, &mut books).await?,
-        Start::Checkpoint { blob, head_start, head_end } => {
-            let lost = "the checkpoint was written off";
-            let head = fetch_all(context, &[(*blob, *head_start..*head_end)]).await?.remove(0).context(lost)?;
-            let head = saved::Head::decode(&head)?;
-            books.lore = Some((*blob, head.lore.clone()));
-            let parts = head.parts.iter().filter(|(group, _)| books.groups.contains_key(group)).cloned();
-            let (groups, pieces): (Vec<_>, Vec<_>) = parts.map(|(group, bytes)| (group, (*blob, bytes))).unzip();
-            for (group, part) in groups.into_iter().zip(fetch_all(context, &pieces).await?) {
-                books.decode_part(&head, group, &part.context(lost)?)?;
+        &Start::Checkpoint { blob, head_start, head_end, dormant } => {
+            if let Some(DormantBooks { blob, head_start, head_end }) = dormant {
+                read_parts(context, (blob, head_start..head_end), &mut books).await?;
             }
+            books.lore = Some((blob, read_parts(context, (blob, head_start..head_end), &mut books).await?.lore));
         }
         &Start::Loss { next_ordinal } => context.catalog.read(|state| {
             let hosts = state.hosts.iter().filter(|&(name, _)| books.groups.contains_key(&Group::of(name)));
@@ -115,6 +112,18 @@ async fn load_checkpoint<H: Holder>(context: &Context, resume: &Resume, groups: 
         }),
     }
     Ok(books)
+}
+
+/// Adds what the blob with this head has of the books' groups.
+async fn read_parts(context: &Context, head: Piece, books: &mut Books<impl Holder>) -> Result<saved::Head> {
+    let (blob, lost) = (head.0, "the checkpoint was written off");
+    let head = saved::Head::decode(&fetch_all(context, &[head]).await?.remove(0).context(lost)?)?;
+    let parts = head.parts.iter().filter(|(group, _)| books.groups.contains_key(group)).cloned();
+    let (groups, pieces): (Vec<_>, Vec<_>) = parts.map(|(group, bytes)| (group, (blob, bytes))).unzip();
+    for (group, part) in groups.into_iter().zip(fetch_all(context, &pieces).await?) {
+        books.decode_part(&head, group, &part.context(lost)?)?;
+    }
+    Ok(head)
 }
 
 /// Each with the pack's position. A stream's next report tells how many ordinals a lost pack took, but a new stream's

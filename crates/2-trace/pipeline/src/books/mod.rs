@@ -7,6 +7,7 @@ mod ahead;
 mod book;
 mod capture_losses;
 mod copies;
+mod dormant;
 mod doubt;
 mod former_clocks;
 mod given_up;
@@ -30,11 +31,13 @@ use rustc_hash::FxHashMap;
 
 use self::book::Entered;
 pub(crate) use self::book::{Book, Loan, Marks, Stored};
+use self::dormant::Dormant;
 use self::doubt::Doubt;
 pub(crate) use self::former_clocks::{BATCH_GAP_NS_MAX, Dated};
 pub(crate) use self::load::{load, load_accounts, resumes};
 pub(crate) use self::read::{Read, read_packs, read_receipts};
 pub(crate) use self::recount::{Identity, Sealed, identity, sealed_between, sealed_from_snapshot};
+pub(crate) use self::saved::Saved;
 pub(crate) use self::suspects::{Fork, Period, Suspects};
 use crate::Context;
 use crate::fetch::Piece;
@@ -69,6 +72,7 @@ pub(crate) struct Books<H> {
     pub saved_horizon_ns: Option<i64>,
     /// Of hosts that were handed over, and whose traces this seat may yet seal.
     pub lent_doubts: FxHashMap<Name, Doubt>,
+    pub dormant: Dormant,
     /// Where the checkpoint that these were loaded from has its assembler's lore.
     pub lore: Option<Piece>,
     /// Of the batches that have come during their groups' tenures, until the seat takes these away.
@@ -139,6 +143,7 @@ impl<H: Holder> Books<H> {
                     for arrival in content.into_iter().flatten() {
                         let Some(kept) = self.groups.get(&Group::of(arrival.host)) else { continue };
                         let book = &mut **self.hosts.entry(arrival.host).or_default();
+                        self.dormant.note_change(arrival.host);
                         book.hear(arrival, entered);
                         let served = std::mem::take(&mut book.served);
                         if position >= kept.counts_from {
@@ -153,14 +158,19 @@ impl<H: Holder> Books<H> {
                     waiting.for_each(|book| book.heard.uptime_ns = at.uptime_ns);
                 }
                 FeedItem::Delayed { hosts } => {
+                    hosts.iter().for_each(|&host| self.dormant.note_change(host));
                     hosts.iter().for_each(|&host| _ = self.hosts.entry(host).and_modify(|book| book.note_delay(at)));
                 }
                 FeedItem::Outage => {
+                    self.dormant.note_change_of_all();
                     for book in self.hosts.values_mut() {
                         book.doubt = Doubt::after_outage(&book.account, book.next_ordinal);
                     }
                 }
-                FeedItem::Retired(host) => self.hosts.get_mut(host).into_iter().for_each(|it| it.retire(at)),
+                FeedItem::Retired(host) => {
+                    self.dormant.note_change(*host);
+                    self.hosts.get_mut(host).into_iter().for_each(|it| it.retire(at));
+                }
                 FeedItem::Forgotten(host) => self.forget(*host, at),
                 FeedItem::Receipt { .. } => {}
             }
@@ -179,6 +189,7 @@ impl<H: Holder> Books<H> {
             }
         }
         let Some(heard) = lost_at else { return };
+        self.dormant.note_change_of_all();
         context.catalog.read(|state| {
             for (name, host) in state.hosts.iter().filter(|&(name, _)| self.groups.contains_key(&Group::of(name))) {
                 // One that was in no other pack needs a book too, to keep what was sealed of it.
@@ -194,6 +205,7 @@ impl<H: Holder> Books<H> {
             let mut spans = 0;
             for (host, ordinals) in content.iter().flat_map(|section| &section.sealed) {
                 let Some(book) = self.hosts.get_mut(host) else { continue };
+                self.dormant.note_change(*host);
                 book.seal(ordinals, entry.at.time_ns);
                 spans += ordinals.len() as u64;
             }
@@ -253,6 +265,7 @@ impl<H: Holder> Books<H> {
         if self.hosts.get(&host).is_some_and(is_silent)
             && let Some((mut book, kept)) = self.hosts.remove(&host).zip(self.groups.get_mut(&Group::of(host)))
         {
+            self.dormant.note_change(host);
             book.account.retire();
             add_intake(&mut kept.forgotten, &book.ledger());
         }
@@ -271,6 +284,7 @@ impl<H: Holder> Books<H> {
         self.groups.retain(|&group, kept| is_kept(group, kept.tenure));
         self.loading.retain(|&group, loading| is_kept(group, loading.tenure));
         let gone = self.hosts.extract_if(|&host, _| !self.groups.contains_key(&Group::of(host)));
+        let gone = gone.inspect(|&(host, _)| self.dormant.note_change(host));
         self.lent_doubts.extend(gone.map(|(host, book)| (host, book.doubt)).filter(|(_, doubt)| doubt.covers(0)));
     }
 

@@ -1,5 +1,7 @@
 use reqpath_blobs::{BlobCommand, BlobId};
-use reqpath_catalog::{Command, Intake, LEVEL, Rejection, Reply, Seal, SettingsCommand, Start};
+use reqpath_catalog::{
+    Command, DormantBooks, Group, Intake, LEVEL, Progress, Rejection, Reply, Seal, SettingsCommand, Start,
+};
 use reqpath_platform::NodeId;
 use reqpath_records::SECOND_NS;
 use reqpath_segments::SegmentSummary;
@@ -61,6 +63,65 @@ fn writing_off_a_checkpoint_touches_only_its_groups() {
 }
 
 /// As after an override, when the agents have stopped and no account is left of what they shipped.
+/// Node 1 commits a checkpoint and no later one, as if its hosts could not be loaded.
+fn commit_with(rig: &mut Rig, change: impl FnOnce(&mut Progress)) -> Result<BlobId, Rejection> {
+    let (seat, end, blob) = (rig.seat(1).unwrap(), rig.state.feed.end(), rig.blob());
+    let groups = rig.state.groups.iter().map(|(group, it)| (group, it.tenure, Default::default())).collect();
+    let mut progress =
+        Progress { packs_position: end, receipts_position: end, oldest_position: end, groups, ..Progress::default() };
+    change(&mut progress);
+    rig.apply(Command::Checkpoint { seat, number: rig.at.index, blob: blob.clone(), progress, keeps: Vec::new() })?;
+    Ok(blob.id)
+}
+
+fn pass(rig: &mut Rig, seconds: i64) {
+    for _ in 0..4 * seconds {
+        rig.at.time_ns += SECOND_NS / 4;
+        let pack = rig.pack(Vec::new());
+        rig.apply(pack).unwrap();
+    }
+}
+
+#[test]
+fn a_lost_checkpoint_is_waited_for_ten_minutes_by_the_groups_whose_spans_it_may_hold() {
+    let [holding, other] = ["a", "b"].map(|host| Group::of(host.into()));
+    for holds_spans_of in [Some(vec![holding]), None] {
+        let (mut rig, is_known) = (Rig::with_nodes(1), holds_spans_of.is_some());
+        rig.apply(Command::Settings(SettingsCommand::RaiseLevel(LEVEL))).unwrap();
+        let blob = commit_with(&mut rig, |progress| progress.holds_spans_of = holds_spans_of).unwrap();
+        rig.lose(blob);
+        let mut wait_after = |seconds| {
+            pass(&mut rig, seconds);
+            [holding, other].map(|it| matches!(rig.state.groups.get(it).resume.start, Start::Checkpoint { .. }))
+        };
+        assert_eq!(
+            [30, 30, 480, 120].map(&mut wait_after),
+            [[true; 2], [true, !is_known], [true, !is_known], [false; 2]]
+        );
+    }
+}
+
+#[test]
+fn dormant_books_are_kept_while_a_checkpoint_names_them_and_are_lost_with_it() {
+    let mut rig = Rig::with_nodes(1);
+    let commit_new = |rig: &mut Rig| {
+        let new = rig.blob();
+        let dormant = Some(DormantBooks { blob: new.id, head_start: 0, head_end: 1 });
+        commit_with(rig, |it| (it.dormant, it.new_dormant) = (dormant, Some(new))).unwrap();
+        pass(rig, 2);
+        dormant
+    };
+    let first = commit_new(&mut rig);
+    commit_with(&mut rig, |it| it.dormant = first).unwrap();
+    pass(&mut rig, 2);
+    assert!(rig.state.blobs.size(first.unwrap().blob).is_some());
+    let second = commit_new(&mut rig);
+    assert_eq!(commit_with(&mut rig, |it| it.dormant = first), Err(Rejection::Conflict));
+    rig.lose(second.unwrap().blob);
+    rig.apply(Command::WriteOff).unwrap();
+    assert!(rig.state.groups.iter().all(|(_, it)| matches!(it.resume.start, Start::Loss { .. })));
+}
+
 #[test]
 fn lost_traces_stay_counted_though_their_hosts_accounts_are_lost_too() {
     let mut rig = Rig::with_nodes(1);

@@ -156,34 +156,14 @@ async fn path_of_a_checkpoint(rig: &Rig) -> Result<String> {
 }
 
 #[test]
-#[should_panic(expected = "the feed is not trimmed")]
-fn known_issue_a_lost_checkpoint_does_not_pin_the_other_hosts_packs() {
-    let mut is_pinned = false;
-    let script = async |rig: &Rig| {
-        sleep(10 * SECOND).await;
-        lose(rig, &path_of_a_checkpoint(rig).await?).await?;
-        let catalog = rig.cluster.any().catalog().context("it is down")?;
-        let position = catalog.read(|state| state.feed.end());
-        sleep(60 * SECOND).await;
-        is_pinned = catalog.read(|state| state.feed.since(position).is_some());
-        rig.cluster.order(Order::WriteOff).await
-    };
-    prompt(65, &[]).run_with(script).unwrap();
-    assert!(!is_pinned, "the feed is not trimmed");
-}
-
-#[test]
-fn a_lost_checkpoint_is_replaced_with_no_order_and_pins_packs_for_ten_minutes_at_most() {
+fn a_lost_checkpoint_that_holds_no_span_is_replaced_within_a_minute_with_no_order() {
     let (_, history) = survive_with(&lasting(60 * SECOND, 65), async |rig: &Rig| {
         sleep(10 * SECOND).await;
         lose(rig, &path_of_a_checkpoint(rig).await?).await?;
         let catalog = rig.cluster.any().catalog().context("it is down")?;
         let position = catalog.read(|state| state.feed.end());
-        let is_kept = || catalog.read(|state| state.feed.since(position).is_some());
-        sleep(540 * SECOND).await;
-        ensure!(is_kept(), "it was not waited for");
-        sleep(120 * SECOND).await;
-        ensure!(!is_kept(), "the feed is not trimmed");
+        sleep(60 * SECOND).await;
+        ensure!(catalog.read(|state| state.feed.since(position).is_none()), "the feed is not trimmed");
         Ok(())
     });
     assert_eq!(counted_as_lost(&closing_ledger(&history)), 0);
