@@ -31,6 +31,7 @@ mod kubernetes_secrets;
 mod labels;
 mod local_cluster;
 mod node;
+mod query;
 mod reconstruct;
 mod remote;
 mod replay;
@@ -97,6 +98,8 @@ enum Command {
     Service(service::Args),
     /// Find traces
     Search(search::Args),
+    /// Find spans, or count and measure them over time, with TraceQL
+    Query(query::Args),
     /// Show rate, errors and latency by version, zone, host or another label, and releases
     Labels(labels::Args),
     /// Compare slow requests with usual ones, failed with good, or those after a release with those before
@@ -130,6 +133,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Service(args) => service::run(args),
         Command::Size(args) => size::run(args),
         Command::Search(args) => search::run(args),
+        Command::Query(args) => query::run(args),
         Command::Labels(args) => labels::run(args),
         Command::Compare(args) => compare::run(args),
         Command::Trace(args) => trace::run(args),

@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     page.print()
 }
 
-fn outcome(trace: &TraceSummary) -> String {
+pub fn outcome(trace: &TraceSummary) -> String {
     let failure = trace.first_failure.as_ref().map(|failure| match failure.reason.as_str() {
         FirstFailure::SHARED_CALL => format!("failed with a call that {} shared with other requests", failure.place),
         reason => format!("failed in {} ({reason})", failure.place),

@@ -22,9 +22,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::problem::Problem;
 use crate::v1::{
-    BINARY_PAGE, CompareQuery, Compared, Found, Groups, GroupsQuery, Incidents, IncidentsQuery, InstanceHealth,
-    Overview, OverviewQuery, ProcessUse, Releases, ReleasesQuery, Selection, ServicePage, ServiceQuery, StatusQuery,
-    TraceView,
+    Answered, BINARY_PAGE, CompareQuery, Compared, Found, Groups, GroupsQuery, Incidents, IncidentsQuery,
+    InstanceHealth, Overview, OverviewQuery, ProcessUse, Question, Releases, ReleasesQuery, Selection, ServicePage,
+    ServiceQuery, StatusQuery, TraceView,
 };
 use crate::{Length, Moment};
 
@@ -133,6 +133,10 @@ impl Client {
 
     pub async fn releases(&self, query: &ReleasesQuery) -> Result<Releases, ClientError> {
         self.json("releases", query).await
+    }
+
+    pub async fn query(&self, question: &Question) -> Result<Answered, ClientError> {
+        self.json("query", question).await
     }
 
     pub async fn compare(&self, query: &CompareQuery) -> Result<Compared, ClientError> {

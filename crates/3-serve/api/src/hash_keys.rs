@@ -25,6 +25,10 @@ impl HashKeys {
         routes.layer(Extension(self))
     }
 
+    pub(crate) fn all(&self) -> &[HashKey] {
+        &self.0
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

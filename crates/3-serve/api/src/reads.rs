@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use reqpath_catalog::Catalog;
 use reqpath_records::{Name, SpanId, Trace, TraceId};
@@ -12,13 +13,19 @@ use reqpath_store::{
     Committed, ExportPage, ExportQuery, Filter, KeyQuery, LinkedTraces, Operation, Partial, QueryError, Rollup,
     RollupQuery, Sample, Search, SearchAnswer, TraceSummary, Traces,
 };
+use reqpath_traceql::{Query, Steps, Tallies};
 use rustc_hash::FxHashSet;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 const SAMPLE_SPANS_MAX: u32 = 20_000;
+/// Each keeps all the cores busy that metrics may use, and may hold 128 MiB. A dashboard's others wait for so long.
+const METRICS_AT_ONCE: usize = 2;
+const METRIC_WAIT_MAX: Duration = Duration::from_secs(10);
 
 type Read<T> = Result<T, QueryError>;
 
-pub(crate) struct Reads(Arc<dyn Traces>, Option<Catalog>);
+pub(crate) struct Reads(Arc<dyn Traces>, Option<Catalog>, Semaphore);
 
 pub(crate) struct Part<T> {
     found: T,
@@ -64,7 +71,7 @@ impl Unread {
 
 impl Reads {
     pub fn new(traces: Arc<dyn Traces>, catalog: Option<Catalog>) -> Self {
-        Reads(traces, catalog)
+        Reads(traces, catalog, Semaphore::new(METRICS_AT_ONCE))
     }
 
     /// The Kubernetes Service that had this virtual address at the time.
@@ -99,6 +106,13 @@ impl Reads {
 
     pub async fn draw(&self, filter: &Filter, limit: usize) -> Read<Part<Sample>> {
         self.0.sample(filter, limit).await.map(|mut found| Part { partial: found.partial.take(), found })
+    }
+
+    /// With how many traces each that was counted stands for.
+    pub async fn measure(&self, query: &Query, steps: Steps) -> Read<Part<(Tallies, u64)>> {
+        let busy = |_| QueryError::Unavailable("too many metrics are being worked out".into());
+        let _turn = timeout(METRIC_WAIT_MAX, self.2.acquire()).await.map_err(busy)?;
+        self.0.measure(query, steps).await.map(|it| Part { partial: it.partial, found: (it.tallies, it.one_in) })
     }
 
     pub async fn keyed(&self, query: &KeyQuery) -> Read<Part<Vec<Trace>>> {

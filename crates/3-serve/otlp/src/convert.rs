@@ -8,19 +8,11 @@ use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, Instrumentati
 use opentelemetry_proto::tonic::resource::v1::Resource;
 use opentelemetry_proto::tonic::trace::v1::status::StatusCode;
 use opentelemetry_proto::tonic::trace::v1::{self as otlp, ResourceSpans, ScopeSpans};
-use reqpath_records::{Facts, Instance, Kind, Member, PlacedSpan, Span, SpanId, Trace};
+use reqpath_records::{Instance, Member, PlacedSpan, SpanId, Trace};
+use reqpath_traceql::{self as traceql, Field, SpanKind, Tree};
 use rustc_hash::FxHashMap;
 
-use crate::{Links, conventions};
-
-const LABEL_ATTRIBUTES: [(&str, &str); 5] = [
-    ("host", "host.name"),
-    ("version", "service.version"),
-    ("zone", "cloud.availability_zone"),
-    ("namespace", "k8s.namespace.name"),
-    ("pod", "k8s.pod.name"),
-];
-const OTHER_LABEL: &str = "reqpath.label.";
+use crate::Links;
 
 /// Each span, as its trace and its index there.
 pub fn spans_of(traces: &[Trace]) -> impl Iterator<Item = (&Trace, usize)> {
@@ -47,25 +39,15 @@ pub fn resource_spans<'a>(spans: impl IntoIterator<Item = (&'a Trace, usize)>, l
     resources.collect()
 }
 
-/// Instances are numbered on each host, and OpenTelemetry needs an id that is unique within the service.
 pub fn instance_id(instance: Instance) -> String {
-    format!("{}/{}", instance.host(), instance.name())
+    Field::instance_id(instance)
 }
 
 pub fn resource_attributes(member: Member) -> Vec<KeyValue> {
-    let label = |(key, value)| match LABEL_ATTRIBUTES.iter().find(|known| known.0 == key) {
-        Some((_, attribute)) => text(attribute, value),
-        None => text(&format!("{OTHER_LABEL}{key}"), value),
-    };
+    let label = |(key, value): (&str, _)| text(&Field::Label(key.into()).key(), value);
     let instance = member.instance;
     let names = [text("service.name", instance.service()), text("service.instance.id", instance_id(instance))];
     names.into_iter().chain(member.labels().map(label)).collect()
-}
-
-/// The key of the label that a resource's attribute holds.
-pub fn label_of_attribute(attribute: &str) -> Option<&str> {
-    let known = LABEL_ATTRIBUTES.iter().find(|known| known.1 == attribute);
-    known.map(|known| known.0).or(attribute.strip_prefix(OTHER_LABEL))
 }
 
 /// An id of all zeros is invalid in OTLP, so it becomes all ones.
@@ -76,17 +58,23 @@ pub fn span_id(id: SpanId) -> SpanId {
 pub fn span(trace: &Trace, index: usize) -> otlp::Span {
     let placed = &trace.spans[index];
     let id_bytes = |placed: &PlacedSpan| span_id(placed.span.id).0.to_be_bytes().to_vec();
-    let mut attributes = Vec::with_capacity(16);
-    add_call(&mut attributes, &placed.span);
-    add_facts(&mut attributes, &placed.span.facts);
-    add_placement(&mut attributes, placed);
-    add_verdicts(&mut attributes, trace, index);
+    let tree = Tree::new(trace);
+    let (node, mut attributes) = (tree.node(index), Vec::with_capacity(16));
+    attributes.extend(Field::EXPORTED.iter().filter_map(|field| of_value(|| field.key(), field.read(&node))));
+    let kind = match node.kind() {
+        SpanKind::Unspecified => otlp::span::SpanKind::Unspecified,
+        SpanKind::Internal => otlp::span::SpanKind::Internal,
+        SpanKind::Server => otlp::span::SpanKind::Server,
+        SpanKind::Client => otlp::span::SpanKind::Client,
+        SpanKind::Producer => otlp::span::SpanKind::Producer,
+        SpanKind::Consumer => otlp::span::SpanKind::Consumer,
+    };
     otlp::Span {
         trace_id: trace.id.0.to_be_bytes().to_vec(),
         span_id: id_bytes(placed),
         parent_span_id: placed.parent.map_or(Vec::new(), |parent| id_bytes(&trace.spans[parent as usize])),
         name: placed.span.method.to_string(),
-        kind: conventions::kind(&placed.span).into(),
+        kind: kind.into(),
         start_time_unix_nano: placed.start_ns.max(0) as u64,
         end_time_unix_nano: placed.last_ns().max(0) as u64,
         attributes,
@@ -95,86 +83,30 @@ pub fn span(trace: &Trace, index: usize) -> otlp::Span {
     }
 }
 
-fn add_call(attributes: &mut Vec<KeyValue>, span: &Span) {
-    attributes.extend([
-        text("network.local.address", span.local.ip()),
-        integer("network.local.port", span.local.port),
-        text("network.peer.address", span.peer.ip()),
-        integer("network.peer.port", span.peer.port),
-    ]);
-    let server = if span.kind == Kind::Server { span.local } else { span.peer };
-    attributes.extend([text("server.address", server.ip()), integer("server.port", server.port)]);
-    conventions::add_protocol(attributes, span);
-}
-
-/// Those for which OpenTelemetry has no convention.
-fn add_facts(attributes: &mut Vec<KeyValue>, facts: &Facts) {
-    let known = [
-        facts.protocol.map(|it| text("reqpath.protocol", it.word())),
-        facts.exchange.map(|it| text("reqpath.exchange", it.word())),
-        facts.outcome.map(|it| text("reqpath.outcome", it.word())),
-        facts.observed_by.map(|it| text("reqpath.observed_by", it.word())),
-        facts.real_peer.map(|it| text("reqpath.real_peer", it)),
-        facts.start_lag_us.map(|it| integer("reqpath.start_lag_us", it)),
-        facts.end_lag_us.map(|it| integer("reqpath.end_lag_us", it)),
-        facts.message_key.map(|it| text("reqpath.message_key", it)),
-        list("reqpath.ids", facts.ids.iter().map(|id| id.to_string())),
-    ];
-    attributes.extend(known.into_iter().flatten());
-}
-
-fn add_placement(attributes: &mut Vec<KeyValue>, placed: &PlacedSpan) {
-    attributes.push(integer("reqpath.clock_offset_ns", placed.span.start_ns.saturating_sub(placed.start_ns)));
-    let percent = |confidence: f32| (confidence * 100.0) as i64;
-    if let Some(inference) = &placed.inference {
-        attributes.push(integer("reqpath.confidence_percent", percent(inference.confidence)));
-        let others =
-            inference.runners_up.iter().map(|other| format!("{} {}%", other.parent, percent(other.confidence)));
-        attributes.extend(list("reqpath.runners_up", others));
-    }
-    let unseen = [
-        (placed.end_ns.is_none(), "end"),
-        (placed.span.error.is_none(), "outcome"),
-        (placed.unobserved_beyond, "callee"),
-    ];
-    attributes.extend(list(
-        "reqpath.not_observed",
-        unseen.into_iter().filter(|(is_so, _)| *is_so).map(|(_, what)| what.to_owned()),
-    ));
-}
-
-fn add_verdicts(attributes: &mut Vec<KeyValue>, trace: &Trace, index: usize) {
-    let first_failure = trace.first_failure.filter(|failure| failure.span as usize == index);
-    attributes.extend(first_failure.map(|failure| match failure.shared_call {
-        Some(call) => text("reqpath.failed_with", call),
-        None => text("reqpath.first_failure", failure.reason),
-    }));
-    if index == 0 {
-        attributes.extend(list("reqpath.incomplete", trace.reasons.iter().map(ToString::to_string)));
-        attributes.extend(list("reqpath.notes", trace.notes.iter().map(ToString::to_string)));
-        attributes.extend(trace.caused_by.map(|cause| text("reqpath.caused_by", cause.span)));
-    }
+/// A duration or a keyword becomes text. `None` for a missing value, whose key is not worked out.
+pub fn of_value<Key: AsRef<str>>(key: impl FnOnce() -> Key, value: traceql::Value) -> Option<KeyValue> {
+    let value = match value {
+        traceql::Value::Nil => return None,
+        traceql::Value::Bool(flag) => Value::BoolValue(flag),
+        traceql::Value::Int(whole) => Value::IntValue(whole),
+        traceql::Value::Float(number) => Value::DoubleValue(number),
+        traceql::Value::Text(text) => Value::StringValue(text.into_owned()),
+        other => Value::StringValue(other.to_string()),
+    };
+    Some(attribute(key().as_ref(), value))
 }
 
 fn attribute(key: &str, value: Value) -> KeyValue {
     KeyValue { key: key.into(), value: Some(AnyValue { value: Some(value) }), ..Default::default() }
 }
 
-pub(crate) fn text(key: &str, value: impl ToString) -> KeyValue {
+pub fn text(key: &str, value: impl ToString) -> KeyValue {
     attribute(key, Value::StringValue(value.to_string()))
-}
-
-pub(crate) fn integer(key: &str, value: impl Into<i64>) -> KeyValue {
-    attribute(key, Value::IntValue(value.into()))
 }
 
 pub fn texts(key: &str, items: Vec<String>) -> KeyValue {
     let values = items.into_iter().map(|item| AnyValue { value: Some(Value::StringValue(item)) }).collect();
     attribute(key, Value::ArrayValue(ArrayValue { values }))
-}
-
-fn list(key: &str, items: impl Iterator<Item = String>) -> Option<KeyValue> {
-    items.reduce(|all, item| all + ", " + &item).map(|all| text(key, all))
 }
 
 #[cfg(test)]
@@ -191,9 +123,12 @@ mod tests {
             r#"{{{facts}"id":"0000000000000001","host":"h","service":"s","instance":"i","kind":"client","method":"{method}",
             "start_ns":1,"end_ns":2,"local":"10.0.0.1:9","peer":"10.0.0.2:{port}","seq":1,"status":{status},"error":{failed}}}"#
         );
-        let mut attributes = Vec::new();
-        add_call(&mut attributes, &serde_json::from_str::<reqpath_records::Record>(&record).unwrap().span);
-        assert_eq!(attributes[4..6], [text("server.address", "10.0.0.2"), integer("server.port", port)]);
+        let mut trace = failed_with_shared_call();
+        trace.spans[0].span = serde_json::from_str::<reqpath_records::Record>(&record).unwrap().span;
+        let mut attributes = span(&trace, 0).attributes;
+        attributes.retain(|it| !it.key.starts_with("reqpath.") || it.key == "reqpath.status");
+        let port = attribute("server.port", Value::IntValue(port.into()));
+        assert_eq!(attributes[4..6], [text("server.address", "10.0.0.2"), port]);
         let describe = |attribute: &KeyValue| match attribute.value.as_ref().and_then(|value| value.value.as_ref()) {
             Some(Value::StringValue(text)) => format!("{}={text}", attribute.key),
             Some(Value::IntValue(number)) => format!("{}={number}", attribute.key),
@@ -202,17 +137,20 @@ mod tests {
         attributes[6..].iter().map(describe).collect::<Vec<_>>().join(" ")
     }
 
-    #[test]
-    fn a_request_that_waited_for_a_shared_call_is_not_the_first_failure() {
+    fn failed_with_shared_call() -> Trace {
         let line = r#"{"trace_id":"00000000000000000000000000000001","state":"complete","first_failure":null,
             "failed_with":{"request":"0000000000000001","call":"0000000000000008"},
             "first_failure_reason":"shared_call","first_failure_confidence":1,
             "spans":[{"id":"0000000000000001","parent":null,"host":"h","service":"s","instance":"i","kind":"server",
             "method":"GET /","start_ns":1,"end_ns":2,"raw_start_ns":1,"raw_end_ns":2,"local":"10.0.0.1:80",
             "peer":"10.0.0.2:9","seq":1,"status":500,"error":true}]}"#;
-        let trace = serde_json::from_str::<reqpath_records::TraceLine>(line).unwrap().try_into().unwrap();
-        let mut attributes = Vec::new();
-        add_verdicts(&mut attributes, &trace, 0);
+        serde_json::from_str::<reqpath_records::TraceLine>(line).unwrap().try_into().unwrap()
+    }
+
+    #[test]
+    fn a_request_that_waited_for_a_shared_call_is_not_the_first_failure() {
+        let mut attributes = span(&failed_with_shared_call(), 0).attributes;
+        attributes.retain(|it| it.key.starts_with("reqpath.f"));
         assert_eq!(attributes, [text("reqpath.failed_with", "0000000000000008")]);
     }
 

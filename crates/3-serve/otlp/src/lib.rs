@@ -1,7 +1,6 @@
 //! Final traces in OpenTelemetry's format (OTLP), and their delivery to a collector over HTTP or gRPC.
 
 mod collector;
-mod conventions;
 mod convert;
 mod failure;
 mod grpc;
@@ -9,8 +8,6 @@ mod http;
 mod links;
 
 pub use collector::{Collector, CollectorError, Delivery, Protocol, Settings};
-pub use convert::{
-    instance_id, label_of_attribute, resource_attributes, resource_spans, span, span_id, spans_of, texts,
-};
+pub use convert::{instance_id, of_value, resource_attributes, resource_spans, span, span_id, spans_of, text, texts};
 pub use links::{Links, Messages};
 pub use opentelemetry_proto::tonic as proto;

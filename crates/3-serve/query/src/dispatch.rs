@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::listing::{Listing, OUTDATED};
 use crate::warm::digester_of;
-use crate::worker::{Request, TASK_LIMIT};
+use crate::worker::{LANES_MAX, Request, TASK_LIMIT};
 use crate::{Node, pick};
 
 /// How long a peer has before others do the same work from their copies.
@@ -53,6 +53,10 @@ impl Backend for Cluster {
 
     fn cluster(&self) -> u64 {
         self.0.cluster_id
+    }
+
+    fn lanes(&self) -> usize {
+        self.0.peers_up().len().max(1) * self.0.platform.machine.cores().div_ceil(2).min(LANES_MAX)
     }
 
     async fn locate(&self, keys: &[Fingerprint], runs: &[RunStamp]) -> Vec<Located> {
@@ -156,7 +160,7 @@ impl Cluster {
         let (node, scan_patience) = (&self.0, SCAN_PATIENCE + PATIENCE_PER_SEGMENT * segments.len() as u32);
         let (patience, budget) = match task.effort() {
             Effort::LookUp => (LOOK_UP_PATIENCE, &node.look_up_budget),
-            Effort::Scan | Effort::Sum => (PATIENCE_MAX.min(scan_patience), &node.scan_budget),
+            Effort::Scan | Effort::Sum | Effort::Query => (PATIENCE_MAX.min(scan_patience), &node.scan_budget),
         };
         // This node's id stands for all the others.
         let ask = |id| match id == peer.id {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use reqpath_blobs::{BlobId, Blobs, Registry};
 use reqpath_platform::{Disk, Handler, owned, reading_threads, tagged};
 use reqpath_records::Fingerprint;
-use reqpath_store::{BlockStamp, Effort, Outcome, RunStamp, Segment, Source, Task};
+use reqpath_store::{BlockStamp, Effort, OUT_OF_TIME, Outcome, RunStamp, Segment, Source, Task};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::JoinSet;
@@ -22,7 +22,7 @@ use crate::saved::{BLOCKS, DIGESTS, LOCATORS};
 /// Segments that are still unread after this long are reported so.
 pub(crate) const TASK_LIMIT: Duration = Duration::from_secs(4);
 /// A task's segments are dealt out to lanes that run at once.
-const LANES_MAX: usize = 4;
+pub(crate) const LANES_MAX: usize = 4;
 const LANE_SEGMENTS_MIN: usize = 8;
 pub(crate) const FAILED: &str = "the query met a fault in reqpath, which a node's log describes";
 
@@ -156,16 +156,14 @@ impl Node {
             }
             let run = async {
                 let _slot = match task.effort() {
-                    Effort::Sum => self.sum_slots.acquire().await.ok(),
+                    Effort::Sum | Effort::Query => self.sum_slots.acquire().await.ok(),
                     Effort::LookUp | Effort::Scan => None,
                 };
                 task.run(&self.reader, batch, &mut outcome).await;
             };
             let in_time = async { Instant::now() < deadline && timeout_at(deadline, run).await.is_ok() };
             if !in_time.await {
-                batch
-                    .iter()
-                    .for_each(|segment| outcome.add_unread(segment, "the query ran out of time; try a shorter range"));
+                batch.iter().for_each(|segment| outcome.add_unread(segment, OUT_OF_TIME));
             } else if task.effort() != Effort::LookUp {
                 tokio::task::yield_now().await;
             }

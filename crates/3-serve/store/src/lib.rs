@@ -25,8 +25,8 @@ pub use merge::{Merger, Spared, outlasts};
 pub use pieces::Pieces;
 pub use plan::{Action, Job, Limits, plan};
 pub use query::{
-    Backend, BlockStamp, Effort, Engine, Located, Outcome, ReadError, Reader, RunStamp, Source, Summed, Task, Warmed,
-    digest_number, round_grain_ns, settled_blocks,
+    Backend, BlockStamp, Effort, Engine, Located, OUT_OF_TIME, Outcome, ReadError, Reader, RunStamp, Source, Summed,
+    Task, Warmed, digest_number, round_grain_ns, settled_blocks,
 };
 pub use repeat::Pattern;
 pub use reqpath_segments::{

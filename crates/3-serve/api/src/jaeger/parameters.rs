@@ -106,7 +106,7 @@ fn narrow(selection: &mut Selection, tag: &str, value: String) -> Result<(), Pro
         "failure_service" => selection.failure_service = Some(value),
         "failure_method" => selection.failure_method = Some(value),
         "id" => selection.id = Some(value),
-        _ if let Some(key) = reqpath_otlp::label_of_attribute(tag) => {
+        _ if let Some(key) = reqpath_traceql::Field::label_of_attribute(tag) => {
             selection.label.push(Label { key: key.into(), value });
         }
         _ => {

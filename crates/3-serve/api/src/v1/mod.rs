@@ -23,6 +23,7 @@ mod members;
 mod messages;
 mod names;
 mod overview;
+mod query;
 mod recurrence;
 mod related;
 mod releases;
@@ -59,6 +60,7 @@ pub use labels::Label;
 pub use map::ServiceMap;
 pub(crate) use overview::{Asker, Review, overview_of};
 pub use overview::{Overview, OverviewQuery};
+pub use query::{Answered, Attribute, Match, MatchedSpan, Measurement, Question, Series, Unit};
 pub use releases::{Release, Releases, ReleasesQuery};
 pub use search::{Found, TraceSummary};
 pub use selection::{Order, Selection, Side};
@@ -89,6 +91,9 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
         .routes(routes!(service::service))
         .routes(routes!(names::methods))
         .routes(routes!(search::search))
+        .routes(routes!(query::query))
+        .routes(routes!(query::fields))
+        .routes(routes!(query::values))
         .routes(routes!(trace::trace))
         .routes(routes!(trace::tree))
         .routes(routes!(trace::runner_up))

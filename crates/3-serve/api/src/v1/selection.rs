@@ -68,6 +68,10 @@ pub struct Selection {
     /// Is complete, or is not
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub complete: Option<bool>,
+    /// Has spans that match this TraceQL query, such as `{ span.http.response.status_code = 404 }`
+    #[arg(long, value_name = "QUERY")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub query: Option<String>,
     /// For a search: `service` and `failure_service` also find the requests whose call to it is in another trace or has no
     /// other side, and the failures that the overview puts there. Either may then be an address
     #[arg(skip)]
@@ -134,7 +138,12 @@ impl Selection {
         if self.caller.is_some() && self.side != Some(Side::Called) {
             return Err(Problem::invalid("`caller` is for the side `called`"));
         }
+        let query = self.query.as_deref().map(|text| super::query::parse(text, keys)).transpose()?.map(|it| it.query);
+        if query.as_ref().is_some_and(|query| query.metric.is_some()) {
+            return Err(Problem::invalid("`query` chooses traces here, so it takes no function such as `rate()`"));
+        }
         Ok(Filter {
+            query: query.map(|query| query.spans),
             from_ns,
             until_ns,
             service,

@@ -24,5 +24,6 @@ mod scene;
 mod shares;
 mod status;
 mod support;
+mod traceql;
 mod traces;
 mod upgraded;

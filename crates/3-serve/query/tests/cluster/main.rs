@@ -7,6 +7,7 @@ mod locators;
 mod restore;
 mod rig;
 mod thinning;
+mod traceql;
 mod volume;
 
 use std::collections::BTreeMap;

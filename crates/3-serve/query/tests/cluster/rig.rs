@@ -119,10 +119,15 @@ impl Cluster {
     pub async fn seal(&mut self, index: usize) -> (Vec<Trace>, bool) {
         let trace = |_| one_call(self.world.dice.random(), index as u16, self.world.now_ns());
         let traces: Vec<Trace> = (0..=self.world.dice.below(8)).map(trace).collect();
+        let is_certain = self.commit(index, &traces).await;
+        (traces, is_certain)
+    }
+
+    pub async fn commit(&mut self, index: usize, traces: &[Trace]) -> bool {
         self.batches += 1;
-        let (batch, segment) = (self.batches, padded(encode(&traces).remove(0), self.padding_bytes));
+        let (batch, segment) = (self.batches, padded(encode(traces).remove(0), self.padding_bytes));
         let committed = self.on(index, move |node| async move { node.commit(batch, segment).await }).await;
-        (traces, committed.flatten().is_some())
+        committed.flatten().is_some()
     }
 }
 

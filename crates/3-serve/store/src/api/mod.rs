@@ -8,6 +8,7 @@ mod search;
 
 use async_trait::async_trait;
 use reqpath_records::{Kind, Name, Span, SpanId, Trace, TraceId};
+use reqpath_traceql::{Query, Steps};
 use serde::{Deserialize, Serialize};
 
 pub use export::*;
@@ -33,6 +34,9 @@ pub trait Traces: Send + Sync + 'static {
 
     /// Up to `limit` traces, each as likely to be drawn as any other. None is of a time that retention has thinned.
     async fn sample(&self, filter: &Filter, limit: usize) -> Result<Sample, QueryError>;
+
+    /// The query must have a metric.
+    async fn measure(&self, query: &Query, steps: Steps) -> Result<Measured, QueryError>;
 
     async fn keyed(&self, query: &KeyQuery) -> Result<Keyed, QueryError>;
 

@@ -1,6 +1,7 @@
 use std::net::IpAddr;
 
 use reqpath_records::{Fingerprint, Name, Trace, TraceId};
+use reqpath_traceql::{Spans, Tallies};
 use serde::{Deserialize, Serialize};
 
 use super::{Operation, Partial};
@@ -47,12 +48,15 @@ pub struct Filter {
     /// As [`Traces::relatives`](super::Traces::relatives) gives them for `through`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub relatives: Vec<TraceId>,
+    /// Some of its spans match this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub query: Option<Spans>,
 }
 
 impl Filter {
     /// Whether all that it can match outlasts the shorter retention.
     pub fn wants_only_failed(&self) -> bool {
-        self.failed == Some(true) || self.failure_service.is_some() || self.failure_method.is_some()
+        self.plan().wants_only_failed()
     }
 }
 
@@ -71,6 +75,13 @@ pub struct Sample {
     pub traces: Vec<TraceSummary>,
     /// How many there were to draw from, which is an estimate if they are many.
     pub of: u64,
+    pub partial: Option<Partial>,
+}
+
+pub struct Measured {
+    pub tallies: Tallies,
+    /// One in so many traces was counted.
+    pub one_in: u64,
     pub partial: Option<Partial>,
 }
 

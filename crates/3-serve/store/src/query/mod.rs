@@ -11,8 +11,11 @@ mod family;
 mod filter;
 mod keyed;
 mod locator;
+mod measure;
+mod plan;
 mod reader;
 mod recount;
+mod row_check;
 mod sample;
 mod sieve;
 mod task;
@@ -23,6 +26,7 @@ use std::cmp::Reverse;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use reqpath_records::{Fingerprint, MILLISECOND_NS, Name, SECOND_NS, SpanId, Trace, TraceId};
+use reqpath_traceql::{Query, Steps};
 use rustc_hash::FxHashMap;
 
 use crate::format::draft::sorted;
@@ -53,6 +57,8 @@ const SEARCH_SEGMENTS_MAX: usize = 400_000;
 const ROUND_SEGMENTS_MAX: usize = 1 << 17;
 /// A query that has missed this many segments is out of time or out of reach, and tries no further round.
 const UNREAD_MAX: usize = 64;
+/// Why a backend leaves segments unread when a task's time is up.
+pub const OUT_OF_TIME: &str = "the query ran out of time; try a shorter range";
 
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
@@ -67,6 +73,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Tells this store from every other, so that it takes no other's cursor for its own.
     fn cluster(&self) -> u64 {
         0
+    }
+
+    /// How many cores work on one long task, on all nodes together.
+    fn lanes(&self) -> usize {
+        2
     }
 
     /// Calls [`Reader::locate`] for each run, where its locator is kept.
@@ -147,7 +158,7 @@ impl<B: Backend> Engine<B> {
         let (limit, after, mut filter) = (search.limit, search.after, search.filter.clone());
         let task = |filter: &Filter| Task::for_search(filter, limit, after);
         let mut runs = self.backend.table(|table| task(&filter).select(table)).await?;
-        let mut segments = self.locate(&task(&filter), &filter.keys, &mut runs).await;
+        let mut segments = self.locate(&task(&filter), filter.plan().keys(), &mut runs).await;
         // Long requests make later segments overlap the range's end, but most traces there are in the first that do.
         let end_ns = after.map_or(i64::MAX, |after| after.start_ns).min(filter.start_ns().max);
         let remoteness = |coverage: &Coverage| (coverage.start_ns.max < end_ns, coverage.start_ns.max.abs_diff(end_ns));
@@ -269,6 +280,10 @@ impl<B: Backend> Traces for Engine<B> {
         check_limit("the limit", limit, SEARCH_LIMIT_MAX)?;
         let (outcome, stride) = self.insist(|| self.sample_in_rounds(filter, limit)).await?;
         Ok(Sample::of(outcome, stride))
+    }
+
+    async fn measure(&self, query: &Query, steps: Steps) -> Result<Measured, QueryError> {
+        self.measure_all(query, steps).await
     }
 
     async fn keyed(&self, query: &KeyQuery) -> Result<Keyed, QueryError> {

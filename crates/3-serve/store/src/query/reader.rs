@@ -9,17 +9,19 @@ use futures::future::try_join;
 use parking_lot::Mutex;
 use reqpath_blobs::BlobId;
 use reqpath_records::{Fingerprint, Name, Trace};
+use reqpath_traceql::Detail;
 
 use super::cache::Cache;
+use super::plan::{Clause, Plan};
 use super::sieve::Sieves;
-use crate::format::body::Dictionary;
+use crate::format::body::{Dictionary, Skimmer, WantedMember};
 use crate::format::draft::sorted;
 use crate::format::head::{Extent, Head, Part, slice};
-use crate::format::index::{Term, Terms, for_each_list};
+use crate::format::index::{Field, Term, Terms, for_each_list};
 use crate::format::keys;
 use crate::format::rows::{ROWS_PER_PAGE, Row, Selection, Sort, decode_rows};
 use crate::format::{Corrupt, read_page};
-use crate::{Filter, Segment, TraceSummary};
+use crate::{Segment, TraceSummary};
 
 /// Bodies that lie closer together than this are fetched in one read.
 const READ_GAP_BYTES: u32 = 64 << 10;
@@ -139,6 +141,10 @@ impl RowSet {
         self.0.iter_mut().zip(bitmap).for_each(|(byte, kept)| *byte &= kept);
     }
 
+    fn add_all(&mut self, other: RowSet) {
+        self.0.iter_mut().zip(other.0).for_each(|(byte, more)| *byte |= more);
+    }
+
     /// `None` if it has no row of the page.
     pub fn in_page(&self, page: usize) -> Option<Selection<'_>> {
         let places = &self.0[page * ROWS_PER_PAGE / 8..][..ROWS_PER_PAGE / 8];
@@ -167,8 +173,17 @@ impl OpenSegment<'_> {
         Ok(rows)
     }
 
+    /// With all that the plan needs to check them.
+    pub async fn rows_for(&self, plan: &Plan, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
+        let mut rows = self.rows(page, selection).await?;
+        if plan.row.reads_client() {
+            self.find_clients(&mut rows).await?;
+        }
+        Ok(rows)
+    }
+
     /// Gives the rows that have [no client](Term::unknown_client) the one in their bodies.
-    pub async fn find_clients(&self, rows: &mut [Row]) -> Result<(), ReadError> {
+    async fn find_clients(&self, rows: &mut [Row]) -> Result<(), ReadError> {
         let lacks = |row: &Row| row.summary.client.is_none();
         let (lacking, mut clients) = (Vec::from_iter(rows.iter().filter(|row| lacks(row)).cloned()), Vec::new());
         for near in lacking.chunk_by(are_near) {
@@ -230,32 +245,40 @@ impl OpenSegment<'_> {
         Ok(rows)
     }
 
-    /// The rows that may pass. Labels are not indexed, but stand for the instances that have them.
-    pub async fn passing(&self, filter: &Filter) -> Result<RowSet, ReadError> {
-        let mut rows =
-            if filter.keys.is_empty() { self.matching(&[]).await? } else { self.holding(&filter.keys).await? };
-        if has_any(&rows.0) {
-            rows.keep(&self.matching(&filter.conditions(self.segment.hides_lateness())).await?.0);
-        }
-        if has_any(&rows.0) && !filter.labels.is_empty() {
-            rows.keep(&self.with_labels(filter).await?.0);
-        }
-        if has_any(&rows.0) && !filter.through.is_empty() {
-            let mut through = self.with_labels(&Filter { labels: filter.through.clone(), ..Filter::default() }).await?;
-            let is_relative = |row: &Row| filter.relatives.binary_search(&row.summary.id).is_ok();
-            if !filter.relatives.is_empty() {
-                self.add_rows(&mut through.0, is_relative).await?;
+    /// The rows that meet all of the plan's clauses.
+    pub async fn passing(&self, plan: &Plan) -> Result<RowSet, ReadError> {
+        let (mut rows, incomplete) = (self.matching(&[]).await?, Term::new(Field::Complete, 0));
+        // The index of such a segment was made before the stamp that made its traces late.
+        let misleads =
+            |it: &Clause| self.segment.hides_lateness() && it.terms.iter().any(|it| it.contains(&incomplete));
+        for clause in plan.clauses.iter().filter(|clause| !misleads(clause)) {
+            rows.keep(&self.meeting(clause).await?.0);
+            if !has_any(&rows.0) {
+                break;
             }
-            rows.keep(&through.0);
         }
         Ok(rows)
     }
 
-    async fn with_labels(&self, filter: &Filter) -> Result<RowSet, ReadError> {
+    async fn meeting(&self, Clause { terms, members, keys, traces, .. }: &Clause) -> Result<RowSet, ReadError> {
+        let mut rows = self.matching(std::slice::from_ref(terms)).await?;
+        if !members.is_empty() {
+            rows.add_all(self.passing_through(members).await?);
+        }
+        if !keys.is_empty() {
+            rows.add_all(self.holding(keys).await?);
+        }
+        if !traces.is_empty() {
+            self.add_rows(&mut rows.0, |row| traces.binary_search(&row.summary.id).is_ok()).await?;
+        }
+        Ok(rows)
+    }
+
+    async fn passing_through(&self, wanted: &[WantedMember]) -> Result<RowSet, ReadError> {
         let mut terms = Vec::new();
         for part in &self.head.parts {
             self.dictionary(part).await?.for_each_member(|member| {
-                if member.meets(filter) {
+                if wanted.iter().any(|wanted| member.meets(wanted)) {
                     terms.extend(Term::through(&member.name));
                 }
             })?;
@@ -302,17 +325,73 @@ impl OpenSegment<'_> {
     /// The published traces of these rows, which are in the segment's order.
     /// In one read, so there must be rows, and each [near](are_near) the next.
     pub async fn traces(&self, rows: &[Row]) -> Result<Vec<Trace>, ReadError> {
+        let bodies = self.bodies(rows).await?;
+        rows.iter().map(|row| Ok(bodies.trace(row)?)).collect()
+    }
+
+    /// Gives each row with at least so much of its published trace, in no fixed order. The rows are in the segment's.
+    pub async fn visit(
+        &self,
+        rows: &[Row],
+        detail: Detail,
+        mut visit: impl FnMut(&Row, &Trace),
+    ) -> Result<(), ReadError> {
+        let (mut skimmer, mut rest) = (Skimmer::default(), Vec::new());
+        for row in rows {
+            match row.detail_for(detail) {
+                Detail::Root => visit(row, skimmer.root(&row.summary)),
+                _ => rest.push(row.clone()),
+            }
+        }
+        for near in rest.chunk_by(are_near) {
+            let bodies = self.bodies(near).await?;
+            for row in near {
+                let skimmed = match detail {
+                    Detail::Whole => None,
+                    _ => skimmer.outline(&bodies.dictionary, row, bodies.of(row)?)?,
+                };
+                match skimmed {
+                    Some(trace) => visit(row, trace),
+                    None => visit(row, &bodies.trace(row)?),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn bodies(&self, rows: &[Row]) -> Result<Bodies, ReadError> {
         let part = self.head.part(rows[0].part)?;
         let (start, end) = (u64::from(rows[0].body.start), u64::from(rows[rows.len() - 1].body.end));
         let extent = part.bodies.start + start..part.bodies.start + end;
-        let (dictionary, bodies) = try_join(self.dictionary(part), self.read(&extent)).await?;
-        let trace = |row: &Row| {
-            let body = slice(&bodies, &(u64::from(row.body.start) - start..u64::from(row.body.end) - start))?;
-            let mut trace = dictionary.trace(row.summary.id, row.summary.spans, body)?;
-            row.sealed_ns.into_iter().for_each(|sealed_ns| trace.publish(sealed_ns));
-            Ok(trace)
-        };
-        rows.iter().map(trace).collect()
+        let (dictionary, bytes) = try_join(self.dictionary(part), self.read(&extent)).await?;
+        Ok(Bodies { dictionary, bytes, start })
+    }
+}
+
+/// Some of a part's.
+struct Bodies {
+    dictionary: Arc<Dictionary>,
+    bytes: Bytes,
+    /// Where they begin in the part.
+    start: u64,
+}
+
+impl Bodies {
+    fn of(&self, row: &Row) -> Result<&[u8], Corrupt> {
+        slice(&self.bytes, &(u64::from(row.body.start) - self.start..u64::from(row.body.end) - self.start))
+    }
+
+    fn trace(&self, row: &Row) -> Result<Trace, Corrupt> {
+        let mut trace = self.dictionary.trace(row.summary.id, row.summary.spans, self.of(row)?)?;
+        row.sealed_ns.into_iter().for_each(|sealed_ns| trace.publish(sealed_ns));
+        Ok(trace)
+    }
+}
+
+impl Row {
+    /// A row tells that its root did not fail only if no span did.
+    pub(super) fn detail_for(&self, wanted: Detail) -> Detail {
+        if self.summary.error_spans > 0 { wanted.max(Detail::Outline) } else { wanted }
     }
 }
 

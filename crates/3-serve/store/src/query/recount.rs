@@ -67,8 +67,8 @@ impl Window {
     }
 
     pub(super) async fn recount(&self, open: &OpenSegment<'_>, sum: &mut Cells) -> Result<(), ReadError> {
-        let (filter, strides, mut cells) = (self.filter(), self.strides, Cells::new(self.knows_statuses));
-        let (passing, stride) = (open.passing(&filter).await?, strides.traces / strides.of_segments(open.segment));
+        let (plan, strides, mut cells) = (self.filter().plan(), self.strides, Cells::new(self.knows_statuses));
+        let (passing, stride) = (open.passing(&plan).await?, strides.traces / strides.of_segments(open.segment));
         for (number, page) in open.head.rows.iter().enumerate() {
             let is_in_time = page.coverage.start_ns.overlaps(self.start_ns());
             let Some(selection) = passing.in_page(number).filter(|_| is_in_time) else { continue };
@@ -79,9 +79,9 @@ impl Window {
             (0..ROWS_PER_PAGE).filter(|&place| is_taken(place)).for_each(|place| places[place / 8] |= 1 << (place % 8));
             places.iter_mut().zip(selection.places.unwrap_or_default()).for_each(|(taken, passes)| *taken &= passes);
             let mut rows = open.rows(number, Selection { places: Some(&places), ..selection }).await?;
-            rows.retain(|row| filter.admits(&row.summary));
+            rows.retain(|row| plan.admits(&row.summary));
             for near in rows.chunk_by(are_near) {
-                for trace in open.traces(near).await?.iter().filter(|trace| filter.admits_spans(trace)) {
+                for trace in open.traces(near).await?.iter().filter(|trace| plan.admits_spans(trace)) {
                     cells.add(trace, &TraceSummary::of(trace));
                 }
             }

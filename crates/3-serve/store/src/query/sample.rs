@@ -59,7 +59,7 @@ impl<B: Backend> Engine<B> {
                 if stride > 1 && outcome.summaries.is_empty() {
                     outcome.give_up(vec![all[1]], &[]);
                 }
-                if let Some(last) = outcome.summaries.get(limit - 1).filter(|_| filter.needs_spans()) {
+                if let Some(last) = outcome.summaries.get(limit - 1).filter(|_| filter.plan().detail.is_some()) {
                     // Lots are spread evenly, so the last that was kept tells how many would have passed.
                     let estimate = (limit - 1) as f64 * u64::MAX as f64 / lot(last).max(1) as f64;
                     outcome.passed = outcome.passed.max(estimate as u64);

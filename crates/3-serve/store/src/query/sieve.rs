@@ -1,7 +1,7 @@
 //! Lets a search pass over a segment without reading it.
 //!
 //! Fifteen minutes of the peak are 13,000 segments, and a rare condition is met in few of them. A sieve lists a
-//! segment's terms, each with what the traces that have it amount to: whether any failed, whether any is incomplete,
+//! segment's terms, each with what the traces that have it amount to: whether any failed, is incomplete or has an error,
 //! and how long the slowest took. It lives only in memory, and never rules out a segment that holds a match.
 //!
 //! Labels are no terms. All sieves share one list of the instances that they have met, by which labels become those.
@@ -11,35 +11,46 @@ use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
 use reqpath_blobs::BlobId;
+use reqpath_traceql::{self as traceql, Value};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
+use super::plan::{Clause, Plan};
 use super::reader::{OpenSegment, ReadError, Reader};
-use crate::format::body::{Dictionary, StoredMember};
+use crate::format::body::{Dictionary, StoredMember, WantedMember};
 use crate::format::draft::sorted;
-use crate::format::index::{Field, Term, Terms, for_each_list};
+use crate::format::index::{Field, Term, for_each_list};
 use crate::format::rows::{Row, Selection};
-use crate::{Filter, Segment, TraceSummary};
+use crate::{Segment, TraceSummary};
 
 /// Set in the keys of terms that few traces share, which would not add up across segments.
 const FLEETING: u32 = 1 << 31;
 /// With its text, roughly.
 const MEMBER_BYTES: usize = 300;
 
-/// The greatest duration, in 256 steps to a doubling, above two flags.
+/// The greatest duration, in 128 steps to a doubling, above three flags.
 #[derive(Clone, Copy, Default)]
 struct Marks(u16);
 
 impl Marks {
-    const FLAGS: u16 = 0b11;
+    const FLAGS: u16 = 0b111;
 
-    fn new(duration_ns: Option<i64>, failed: bool, incomplete: bool) -> Self {
-        let duration = ((duration_ns.unwrap_or(0).max(1) as f32).to_bits() - 1_f32.to_bits()) >> 15;
-        Marks((duration as u16) << 2 | u16::from(failed) << 1 | u16::from(incomplete))
+    fn new(duration_ns: i64, flags: [bool; 3]) -> Self {
+        let duration = ((duration_ns.max(1) as f32).to_bits() - 1_f32.to_bits()) >> 16;
+        Marks(flags.into_iter().fold(duration as u16, |marks, flag| marks << 1 | u16::from(flag)))
     }
 
+    /// A root with no end may hold a span of any length.
     fn of(trace: &TraceSummary) -> Self {
-        Marks::new(trace.duration_ns, trace.failure.is_some(), !trace.complete)
+        Marks::new(
+            trace.duration_ns.unwrap_or(i64::MAX),
+            [trace.failure.is_some(), !trace.complete, trace.error_spans > 0],
+        )
+    }
+
+    fn needed_by(plan: &Plan) -> Self {
+        let is_incomplete = plan.row.rules_out(&traceql::Field::Complete, &Value::Bool(true));
+        Marks::new(plan.row.least_duration_ns(), [plan.wants_only_failed(), is_incomplete, plan.row.requires_error()])
     }
 
     fn union(self, other: Marks) -> Self {
@@ -58,19 +69,20 @@ fn key_of(term: Term) -> Option<u32> {
     (!is_any(&[Field::Failed, Field::Complete, Field::Duration])).then(|| term.fingerprint() & !FLEETING | fleeting)
 }
 
-/// What a segment must have: these marks, under one key of each list.
+/// What a segment must have: these marks, under a key or a member of each condition.
 pub(super) struct Probe<'a> {
-    conditions: Vec<Vec<u32>>,
+    conditions: Vec<(Vec<u32>, &'a [WantedMember])>,
     marks: Marks,
-    filter: &'a Filter,
 }
 
 impl<'a> Probe<'a> {
-    pub fn new(conditions: &[Vec<Terms>], filter: &'a Filter) -> Self {
-        // A range of methods begins with its unqualified term, which has a key of its own.
-        let keys = |ranges: &Vec<Terms>| ranges.iter().map(|terms| key_of(*terms.start())).collect();
-        let marks = Marks::new(filter.duration_ns_min, filter.failed == Some(true), filter.complete == Some(false));
-        Probe { conditions: conditions.iter().filter_map(keys).collect(), marks, filter }
+    pub fn new(plan: &'a Plan) -> Self {
+        let condition = |clause: &'a Clause| {
+            // A range of methods begins with its unqualified term, which has a key of its own.
+            let keys = clause.terms.iter().map(|terms| key_of(*terms.start())).collect::<Option<_>>()?;
+            (clause.keys.is_empty() && clause.traces.is_empty()).then_some((keys, &clause.members[..]))
+        };
+        Probe { conditions: plan.clauses.iter().filter_map(condition).collect(), marks: Marks::needed_by(plan) }
     }
 }
 
@@ -119,12 +131,16 @@ impl Sieve {
         Sieve::new(entries.filter(|(key, _)| key & FLEETING == 0).collect(), all, true)
     }
 
-    fn passes(&self, probe: &Probe) -> bool {
+    /// With the sorted keys of each condition's members.
+    fn passes(&self, probe: &Probe, members: &[Vec<u32>]) -> bool {
         let has = |key: &u32| {
             (self.is_folded && key & FLEETING != 0)
                 || self.keys.binary_search(key).is_ok_and(|at| self.marks[at].reach(probe.marks))
         };
-        self.all.reach(probe.marks) && probe.conditions.iter().all(|keys| keys.iter().any(has))
+        let meets = |((keys, _), members): (&(Vec<u32>, _), &Vec<u32>)| {
+            keys.iter().any(has) || self.has_any(members, probe.marks)
+        };
+        self.all.reach(probe.marks) && probe.conditions.iter().zip(members).all(meets)
     }
 
     /// The keys are sorted, and may be thousands.
@@ -241,15 +257,20 @@ impl Reader {
 
     /// Those of the segments that no sieve rules out.
     pub(super) fn sift(&self, segments: &[Segment], probe: &Probe) -> Vec<Segment> {
-        let (sieves, has_labels, mut passed) = (self.sieves.lock(), !probe.filter.labels.is_empty(), Vec::new());
-        let members = sieves.members.values().take_while(|_| has_labels).filter(|it| it.0.meets(probe.filter));
-        let keys = sorted(members.flat_map(|(member, runs)| {
-            Term::through(&member.name).into_iter().filter_map(|term| Some((key_of(term)?, *runs.start(), *runs.end())))
+        let (sieves, mut passed) = (self.sieves.lock(), Vec::new());
+        // Each key with the first and the last run that has it.
+        let members = Vec::from_iter(probe.conditions.iter().map(|(_, wanted)| {
+            let known = sieves.members.values().take_while(|_| !wanted.is_empty());
+            sorted(known.filter(|it| wanted.iter().any(|wanted| it.0.meets(wanted))).flat_map(|(member, runs)| {
+                Term::through(&member.name).into_iter().filter_map(|it| Some((key_of(it)?, *runs.start(), *runs.end())))
+            }))
         }));
         for run in segments.chunk_by(|segment, next| segment.run() == next.run()) {
-            let keys = keys.iter().filter(|(_, first, last)| (first..=last).contains(&&run[0].run()));
-            let keys = Vec::from_iter(keys.map(|&(key, ..)| key));
-            let passes = |sieve: &Sieve| sieve.passes(probe) && (!has_labels || sieve.has_any(&keys, probe.marks));
+            let members = Vec::from_iter(members.iter().map(|keys| {
+                let keys = keys.iter().filter(|(_, first, last)| (first..=last).contains(&&run[0].run()));
+                Vec::from_iter(keys.map(|&(key, ..)| key))
+            }));
+            let passes = |sieve: &Sieve| sieve.passes(probe, &members);
             passed.extend(run.iter().filter(|segment| sieves.get(segment).is_none_or(passes)));
         }
         passed

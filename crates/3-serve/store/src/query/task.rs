@@ -3,10 +3,13 @@
 use std::cmp::Reverse;
 
 use reqpath_records::{Name, SpanId, Trace, TraceId};
+use reqpath_traceql::{Detail, Tallies};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::digest::digestible_batches;
+use super::measure::Measurement;
+use super::plan::{Clause, Plan};
 use super::reader::{OpenSegment, ReadError, Reader, RowSet, are_near};
 use super::sieve::Probe;
 use super::ties::{TieQuery, Ties};
@@ -58,6 +61,7 @@ pub(super) enum Work {
     Operations(u64),
     Keyed(KeyQuery),
     Ties(TieQuery),
+    Measure(Box<Measurement>),
     /// Nodes of level 3 drew before they checked labels. They refuse this name, so another node takes the task.
     #[serde(rename = "CheckedSample")]
     Sample {
@@ -73,6 +77,8 @@ pub enum Effort {
     Scan,
     /// Keeps a core busy through all of its segments.
     Sum,
+    /// May do so too, at anyone's word, and so gives way to all other work.
+    Query,
 }
 
 /// What a task found in some segments.
@@ -89,6 +95,13 @@ pub struct Outcome {
     pub(super) cells: Cells,
     #[serde(default)]
     pub(super) ties: Vec<Ties>,
+    #[serde(default, skip_serializing_if = "Tallies::is_empty")]
+    pub(super) tallies: Tallies,
+    /// What the tallies cost, roughly: in segments and dictionaries that were opened, and in rows and spans.
+    #[serde(default)]
+    pub(super) opening_ns: u64,
+    #[serde(default)]
+    pub(super) reading_ns: u64,
     /// Each with the times of the segments that have it.
     pub(super) operations: FxHashMap<Operation, Bounds>,
     /// The segments that could not be read, and why.
@@ -126,6 +139,8 @@ impl Outcome {
         self.passed += other.passed;
         self.cells.merge(other.cells);
         self.ties.extend(other.ties);
+        self.tallies.merge(other.tallies);
+        (self.opening_ns, self.reading_ns) = (self.opening_ns + other.opening_ns, self.reading_ns + other.reading_ns);
         other.operations.into_iter().for_each(|(operation, seen_ns)| self.add_operation(operation, seen_ns));
         if !other.unread.is_empty() {
             self.unread.extend(other.unread);
@@ -164,9 +179,10 @@ impl Task {
     pub fn needs_fifth_level(&self) -> bool {
         match &self.0 {
             Work::Search { filter, .. } | Work::Export { filter, .. } | Work::Sample { filter, .. } => {
-                !filter.through.is_empty()
+                !filter.through.is_empty() || filter.query.is_some()
             }
             Work::Rollup(window) => !window.relatives.is_empty(),
+            Work::Measure(_) => true,
             _ => false,
         }
     }
@@ -179,13 +195,15 @@ impl Task {
         match &self.0 {
             Work::LookUp(ids) if ids.len() == 1 => Effort::LookUp,
             Work::Rollup(_) | Work::Operations(_) => Effort::Sum,
+            Work::Measure(_) | Work::Search { filter: Filter { query: Some(_), .. }, .. } => Effort::Query,
             _ => Effort::Scan,
         }
     }
 
     /// Whether it gives nearly every trace that it reads. Those are ten times smaller before they are decoded.
     pub fn gives_all(&self) -> bool {
-        matches!(&self.0, Work::Export { filter, .. } if filter.conditions(false).is_empty() && !filter.needs_spans())
+        let narrows = |plan: Plan| !plan.clauses.is_empty() || plan.detail.is_some();
+        matches!(&self.0, Work::Export { filter, .. } if filter.query.is_none() && !narrows(filter.plan()))
     }
 
     /// Whether a segment or a page that covers this much can matter.
@@ -206,6 +224,7 @@ impl Task {
             Work::Rollup(window) => coverage.start_ns.overlaps(window.start_ns()),
             Work::Keyed(query) => coverage.start_ns.overlaps(query.start_ns()),
             Work::Ties(query) => query.concerns(coverage),
+            Work::Measure(measurement) => measurement.concerns(coverage),
             Work::Operations(_) => true,
         }
     }
@@ -221,6 +240,7 @@ impl Task {
         let is_wanted = |segment: &Segment| match &self.0 {
             Work::Rollup(window) if !window.is_recounted() => true,
             Work::Rollup(window) if !window.strides.reads(segment) => false,
+            Work::Measure(measurement) => measurement.reads(segment),
             // What thinning has left would pass for all.
             Work::Sample { .. } if segment.thinned_at.is_some() => false,
             _ => self.concerns(&segment.summary.coverage),
@@ -234,15 +254,17 @@ impl Task {
 
     /// Leaves out the segments that this reader knows to hold nothing for it.
     pub fn sift(&self, reader: &Reader, segments: &[Segment]) -> Vec<Segment> {
-        let everything = Filter::default();
-        let probe = match &self.0 {
-            Work::Search { filter, .. } | Work::Export { filter, .. } | Work::Sample { filter, .. } => {
-                Probe::new(&filter.conditions(false), filter)
+        let plan = match &self.0 {
+            Work::Search { filter, .. } | Work::Export { filter, .. } | Work::Sample { filter, .. } => filter.plan(),
+            Work::Measure(measurement) => measurement.plan(),
+            Work::Effects { spans, .. } => {
+                let mut plan = Filter::default().plan();
+                plan.clauses.push(Clause::of_terms(causes(spans), 0));
+                plan
             }
-            Work::Effects { spans, .. } => Probe::new(&[causes(spans)], &everything),
             _ => return segments.to_vec(),
         };
-        reader.sift(segments, &probe)
+        reader.sift(segments, &Probe::new(&plan))
     }
 
     /// Cuts segments into the batches that `run` takes. Each is one segment, or a run that is read through a digest.
@@ -286,6 +308,7 @@ impl Task {
             Work::Search { limit, .. } => outcome.keep_newest(*limit) > Some(segment.summary.coverage.start_ns.max),
             Work::Keyed(query) => query.is_settled(&segment.summary.coverage, outcome),
             Work::Export { .. } => self.spans_left(outcome) == 0,
+            Work::Measure(_) => outcome.tallies.has_overflowed(),
             Work::Rollup(_) | Work::Operations(_) | Work::Sample { .. } | Work::Ties(_) => false,
         }
     }
@@ -317,14 +340,16 @@ impl Task {
                 .await
             }
             Work::Export { filter, from, .. } => {
-                let wanted = |row: &Row| (row.sequence, row.summary.id) >= *from && filter.admits(&row.summary);
-                self.fetch(open, open.passing(filter).await?, outcome, wanted, |it| filter.admits_spans(it)).await
+                let plan = filter.plan();
+                let wanted = |row: &Row| (row.sequence, row.summary.id) >= *from && plan.admits(&row.summary);
+                self.fetch(open, open.passing(&plan).await?, outcome, wanted, |it| plan.admits_spans(it)).await
             }
             Work::Keyed(query) => query.visit(open, outcome).await,
             Work::Ties(query) => query.visit(open, &mut outcome.ties).await,
-            Work::Sample { filter, limit } => self.sample(open, filter, *limit, outcome).await,
+            Work::Sample { filter, limit } => self.sample(open, &filter.plan(), *limit, outcome).await,
+            Work::Measure(measurement) => measurement.visit(open, outcome).await,
             Work::Rollup(window) if window.is_recounted() => window.recount(open, &mut outcome.cells).await,
-            Work::Search { filter, limit, after } => self.search(open, filter, *limit, *after, outcome).await,
+            Work::Search { filter, limit, after } => self.search(open, &filter.plan(), *limit, *after, outcome).await,
             Work::Rollup(_) | Work::Operations(_) => self.sum(reader, &[*segment], outcome).await,
         }
     }
@@ -346,17 +371,6 @@ impl Task {
         Ok(())
     }
 
-    /// With all that its filter needs to check them.
-    async fn rows(&self, open: &OpenSegment<'_>, page: usize, selection: Selection<'_>) -> Result<Vec<Row>, ReadError> {
-        let mut rows = open.rows(page, selection).await?;
-        if let Work::Search { filter, .. } | Work::Export { filter, .. } | Work::Sample { filter, .. } = &self.0
-            && filter.client.is_some()
-        {
-            open.find_clients(&mut rows).await?;
-        }
-        Ok(rows)
-    }
-
     /// Adds the traces that pass the index, the check of their rows and the check of their spans, in order.
     async fn fetch(
         &self,
@@ -375,8 +389,13 @@ impl Task {
                 break;
             }
             let ids = if let Work::LookUp(ids) = &self.0 { Some(&ids[..]) } else { None };
-            let start_ns = if let Work::Export { filter, .. } = &self.0 { Some(filter.start_ns()) } else { None };
-            let mut rows = self.rows(open, number, Selection { ids, start_ns, ..selection }).await?;
+            let mut rows = match &self.0 {
+                Work::Export { filter, .. } => {
+                    let start_ns = Some(filter.start_ns());
+                    open.rows_for(&filter.plan(), number, Selection { start_ns, ..selection }).await?
+                }
+                _ => open.rows(number, Selection { ids, ..selection }).await?,
+            };
             rows.retain(&wants_row);
             let mut rows = &rows[..];
             // Each read's traces are added at once, so they count even if the task runs out of time before the next.
@@ -400,19 +419,19 @@ impl Task {
     async fn sample(
         &self,
         open: &OpenSegment<'_>,
-        filter: &Filter,
+        plan: &Plan,
         limit: usize,
         outcome: &mut Outcome,
     ) -> Result<(), ReadError> {
-        let passing = open.passing(filter).await?;
+        let passing = open.passing(plan).await?;
         for (number, page) in open.head.rows.iter().enumerate() {
             let Some(selection) = passing.in_page(number).filter(|_| self.concerns(&page.coverage)) else { continue };
             let mut rows =
-                self.rows(open, number, Selection { start_ns: Some(filter.start_ns()), ..selection }).await?;
-            rows.retain(|row| filter.admits(&row.summary));
-            if filter.needs_spans() {
+                open.rows_for(plan, number, Selection { start_ns: Some(plan.start_ns), ..selection }).await?;
+            rows.retain(|row| plan.admits(&row.summary));
+            if plan.detail.is_some() {
                 rows.retain(|row| outcome.may_draw(&row.summary, limit));
-                rows = admitted(open, filter, rows).await?;
+                rows = admitted(open, plan, rows).await?;
             }
             outcome.offer_to_sample(rows.into_iter().map(|row| row.summary), limit);
         }
@@ -422,28 +441,28 @@ impl Task {
     async fn search(
         &self,
         open: &OpenSegment<'_>,
-        filter: &Filter,
+        plan: &Plan,
         limit: usize,
         after: Option<SearchCursor>,
         outcome: &mut Outcome,
     ) -> Result<(), ReadError> {
-        let matching = open.passing(filter).await?;
+        let matching = open.passing(plan).await?;
         let pages = open.head.rows.iter().enumerate().filter(|(_, page)| self.concerns(&page.coverage));
         let pages =
             pages.filter_map(|(number, page)| Some((page.coverage.start_ns.max, number, matching.in_page(number)?)));
         let mut pages: Vec<_> = pages.collect();
         pages.sort_by_key(|&(newest_ns, ..)| Reverse(newest_ns));
-        let Bounds { min, max } = filter.start_ns();
+        let Bounds { min, max } = plan.start_ns;
         let (mut oldest_ns, max) = (outcome.keep_newest(limit), after.map_or(max, |after| max.min(after.start_ns)));
         for (newest_ns, number, selection) in pages {
             if oldest_ns > Some(newest_ns) {
                 break;
             }
             let start_ns = Some(Bounds { min: oldest_ns.map_or(min, |oldest_ns| min.max(oldest_ns)), max });
-            let mut rows = self.rows(open, number, Selection { start_ns, ..selection }).await?;
-            rows.retain(|row| filter.admits(&row.summary) && after.is_none_or(|after| row.summary.cursor() < after));
-            if filter.needs_spans() {
-                rows = newest_admitted(open, filter, rows, limit).await?;
+            let mut rows = open.rows_for(plan, number, Selection { start_ns, ..selection }).await?;
+            rows.retain(|row| plan.admits(&row.summary) && after.is_none_or(|after| row.summary.cursor() < after));
+            if plan.detail.is_some() {
+                rows = newest_admitted(open, plan, rows, limit).await?;
             }
             if !rows.is_empty() {
                 outcome.summaries.extend(rows.into_iter().map(|row| row.summary));
@@ -454,29 +473,29 @@ impl Task {
     }
 }
 
-/// Decodes no more traces than it takes to find so many.
+/// Decodes few more traces than it takes to find so many.
 async fn newest_admitted(
     open: &OpenSegment<'_>,
-    filter: &Filter,
+    plan: &Plan,
     mut rows: Vec<Row>,
     limit: usize,
 ) -> Result<Vec<Row>, ReadError> {
     rows.sort_by_key(|row| row.summary.cursor());
-    let mut found = Vec::new();
+    let (mut found, mut count) = (Vec::new(), limit.max(CHECKED_AT_ONCE_MIN));
     while !rows.is_empty() && found.len() < limit {
-        let newest = rows.split_off(rows.len().saturating_sub(limit.max(CHECKED_AT_ONCE_MIN)));
-        found.extend(admitted(open, filter, newest).await?);
+        let newest = rows.split_off(rows.len().saturating_sub(count));
+        found.extend(admitted(open, plan, newest).await?);
+        // The newest lie all over the page, so each turn reads most of its bodies.
+        count *= 8;
     }
     Ok(found)
 }
 
 /// The rows whose traces pass the check of their spans.
-async fn admitted(open: &OpenSegment<'_>, filter: &Filter, mut rows: Vec<Row>) -> Result<Vec<Row>, ReadError> {
+async fn admitted(open: &OpenSegment<'_>, plan: &Plan, mut rows: Vec<Row>) -> Result<Vec<Row>, ReadError> {
     rows.sort_by_key(|row| (row.part, row.body.start));
     let mut admitted = Vec::new();
-    for near in rows.chunk_by(are_near) {
-        let traces = near.iter().zip(open.traces(near).await?);
-        admitted.extend(traces.filter(|(_, trace)| filter.admits_spans(trace)).map(|(row, _)| row.clone()));
-    }
+    let check = |row: &Row, trace: &Trace| admitted.extend(plan.admits_spans(trace).then(|| row.clone()));
+    open.visit(&rows, plan.detail.unwrap_or(Detail::Whole), check).await?;
     Ok(admitted)
 }

@@ -11,6 +11,7 @@ mod queries;
 mod retention;
 mod rollups;
 mod slow_store;
+mod traceql;
 mod traffic;
 
 use futures::executor::block_on;

@@ -10,10 +10,11 @@ import { queryString } from "./address.js";
 const ANSWER_WITHIN_MS = 30_000;
 
 export class ApiError extends Error {
-  /** @param {number} status Zero if there was no answer. @param {string} message */
-  constructor(status, message) {
+  /** @param {number} status Zero if there was no answer. @param {string} message @param {import("schema").Remark} [mistake] In a query. */
+  constructor(status, message, mistake) {
     super(message);
     this.status = status;
+    this.mistake = mistake;
   }
 }
 
@@ -34,5 +35,6 @@ export async function get(route, parameters = {}) {
   });
   if (response.ok) return response.json();
   const isOurs = response.headers.get("content-type") === "application/json";
-  throw new ApiError(response.status, isOurs ? (await response.json()).error : await response.text());
+  const { error, mistake } = isOurs ? await response.json() : { error: await response.text(), mistake: undefined };
+  throw new ApiError(response.status, error, mistake);
 }

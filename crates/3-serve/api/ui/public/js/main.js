@@ -10,6 +10,7 @@ import { incidentsView } from "./incidents/view.js";
 import { labelsView } from "./labels/view.js";
 import { mapView } from "./map/view.js";
 import { overviewView } from "./overview/view.js";
+import { queryView } from "./query/view.js";
 import { findById } from "./search/box.js";
 import { searchView } from "./search/view.js";
 import { serviceView } from "./service/view.js";
@@ -27,13 +28,14 @@ const SECTIONS = new Map([
   ["search", { title: "Search", view: searchView, defaultSince: "15m" }],
   ["labels", { title: "Labels", view: labelsView, defaultSince: "15m", refreshes: true, addsUp: true }],
   ["compare", { title: "Compare", view: compareView, defaultSince: "15m" }],
+  ["query", { title: "Query", view: queryView, defaultSince: "15m" }],
   ["health", { title: "Health", view: healthView, refreshes: true }],
   ["service", { title: "Services", view: serviceView, defaultSince: "5m", refreshes: true, addsUp: true }],
   ["incidents", { title: "Incidents", view: incidentsView, refreshes: true }],
   ["trace", { title: "Trace", view: traceView }],
   ["runner-up", { title: "Trace", view: runnerUpView }],
 ]);
-const IN_MENU = ["", "map", "search", "health", "service", "incidents", "labels", "compare"];
+const IN_MENU = ["", "map", "search", "health", "service", "incidents", "labels", "compare", "query"];
 const REFRESH_MS = 3000;
 /** A view that is costly to answer is refreshed less often: after this many times as long as it took. */
 const REFRESH_PER_LOAD = 20;

@@ -127,6 +127,11 @@ impl FactsDictionary {
         })
     }
 
+    /// The forms that an operation's spans have.
+    pub fn forms_of(&self, operation: u32) -> impl Iterator<Item = &Form> {
+        menu(&self.forms_by_operation, operation).iter().filter_map(|&form| self.forms.get(form as usize))
+    }
+
     /// The spans are depth first, and `numbers` has each one's operation and instance.
     pub fn fill(&self, spans: &mut [PlacedSpan], numbers: &[(u32, u32)], bytes: &[u8]) -> Result<(), Corrupt> {
         let (mut values, mut hashes) = (self.codes.unpack(bytes), Vec::new());

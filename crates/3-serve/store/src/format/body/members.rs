@@ -5,7 +5,6 @@ use std::borrow::Cow;
 use reqpath_records::{Labels, Member};
 
 use super::Dictionary;
-use crate::Filter;
 use crate::format::Corrupt;
 
 #[derive(Hash)]
@@ -17,6 +16,13 @@ pub(crate) struct StoredMember<'a> {
     labels: Cow<'a, str>,
 }
 
+#[derive(Clone)]
+pub(crate) struct WantedMember {
+    pub service: Option<String>,
+    /// It has all of these.
+    pub labels: Vec<(String, String)>,
+}
+
 impl StoredMember<'_> {
     pub fn into_owned(self) -> StoredMember<'static> {
         let [service, host, name, labels] =
@@ -24,15 +30,14 @@ impl StoredMember<'_> {
         StoredMember { service, host, name, labels }
     }
 
-    /// Whether it has all of the filter's labels, and its service.
-    pub fn meets(&self, filter: &Filter) -> bool {
+    pub fn meets(&self, wanted: &WantedMember) -> bool {
         let has = |(key, value): &(String, String)| match key.as_str() {
             Labels::HOST => self.host == *value,
             _ => Labels::stored_pairs(&self.labels).any(|(stored_key, stored)| {
                 stored_key == key && value == if stored.is_empty() { &self.name } else { stored }
             }),
         };
-        filter.service.as_ref().is_none_or(|service| self.service == *service) && filter.labels.iter().all(has)
+        wanted.service.as_ref().is_none_or(|service| self.service == *service) && wanted.labels.iter().all(has)
     }
 }
 
