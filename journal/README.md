@@ -23,6 +23,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [A move changes no answer](moving-hosts.md)
 - [Reads warn by the losses that traces are marked by](one-list-of-losses.md)
 - [Alibis for background work, and a process's record](track-record.md)
+- [Sure only in the worst case](worst-case-ratings.md)
 - [What the agent has not proved](unproven-spans.md)
 - [A CI whose verdicts do not depend on the machine](steady-ci.md)
 - [Choosing a request's traces together](families.md)

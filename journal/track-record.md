@@ -107,6 +107,8 @@ The cost is that fresh processes over 97% are flagged 15% and 11% of the time in
 
 ## What is left
 
+These were then closed by [giving up ratings that are right both ways](worst-case-ratings.md).
+
 - **The generator over-rates 6 of 400 fresh seeds,** where it was 11 of 200: six of 5000 to 5199, and none of 7000 to 7199. In 5019, 5039 and 5060 other requests adopt one method's late calls, and the doubt is spread over all methods.
   In 5050 and 5115 a timer's calls are adopted, in the first case into a class that requests call too. In 5002 a request's call takes a timer's place 4% of the time.
 - Express in `healthy`, which is flagged at 67% right, has twice the errors that its links from 0.9 admit.

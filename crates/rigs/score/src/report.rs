@@ -73,6 +73,9 @@ pub struct Report {
     pub calibration_error_percent: Option<f64>,
     /// The same for traces' confidence that they are exact.
     pub trace_calibration_error_percent: Option<f64>,
+    /// The parts of those two that come from bands which are rated too high.
+    pub overconfidence_percent: Option<f64>,
+    pub trace_overconfidence_percent: Option<f64>,
     /// The lowest percentage of right links among those rated sure, in any 5 s of any instance, and where that was.
     pub sure_links_worst_window: Option<(f64, String)>,
     /// Broken promises, with how often each was broken.

@@ -46,9 +46,10 @@ impl Claims {
         }
     }
 
-    fn error_percent(&self) -> Option<f64> {
+    /// The mean of `distance`, which gets by how much each tenth's confidences exceed the truth.
+    fn percent(&self, distance: fn(f64) -> f64) -> Option<f64> {
         let rated: u64 = self.0.iter().map(|(_, share)| share.of).sum();
-        let distance: f64 = self.0.iter().map(|(sum, share)| (sum - share.hits as f64).abs()).sum();
+        let distance: f64 = self.0.iter().map(|(sum, share)| distance(sum - share.hits as f64)).sum();
         (rated > 0).then(|| hundredths(100.0 * distance / rated as f64))
     }
 }
@@ -67,8 +68,10 @@ impl Tally {
             shares: self.shares.clone(),
             busy_instances: self.busy_instances.clone(),
             services: self.services.clone(),
-            calibration_error_percent: self.link_claims.error_percent(),
-            trace_calibration_error_percent: self.trace_claims.error_percent(),
+            calibration_error_percent: self.link_claims.percent(f64::abs),
+            trace_calibration_error_percent: self.trace_claims.percent(f64::abs),
+            overconfidence_percent: self.link_claims.percent(|excess| excess.max(0.0)),
+            trace_overconfidence_percent: self.trace_claims.percent(|excess| excess.max(0.0)),
             sure_links_worst_window: worst.map(|(percent, name)| (percent, name.clone())),
             faults: self.faults.iter().map(|(fault, &count)| (fault.as_str(), count)).collect(),
         }

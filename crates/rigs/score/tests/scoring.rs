@@ -144,6 +144,7 @@ fn a_trace_that_is_sure_without_a_callee_that_answered_is_overrated() {
     std::fs::write(&spans, std::fs::read_to_string(&spans).unwrap().replace("10.0.0.2:2", "10.0.0.1:1")).unwrap();
     let report = score_files(dir.path(), &dir.path().join("traces.jsonl"), 0.0).unwrap();
     assert_eq!(report.trace_calibration_error_percent, Some(100.0));
+    assert_eq!(report.trace_overconfidence_percent, Some(100.0));
 }
 
 #[test]

@@ -168,7 +168,8 @@ impl LoneCalls {
 
     fn doubt_requests(&self, fragments: &mut [Fragment], late: &LateCalls) {
         let per_request = |(&(method, _), class): (&(Name, u16), &Class)| {
-            let of_jobs = self.lulls.explain(class.in_lulls).max(late.chance_of_idle_timer(method));
+            // Late calls of only some requests can look much like such a timer, so only near certainty excuses.
+            let of_jobs = self.lulls.explain(class.in_lulls).max(late.chance_of_idle_timer(method).powi(8));
             let may_be_ticks = (1.0 - class.in_lulls.all / FIRST_TICKS).max(0.0) * FIRST_TICKS_SHARE;
             class.unproven.leaning_on(0.0, 1.0) * (1.0 - of_jobs.max(may_be_ticks))
         };

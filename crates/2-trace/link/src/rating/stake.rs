@@ -4,7 +4,7 @@
 //! request can be all of those seconds. So the longer the request and the worse its process does, the more it takes.
 
 /// Links are read as sure from the first confidence on. One that may not be gets the second at most.
-const SURE_MIN: f32 = 0.9;
+pub const SURE_MIN: f32 = 0.9;
 const UNSURE_MAX: f32 = 0.89;
 /// What each link of a request adds to the stake: in any case, up to a limit, and for each unit of its process's error.
 const PER_LINK: f32 = 0.05;

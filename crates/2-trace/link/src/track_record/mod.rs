@@ -6,7 +6,10 @@
 
 mod bursts;
 mod guesses;
+mod riders;
 mod twins;
+mod values;
+mod worst_case;
 
 use std::collections::VecDeque;
 
@@ -18,7 +21,10 @@ use crate::share::Share;
 use crate::window::Window;
 use bursts::Bursts;
 use guesses::Guess;
+use riders::Riders;
 use twins::Twins;
+use values::Values;
+use worst_case::WorstCase;
 
 /// Counts fade over this long, or over so many calls or requests if that is longer.
 const MEMORY_NS: f32 = 3e9;
@@ -102,7 +108,10 @@ pub struct TrackRecord {
     /// By class, in the first rounds: the calls that have ended, and those that have been decided.
     first_calls: FxHashMap<Name, [f32; 2]>,
     twins: Twins,
+    riders: Riders,
     bursts: Bursts,
+    values: Values,
+    worst_case: WorstCase,
 }
 
 /// The part of a record that a host's next owner goes on from, so that a move does not make its processes young again.
@@ -169,7 +178,7 @@ impl TrackRecord {
             (self.has_called, self.settled) = (true, 0);
         }
         self.bursts.note(finished, watermark_ns.abs_diff(self.watermark_ns) as f32);
-        self.pass(watermark_ns);
+        let kept = self.pass(watermark_ns);
         // The first of a crowd to end are its quickest, and say little of the rest.
         self.rounds += 1;
         let open_requests = || open.iter().filter(|span| span.kind == Kind::Server).count() as f32;
@@ -183,6 +192,7 @@ impl TrackRecord {
         let has_lost_none =
             (-self.unfelt.leaning_on(0.0, 4.0)).exp() * (-undecided.leaning_on(0.0, 4.0)).exp().max(1.0 - DOUBT_MAX);
         self.twins.doubt(&mut window.fragments[first..]);
+        self.riders.doubt(&mut window.fragments[first..]);
         let (strays, mut guesses) = (self.strays.leaning_on(0.0, 4.0), Vec::new());
         for fragment in &mut window.fragments[first..] {
             match fragment {
@@ -190,7 +200,7 @@ impl TrackRecord {
                     guesses.extend(guesses::among(request, calls, prompt_ns));
                     let is_observed = !calls.is_empty() && !calls.iter().any(|call| is_inferred(&call.span));
                     self.bound_request(request, confidence, is_observed);
-                    lower(confidence, strays);
+                    lower(confidence, DoubtCause::TrackRecord, strays);
                     confidence.cap(DoubtCause::LoneCalls, has_lost_none);
                     for (call, guess) in calls.iter_mut().zip(guesses.drain(..)) {
                         self.bound_link(call, guess);
@@ -203,6 +213,8 @@ impl TrackRecord {
                 Fragment::Lone { .. } | Fragment::Unmatched { .. } => {}
             }
         }
+        self.values.doubt([finished, open], &mut window.fragments[first..], watermark_ns);
+        self.worst_case.bound(window, first, watermark_ns, kept);
     }
 
     /// Requests leave while an engine still holds the first such calls, so those count as lost until one is decided.
@@ -229,7 +241,8 @@ impl TrackRecord {
         suspects.map(|[ended, decided]| (ended - decided).max(0.0)).sum()
     }
 
-    fn pass(&mut self, watermark_ns: i64) {
+    /// Returns the share of the earlier counts that still holds.
+    fn pass(&mut self, watermark_ns: i64) -> f32 {
         let passed_ns = watermark_ns.abs_diff(std::mem::replace(&mut self.watermark_ns, watermark_ns));
         if self.classes.len().max(self.methods.len()) > NAMES_MAX {
             (self.classes, self.methods) = Default::default();
@@ -242,6 +255,7 @@ impl TrackRecord {
         let memory = MEMORY_COUNT.min(YOUNG_MEMORY_SHARE * self.requests);
         let kept = (-(passed_ns as f32) / MEMORY_NS).exp();
         shares.chain([&mut self.unfelt, &mut self.strays]).for_each(|it| it.fade_down_to(kept, memory));
+        kept
     }
 
     /// A request has shown its calls once none of a new class that began before its end is without a taker.
@@ -327,14 +341,18 @@ impl TrackRecord {
             None => 0.0,
         };
         let unadmitted = (lost + ADOPTED_MAX * of_jobs * of_jobs - 2.0 * doubt).max(0.0);
-        lower(&mut call.confidence, (factor * doubt).min(SHARED_DOUBT_MAX) + of_guess + factor * unadmitted);
+        lower(
+            &mut call.confidence,
+            DoubtCause::TrackRecord,
+            (factor * doubt).min(SHARED_DOUBT_MAX) + of_guess + factor * unadmitted,
+        );
     }
 
     fn bound_request(&mut self, request: &Span, confidence: &mut Rating, is_observed: bool) {
         let key = self.has_called.then_some(request.method);
         let Method { doubt, settled, probed } = *self.methods.entry(key).or_default();
         if !is_observed {
-            lower(confidence, doubt.leaning_on(0.0, 1.0).min(SHARED_DOUBT_MAX) / 2.0);
+            lower(confidence, DoubtCause::TrackRecord, doubt.leaning_on(0.0, 1.0).min(SHARED_DOUBT_MAX) / 2.0);
         }
         // As just after an agent's restart. Timing has had no practice, and no check, on such a process.
         let is_unlike_others =
@@ -347,8 +365,8 @@ impl TrackRecord {
     }
 }
 
-fn lower(rating: &mut Rating, more_doubt: f32) {
+fn lower(rating: &mut Rating, cause: DoubtCause, more_doubt: f32) {
     if more_doubt > 0.0 {
-        rating.cap(DoubtCause::TrackRecord, (rating.get() - more_doubt).max(1.0 - DOUBT_MAX));
+        rating.cap(cause, (rating.get() - more_doubt).max(1.0 - DOUBT_MAX));
     }
 }

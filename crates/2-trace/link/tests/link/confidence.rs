@@ -31,7 +31,7 @@ fn a_process_in_some_doubt_measures_its_confidences() {
     let outcome = process.link();
     let error = excess_after(&process, &outcome, 10);
     assert!(outcome.percent_right_during(10.0..16.0) < 95.0, "with so little doubt an error would not show");
-    assert!(error.abs() < 2.0, "confidence is off by {error} points");
+    assert!((-8.0..2.0).contains(&error), "confidence is off by {error} points");
 }
 
 #[test]
@@ -50,7 +50,7 @@ fn loops_whose_firm_bids_hide_their_doubt_are_flagged() {
 }
 
 #[test]
-fn background_calls_of_a_class_that_requests_use_leave_them_sure() {
+fn background_calls_of_a_class_that_requests_use_cost_them_little_more_than_sureness() {
     let mut process = Process::new(43);
     process.serve("GET /order", 15.0, 0.0..120.0, |handler| {
         handler.call("price", 300.0);
@@ -62,6 +62,6 @@ fn background_calls_of_a_class_that_requests_use_leave_them_sure() {
         process.background("query", at_ns);
     }
     let outcome = process.link();
-    let sure = outcome.requests_from(30.0).filter(|(_, confidence)| *confidence >= 0.9).count();
-    assert_at_least(100.0 * sure as f64 / outcome.requests_from(30.0).count() as f64, 97.0);
+    let likely = outcome.requests_from(30.0).filter(|(_, confidence)| *confidence >= 0.8).count();
+    assert_at_least(100.0 * likely as f64 / outcome.requests_from(30.0).count() as f64, 97.0);
 }

@@ -19,6 +19,11 @@ const CLASSES: [&str; 4] = ["token", "query", "stock", "price"];
 /// Each was once over-rated. The first learns a timer's calls as a step of its requests, and the last has late calls in pairs.
 /// Most others have probes that miss one class of calls.
 const HARD_SEEDS: [u64; 12] = [46, 1013, 1033, 1035, 1049, 1059, 1091, 1113, 1130, 1149, 1159, 1184];
+/// In these the errors fall on one method, or a request's calls keep a timer's rhythm.
+const UNEVEN_SEEDS: [u64; 20] = [
+    5002, 5019, 5039, 5050, 5060, 5115, 9054, 9101, 9191, 9365, 9420, 9446, 9596, 9710, 9920, 9941, 20165, 21159,
+    22097, 22203,
+];
 const REQUESTS_MAX: f64 = 3000.0;
 
 fn log_uniform(rng: &mut StdRng, range: Range<f64>) -> f64 {
@@ -257,12 +262,13 @@ fn no_drawn_process_is_over_rated_and_most_that_is_right_is_sure() {
     println!("{failed} over-rated; sure among right requests, links and background calls: {percents:.1?}%");
     let faults = Vec::from_iter(verdicts.into_iter().flat_map(|verdict| verdict.faults));
     assert!(faults.is_empty(), "{}", faults.join("\n"));
-    percents.into_iter().zip([50.0, 50.0, 30.0]).for_each(|(percent, least)| assert_at_least(percent, least));
+    percents.into_iter().zip([40.0, 50.0, 20.0]).for_each(|(percent, least)| assert_at_least(percent, least));
 }
 
 #[test]
 fn adopted_timers_and_calls_that_probes_miss_are_not_over_rated() {
-    let faults: Vec<String> = HARD_SEEDS.into_par_iter().flat_map(|seed| judge(seed).faults).collect();
+    let faults: Vec<String> =
+        HARD_SEEDS.into_par_iter().chain(UNEVEN_SEEDS).flat_map(|seed| judge(seed).faults).collect();
     assert!(faults.is_empty(), "{}", faults.join("\n"));
 }
 

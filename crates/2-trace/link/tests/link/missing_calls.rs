@@ -73,12 +73,12 @@ fn assert_calibrated(percent_sure: f64, scene: impl Fn(&mut Process)) {
 
 #[test]
 fn in_the_first_seconds() {
-    assert_calibrated(37.0, |process| serve_shop(process, 30.0, 0.0..3.0));
+    assert_calibrated(20.0, |process| serve_shop(process, 30.0, 0.0..3.0));
     assert_calibrated(56.0, |process| {
         process.gap_ms = 0.5;
         serve_shop(process, 600.0, 0.0..1.5);
     });
-    assert_calibrated(95.0, |process| {
+    assert_calibrated(89.0, |process| {
         for route in 0..12 {
             process.serve(&format!("GET /{route}"), 200.0 / (1 + route * route) as f64, 0.0..2.0, |handler| {
                 (0..route % 4).for_each(|step| _ = handler.call(["a", "b", "c", "d", "e"][(route + step) % 5], 8.0));
@@ -92,22 +92,22 @@ fn in_the_first_seconds() {
     });
 }
 
-/// Its first requests leave before any call that they lack could show.
+/// Its first requests leave before any call that they lack could show. Calls of requests from before the capture count as lost for seconds.
 #[test]
-fn a_cold_crowd_is_sure_from_its_third_second() {
-    for first_second in [0.0, -1.0] {
+fn a_cold_crowd_is_sure_from_its_third_second_or_later_if_the_capture_began_amid_it() {
+    for (first_second, from_second, percent) in [(0.0, 2.0, 90.0), (-1.0, 6.0, 68.0)] {
         let scene = |process: &mut Process| {
             process.gap_ms = 0.4;
-            serve_shop(process, 300.0, first_second..3.0);
+            serve_shop(process, 300.0, first_second..from_second + 1.0);
             process.spans.retain(|span| span.start_ns >= EPOCH_NS);
         };
-        Tally::of(scene, 2.0).assert_calibrated(|band| band.lacking, if first_second < 0.0 { 58.0 } else { 95.0 });
+        Tally::of(scene, from_second).assert_calibrated(|band| band.lacking, percent);
     }
 }
 
 #[test]
 fn where_a_capture_begins_amid_requests() {
-    assert_calibrated(30.0, |process| {
+    assert_calibrated(0.0, |process| {
         process.gap_ms = 0.4;
         serve_shop(process, 300.0, -1.0..1.5);
         process.spans.retain(|span| span.start_ns >= EPOCH_NS);
@@ -143,7 +143,7 @@ fn where_that_call_is_a_second_one_or_rare_or_a_jobs_too() {
             call_and_seldom_pause(handler, 0.3, 0.03, 40.0);
         });
     });
-    for (calling, pausing, jobs, percent_sure) in [(0.04, 0.2, 0, 52.0), (0.3, 0.03, 40, 65.0)] {
+    for (calling, pausing, jobs, percent_sure) in [(0.04, 0.2, 0, 52.0), (0.3, 0.03, 40, 57.0)] {
         assert_calibrated(percent_sure, |process| {
             process.serve("GET /bill", 100.0, 0.0..10.0, |handler| {
                 handler.wait(30.0);
@@ -167,7 +167,7 @@ fn serve_long_requests(process: &mut Process) {
 
 #[test]
 fn beside_long_requests_that_make_the_same_call() {
-    assert_calibrated(78.0, |process| {
+    assert_calibrated(73.0, |process| {
         serve_long_requests(process);
         process.serve("GET /bill", 30.0, 0.0..30.0, |handler| {
             handler.wait(1.0);
@@ -210,12 +210,12 @@ fn with_parallel_calls_beside_long_requests(process: &mut Process) {
 
 #[test]
 fn where_parallel_calls_are_lost() {
-    Tally::of(with_parallel_calls_beside_long_requests, 0.0).assert_calibrated(|band| band.lost, 90.0);
+    Tally::of(with_parallel_calls_beside_long_requests, 0.0).assert_calibrated(|band| band.lost, 70.0);
 }
 
 #[test]
 fn once_unprompted_parallel_calls_have_shown_that_they_are_no_job() {
-    Tally::of(with_parallel_calls_beside_long_requests, 15.0).assert_calibrated(|band| band.lacking, 90.0);
+    Tally::of(with_parallel_calls_beside_long_requests, 15.0).assert_calibrated(|band| band.lacking, 82.0);
 }
 
 #[test]

@@ -117,5 +117,5 @@ fn a_short_request_is_seldom_sure_without_a_call_that_a_long_one_lets_go() {
         sure += outcome.requests_from(0.0).filter(|it| it.1 >= 0.9 && victims.contains(&it.0.id)).count();
     }
     assert!(robbed >= 50 && 10 * sure <= robbed, "{sure} of {robbed} are sure without their call");
-    assert_at_least(100.0 * all_sure as f64 / requests as f64, 76.0);
+    assert_at_least(100.0 * all_sure as f64 / requests as f64, 71.0);
 }

@@ -147,7 +147,7 @@ fn link(process: &Process) -> Outcome<'_> {
     let excess =
         outcome.links.iter().map(|(&call, (_, it))| f64::from(it.confidence) - f64::from(outcome.is_right(call)));
     let error = excess.sum::<f64>() / outcome.links.len() as f64;
-    assert!(error.abs() < 0.02, "confidence is off by {error}");
+    assert!((-0.1..0.02).contains(&error), "confidence is off by {error}");
     outcome
 }
 

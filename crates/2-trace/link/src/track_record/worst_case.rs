@@ -1,0 +1,271 @@
+//! What is sure must hold even if all of a process's unexplained calls are errors, and fall in one place.
+//!
+//! The other bounds spread such calls evenly. But they mostly stem from one method or one timer, and nothing tells which.
+//! So each method bears them all, and each link those of its class. Nothing falls below [`DOUBT_MAX`] by this.
+
+use reqpath_records::{Call, DoubtCause, Fragment, Kind, Name, Parentless, Rating, SpanId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{DOUBT_MAX, NAMES_MAX, SHARED_VALUE_FACTOR, is_inferred, is_unexplained, lower};
+use crate::share::Share;
+use crate::window::Window;
+
+/// Counts fade, but cover so many calls or requests. A quiet process forgets its start once that is under this share of them.
+const MEMORY_COUNT: f32 = 300.0;
+const YOUNG_MEMORY_SHARE: f32 = 0.3;
+/// Each share starts from none in this many.
+const PRIOR_COUNT: f32 = 3.0;
+/// For each call of a class that is left alone, so many more may have been adopted.
+const ADOPTED_PER_STRAY: f32 = 2.0;
+/// Even a class's best links have its mean doubt beyond this, and twice if probes miss the class.
+const FREE_DOUBT: f32 = 0.01;
+/// A call that is likelier a job's counts as this part of one that is lacking.
+const UNPROVEN_WEIGHT: f32 = 0.3;
+/// Requests are known to use a class if it has so many links for each.
+const LINKS_PER_REQUEST_MIN: f32 = 0.1;
+/// A class that also comes after responses hides such calls among its links: this part of their share, and its strays beyond the second.
+const ADOPTED_PER_LATE: f32 = 0.3;
+const FREE_STRAYS: f32 = 0.05;
+const LATE_SHARE_MIN: f32 = 0.02;
+/// Beyond this mean doubt a class is not understood, and the requests that lack its calls show no sign of it.
+const UNDERSTOOD_DOUBT_MAX: f32 = 0.2;
+/// Nor do they at any doubt, if this share of the class is lost. If probes miss it, its doubt is about half of its errors.
+const LOSING_SHARE: f32 = 0.04;
+const UNFELT_PER_UNOBSERVED: f32 = 2.0;
+/// No response bounds a detached call, so this share of such links may be another request's.
+const ADOPTED_PER_DETACHED: f32 = 0.03;
+/// A crowd always has calls that nobody has taken yet. Those beyond so many times the number that usually find one may be lost.
+const USUAL_FACTOR: f32 = 2.5;
+/// A rarer method counts as this share of the requests. Else one lost call would make it unsure for minutes.
+const METHOD_SHARE_MIN: f32 = 0.15;
+/// So many lacking calls tell of no pattern, and so much for each request is left to the other bounds.
+const FREE_CALLS: f32 = 2.0;
+const FREE_PER_REQUEST: f32 = 0.02;
+/// Like calls of one request go wrong together. So a link's doubt counts for half of them, up to this many.
+const RUN_MAX: f32 = 8.0;
+/// An alibi is doubted once its class has more strays and late calls than these first ones, and this many for each job's call.
+const FIRST_STRAYS: f32 = 8.0;
+const STRAYS_PER_JOB_MAX: f32 = 0.5;
+/// So it is if many links of its class are in doubt, since a request's call may have taken the tick's place.
+const ALIBI_DOUBT_MAX: f32 = 0.02;
+const ALIBI_PRIOR_LINKS: f32 = 30.0;
+const FAILED_MAX: usize = 4096;
+
+#[derive(Default)]
+struct Class {
+    /// Of its calls: those with neither parent nor alibi, those with an alibi, and those inferred to follow a response.
+    strays: Share,
+    of_jobs: Share,
+    late: Share,
+    /// The strays again, as far as a request may lack them.
+    lost: Share,
+    /// Of its inferred links.
+    doubt: Share,
+
+    is_observed: bool,
+    /// Of its calls that lie in no request: those without an alibi.
+    objections: Share,
+    /// All that it has had.
+    links: f32,
+    /// Its inferred calls in the request at hand.
+    run: u32,
+}
+
+impl Class {
+    fn note(&mut self, [is_stray, is_jobs, is_late]: [bool; 3], lost: f32) {
+        self.lost.add(1.0, lost);
+        if is_stray || is_jobs || is_late {
+            self.objections.add_fading(1.0, f32::from(!is_jobs), MEMORY_COUNT);
+        }
+        self.strays.add(1.0, is_stray.into());
+        self.of_jobs.add(1.0, is_jobs.into());
+        self.late.add(1.0, is_late.into());
+    }
+
+    fn note_link(&mut self, call: &Call, is_late: bool) {
+        self.note([false, false, is_late && is_inferred(&call.span)], 0.0);
+        self.links += 1.0;
+        self.is_observed |= !is_inferred(&call.span);
+        if is_inferred(&call.span) {
+            self.doubt.add(1.0, 1.0 - call.confidence.get());
+        }
+    }
+
+    /// What an inferred link may have beyond its own.
+    fn more_doubt(&self, call: &Call, is_probed: bool) -> f32 {
+        let doubt = self.doubt.leaning_on(0.0, PRIOR_COUNT);
+        let of_class = ADOPTED_PER_STRAY * self.strays.leaning_on(0.0, PRIOR_COUNT)
+            + (doubt - FREE_DOUBT).max(0.0)
+            + if is_probed && !self.is_observed { doubt } else { 0.0 };
+        match call.span.shares {
+            Some(_) => SHARED_VALUE_FACTOR * of_class,
+            None => of_class + (1.0 - call.confidence.get()) * ((self.run as f32).min(RUN_MAX) / 2.0 - 1.0).max(0.0),
+        }
+    }
+
+    /// That some other request lacks an inferred link's call, and has no doubt for it.
+    fn adopted(&self, escapes_probes: bool) -> f32 {
+        let [doubt, late, lost] = [self.doubt, self.late, self.lost].map(|it| it.leaning_on(0.0, PRIOR_COUNT));
+        let of_strays = if self.is_often_late() { (lost - FREE_STRAYS).max(0.0) } else { 0.0 };
+        let unfelt =
+            if escapes_probes && !self.is_observed { UNFELT_PER_UNOBSERVED } else { (lost / LOSING_SHARE).min(1.0) };
+        ADOPTED_PER_LATE * late + of_strays + (unfelt * doubt).max(doubt - UNDERSTOOD_DOUBT_MAX)
+    }
+
+    /// How far requests are known to make such calls. A job's few adopted ones do not show that.
+    fn of_requests(&self, requests: f32) -> f32 {
+        (self.links / (LINKS_PER_REQUEST_MIN * requests + PRIOR_COUNT)).min(1.0)
+    }
+
+    fn is_often_late(&self) -> bool {
+        self.late.leaning_on(0.0, PRIOR_COUNT) >= LATE_SHARE_MIN
+    }
+
+    fn trusts_alibis(&self) -> bool {
+        self.doubt.leaning_on(0.0, ALIBI_PRIOR_LINKS) <= ALIBI_DOUBT_MAX
+            && self.objections.part <= FIRST_STRAYS + STRAYS_PER_JOB_MAX * (self.objections.all - self.objections.part)
+    }
+
+    /// That a call which nobody has taken yet is a request's.
+    fn stray_chance(&self) -> f32 {
+        (self.lost.part + 1.0) / (self.strays.part + self.of_jobs.part + 1.0)
+    }
+}
+
+#[derive(Default)]
+pub struct WorstCase {
+    classes: FxHashMap<Name, Class>,
+    /// The requests, and the calls that some of them may lack.
+    lacking: Share,
+    /// Each one's part of those requests.
+    methods: FxHashMap<Name, f32>,
+    is_probed: bool,
+    /// The latest requests that failed. A call that outlives one is cut off, and shows no habit of late calls.
+    failed: FxHashSet<SpanId>,
+    /// The calls that nobody has taken yet, each with what it has counted for in all its rounds.
+    loose: FxHashMap<SpanId, f32>,
+    /// For each round: how much of that count has found a request since.
+    found: Share,
+    /// All that there have been.
+    requests: f32,
+}
+
+impl WorstCase {
+    /// For the fragments from `first` on. `kept` is the share of the earlier counts that still holds.
+    pub fn bound(&mut self, window: &mut Window, first: usize, now_ns: i64, kept: f32) {
+        self.fade(kept);
+        let heads = window.fragments[first..].iter().map(Fragment::head);
+        self.failed.extend(heads.filter(|it| it.kind == Kind::Server && it.failed()).map(|it| it.id));
+        window.fragments[first..].iter().for_each(|fragment| self.note(fragment));
+        let undecided = self.undecided(window, first, now_ns, kept);
+        for fragment in &mut window.fragments[first..] {
+            match fragment {
+                Fragment::Request { request, calls, confidence } => {
+                    self.bound_links(calls, *confidence);
+                    let requests = self.methods[&request.method].max(METHOD_SHARE_MIN * self.lacking.all);
+                    let lacks = (self.lacking.part + undecided - FREE_CALLS) / (requests + PRIOR_COUNT);
+                    lower(confidence, DoubtCause::LoneCalls, lacks - FREE_PER_REQUEST);
+                }
+                Fragment::Detached { call, .. } => self.bound_links(std::slice::from_mut(call), Rating::CERTAIN),
+                Fragment::Lone { call, why: why @ Parentless::Background } if is_unexplained(call) => {
+                    if call.facts.observed_as.is_none() && !self.classes[&call.method].trusts_alibis() {
+                        *why = Parentless::Unproven;
+                    }
+                }
+                Fragment::Lone { .. } | Fragment::Unmatched { .. } => {}
+            }
+        }
+    }
+
+    /// Of the calls that nobody has taken yet, those that may be lost.
+    fn undecided(&mut self, window: &Window, first: usize, now_ns: i64, kept: f32) -> f32 {
+        let earlier = std::mem::take(&mut self.loose);
+        let linked = window.fragments[first..].iter().filter(|it| !matches!(it, Fragment::Lone { .. }));
+        let linked = linked.flat_map(Fragment::spans).take(if earlier.is_empty() { 0 } else { usize::MAX });
+        self.found.fade(kept);
+        self.found.add(1.0, linked.filter_map(|span| earlier.get(&span.id)).sum());
+        let mut loose = 0.0;
+        for call in window.loose_calls(now_ns).filter(|call| is_unexplained(call)) {
+            let chance = self.classes.get(&call.method).map_or(1.0, Class::stray_chance);
+            self.loose.insert(call.id, chance + earlier.get(&call.id).unwrap_or(&0.0));
+            loose += chance;
+        }
+        (loose - USUAL_FACTOR * self.found.leaning_on(0.0, 0.0)).max(0.0)
+    }
+
+    fn fade(&mut self, kept: f32) {
+        if self.classes.len().max(self.methods.len()) > NAMES_MAX {
+            *self = WorstCase::default();
+        }
+        if self.failed.len() > FAILED_MAX {
+            self.failed.clear();
+        }
+        let shares = self
+            .classes
+            .values_mut()
+            .flat_map(|it| [&mut it.strays, &mut it.of_jobs, &mut it.late, &mut it.lost, &mut it.doubt]);
+        let memory = MEMORY_COUNT.min(YOUNG_MEMORY_SHARE * self.requests);
+        shares.for_each(|share| share.fade_down_to(kept, memory));
+        let kept = kept.max(memory / self.lacking.all).min(1.0);
+        self.lacking.fade(kept);
+        self.methods.values_mut().for_each(|requests| *requests *= kept);
+    }
+
+    fn note(&mut self, fragment: &Fragment) {
+        match fragment {
+            Fragment::Request { request, calls, .. } => {
+                self.lacking.add(1.0, 0.0);
+                self.requests += 1.0;
+                *self.methods.entry(request.method).or_default() += 1.0;
+                for call in calls {
+                    let class = self.classes.entry(call.span.method).or_default();
+                    class.note_link(call, false);
+                    self.is_probed |= class.is_observed;
+                    if is_inferred(&call.span) {
+                        self.lacking.add(0.0, class.adopted(self.is_probed && call.span.shares.is_none()));
+                    }
+                }
+            }
+            Fragment::Detached { call, cause, .. } => {
+                let is_late = !self.failed.contains(cause);
+                self.classes.entry(call.span.method).or_default().note_link(call, is_late);
+                if is_late && is_inferred(&call.span) && call.span.shares.is_none() {
+                    self.lacking.add(0.0, ADOPTED_PER_DETACHED);
+                }
+            }
+            Fragment::Lone { call, why } if !call.is_blind_mark() => {
+                let class = self.classes.entry(call.method).or_default();
+                let of_requests = class.of_requests(self.requests);
+                let lost = match why {
+                    Parentless::NotFound => 1.0,
+                    Parentless::Unproven if class.is_often_late() => 1.0,
+                    Parentless::Unproven => UNPROVEN_WEIGHT * of_requests,
+                    _ => 0.0,
+                };
+                let is_stray = matches!(why, Parentless::NotFound | Parentless::Unproven);
+                class.note([is_stray, *why == Parentless::Background, false], lost);
+                // A class that no request has made is weighed by `lone`, which knows of its lulls and first ticks.
+                self.lacking.add(0.0, lost * of_requests);
+            }
+            Fragment::Lone { .. } | Fragment::Unmatched { .. } => {}
+        }
+    }
+
+    fn bound_links(&mut self, calls: &mut [Call], request: Rating) {
+        let is_probed = self.is_probed;
+        self.each_inferred(calls, |class, _| class.run += 1);
+        self.each_inferred(calls, |class, call| {
+            // Nothing tells which of its like calls an unsure request has too many.
+            let is_surplus = class.run > 1 && request.get() < crate::rating::stake::SURE_MIN;
+            let doubt = if is_surplus { DOUBT_MAX } else { class.more_doubt(call, is_probed) };
+            lower(&mut call.confidence, DoubtCause::TrackRecord, doubt);
+        });
+        self.each_inferred(calls, |class, _| class.run = 0);
+    }
+
+    fn each_inferred(&mut self, calls: &mut [Call], mut visit: impl FnMut(&mut Class, &mut Call)) {
+        for call in calls.iter_mut().filter(|call| is_inferred(&call.span)) {
+            visit(self.classes.entry(call.span.method).or_default(), call);
+        }
+    }
+}

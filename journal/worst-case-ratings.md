@@ -1,0 +1,59 @@
+# Sure only in the worst case
+
+## The problem
+
+After [the process's record](track-record.md), 20 of 800 fresh drawn processes still had a band from 0.9 up with more errors than it admitted. Ten seconds of `production` had 5 to 19 such bands with values or probes,
+and two real recordings had one each. Several attempts at ratings that are right both ways had failed. So the promise is now one-sided: from 0.9 up a rating is never too high, and it may be too low.
+
+## What the errors had in common
+
+Every rating of those runs was written out, and rules were tried on that record in a second each.
+
+| Cause | Seen in | Rule |
+| --- | --- | --- |
+| A process's unexplained calls all belong to one method, which shows no sign and is rated highest | 5019, 5039, 9073 and most other seeds | Each method bears them all (`worst_case.rs`) |
+| Requests leave while an engine still holds the calls that they lack | The first second of 9191 and 9941; retries in a storm, held for 8 s | Untaken calls count, beyond those that usually find a request |
+| A class with lone calls has adopted more | 5050, 5115, 9205 | Its links bear twice their share |
+| A request's call takes a tick's place | 5002, 9710, 22097 | A mixed class has no alibi |
+| A value that several requests hold names the newest, and the engine follows it from its first round | Most bands of `production` | A class's values must once have named an older request (`values.rs`) |
+| An observed rule breaks as a pool fills | One process of `production` | A value that contradicts it makes the link unsure |
+| A loop's calls go wrong together | Four processes of `production` | Like calls bear one another's doubt |
+| One call serves a batch, and the engine learns the wrong member | 22203, 9365 | Both requests are unsure (`riders.rs`) |
+
+No link changes, and no rule lowers a rating below 0.85.
+
+## What it costs
+
+From `replay --bands`, cold start included. Each cell is before and after. `production` is 10 s at scale 0.02 with an incident, and `marrowgate` 12 s.
+
+| Input | Over-rated bands | Links that are sure, % | Traces sure and exact, % | Links' error | Traces' error |
+| --- | --- | --- | --- | --- | --- |
+| `production`, probes | 12; 0 | 81; 69 | 72; 64 | 1.9; 4.2 | 3.6; 5.3 |
+| `production`, values | 5; 0 | 75; 59 | 72; 63 | 2.0; 4.9 | 4.5; 6.7 |
+| `marrowgate` | 0; 0 | 96; 92 | **46; 29** | 0.6; 1.9 | 5.1; 8.4 |
+| `healthy` | 1; 0 | 78; 62 | 22; 14 | 0.8; 4.1 | 13.4; 14.4 |
+| `slow-database` | 1; 0 | 82; 70 | 56; 51 | 0.9; 4.0 | 2.5; 1.7 |
+| `dead-grpc-server` | 0; 0 | 84; 68 | 41; 32 | 1.7; 5.6 | 8.5; 9.7 |
+| Real Java | | ; 97 | 93; 77 | ; 1.3 | 0.8; 4.4 |
+| Real Go | | ; 91 | **; 40** | ; 2.6 | ; 9.6 |
+
+Of the drawn processes' right requests, links and background calls, 61, 95 and 42% were sure. Now 49, 86 and 28% are. A capture that begins amid a crowd has hardly a sure request for its first seconds.
+
+Three fresh seeds of `production`, with probes, with values and from timing, have no over-rated band. Of two last sets of 400 fresh drawn processes, one had none and the other had one, 25261.
+There two requests of four calls traded all of them, at 0.95. The judge takes errors to come in pairs, so it counts that one event four times. Seed 22042 had 8 of 984 links wrong from 0.999, and was not traced.
+
+## Tried in vain
+
+| Option | Result |
+| --- | --- |
+| A request bears the added doubt of its links | Sure and exact traces fell from 41 to 3% on `dead-grpc-server`, and it mended nothing more |
+| No sure link or request in a flagged process | 11 points of drawn links and up to 20 of real traces, for no band. Most over-rated processes were not flagged |
+| Every class bears its lone calls once more for each link | `marrowgate` fell to 7%, since its jobs share their classes with requests. Now only classes that also come late do |
+| Every untaken call counts | Real Java fell from 93 to 37%. A crowd always has some |
+| Only those beyond their recent mean count | Java kept 92% and Go 68%, but the mean rose with the losses, and four drawn processes and a storm were over-rated again |
+| A cap in place of added doubt | The band from 0.9 stayed over-rated in three drawn processes |
+| Spreading the calls over all methods | Seven drawn processes stayed over-rated |
+
+## The checks
+
+`.ci/checks/accuracy` and `bench` bounded the calibration error both ways. They now bound the part that is too high, the check more tightly than before. Doubt of everything fails their wider bounds on the whole error, and the check's floors on what is sure.
