@@ -151,11 +151,13 @@ Every proof that does not rest on the harmed traces takes the harm to have one c
 | 1200000, not fresh | The first four changes | 0 | 0 | 1 | 2 | 19,432 of 19,536 | 22,851 of 39,470 |
 | 1300000 | The same | 0 | 0 | 0 | 2 | 17,803 of 17,856 | 22,709 of 39,648 |
 | 1400000 | The same | 0 | 0 | 0 | 3 | 19,312 of 19,392 | 22,916 of 38,859 |
+| 1500000 | All five | 1 scene | 0 | 0 | 1 | 18,042 of 18,144 | 22,614 of 39,662 |
 
 **The cost** is 71 sure overviews, or 0.3% of them. Incidents that end within 40 s of their harm fell from 286 to 255 of 1,739. The recorded shop keeps its 16 headlines and its one hedge; its 42 live incidents were not staged again.
 
 **What still fails.** The test also forbids late ends, so none of these runs passed it. In the three that were traced, the other fault kept harming the incident's entry, and left the records of an open breaker. Ending those would take the guess that the fallback refuses.
-And 4,000 clean scenes bound the rate of wrong answers only at about 1 in 1,300.
+In seed 1500462 the only faulty service is surely named for the 9 to 23 ms that retries of its errors add. That is true, but the judge takes under 100 ms for no harm, and lets such a fault be named only for its failed calls. Neither was changed.
+And 6,000 scenes bound the rate of the other wrong answers only at about 1 in 2,000.
 
 ## Reviews of the changed tests
 
