@@ -156,7 +156,7 @@ Every proof that does not rest on the harmed traces takes the harm to have one c
 **The cost** is 71 sure overviews, or 0.3% of them. Incidents that end within 40 s of their harm fell from 286 to 255 of 1,739. The recorded shop keeps its 16 headlines and its one hedge; its 42 live incidents were not staged again.
 
 **What still fails.** The test also forbids late ends, so none of these runs passed it. In the three that were traced, the other fault kept harming the incident's entry, and left the records of an open breaker. Ending those would take the guess that the fallback refuses.
-In seed 1500462 the only faulty service is surely named for the 9 to 23 ms that retries of its errors add. That is true, but the judge takes under 100 ms for no harm, and lets such a fault be named only for its failed calls. Neither was changed.
+In seed 1500462 the only faulty service is surely named for the 9 to 23 ms that retries of its errors add. That is true, but the judge takes under 100 ms for no harm, and lets such a fault be named only for its failed calls. The judge was kept: retries of under 100 ms each now withhold the all-clear, and name nobody for their time.
 And 6,000 scenes bound the rate of the other wrong answers only at about 1 in 2,000.
 
 ## Reviews of the changed tests

@@ -10,7 +10,7 @@ use reqpath_store::figures::Accusation;
 
 use crate::change::{Contrast, Measure, largest, quantile};
 use crate::culprit::SURE_FROM;
-use crate::flow::{Flow, MILD_NS, NOTICED_NS};
+use crate::flow::{FAILED, Flow, MILD_NS, NOTICED_NS};
 use crate::harm::Expenses;
 use crate::scale::*;
 use crate::{
@@ -212,7 +212,16 @@ impl Case<'_> {
         // A service that only passes requests on has so little time of its own that a short wait for a core is ten times that.
         let is_tenfold =
             added_ns >= TENTH * usual_ns && adds(SLOW_NS_MIN, 1.0 / TENTH, 2) && mostly(&|it| it.rise_ns >= it.span_ns);
-        let stands_out = || (is_tenfold || !harm.culprit.has(Doubt::ShortHistory)) && self.company(harm) != Some(false);
+        // What is wrong with a callee whose errors cost only quick retries is told by its failed calls.
+        let is_quickly_retried = harm.culprit.fault == Fault::Errors && !adds(DOUBLED * NOTICED_NS, 0.0, 0) && {
+            let failed = self.fleet.edges_to(party).map(|it| it.flow.over(timeline.period).troubled(&FAILED).spans);
+            harm.amount < DOUBLED * NOTICED_NS * failed.sum::<f64>()
+        };
+        let stands_out = || {
+            (is_tenfold || !harm.culprit.has(Doubt::ShortHistory))
+                && !is_quickly_retried
+                && self.company(harm) != Some(false)
+        };
         (is_tenfold || is_large || is_mild || is_sharp).then(stands_out)
     }
 

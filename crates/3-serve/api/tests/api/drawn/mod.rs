@@ -411,3 +411,8 @@ async fn a_callee_that_refuses_a_few_calls_is_not_surely_why_its_slow_caller_hol
 async fn an_open_breaker_does_not_end_its_callees_incident() {
     assert_none("early ends", &[1_201_808]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_callee_whose_errors_cost_only_quick_retries_is_not_named_for_their_time() {
+    assert_none("sure and wrong", &[1_500_462]).await;
+}
