@@ -1,17 +1,17 @@
 //! What the API reports about the cluster. Linkers and assemblers are asked on the nodes that run them.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use reqpath_access::REFUSED_REQUESTS;
-use reqpath_api::{Health, Measure, MeasureKind};
+use reqpath_api::{Health, Measure, MeasureKind, StatusSummary};
 use reqpath_assemble::ClockReport;
-use reqpath_blobs::Blobs;
+use reqpath_blobs::{Blobs, Registry};
 use reqpath_catalog::{Catalog, Group, Worker};
 use reqpath_ingest::Ingest;
 use reqpath_link::InstanceReport;
@@ -19,12 +19,17 @@ use reqpath_pipeline::{Pipeline, Reports};
 use reqpath_platform::{Handler, Network, Service, TRAFFIC, tagged};
 use reqpath_query::ClusterTraces;
 use reqpath_records::status::Status;
-use reqpath_records::{Name, SECOND_NS, Seats, ServedByService};
+use reqpath_records::{Instance, Name, SECOND_NS, Seats, ServedByService, Stuck};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
+/// Just under the second after which a node asks again, so that none is older than if each gathered its own.
+const SUMMARY_SHARED_FOR: Duration = Duration::from_millis(900);
+/// It leaves a node the time to gather its own before the last one counts as unknown.
+const LEADER_LIMIT: Duration = Duration::from_secs(2);
 const WHOLE_WAIT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
@@ -35,9 +40,15 @@ enum Question {
     Clocks,
     /// As of at least this position in the feed.
     Accounts(u64),
+    /// These two are asked from level 5 on, and the first only of the leader.
+    Summary,
+    Overdue,
 }
 
-pub(crate) struct Reporter(pub Arc<Pipeline>);
+/// An encoded summary of the status, or why there is none.
+type Gathered = Result<Bytes, String>;
+
+pub(crate) struct Reporter(pub Arc<Pipeline>, pub Weak<NodeHealth>);
 
 #[async_trait]
 impl Handler for Reporter {
@@ -47,6 +58,11 @@ impl Handler for Reporter {
             Question::Plans(host) => encode(self.0.plans(host).await),
             Question::Clocks => encode(self.0.clock_reports().await),
             Question::Accounts(position) => encode(self.0.accounts(position).await),
+            Question::Summary => encode(self.1.upgrade().ok_or("the node is stopping")?.shared_summary().await),
+            Question::Overdue => {
+                let Reports { groups, items } = self.0.instance_reports();
+                encode(Reports { groups, items: Vec::from_iter(items.into_iter().map(|it| (it.instance, it.stuck))) })
+            }
         }
     }
 }
@@ -62,9 +78,41 @@ pub(crate) struct NodeHealth {
     pub traces: Arc<ClusterTraces>,
     pub ingest: Arc<Ingest>,
     pub pipeline: Arc<Pipeline>,
+    pub last_summary: Mutex<Option<(Instant, Gathered)>>,
 }
 
 impl NodeHealth {
+    fn has_fifth_level(&self) -> bool {
+        self.catalog.read(|state| state.settings.has_fifth_level())
+    }
+
+    /// With its age. All nodes share the leader's, or else each would ask every other for its accounts each second.
+    async fn shared_summary(&self) -> (Duration, Gathered) {
+        let mut last = self.last_summary.lock().await;
+        if let Some((taken, gathered)) = last.as_ref().filter(|it| it.0.elapsed() < SUMMARY_SHARED_FOR) {
+            return (taken.elapsed(), gathered.clone());
+        }
+        let gathered = self.status().await.and_then(|status| encode(StatusSummary::of(&status)));
+        *last = Some((Instant::now(), gathered.clone()));
+        (Duration::ZERO, gathered)
+    }
+
+    /// `None` if this node leads, or the leader does not answer or is replaced meanwhile.
+    async fn leaders_summary(&self) -> Option<(Duration, Gathered)> {
+        let leader = self.catalog.leader().filter(|&it| it != self.catalog.id() && self.has_fifth_level())?;
+        let peer = Registry::peers(&self.catalog).into_iter().find(|peer| peer.id == leader)?;
+        let is_replaced = async {
+            while self.catalog.leader() == Some(leader) {
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = self.network.ask(&peer.address, Service::Reports, &Question::Summary, LEADER_LIMIT) => answer.ok(),
+            () = is_replaced => None,
+        }
+    }
+
     /// Asks the owners of these groups until they answer for all. A hand-over leaves some unanswered for a moment.
     async fn ask<T: DeserializeOwned>(&self, groups: BTreeSet<Group>, question: Question) -> Result<Vec<T>, String> {
         let ask = async |worker: Worker| {
@@ -96,6 +144,24 @@ impl Health for NodeHealth {
             self.network.ask(&worker.address, Service::Reports, &Question::Accounts(position), limit).await.ok()
         };
         self.pipeline.status(ask).await
+    }
+
+    async fn summary(&self) -> Result<(Duration, StatusSummary), String> {
+        let (age, gathered) = match self.leaders_summary().await {
+            Some(answer) => answer,
+            None => self.shared_summary().await,
+        };
+        Ok((age, tagged::decode(&gathered?).map_err(|cause| cause.to_string())?))
+    }
+
+    async fn overdue(&self) -> Result<Vec<(Instance, Vec<Stuck>)>, String> {
+        if !self.has_fifth_level() {
+            return Ok(self.instances().await?.into_iter().map(|it| (it.instance, it.stuck)).collect());
+        }
+        let mut instances: Vec<(Instance, Vec<Stuck>)> = self.ask(Group::all().collect(), Question::Overdue).await?;
+        let mut seen = HashSet::new();
+        instances.retain(|&(instance, _)| seen.insert(instance));
+        Ok(instances)
     }
 
     async fn instances(&self) -> Result<Vec<InstanceReport>, String> {

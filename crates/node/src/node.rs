@@ -87,7 +87,6 @@ impl Node {
         tasks.spawn(owned(ingesting));
         let traces = reqpath_query::start(platform.clone(), blobs.clone(), catalog.clone(), &mut tasks);
 
-        platform.network.serve(Service::Reports, Arc::new(Reporter(pipeline.clone())));
         let health = Arc::new(NodeHealth {
             catalog: catalog.clone(),
             network: platform.network,
@@ -95,7 +94,9 @@ impl Node {
             traces: traces.clone(),
             ingest: ingest.clone(),
             pipeline: pipeline.clone(),
+            last_summary: Default::default(),
         });
+        health.network.serve(Service::Reports, Arc::new(Reporter(pipeline.clone(), Arc::downgrade(&health))));
         Ok((Node { catalog, ingest, traces, health, pipeline, blobs }, tasks))
     }
 

@@ -1,12 +1,15 @@
 //! What the API needs from a node, beside its traces.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use reqpath_assemble::ClockReport;
 use reqpath_catalog::Catalog;
 use reqpath_link::InstanceReport;
 use reqpath_records::status::Status;
-use reqpath_records::{Name, ServedByService};
+use reqpath_records::{Instance, Name, ServedByService, Stuck};
 
+use crate::StatusSummary;
 use crate::text::counted;
 
 /// All but `served` and `measures` speak for the whole cluster. An error says why there is no answer for now.
@@ -23,6 +26,16 @@ pub trait Health: Send + Sync + 'static {
         }
         let hosts = counted(status.unaccounted_hosts.len() as u64, "host");
         Err(format!("the counts of {hosts} are out of reach; `partial=true` gives the rest of the status"))
+    }
+
+    /// What answers need of it, with the time since that was gathered.
+    async fn summary(&self) -> Result<(Duration, StatusSummary), String> {
+        Ok((Duration::ZERO, StatusSummary::of(&self.status().await?)))
+    }
+
+    /// Every instance, with only its spans that have been open for long.
+    async fn overdue(&self) -> Result<Vec<(Instance, Vec<Stuck>)>, String> {
+        Ok(self.instances().await?.into_iter().map(|it| (it.instance, it.stuck)).collect())
     }
 
     /// Every instance, without its plans.

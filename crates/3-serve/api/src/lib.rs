@@ -12,6 +12,7 @@ mod metrics;
 mod oversight;
 mod pasted;
 mod problem;
+mod pulse;
 mod reads;
 mod service_metrics;
 mod sources;
@@ -31,6 +32,7 @@ pub use hash_keys::HashKeys;
 pub use health::{Health, Measure, MeasureKind};
 pub use oversight::{Courier, Letter, Past, Watch, oversee, oversee_on};
 pub use problem::Problem;
+pub use pulse::StatusSummary;
 pub use service_metrics::service_metrics;
 pub use time::{Length, Moment, Period, wall_ns};
 

@@ -70,7 +70,7 @@ async fn count(sources: &Sources, catalog: &Catalog, listeners: &mut Listeners) 
         counters.owed.splice(..0, unread);
     }
     counters.missed = missed(listeners);
-    sources.pulse().await?.ledger.into_iter().for_each(|ledger| counters.ledger.clone_from(&ledger));
+    sources.pulse().await?.ledger.iter().for_each(|ledger| counters.ledger.clone_from(ledger));
     let counted = Counted { next_sequence: Some(next), counters: counters.encode().into(), is_inherited: false };
     let (bytes, command) = (counted.counters.len(), OversightCommand::Count { after: before.next_sequence, counted });
     catalog.propose(Command::Oversight(command)).await.map_err(Problem::unavailable)?;

@@ -14,8 +14,9 @@ use super::tally::whole;
 use super::{Label, Order, Selection};
 use crate::Period;
 use crate::problem::Problem;
+use crate::pulse::Pulse;
 use crate::reads::Unread;
-use crate::sources::{Pulse, Sources};
+use crate::sources::Sources;
 
 const PAGES_MAX: usize = 64;
 const SPANS_MAX: u64 = 1_000_000;

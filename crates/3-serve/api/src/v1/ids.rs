@@ -6,8 +6,9 @@ use reqpath_store::{Filter, KeyQuery};
 use super::tally::whole;
 use super::{Absence, AbsenceCause, Selection};
 use crate::problem::Problem;
+use crate::pulse::Pulse;
 use crate::reads::Unread;
-use crate::sources::{Pulse, Sources};
+use crate::sources::Sources;
 use crate::text::counted;
 use crate::{HashKeys, Period, pasted};
 

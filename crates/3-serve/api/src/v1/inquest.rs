@@ -1,5 +1,7 @@
 //! Gathers what the model of blame needs to judge a period: its steps, those before it, and what is open now.
 
+use std::time::Duration;
+
 use futures::future::{OptionFuture, try_join_all};
 use reqpath_blame::{Case, Evidence, Steps, Timeline, Unusual, topic};
 use reqpath_records::{Exchange, MILLISECOND_NS, Name};
@@ -8,8 +10,9 @@ use reqpath_store::{About, Filter, OPERATION_GRAIN_NS, Operation, Rollup, Rollup
 use super::tally::whole;
 use crate::Period;
 use crate::problem::Problem;
+use crate::pulse::Pulse;
 use crate::reads::Unread;
-use crate::sources::{Pulse, Sources};
+use crate::sources::Sources;
 
 const GRAIN_MS: i64 = OPERATION_GRAIN_NS / MILLISECOND_NS;
 const STEPS_MAX: i64 = 24;
@@ -31,6 +34,8 @@ pub(super) struct Scope {
     pub fronts: Vec<String>,
     /// The earlier steps end here, and not where the period begins.
     pub usual_until_ms: Option<i64>,
+    /// What was open so long ago will do for the present.
+    pub present_age_max: Duration,
     /// Of all roll-ups that were read for them.
     pub unread: Unread,
 }
@@ -157,7 +162,8 @@ impl Inquest {
         let stored = pulse.observed(stored.unwrap_or(period));
         let (queries, samples) = queries(period, scope.usual_until_ms, stored);
         scope.fronts = sources.fronts.lock().clone();
-        let present = OptionFuture::from(pulse.is_present(period).then(|| sources.present(pulse)));
+        let present =
+            OptionFuture::from(pulse.is_present(period).then(|| sources.present(pulse, scope.present_age_max)));
         let mut everything = Scope { entry_service: None, entry_method: None, labels: Vec::new(), ..scope.clone() };
         let (rollups, present) = tokio::join!(everything.rollups(sources, &queries), present);
         let lacks_open_requests = matches!(present, Some(None));
@@ -170,17 +176,17 @@ impl Inquest {
             ..timeline(&steps, distant, period, stored)
         };
         let evidence = |rollups: &[Rollup], present| Evidence::new(timeline.clone(), rollups, present);
-        let mut fleet = evidence(&rollups, present.as_ref());
+        let mut fleet = evidence(&rollups, present.as_deref());
         let fronts: Vec<String> = fleet.fronts().iter().map(Name::to_string).collect();
         if fronts != scope.fronts {
             (everything.fronts, scope.fronts, *sources.fronts.lock()) = (fronts.clone(), fronts.clone(), fronts);
             rollups = everything.rollups(sources, &queries).await?;
-            fleet = evidence(&rollups, present.as_ref());
+            fleet = evidence(&rollups, present.as_deref());
         }
         let mut narrowed = None;
         if scope.is_narrowed() {
             rollups = scope.rollups(sources, &queries).await?;
-            narrowed = Some(evidence(&rollups, present.as_ref()));
+            narrowed = Some(evidence(&rollups, present.as_deref()));
         }
         Ok(Inquest { fleet, narrowed, lacks_open_requests, steps, queries })
     }

@@ -69,7 +69,7 @@ pub use tally::Place;
 pub use tree::{Link, QueueView, SpanView, TraceView};
 
 use crate::problem::{Nothing, Problem, Query};
-pub use crate::sources::Coverage;
+pub use crate::pulse::Coverage;
 use crate::sources::Sources;
 
 #[derive(OpenApi)]

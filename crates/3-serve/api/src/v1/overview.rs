@@ -1,5 +1,7 @@
 //! What is failing or slow in a period, against the time before it.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::extract::State;
 use futures::future::OptionFuture;
@@ -17,10 +19,13 @@ use super::recurrence::recurring;
 use super::tally::{Traffic, USUAL_PERIOD, seconds_covered, whole};
 use super::{Coverage, Finding, Label, Mood, Place};
 use crate::problem::{Answer, Problem, Query};
+use crate::pulse::unreported_share;
 use crate::reads::Unread;
-use crate::sources::{Shared, Sources, unreported_share};
+use crate::sources::{Shared, Sources};
 use crate::{Moment, Period};
 
+/// The watch's looks of one round share what is open.
+const ROUND_OF_LOOKS: Duration = Duration::from_secs(1);
 const CHART_STEPS_MAX: i64 = 120;
 const FAILURE_GROUPS_MAX: usize = 100;
 const SLOWDOWNS_MAX: usize = 50;
@@ -140,6 +145,9 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
     let OverviewQuery { entry_service, entry_method, .. } = query.clone();
     let mut scope =
         Scope { entry_service, entry_method, labels: Label::pairs(&query.label), usual_until_ms, ..Scope::default() };
+    if asker != Asker::Reader {
+        scope.present_age_max = ROUND_OF_LOOKS;
+    }
     // Requests that hang are in no trace, so the time since the newest one is judged too.
     let watched = stored.and_then(|stored| pulse.observed(stored).overlap(asked)).unwrap_or(asked);
     let inquest = Inquest::hold(sources, &mut scope, watched, stored, &pulse).await?;

@@ -13,8 +13,9 @@ use super::inquest::{Inquest, Scope};
 use super::tally::whole;
 use crate::Period;
 use crate::problem::Problem;
+use crate::pulse::Pulse;
 use crate::reads::Unread;
-use crate::sources::{Pulse, Sources};
+use crate::sources::Sources;
 
 const FILTERS_MAX: usize = 48;
 const TRACES_AT_ONCE: usize = 50;

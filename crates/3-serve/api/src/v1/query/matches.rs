@@ -9,8 +9,9 @@ use utoipa::ToSchema;
 use super::{Answered, Attribute, Question, up_to};
 use crate::Period;
 use crate::problem::Problem;
+use crate::pulse::Pulse;
 use crate::reads::Unread;
-use crate::sources::{Pulse, Sources};
+use crate::sources::Sources;
 use crate::v1::{Coverage, Place, TraceSummary};
 
 const USUAL_TRACES: usize = 20;

@@ -7,8 +7,9 @@ use utoipa::ToSchema;
 
 use super::{Answered, Attribute, Question, up_to};
 use crate::problem::Problem;
+use crate::pulse::Pulse;
 use crate::reads::Unread;
-use crate::sources::{Pulse, Sources};
+use crate::sources::Sources;
 
 const USUAL_STEPS: u64 = 60;
 const STEPS_MAX: usize = 1_000;
