@@ -49,7 +49,8 @@ impl BitWriter {
     /// `bits + 1` bits if the value fits in `bits`, which is then at most 63, and two more for each doubling.
     #[inline(always)]
     pub fn write(&mut self, value: u64, bits: u32, open: bool) {
-        let excess = bit_length(value).saturating_sub(bits);
+        // The compiler makes a branch of a saturating subtraction, which is then often mispredicted.
+        let excess = bit_length(value.wrapping_shr(bits) & u64::from(open).wrapping_neg());
         let (marker, kept_bits) = (u32::from(open), bits + excess.saturating_sub(1));
         let total = excess + marker + kept_bits;
         if total <= STEP_BITS {

@@ -15,7 +15,7 @@ use super::bits::{BitReader, BitWriter, bit_length};
 /// Times that were captured in microseconds are all multiples of this.
 const COARSE_UNIT: i64 = 1_000;
 /// By whether a code is coarse: the shift and the wrapping factor that divide a multiple of its unit by that.
-const DIVISIONS: [(u32, i64); 2] = [(0, 1), (3, 0x1cac_0831_26e9_78d5)];
+const DIVISIONS: [(u8, i64); 2] = [(0, 1), (3, 0x1cac_0831_26e9_78d5)];
 
 /// A value is `base` plus the number that was written, times the unit.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -33,6 +33,30 @@ impl Code {
     }
 }
 
+/// A code as the writer needs it.
+#[derive(Clone, Copy)]
+struct Pen {
+    base: i64,
+    factor: i64,
+    shift: u8,
+    bits: u8,
+    open: bool,
+}
+
+impl Pen {
+    fn of(&Code { base, bits, open, coarse }: &Code) -> Self {
+        let (shift, factor) = DIVISIONS[usize::from(coarse)];
+        Pen { base, factor, shift, bits, open }
+    }
+}
+
+/// Of one context.
+#[derive(Clone, Copy)]
+struct Extremes {
+    min: i64,
+    max: i64,
+}
+
 #[derive(Clone, Copy)]
 struct Seen {
     min: i64,
@@ -45,11 +69,13 @@ struct Seen {
 }
 
 impl Seen {
-    const NOTHING: Seen = Seen { min: i64::MAX, max: i64::MIN, bit_lengths: 0, count: 0, at_min: 0, coarse: true };
+    fn within(&Extremes { min, max }: &Extremes) -> Self {
+        Seen { min, max, bit_lengths: 0, count: 0, at_min: 0, coarse: true }
+    }
 
     fn fit(&self, may_be_open: bool) -> Code {
         if self.min >= self.max {
-            return Code { base: if self.count == 0 { 0 } else { self.min }, ..Code::default() };
+            return Code { base: if self.min > self.max { 0 } else { self.min }, ..Code::default() };
         }
         let (unit, unit_bits) = if self.coarse { (COARSE_UNIT, 10.0) } else { (1, 0.0) };
         let (min, max) = (self.min / unit, self.max / unit);
@@ -75,7 +101,7 @@ impl Seen {
 pub struct Packer {
     values: Vec<i64>,
     contexts: Vec<u32>,
-    seen: Vec<Seen>,
+    extremes: Vec<Extremes>,
     /// Indexes into `values`.
     marks: Vec<usize>,
 }
@@ -93,19 +119,21 @@ impl Packer {
     }
 
     /// Contexts are small numbers.
-    #[inline]
+    #[inline(always)]
     pub fn put(&mut self, context: u32, value: impl Into<i64>) {
         let value = value.into();
-        if context as usize >= self.seen.len() {
-            self.seen.resize(context as usize + 1, Seen::NOTHING);
+        match self.extremes.get_mut(context as usize) {
+            Some(Extremes { min, max }) => (*min, *max) = (value.min(*min), value.max(*max)),
+            None => self.add_context(context, value),
         }
-        let seen = &mut self.seen[context as usize];
-        seen.min = seen.min.min(value);
-        seen.max = seen.max.max(value);
-        seen.count += 1;
-        seen.coarse &= value % COARSE_UNIT == 0;
         self.values.push(value);
         self.contexts.push(context);
+    }
+
+    #[cold]
+    fn add_context(&mut self, context: u32, value: i64) {
+        self.extremes.resize(context as usize, Extremes { min: i64::MAX, max: i64::MIN });
+        self.extremes.push(Extremes { min: value, max: value });
     }
 
     /// Ends a run of values, so that the next run can be read alone.
@@ -124,22 +152,42 @@ impl Packer {
         self.pack(false)
     }
 
-    fn pack(mut self, may_be_open: bool) -> Packed {
-        for (&context, &value) in self.contexts.iter().zip(&self.values) {
-            let seen = &mut self.seen[context as usize];
-            seen.bit_lengths += u64::from(bit_length(value.wrapping_sub(seen.min) as u64));
-            seen.at_min += u32::from(value == seen.min);
+    /// Nearly half of a segment's values are the only one of their context, and so take no bits.
+    fn drop_constants(&mut self) {
+        let varies = Vec::from_iter(self.extremes.iter().map(|it| it.min < it.max));
+        let (contexts, mut start, mut kept) = (&mut self.contexts[..], 0, 0);
+        let values = &mut self.values[..contexts.len()];
+        for end in &mut self.marks {
+            for at in std::mem::replace(&mut start, *end)..*end {
+                // Cheaper than a branch that cannot be predicted.
+                let context = contexts[at];
+                (contexts[kept], values[kept]) = (context, values[at]);
+                kept += usize::from(varies[context as usize]);
+            }
+            *end = kept;
         }
-        let codes: Vec<Code> = self.seen.iter().map(|seen| seen.fit(may_be_open)).collect();
+        self.values.truncate(kept);
+    }
+
+    fn pack(mut self, may_be_open: bool) -> Packed {
+        self.drop_constants();
+        let mut seen = Vec::from_iter(self.extremes.iter().map(Seen::within));
+        for (&context, &value) in self.contexts.iter().zip(&self.values) {
+            let seen = &mut seen[context as usize];
+            seen.bit_lengths += u64::from(bit_length(value.wrapping_sub(seen.min) as u64));
+            seen.count += 1;
+            seen.at_min += u32::from(value == seen.min);
+            seen.coarse &= value % COARSE_UNIT == 0;
+        }
+        let codes = Vec::from_iter(seen.iter().map(|seen| seen.fit(may_be_open)));
+        let pens = Vec::from_iter(codes.iter().map(Pen::of));
         let (mut writer, mut start, mut ends) = (BitWriter::default(), 0, Vec::with_capacity(self.marks.len()));
         for end in self.marks {
             writer.make_room(end - start);
             // Neighbours' codes differ at random, so nothing here branches on them.
             for (&context, &value) in self.contexts[start..end].iter().zip(&self.values[start..end]) {
-                let code = codes[context as usize];
-                let (shift, factor) = DIVISIONS[usize::from(code.coarse)];
-                let distance = (value >> shift).wrapping_mul(factor).wrapping_sub(code.base) as u64;
-                writer.write(distance, code.bits.into(), code.open);
+                let Pen { base, factor, shift, bits, open } = pens[context as usize];
+                writer.write((value >> shift).wrapping_mul(factor).wrapping_sub(base) as u64, bits.into(), open);
             }
             start = end;
             ends.push(writer.align() as u32);
