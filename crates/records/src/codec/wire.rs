@@ -78,6 +78,15 @@ impl Writer {
         }
     }
 
+    /// The same for one byte.
+    #[inline(always)]
+    pub fn byte_section(&mut self, tag: usize, byte: u8) {
+        self.number(1);
+        self.number(tag as u64);
+        self.0.push(byte);
+    }
+
+    #[inline(always)]
     pub fn end_sections(&mut self) {
         self.number(0);
     }
@@ -168,6 +177,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The next section with its tag, or `None` at their end.
+    #[inline(always)]
     pub fn section(&mut self) -> Result<Option<(usize, Reader<'a>)>, DecodeError> {
         let length @ 1.. = self.narrow::<usize>()? else { return Ok(None) };
         Ok(Some((self.narrow()?, Reader(self.take(length)?))))

@@ -51,7 +51,7 @@ impl KindAndFacts {
             (true, Kind::Client) => Self::Client,
             (false, kind) => {
                 let mut facts = Writer::default();
-                span.write_facts(&mut facts);
+                span.facts.write(span.id, &mut facts);
                 Self::WithFacts(kind, facts.0)
             }
         }

@@ -1,7 +1,7 @@
 //! One lane of mail, as a run of letters. Each opens with a number that holds its kind and one small field.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{DecodeError, Exchange, Facts, Form, Kind, SEATS, Span, SpanId};
+use reqpath_records::{DecodeError, Exchange, Facts, Form, Kind, SEATS, SpanId};
 
 use super::piece::read_delivery;
 use super::span::{begin_at, read_core};
@@ -81,7 +81,7 @@ impl Lane {
             span.is_one_sided().then_some(Exchange::OneWay).or(exchange.filter(|&it| it == Exchange::Connect));
         if real_peer.is_some() || exchange.is_some() {
             self.open_letter(OTHER, FACTS);
-            Span { facts: Facts { real_peer, exchange, ..Facts::default() }, ..*span }.write_facts(&mut self.out);
+            Facts { real_peer, exchange, ..Facts::default() }.write(span.id, &mut self.out);
         }
         self.open_letter(kind, field);
         let Lane { out, latest } = self;
@@ -169,7 +169,9 @@ impl<'a> Parcel<'a> {
                     mail.callees.push(read_rare(&mut Reader(input.take(length)?))?);
                 }
                 OTHER if field > FACTS => skip_unknown(input)?,
-                OTHER if field == FACTS => self.facts = Some(Form::read(input)?.fill(SpanId(0), |_| input.signed())?),
+                OTHER if field == FACTS => {
+                    Form::read(input)?.fill(self.facts.insert(Facts::default()), SpanId(0), |_| input.signed())?;
+                }
                 OTHER if field == SEALED_STUB => mail.sealed_calls.push(self.read_stub(input, None)?),
                 STUB if self.facts.is_none()
                     && let Some((method, core)) = PlainStub::read_core(input, self.glossary)? =>

@@ -2,7 +2,7 @@
 //! knows nothing of them does not look.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{Callee, Facts, Form, Name, PlacedSpan, Span};
+use reqpath_records::{Callee, Facts, Form, Name, PlacedSpan};
 use serde::{Deserialize, Serialize};
 
 use super::labels::{LabelsDictionary, LabelsEncoder};
@@ -55,21 +55,22 @@ pub(super) struct EncodedFacts {
 
 impl FactsEncoder {
     pub fn span(&mut self, PlacedSpan { span, callee, .. }: &PlacedSpan, operation: u32, instance: u32) {
-        let (form, numbers) = Form::split(&Span { facts: Facts { labels: None, ..span.facts.stored() }, ..*span });
+        let facts = Facts { labels: None, ..span.facts.stored() };
+        let form = Form::of(&facts);
         let mut put = |field, value: i64| self.packer.put(self.contexts.number((operation, field)), value);
         put(Field::Form, self.forms_by_operation.place(operation, self.forms.number((form, *callee))).into());
         put(Field::Labels, self.labels.place(instance, span.facts.labels).into());
-        for (tag, value) in numbers {
+        facts.for_each_number(span.id, |tag, value| {
             if Form::is_hash(tag) {
                 let back = self.hashes.iter().rev().take(RECALLED_MAX).position(|&earlier| earlier == value);
                 put(Field::Recall(tag as u8), back.map_or(0, |back| back as i64 + 1));
                 if back.is_some() {
-                    continue;
+                    return;
                 }
                 self.hashes.push(value);
             }
             put(Field::Number(tag as u8), value);
-        }
+        });
     }
 
     pub fn end_trace(&mut self) {
@@ -147,7 +148,8 @@ impl FactsDictionary {
                 Ok(0) => Ok(*hashes.push_mut(values.get(context(Field::Number(tag as u8))?))),
                 Ok(back) => hashes.get(hashes.len().wrapping_sub(back)).copied().ok_or(Corrupt::BAD_REFERENCE),
             };
-            span.facts = Facts { labels, ..form.fill(span.id, number)? };
+            form.fill(&mut span.facts, span.id, number)?;
+            span.facts.labels = labels;
         }
         Ok(())
     }

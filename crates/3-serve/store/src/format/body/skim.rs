@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use reqpath_records::{Exchange, Inference, Instance, Kind, Name, PlacedSpan, Protocol, Span, SpanId, Trace};
+use reqpath_records::{Exchange, Form, Inference, Instance, Kind, Name, PlacedSpan, Protocol, Span, SpanId, Trace};
 
 use super::{CHILDREN_IN_SHAPE, Dictionary, Frame, OfInstance, OfOperation, OfPart, Shape, flag};
 use crate::TraceSummary;
@@ -54,7 +54,7 @@ impl Operation {
     fn of(dictionary: &Dictionary, number: u32) -> Result<Self, Corrupt> {
         let &(service, method, kind) = dictionary.operations.get(number as usize).ok_or(Corrupt::BAD_REFERENCE)?;
         let forms = dictionary.facts.iter().flat_map(|facts| facts.forms_of(number));
-        let facts = forms.filter_map(|form| form.fill(SpanId(0), |_| Ok::<_, ()>(0)).ok());
+        let facts = forms.map(Form::repeating_facts);
         let mut dialects = facts.map(|facts| (facts.protocol, facts.exchange));
         let first = dialects.next().unwrap_or_default();
         Ok(Operation {
