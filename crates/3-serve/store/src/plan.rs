@@ -63,12 +63,12 @@ impl Job {
 
 /// Jobs that share no segment, oldest first. A long backlog is left to later plans.
 pub fn plan(table: &SegmentTable, now_ns: i64, limits: &Limits) -> Vec<Job> {
-    let (mut jobs, is_crowded) = (Vec::new(), table.totals().segments > limits.segments);
+    let (mut jobs, need) = (Vec::new(), Need::of(table, limits));
     let mut expiry = Expiry::new(table, now_ns, limits);
     let (mut stretch, mut action) = (Vec::new(), None);
     let mut plan_stretch = |stretch: &mut Vec<Segment>, action: Option<Action>| {
         match action {
-            None => plan_merges(stretch, limits, is_crowded, &mut jobs),
+            None => plan_merges(stretch, limits, need, &mut jobs),
             Some(action) => jobs.extend(groups(stretch, limits).map(|(inputs, _)| job(action, inputs))),
         }
         stretch.clear();
@@ -76,7 +76,7 @@ pub fn plan(table: &SegmentTable, now_ns: i64, limits: &Limits) -> Vec<Job> {
     };
     'runs: for run in table.runs() {
         let is_busy = run.segment_count >= BUSY_RUN_SEGMENTS_MIN && run.thinned_at.is_none();
-        let is_settled = is_busy && !run.may_merge && !is_crowded && !expiry.may_concern(run);
+        let is_settled = is_busy && !need.may_concern(run) && !expiry.may_concern(run);
         // One segment of a settled run is enough to part what comes before it from what follows.
         for segment in run.segments().take(if is_settled { 1 } else { usize::MAX }) {
             let due = expiry.of(&segment);
@@ -92,6 +92,43 @@ pub fn plan(table: &SegmentTable, now_ns: i64, limits: &Limits) -> Vec<Job> {
     }
     plan_stretch(&mut stretch, action);
     jobs
+}
+
+/// What merging is for at present. Encoding a commit again costs as much as writing it did, and twice the traffic.
+#[derive(Clone, Copy)]
+enum Need {
+    /// Only small segments are merged.
+    Usual,
+    /// Half of the budget is used, so a quarter fewer bytes will soon keep traces longer.
+    FewerBytes,
+    /// The catalog is too long.
+    FewerSegments,
+}
+
+impl Need {
+    fn of(table: &SegmentTable, limits: &Limits) -> Self {
+        match table.totals() {
+            totals if totals.segments > limits.segments => Need::FewerSegments,
+            totals if totals.bytes > limits.bytes / 2 => Need::FewerBytes,
+            _ => Need::Usual,
+        }
+    }
+
+    fn concerns(self, segment: &Segment) -> bool {
+        match self {
+            Need::Usual => !segment.is_large(),
+            Need::FewerBytes => segment.is_worth_merging(),
+            Need::FewerSegments => true,
+        }
+    }
+
+    fn may_concern(self, run: &Run) -> bool {
+        match self {
+            Need::Usual => run.may_merge && !run.has_large_commits(),
+            Need::FewerBytes => run.may_merge,
+            Need::FewerSegments => true,
+        }
+    }
 }
 
 /// Says what each segment is due for, oldest first. Over the budget the oldest go first, and failed traces may keep
@@ -157,8 +194,8 @@ impl<'a> Expiry<'a> {
 }
 
 /// Merges neighbours of one level, so that a trace is never rewritten at full load, and a few times at most.
-fn plan_merges(segments: &[Segment], limits: &Limits, is_crowded: bool, jobs: &mut Vec<Job>) {
-    let is_done = |segment: &Segment| (!segment.is_worth_merging() && !is_crowded) || limits.is_reached(&[*segment], 2);
+fn plan_merges(segments: &[Segment], limits: &Limits, need: Need, jobs: &mut Vec<Job>) {
+    let is_done = |segment: &Segment| !need.concerns(segment) || limits.is_reached(&[*segment], 2);
     let level = |segment: &Segment| if is_done(segment) { u8::MAX } else { segment.level };
     let class = |segment: &Segment| (segment.thinned_at.is_some(), level(segment));
     let mut runs = segments.chunk_by(|a, b| class(a) == class(b)).peekable();

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::listed::PackedSegments;
+use crate::table::LARGE_BYTES;
 use crate::{Bounds, Coverage, Segment};
 
 /// Nine seconds of six nodes' commits.
@@ -90,6 +91,11 @@ impl Run {
     /// Oldest first.
     pub fn segments(&self) -> impl DoubleEndedIterator<Item = Segment> {
         (0..self.segment_count).map(|place| self.segment(place))
+    }
+
+    /// Whether its segments are, on average, commits that are [large](Segment::is_large).
+    pub fn has_large_commits(&self) -> bool {
+        self.bytes >= u64::from(self.segment_count) * LARGE_BYTES[0]
     }
 
     /// How many commits its segments hold.

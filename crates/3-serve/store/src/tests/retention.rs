@@ -325,13 +325,14 @@ fn what_is_kept_after_a_write_off_stays_kept_through_a_merge_across_it() {
 }
 
 #[test]
-fn large_commits_are_merged_only_if_their_dictionaries_make_a_span_dear() {
+fn large_commits_are_merged_only_if_their_dictionaries_make_a_span_dear_and_half_the_budget_is_used() {
     for (spans, span_bytes, jobs) in [(15_000, 27, 16), (15_000, 19, 0), (100_000, 27, 0)] {
         let (mut table, bytes) = (SegmentTable::default(), spans * span_bytes);
         for number in 0..256 {
             let blob = reqpath_blobs::BlobId { number, ..Default::default() };
             table.add_published(blob, SegmentSummary { bytes, spans, ..SegmentSummary::default() }, START_NS);
         }
-        assert_eq!(plan(&table, START_NS, &NO_LIMITS).len(), jobs);
+        let jobs_within = |budget: u64| plan(&table, START_NS, &Limits { bytes: budget * bytes, ..NO_LIMITS }).len();
+        assert_eq!([jobs_within(2 * 256 - 1), jobs_within(2 * 256)], [jobs, 0]);
     }
 }
