@@ -206,7 +206,7 @@ fn measure_store(args: &Args, traces: Vec<Trace>) {
     describe(args, "segments", &segments);
     measure_rollup(args, lots.values(), spans);
     let inputs = (1..).zip(segments).map(|(sequence, it)| (listed(&it, sequence, 0), it));
-    let inputs = Vec::from_iter(inputs.filter(|(segment, _)| segment.is_worth_merging()));
+    let inputs = Vec::from_iter(inputs.filter(|(segment, _)| !segment.is_large() || segment.is_sparse()));
     if !inputs.is_empty() {
         let merge_all = || Vec::from_iter(inputs.chunks(MERGED_AT_ONCE).map(merge));
         let (took, merged) = cheapest(args.rounds, || timed("merge", merge_all));

@@ -117,15 +117,15 @@ impl Need {
     fn concerns(self, segment: &Segment) -> bool {
         match self {
             Need::Usual => !segment.is_large(),
-            Need::FewerBytes => segment.is_worth_merging(),
+            Need::FewerBytes => !segment.is_large() || segment.is_sparse(),
             Need::FewerSegments => true,
         }
     }
 
     fn may_concern(self, run: &Run) -> bool {
         match self {
-            Need::Usual => run.may_merge && !run.has_large_commits(),
-            Need::FewerBytes => run.may_merge,
+            Need::Usual => run.may_merge,
+            Need::FewerBytes => run.may_merge || run.has_sparse,
             Need::FewerSegments => true,
         }
     }

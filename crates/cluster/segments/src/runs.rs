@@ -8,7 +8,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::listed::PackedSegments;
-use crate::table::LARGE_BYTES;
 use crate::{Bounds, Coverage, Segment};
 
 /// Nine seconds of six nodes' commits.
@@ -28,6 +27,8 @@ pub struct Run {
     pub thinned_at: Option<u64>,
     /// Two neighbours are small and of one level.
     pub may_merge: bool,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_sparse: bool,
     listed: Arc<Listed>,
 }
 
@@ -45,9 +46,9 @@ impl Segment {
 
 impl Run {
     fn empty(number: u64) -> Self {
-        let (segment_count, bytes, coverage, sealed_ns, thinned_at, may_merge) = Default::default();
+        let (segment_count, bytes, coverage, sealed_ns, thinned_at, may_merge, has_sparse) = Default::default();
         let listed = Arc::new(Listed::Plain(Vec::new()));
-        Run { number, segment_count, bytes, coverage, sealed_ns, thinned_at, may_merge, listed }
+        Run { number, segment_count, bytes, coverage, sealed_ns, thinned_at, may_merge, has_sparse, listed }
     }
 
     fn push(&mut self, segment: Segment) {
@@ -55,8 +56,8 @@ impl Run {
             self.listed = Arc::new(Listed::Plain(self.segments().collect()));
         }
         let Listed::Plain(segments) = Arc::make_mut(&mut self.listed) else { unreachable!("it was just unpacked") };
-        let is_like =
-            |last: &Segment| last.level == segment.level && last.is_worth_merging() && segment.is_worth_merging();
+        let is_like = |last: &Segment| last.level == segment.level && !last.is_large() && !segment.is_large();
+        self.has_sparse |= segment.is_sparse();
         self.may_merge |= segments.last().is_some_and(is_like);
         segments.push(segment);
         (self.segment_count, self.bytes) = (self.segment_count + 1, self.bytes + segment.summary.bytes);
@@ -91,11 +92,6 @@ impl Run {
     /// Oldest first.
     pub fn segments(&self) -> impl DoubleEndedIterator<Item = Segment> {
         (0..self.segment_count).map(|place| self.segment(place))
-    }
-
-    /// Whether its segments are, on average, commits that are [large](Segment::is_large).
-    pub fn has_large_commits(&self) -> bool {
-        self.bytes >= u64::from(self.segment_count) * LARGE_BYTES[0]
     }
 
     /// How many commits its segments hold.

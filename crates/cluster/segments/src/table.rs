@@ -18,7 +18,7 @@ use crate::{Bounds, Coverage, ExportCursor, RetentionClock, SegmentSummary};
 pub const SEGMENT_BYTES: u64 = 64 << 20;
 /// Merging sends every byte to two more nodes, so a segment of this size is left as it is: after no merge, after one,
 /// and after more.
-pub(crate) const LARGE_BYTES: [u64; 3] = [256 << 10, 2 << 20, SEGMENT_BYTES / 2];
+const LARGE_BYTES: [u64; 3] = [256 << 10, 2 << 20, SEGMENT_BYTES / 2];
 /// A commit of so many spans from a large fleet is mostly dictionary, which merging shares out. Fewer spans make a
 /// large segment only by long names, which it cannot shorten.
 const SPARSE_SPANS: Range<u64> = 2_000..32_000;
@@ -68,10 +68,10 @@ impl Segment {
         self.thinned_at.is_none() && self.summary.bytes >= LARGE_BYTES[usize::from(self.level).min(2)]
     }
 
-    /// Whether merging would shorten the list of segments or save much of the disk.
-    pub fn is_worth_merging(&self) -> bool {
+    /// Whether it is a large commit that merging would make much smaller.
+    pub fn is_sparse(&self) -> bool {
         let SegmentSummary { bytes, spans, .. } = self.summary;
-        !self.is_large() || (self.level == 0 && SPARSE_SPANS.contains(&spans) && bytes > SPAN_BYTES_MAX * spans)
+        self.is_large() && self.level == 0 && SPARSE_SPANS.contains(&spans) && bytes > SPAN_BYTES_MAX * spans
     }
 
     /// The stamp that its traces are still to be given.
