@@ -11,6 +11,9 @@ const USUAL_RATES: (f32, f32) = (0.1, 0.5);
 /// A round with fewer spans has no queue that a search could not see through.
 const SPANS_MIN: usize = 100;
 const FIRST_SPANS_MIN: usize = 500;
+/// After this much watching in vain, a watch needs a surplus of this many, or such a rise. No shorter queue is followed.
+const FREE_WATCH_NS: i64 = SECOND_NS;
+const DEPTH_MIN: f32 = 6.0;
 const GRAVE_DOUBT_MIN: f32 = 0.12;
 /// A watch lasts this long after the last sign of a queue, and at most this long if none is found.
 const WATCH_NS_MIN: i64 = SECOND_NS;
@@ -30,6 +33,8 @@ pub struct Suspicion {
     gave_up: Option<(i64, i64)>,
     /// Since a queue last stood.
     vain_watches: u32,
+    vain_ns: i64,
+    last_ns: i64,
 }
 
 impl Suspicion {
@@ -63,6 +68,9 @@ impl Suspicion {
         } else if spans >= SPANS_MIN && (rise > RISE_MIN || is_struggling) && !is_resting {
             self.watch_ns = Some((self.watch_ns.map_or(now_ns, |(since_ns, _)| since_ns), now_ns));
         }
+        let elapsed_ns = (now_ns - std::mem::replace(&mut self.last_ns, now_ns)).clamp(0, SECOND_NS);
+        self.vain_ns = if is_standing { 0 } else { self.vain_ns + self.watch_ns.map_or(0, |_| elapsed_ns) };
+        self.watch_ns.take_if(|_| self.vain_ns > FREE_WATCH_NS && rise.max(surplus as f32) < DEPTH_MIN);
         if self.watch_ns.is_some_and(|(since_ns, _)| !is_within(since_ns, WATCH_NS_MAX)) {
             (self.watch_ns, self.gave_up) = (None, Some((now_ns, surplus)));
             self.vain_watches += 1;
