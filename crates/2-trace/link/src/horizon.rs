@@ -2,6 +2,8 @@
 
 use reqpath_records::{MILLISECOND_NS, SECOND_NS};
 
+/// How long after its response a request may still send a call that it does not wait for.
+pub const TRAILING_NS: i64 = 2 * MILLISECOND_NS;
 /// How long after a request's end its rivals get to show how they end.
 const DECISION_DELAY_NS: i64 = 450 * MILLISECOND_NS;
 /// A time this far past the watermark comes from a clock step, and is not waited for.

@@ -131,6 +131,10 @@ impl Backlog {
         self.standing.is_some()
     }
 
+    pub fn is_watching(&self) -> bool {
+        self.watch.is_some()
+    }
+
     /// A request whose input was missed has lost its path, and may be fairly sure of another.
     pub fn discount(&self, belief: f32) -> f32 {
         if self.missed_share < 0.01 { belief } else { belief.powf(1.0 + MISSED_POWER * self.missed_share) }

@@ -85,7 +85,6 @@ pub use rhythm::Rhythms;
 use runs::Runs;
 use schedule::{Payoffs, YOUNG_NS, looks_far};
 use search::Graph;
-pub use search::TRAILING_NS;
 use teach::Teacher;
 use track::Track;
 use waiting::Waiting;

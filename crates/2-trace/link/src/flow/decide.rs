@@ -44,6 +44,8 @@ impl Flow {
         // They are all measured first, so that the first to show a change is rated by it.
         for (&id, signs) in due.iter().zip(Vec::from_iter(due.iter().map(|&id| self.measure(id, of(id))))) {
             let ratings = self.rate(id, of(id), signs, window);
+            let calls = of(id).iter().map(|link| self.graph.nodes[link.call].ticket.id);
+            self.plain.shapes.check(self.graph.requests[id].ticket.id, calls, &ratings.links, ratings.whole);
             if self.graph.requests[id].ticket.is_undecided(window) {
                 self.send_off(id, of(id), ratings, window, horizon);
             }
@@ -173,6 +175,7 @@ impl Flow {
         let cause = call.observed.cause.filter(|_| call.clues.request == NONE);
         let idle_ns = horizon.watermark_ns.saturating_sub(self.graph.gates[call.gate].at_ns);
         let is_unwanted = idle_ns > PATIENCE_NS && !audit.awaits_claims() && self.taker(call).is_none();
+        let (class, at_ns) = (call.class, call.at_ns);
         match cause {
             Some(cause) => {
                 let inference = Inference { confidence: 1.0 - audit.error(), runners_up: Box::default() };
@@ -193,6 +196,9 @@ impl Flow {
                 self.rater.note_lost_call(call.class);
                 self.note_covered_call(id, 0.0);
             }
+        }
+        if cause.is_none() {
+            self.model.classes[class].lone_ns = Some(at_ns);
         }
         window.forget(ticket.slot);
         false

@@ -10,6 +10,7 @@
 use reqpath_records::{Kin, Kind, Rule, Span, SpanId};
 
 use super::Flow;
+use super::classes::Traits;
 use super::decide::Link;
 use super::graph::{Message, Node, NodeId, PAST, RequestId};
 use super::ring::NONE;
@@ -131,6 +132,12 @@ impl Coverage {
         self.weakness.all > TESTED_CALLS_MIN
     }
 
+    pub fn note_call(&mut self, traits: &mut Traits, is_observed: bool) {
+        for calls in [&mut self.calls, &mut traits.observed] {
+            calls.add_fading(1.0, is_observed.into(), MEMORY_CALLS);
+        }
+    }
+
     pub fn note_request(&mut self) {
         self.strays.add_fading(1.0, 0.0, MEMORY_REQUESTS);
     }
@@ -156,9 +163,7 @@ impl Flow {
         self.model.classes[class].jobs = 0;
         if self.coverage.covers(at_ns) {
             self.coverage.strays.add(0.0, 1.0 - belief);
-            for calls in [&mut self.coverage.calls, &mut self.model.classes[class].observed] {
-                calls.add_fading(1.0, is_anchor.into(), MEMORY_CALLS);
-            }
+            self.coverage.note_call(&mut self.model.classes[class], is_anchor);
         }
     }
 

@@ -9,7 +9,7 @@ use super::echo::{Echo, Source};
 use super::responses::{Beat, Response, ResponseKind, Responses, Spacing, kind_of};
 use super::sequels::JOB_GAP_NS;
 use super::waiters::{Busy, Waiters};
-use crate::belief::TRAILING_NS;
+use crate::horizon::TRAILING_NS;
 use crate::share::Share;
 use crate::ties::{Prior, Ties};
 use crate::window::clamp_time;

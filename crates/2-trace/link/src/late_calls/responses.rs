@@ -6,7 +6,7 @@ use std::ops::Range;
 use reqpath_records::{Name, Span, SpanId};
 use rustc_hash::FxHashMap;
 
-use crate::belief::TRAILING_NS;
+use crate::horizon::TRAILING_NS;
 use crate::share::Share;
 use crate::ties::Anchor;
 use crate::window::clamp_time;

@@ -14,7 +14,6 @@ use crate::model::{Method, Model};
 use crate::window::Slot;
 pub use graph::Graph;
 use outlook::Outlook;
-pub use scan::TRAILING_NS;
 
 /// A longer path is decided in pieces.
 pub const DEPTH_MAX: usize = 128;

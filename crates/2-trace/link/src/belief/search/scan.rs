@@ -9,6 +9,7 @@ use crate::belief::event::NEVER_NS;
 use crate::belief::lane::{Offers, place_from};
 use crate::belief::lattice::Arc;
 use crate::belief::pairs::{Cause, Effect};
+use crate::horizon::TRAILING_NS;
 use crate::model::forecast::Forecast;
 use crate::model::gaps;
 use crate::model::plans::{BLANK, StateKey, Step, Trigger};
@@ -16,8 +17,6 @@ use crate::model::trouble::Reaction;
 use crate::model::{Class, Model};
 use crate::window::Slot;
 
-/// How long after its response a request may still send a call that it does not wait for.
-pub const TRAILING_NS: i64 = 2_000_000;
 /// A step that waits on a timer must see all its candidates, or it would learn that its gaps are short.
 const SLOW_OFFERS_MAX: usize = 400;
 /// How many calls that name others a scan looks past.

@@ -6,11 +6,11 @@
 use reqpath_records::{Inference, Kind, Parentless, SECOND_NS, Span, SpanId};
 use rustc_hash::FxHashMap;
 
-use super::Flow;
-use super::graph::{NEVER_NS, NodeId};
-use super::plans::Class;
-use super::ring::NONE;
 use crate::engine::Round;
+use crate::flow::Flow;
+use crate::flow::graph::{NEVER_NS, NodeId};
+use crate::flow::plans::Class;
+use crate::flow::ring::NONE;
 use crate::window::{Phase, Slot, Window, clamp_time};
 
 /// So many spans pass for each that the graph is expected to take when it returns, unless that takes longer than this.
@@ -44,7 +44,11 @@ impl Spell {
 
 impl Flow {
     /// Returns whether it has decided the round. If not, the window is as it was.
-    pub(super) fn link_directly(&mut self, window: &mut Window, Round { changes, horizon, .. }: Round) -> bool {
+    pub(in crate::flow) fn link_directly(
+        &mut self,
+        window: &mut Window,
+        Round { changes, horizon, .. }: Round,
+    ) -> bool {
         let (began_ns, is_new) = (horizon.watermark_ns, self.spell.is_none());
         let (mut spell, slots) = match self.spell.take() {
             Some(spell) if !spell.is_over(window, began_ns) => (spell, &changes.admitted),
@@ -71,7 +75,7 @@ impl Flow {
     }
 
     /// For each call that the graph takes in.
-    pub(super) fn note_need(&mut self, call: NodeId) {
+    pub(in crate::flow) fn note_need(&mut self, call: NodeId) {
         let call = &self.graph.nodes[call];
         if call.observed.cause.is_none() && !self.model.classes[call.class].is_only_background() {
             self.unpaid_spans = self.unpaid_spans.max(CALM_SPANS_MIN);
