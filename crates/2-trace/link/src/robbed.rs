@@ -32,7 +32,9 @@ impl Robbed {
         let listed = earlier.iter().flat_map(|batch| &batch.open).filter(is_request);
         let mut unlisted: FxHashMap<SpanId, &Span> = listed.map(|request| (request.id, request)).collect();
         let seen = batches[1..].iter().flat_map(|batch| &batch.spans).chain(&newest.open);
-        seen.filter(is_request).for_each(|request| _ = unlisted.remove(&request.id));
+        let newest_ns = unlisted.values().map(|request| request.start_ns).max();
+        let may_be_listed = |span: &&Span| is_request(span) && Some(span.start_ns) <= newest_ns;
+        seen.filter(may_be_listed).for_each(|request| _ = unlisted.remove(&request.id));
         unlisted.into_values().for_each(|request| self.note(request));
     }
 

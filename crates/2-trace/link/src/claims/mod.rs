@@ -123,7 +123,7 @@ impl Claims {
         self.record.follow(&window.fragments[first..], horizon.watermark_ns);
         let earlier = self.held.len();
         self.stake(window, first, horizon.watermark_ns, TWIN_GAPS * gap_ns);
-        for slot in window.undecided().take_while(|_| !self.held.is_empty()) {
+        for slot in window.unobserved_calls().take_while(|_| !self.held.is_empty()) {
             self.calls.entry(window.span(slot).id).and_modify(|call| call.wanted = window.wanted(slot));
         }
         self.settle(&window.fragments[first..], earlier, horizon.watermark_ns);
@@ -143,9 +143,10 @@ impl Claims {
             return;
         }
         let (shortfalls, is_crowd) = (self.record.shortfalls(), is_crowd(window));
-        for mut fragment in window.fragments.split_off(first) {
+        let (mut fragments, mut staked) = (std::mem::take(&mut window.fragments), Vec::new());
+        for fragment in &mut fragments[first..] {
             let mut claims = Vec::new();
-            if let Fragment::Request { request, calls, confidence } = &mut fragment {
+            if let Fragment::Request { request, calls, confidence } = fragment {
                 for &(method, risk) in shortfalls.get(&request.method).into_iter().flatten() {
                     let is_short = !request.failed() && calls.iter().all(|call| call.span.method != method);
                     if is_short && loose.has_one_in(request, method) {
@@ -182,12 +183,13 @@ impl Claims {
                     claims.push(Claim { call: call.id, method: call.method, weight, is_twin });
                 }
             }
-            if claims.is_empty() {
-                window.fragments.push(fragment);
-            } else {
-                self.held.push(Claimant { fragment, claims, whole: 1.0 });
-            }
+            staked.push(claims);
         }
+        let mut has_claims = staked.iter().map(|claims| !claims.is_empty());
+        let claimants = Vec::from_iter(fragments.extract_if(first.., |_| has_claims.next() == Some(true)));
+        let claimants = claimants.into_iter().zip(staked.into_iter().filter(|claims| !claims.is_empty()));
+        self.held.extend(claimants.map(|(fragment, claims)| Claimant { fragment, claims, whole: 1.0 }));
+        window.fragments = fragments;
     }
 
     /// Notes the fates of the calls in this round's fragments, of which those held begin at `first_held`.
@@ -250,12 +252,16 @@ impl Claims {
         }
     }
 
+    pub fn holds_any(&self) -> bool {
+        !self.held.is_empty()
+    }
+
     fn spans(&self) -> impl Iterator<Item = &Span> {
         self.held.iter().flat_map(|it| it.fragment.spans())
     }
 
-    pub fn announced(&self) -> impl Iterator<Item = Span> {
-        self.spans().filter(|span| Some(span.start_ns) < self.announced_ns).copied()
+    pub fn announced(&self) -> impl Iterator<Item = &Span> {
+        self.spans().filter(|span| Some(span.start_ns) < self.announced_ns)
     }
 
     /// As [`Window::announce`], and to be called with it.

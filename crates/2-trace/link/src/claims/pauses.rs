@@ -89,9 +89,8 @@ impl LooseCalls {
         let is_lost =
             |it: &&Fragment| matches!(it, Fragment::Lone { why: Parentless::NotFound | Parentless::Unproven, .. });
         let lost = window.fragments[first_fragment..].iter().filter(is_lost).map(|it| (it.head(), 0.0));
-        let spans = window.undecided().map(|slot| (window.span(slot), window.wanted(slot))).chain(lost);
-        let calls =
-            spans.filter(|(it, _)| it.kind == Kind::Client && it.end_ns.is_some() && it.facts.observed.is_none());
+        let spans = window.unobserved_calls().map(|slot| (window.span(slot), window.wanted(slot))).chain(lost);
+        let calls = spans.filter(|(it, _)| it.end_ns.is_some() && it.facts.observed.is_none());
         let mut by_start = Vec::from_iter(calls.map(|(call, wanted)| Loose::of(call, wanted)));
         by_start.sort_unstable_by_key(|call| (call.start_ns, call.id));
         let strays = by_start.extract_if(.., |call| call.wanted < CLAIMED_MAX).collect();

@@ -17,6 +17,8 @@ const PRIOR_CALLS: f32 = 0.5;
 const MEMORY_CALLS: f32 = 50.0;
 /// The other wrong links are trades, which leave no request short.
 const SHORT_PER_DOUBT: f32 = 0.5;
+/// A request with calls of more methods may have one counted twice.
+const METHODS_MAX: usize = 64;
 /// A smaller risk is within any rating.
 const SHORTFALL_RISK_MIN: f32 = 0.003;
 
@@ -50,15 +52,19 @@ impl Record {
         if self.seconds > MEMORY_SECONDS {
             self.fade();
         }
-        let mut made = FxHashMap::<Name, Share>::default();
+        let mut made = Vec::<(Name, Share)>::new();
         for fragment in fragments {
             match fragment {
                 Fragment::Request { request, calls, .. } => {
                     *self.requests.entry(request.method).or_default() += 1.0;
                     for Call { span, confidence, .. } in calls {
-                        made.entry(span.method).or_default().add(1.0, 1.0 - confidence.get());
+                        let doubt = 1.0 - confidence.get();
+                        match made.iter_mut().rev().take(METHODS_MAX).find(|it| it.0 == span.method) {
+                            Some((_, calls)) => calls.add(1.0, doubt),
+                            None => made.push((span.method, Share { all: 1.0, part: doubt })),
+                        }
                     }
-                    for (call, Share { all: count, part: doubt }) in made.drain() {
+                    for (call, Share { all: count, part: doubt }) in made.drain(..) {
                         *self.callers.entry((request.method, call, count as usize)).or_default() += 1.0;
                         self.callees.entry(call).or_default().astray.add(count, SHORT_PER_DOUBT * doubt);
                     }

@@ -70,7 +70,7 @@ fn it_holds_progress_back_until_it_is_announced_once() {
     assert_eq!(claims.announce(request.start_ns, &mut unfinished), request.start_ns);
     assert_eq!(claims.announced().count(), 0);
     assert_eq!([1, 2].map(|ns| claims.announce(request.start_ns + ns, &mut unfinished)), [i64::MAX; 2]);
-    assert_eq!([unfinished, claims.announced().collect()], [[request]; 2]);
+    assert_eq!([unfinished, claims.announced().copied().collect()], [[request]; 2]);
 }
 
 /// Its one call began after 20 ms. Ten like ones that nobody wants began from `strays_from_ms` on, and ended far from any message of its own.

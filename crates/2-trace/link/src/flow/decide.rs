@@ -3,7 +3,7 @@
 use reqpath_records::{Inference, Parentless, REQUEST_NS_MAX, RunnerUp, SECOND_NS};
 
 use super::Flow;
-use super::graph::{NEVER_NS, Node, NodeId, PAST, Request, RequestId};
+use super::graph::{Message, NEVER_NS, Node, NodeId, PAST, Request, RequestId};
 use super::rating::Ratings;
 use super::ring::NONE;
 use crate::horizon::Horizon;
@@ -36,20 +36,31 @@ impl Flow {
             let (owner, belief) = self.taker(&self.graph.nodes[call]).filter(|it| due.binary_search(&it.0).is_ok())?;
             Some(Link { owner, call, belief })
         }));
-        links.sort_by_key(|link| link.owner);
-        let of = |request| {
-            &links[links.partition_point(|it| it.owner < request)..links.partition_point(|it| it.owner <= request)]
-        };
+        for &owner in &due {
+            let is_own = |node: &Node| node.is_anchor && node.message == Message::Call && node.clues.request == owner;
+            let holders = self.graph.list(self.graph.requests[owner].holders);
+            let anchors = holders.filter(|&call| self.graph.nodes.get(call).is_some_and(is_own));
+            links.extend(anchors.map(|call| Link { owner, call, belief: 1.0 }));
+        }
+        links.sort_unstable_by_key(|link| (link.owner, link.call));
+        links.dedup_by_key(|link| link.call);
+        let mut rest = &links[..];
+        let own_links = Vec::from_iter(due.iter().map(|&id| {
+            let own;
+            (own, rest) = rest.split_at(rest.iter().take_while(|link| link.owner == id).count());
+            own
+        }));
         let first_fragment = window.fragments.len();
         // They are all measured first, so that the first to show a change is rated by it.
-        for (&id, signs) in due.iter().zip(Vec::from_iter(due.iter().map(|&id| self.measure(id, of(id))))) {
-            let ratings = self.rate(id, of(id), signs, window);
-            let calls = of(id).iter().map(|link| self.graph.nodes[link.call].ticket.id);
+        let signs = Vec::from_iter(due.iter().zip(&own_links).map(|(&id, links)| self.measure(id, links)));
+        for ((&id, links), signs) in due.iter().zip(own_links).zip(signs) {
+            let ratings = self.rate(id, links, signs, window);
+            let calls = links.iter().map(|link| self.graph.nodes[link.call].ticket.id);
             self.plain.shapes.check(self.graph.requests[id].ticket.id, calls, &ratings.links, ratings.whole);
             if self.graph.requests[id].ticket.is_undecided(window) {
-                self.send_off(id, of(id), ratings, window, horizon);
+                self.send_off(id, links, ratings, window, horizon);
             }
-            self.note_coverage(id, of(id));
+            self.note_coverage(id, links);
             self.end_request(id);
             self.graph.requests[id].has_left = true;
         }
@@ -154,6 +165,10 @@ impl Flow {
         let first_wanted = self.oldest_arrival().max(first_young);
         let mut calls = std::mem::take(&mut self.undecided_calls);
         calls.retain(|&id| {
+            // From here on it is found among its request's holders.
+            if self.graph.nodes[id].is_anchor && self.taker(&self.graph.nodes[id]).is_some() {
+                return false;
+            }
             let stays = self.hold_or_release(id, id >= first_wanted, window, horizon);
             let call = &self.graph.nodes[id];
             if !stays && call.observed.cause.is_none() && call.verdict.background < 0.5 {

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use reqpath_records::{Exchange, Kind, SECOND_NS, Span};
 
-use super::Flow;
 use super::graph::{Clues, Gate, Message, NEVER_NS, Node, NodeId, Request, RequestId, Ticket};
 use super::plans::{FAILED_RESPONSE, RESPONSE};
 use super::ring::NONE;
+use super::{Flow, NAMED_MEMORY_CALLS};
 use crate::abandoned::is_abandoned;
 use crate::bracket::Bracket;
 use crate::horizon::Horizon;
@@ -29,7 +29,23 @@ pub enum Event {
 struct Awaited {
     ticket: Ticket,
     node: NodeId,
-    has_ended: bool,
+    /// The last that has been taken in.
+    stage: Option<Stage>,
+    is_call: bool,
+}
+
+impl Awaited {
+    fn new(slot: Slot, window: &Window) -> Self {
+        let span = window.span(slot);
+        Awaited { ticket: Ticket { slot, id: span.id }, node: NONE, stage: None, is_call: span.kind == Kind::Client }
+    }
+
+    /// In a crowd most are, round after round, and their spans are not looked at.
+    fn awaits_only_its_end(&self, window: &Window) -> bool {
+        self.stage == Some(if self.is_call { Stage::Start } else { Stage::Read })
+            && window.id(self.ticket.slot) == self.ticket.id
+            && window.phase(self.ticket.slot) == Phase::Open
+    }
 }
 
 #[derive(Default)]
@@ -79,7 +95,7 @@ fn lag_among(reads: &[(i64, i32)], came_ns: i64) -> i32 {
 
 impl Ticket {
     pub fn span(self, window: &Window) -> Option<&Span> {
-        Some(window.span(self.slot)).filter(|span| span.id == self.id)
+        (window.id(self.slot) == self.id).then(|| window.span(self.slot))
     }
 
     pub fn is_undecided(self, window: &Window) -> bool {
@@ -89,9 +105,8 @@ impl Ticket {
 
 impl Flow {
     pub(super) fn take_in(&mut self, window: &Window, admitted: &[Slot], horizon: Horizon) {
-        let mut awaited = std::mem::take(&mut self.intake.awaited);
-        let ticket = |&slot: &Slot| Ticket { slot, id: window.span(slot).id };
-        awaited.extend(admitted.iter().map(ticket).map(|ticket| Awaited { ticket, node: NONE, has_ended: false }));
+        let changed = self.intake.awaited.extract_if(.., |it| !it.awaits_only_its_end(window));
+        let mut awaited = Vec::from_iter(changed.chain(admitted.iter().map(|&slot| Awaited::new(slot, window))));
         for (at_ns, stage, _, place) in self.due_stages(&mut awaited, window, horizon) {
             let at_ns = at_ns.max(self.intake.last_ns);
             let it = &mut awaited[place];
@@ -104,10 +119,9 @@ impl Flow {
                 (Stage::End, Kind::Client) => self.add_reply(it.node, span, at_ns),
                 (Stage::End, Kind::Server) => self.add_response(it.node, span, at_ns),
             }
-            it.has_ended = stage == Stage::End;
+            it.stage = Some(stage);
         }
-        awaited.retain(|it| !it.has_ended);
-        self.intake.awaited = awaited;
+        self.intake.awaited.extend(awaited.into_iter().filter(|it| it.stage != Some(Stage::End)));
     }
 
     /// In order of time, and in one packet of their bytes. Each ends with its place among the awaited.
@@ -117,7 +131,7 @@ impl Flow {
         window: &Window,
         horizon: Horizon,
     ) -> Vec<(i64, Stage, u32, usize)> {
-        let (mut stages, watermark_ns) = (Vec::new(), horizon.watermark_ns);
+        let (mut stages, watermark_ns) = (Vec::with_capacity(3 * awaited.len()), horizon.watermark_ns);
         let requests = awaited.iter().filter_map(|it| it.ticket.span(window)).filter(|it| it.kind == Kind::Server);
         let mut read = requests.filter(|it| it.end_ns.is_some() || it.facts.start_lag_us.is_some()).peekable();
         if read.peek().is_some() {
@@ -141,7 +155,7 @@ impl Flow {
         }
         for (place, it) in awaited.iter_mut().enumerate() {
             let Some(span) = it.ticket.span(window) else {
-                it.has_ended = true;
+                it.stage = Some(Stage::End);
                 self.cut_request(it.node, watermark_ns);
                 continue;
             };
@@ -171,7 +185,7 @@ impl Flow {
                 add(Stage::End, taken_ns.filter(|_| is_call).unwrap_or(end_ns).max(read_ns));
             }
         }
-        stages.sort();
+        stages.sort_unstable();
         stages
     }
 
@@ -212,6 +226,8 @@ impl Flow {
         self.names.note(span.id, id, None);
         self.observe_call(id, span);
         self.note_need(id);
+        let is_named = node.clues.naming > 0 || self.graph.nodes[id].is_anchor;
+        self.named.add_fading(1.0, is_named.into(), NAMED_MEMORY_CALLS);
         id
     }
 

@@ -152,10 +152,10 @@ pub struct Lag {
 
 impl Default for Lag {
     fn default() -> Self {
-        let kernel = |id: usize| match (id / (PARTS * LEVELS), id / LEVELS % PARTS) {
-            (_, part) if part == PARTS - 1 => Kernel::new(0.5),
-            (PAST, _) => Kernel::new(IN_TURN_PRIOR),
-            _ => Kernel::new(1.0 - IN_TURN_PRIOR),
+        let priors = [0.5, IN_TURN_PRIOR, 1.0 - IN_TURN_PRIOR].map(Kernel::new);
+        let kernel = |id: usize| {
+            let is_last_part = id / LEVELS % PARTS == PARTS - 1;
+            priors[if is_last_part { 0 } else { 1 + id / (PARTS * LEVELS) }].clone()
         };
         Lag { kernels: (0..2 * PARTS * LEVELS).map(kernel).collect(), habits: Vec::new(), trust: 0.0, variance: 0.0 }
     }
@@ -220,7 +220,7 @@ impl Lag {
 
     #[inline]
     pub fn factor(&self, evidence: f32) -> f32 {
-        (self.trust * evidence).exp()
+        if self.trust * evidence == 0.0 { 1.0 } else { (self.trust * evidence).exp() }
     }
 
     /// From how much more evidence there was for an output's believed input than for its foreseen one.

@@ -79,19 +79,27 @@ fn draw_arc(graph: &Graph, edge: &Edge) -> Arc {
 
 /// The belief that no sibling follows a call, if it is in this stance.
 fn rest_share(graph: &Graph, node: &Node, place: u8) -> f32 {
-    let (mut sent, mut all) = (0.0, 0.0);
-    for (side, sum) in [(FUTURE, &mut sent), (PAST, &mut all)] {
+    let mut sums = [0.0; 2];
+    for side in [FUTURE, PAST] {
+        let sum = &mut sums[side];
         for (_, edge) in graph.edges_of(node, side).filter(|it| it.1.belief > 0.1 * BELIEF_MIN) {
+            let counts = |arc: &Arc| arc.stances[1 - side] == place && (side == PAST || arc.trigger == Trigger::Sent);
+            let arcs = edge.arc_ids().map(|arc| graph.arcs[arc]);
+            if !arcs.clone().any(|arc| counts(&arc)) {
+                continue;
+            }
             let (mut own, mut total) = (0.0, 1e-30);
-            for arc in edge.arc_ids().map(|arc| graph.arcs[arc]) {
+            for arc in arcs {
                 let flow = if edge.arcs == 1 { 1.0 } else { graph.flow(edge, arc) };
-                let counts = arc.stances[1 - side] == place && (side == PAST || arc.trigger == Trigger::Sent);
-                (own, total) = (own + flow * f32::from(counts), total + flow);
+                (own, total) = (own + flow * f32::from(counts(&arc)), total + flow);
             }
             *sum += edge.belief * own / total;
         }
+        if sums[FUTURE] == 0.0 {
+            return 1.0;
+        }
     }
-    1.0 - (sent / all.max(BELIEF_MIN)).min(1.0)
+    1.0 - (sums[FUTURE] / sums[PAST].max(BELIEF_MIN)).min(1.0)
 }
 
 /// Parallel calls may come to leave in another order, as when a pool has stopped growing. A burst that is read in the old
@@ -244,7 +252,7 @@ impl Flow {
                 * f32::from(looseness == 0.0 || is_retry)
                 * if is_slow { SLOW_WEIGHT } else { 1.0 };
             let (next, count) = plans.learn(output, Lesson { state, trigger, bin: gap, belief: gap_belief, weight });
-            if node.message == Message::Call {
+            if node.message == Message::Call && weight > 0.0 {
                 plans.learn_rest(next, weight * rest_share(graph, node, stances[FUTURE]));
             }
             if trigger == Trigger::Sent && node.message == Message::Call && from.class != node.class {

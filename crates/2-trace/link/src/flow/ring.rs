@@ -7,6 +7,8 @@ pub type Id = usize;
 /// No ring holds it, so it reads as an item that has long gone.
 pub const NONE: Id = 0;
 
+const SIZE_MIN: usize = 16;
+
 pub struct Ring<T> {
     /// Its length is a power of two.
     items: Vec<T>,
@@ -24,7 +26,7 @@ impl<T: Copy> Ring<T> {
     #[inline]
     pub fn push(&mut self, item: T) -> Id {
         if self.ids().len() == self.items.len() {
-            self.resize((2 * self.items.len()).max(16), item);
+            self.grow(item);
         }
         let id = self.end;
         self.end += 1;
@@ -34,16 +36,28 @@ impl<T: Copy> Ring<T> {
 
     pub fn drop_before(&mut self, id: Id) {
         self.first = id.clamp(self.first, self.end);
-        if self.items.len() > 8 * self.ids().len().max(16) {
-            self.resize(self.items.len() / 2, self.items[0]);
+        if self.items.len() > 8 * self.ids().len().max(SIZE_MIN) {
+            self.shrink();
+        }
+    }
+
+    /// With both halves alike, each item is at its place whichever that now is.
+    #[cold]
+    fn grow(&mut self, filler: T) {
+        match self.items.len() {
+            0 => self.items.resize(SIZE_MIN, filler),
+            _ => self.items.extend_from_within(..),
         }
     }
 
     #[cold]
-    fn resize(&mut self, size: usize, filler: T) {
-        let mut items = vec![filler; size];
-        self.ids().for_each(|id| items[id & (size - 1)] = self[id]);
-        self.items = items;
+    fn shrink(&mut self) {
+        let size = self.items.len() / 2;
+        for id in self.ids() {
+            self.items[id & (size - 1)] = self[id];
+        }
+        self.items.truncate(size);
+        self.items.shrink_to_fit();
     }
 }
 

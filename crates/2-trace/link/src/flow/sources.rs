@@ -2,7 +2,7 @@
 
 use super::Flow;
 use super::frontier::{Entry, enter, sample};
-use super::graph::{Arc, Node, NodeId, PAST};
+use super::graph::{Arc, Message, Node, NodeId, PAST};
 use super::order::{Context, context};
 use super::pipelined::between_packets;
 use super::plans::{FIRST_CALL, Output, Trigger, set_of};
@@ -250,7 +250,9 @@ impl Flow {
 
     /// Weighs each source's circumstances and evidence.
     fn appraise(&mut self, target: &Target, sources: &mut Sources) {
-        let around = self.model.lag.around(&self.graph, target.id, target.node.class, target.node.sent.inputs);
+        let Target { id, node, .. } = target;
+        let is_plain = node.is_anchor && node.message == Message::Call && sources.all.len() <= 1;
+        let around = (!is_plain).then(|| self.model.lag.around(&self.graph, *id, node.class, node.sent.inputs));
         let by_wait = self.waits.densities(&target.node, self.model.classes[target.node.class].interval_us);
         let neighbour = self.graph.neighbour_in_packet(target.id, PAST);
         (sources.timed, sources.bids) = (0.0, 0.0);
@@ -258,7 +260,7 @@ impl Flow {
             source.context =
                 context(&self.graph, &self.graph.nodes[source.node], &source.best, target.id, &target.node);
             let by_order = self.model.order.of(source.context);
-            source.lag = self.model.lag.evidence(&around, source.best.served_input());
+            source.lag = around.as_ref().map_or(0.0, |it| self.model.lag.evidence(it, source.best.served_input()));
             source.by_lag = self.model.lag.factor(source.lag);
             source.factor = by_order * source.by_lag * self.evidence.factor(&self.graph, source.node, &target.node);
             source.in_packet =

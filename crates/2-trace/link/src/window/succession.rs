@@ -4,19 +4,19 @@
 
 use std::mem;
 
-use reqpath_records::{DoubtCause, Fragment, Parentless, Span, SpanId};
+use reqpath_records::{DoubtCause, Fragment, Kind, Parentless, Span, SpanId};
 use rustc_hash::FxHashMap;
 
-use super::{Held, Window, is_call_from_before};
+use super::{Held, Phase, Window, is_call_from_before};
 
 /// Spans, counted since two may be alike.
 #[derive(Clone, Default)]
 pub struct Bag(FxHashMap<(SpanId, i64), usize>);
 
 impl Bag {
-    fn of<'a>(spans: impl Iterator<Item = &'a Held>) -> Self {
+    fn of<'a>(spans: impl Iterator<Item = &'a Span>) -> Self {
         let mut bag = Bag::default();
-        spans.for_each(|held| bag.put(&held.span));
+        spans.for_each(|span| bag.put(span));
         bag
     }
 
@@ -25,7 +25,7 @@ impl Bag {
     }
 
     pub fn has(&self, span: &Span) -> bool {
-        self.0.contains_key(&(span.id, span.start_ns))
+        !self.0.is_empty() && self.0.contains_key(&(span.id, span.start_ns))
     }
 
     fn take(&mut self, span: &Span) -> bool {
@@ -52,12 +52,22 @@ fn sift(fragments: Vec<Fragment>, mut is_owed: impl FnMut(&Span) -> bool, into: 
 }
 
 impl Window {
-    fn waiting(&self) -> impl Iterator<Item = &Held> {
-        self.held.iter().filter(|held| held.is_waiting() && !self.sent_by_predecessor.has(&held.span))
+    fn waiting_where(&self, is_wanted: impl Fn(&Held) -> bool) -> impl Iterator<Item = &Span> {
+        let spans = self.slots_where(move |held| held.is_waiting() && is_wanted(held)).map(|slot| self.span(slot));
+        spans.filter(|span| !self.sent_by_predecessor.has(span))
     }
 
-    pub fn announced(&self) -> impl Iterator<Item = Span> {
-        self.waiting().filter(|held| held.announced).map(|held| held.span)
+    fn waiting(&self) -> impl Iterator<Item = &Span> {
+        self.waiting_where(|_| true)
+    }
+
+    pub fn announced(&self) -> impl Iterator<Item = &Span> {
+        self.waiting_where(|held| held.announced)
+    }
+
+    /// Those of them that are requests, and have ended.
+    pub fn announced_responses(&self) -> impl Iterator<Item = &Span> {
+        self.waiting_where(|held| held.announced && held.kind == Kind::Server && held.phase == Phase::Finished)
     }
 
     /// For a copy: drops its output for the spans that have left the `original`.
@@ -70,20 +80,19 @@ impl Window {
 
     /// For a copy: the calls that ended before then, and that it has let go while the `original` holds them.
     pub fn disputed_calls(&self, original: &Window, before_ns: i64) -> impl Iterator<Item = &Span> {
-        let owed = Bag::of(original.waiting().filter(|held| is_call_from_before(&held.span, before_ns)));
+        let owed = Bag::of(original.waiting().filter(|span| is_call_from_before(span, before_ns)));
         self.fragments.iter().flat_map(Fragment::spans).filter(move |span| owed.has(span))
     }
 
     /// For a copy.
     pub fn succeed(&mut self, mut original: Window) {
-        let (mut owed, announced) =
-            (Bag::of(original.waiting()), Bag::of(original.waiting().filter(|held| held.announced)));
+        let (mut owed, announced) = (Bag::of(original.waiting()), Bag::of(original.announced()));
         self.sent_by_predecessor = Bag::default();
-        for held in self.held.iter_mut().filter(|held| held.is_waiting()) {
-            let is_owed = owed.take(&held.span);
-            held.announced = !is_owed || announced.has(&held.span);
+        for (held, span) in self.held.iter_mut().zip(&self.spans).filter(|(held, _)| held.is_waiting()) {
+            let is_owed = owed.take(span);
+            held.announced = !is_owed || announced.has(span);
             if !is_owed {
-                self.sent_by_predecessor.put(&held.span);
+                self.sent_by_predecessor.put(span);
             }
         }
         sift(mem::take(&mut self.fragments), |span| owed.take(span), &mut self.fragments);
