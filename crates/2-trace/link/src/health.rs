@@ -2,6 +2,8 @@
 
 use crate::share::Share;
 
+/// An instance is flagged as perhaps below the promised floor under this expected accuracy, which is often a few points off.
+pub const FLAGGED_BELOW: f32 = 0.93;
 /// Counts fade over this long, or over this many if that is longer.
 const MEMORY_NS: f32 = 1e9;
 const MEMORY_COUNT: f32 = 40.0;

@@ -13,8 +13,8 @@ use reqpath_records::{Call, DoubtCause, Exchange, Fragment, Kind, MILLISECOND_NS
 use rustc_hash::FxHashMap;
 
 use crate::health::kept_over;
-use crate::late_calls::Spacing;
 use crate::share::Share;
+use crate::spacing::Spacing;
 use crate::window::clamp_time;
 
 /// A request pauses if it has no call out for this long in all.

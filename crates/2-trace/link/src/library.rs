@@ -1,9 +1,8 @@
 //! What is known of each service, for its other instances to start from.
 
-use reqpath_records::{Name, SECOND_NS};
+use reqpath_records::{Instance, Name, SECOND_NS};
 use rustc_hash::FxHashMap;
 
-use crate::HostLinker;
 use crate::model::Model;
 
 /// A model is replaced by any mature one after this many offers, so that the library follows deploys.
@@ -29,10 +28,8 @@ struct Entry {
 }
 
 impl Library {
-    /// Cheap unless it finds a much better model, so it can be called for every host every few seconds.
-    pub fn learn_from(&mut self, linker: &HostLinker) {
-        let now_ns = linker.watermark_ns();
-        for (instance, model) in linker.models().filter(|(_, model)| model.evidence.seen >= LENT_REQUESTS_MIN) {
+    pub(crate) fn offer<'a>(&mut self, models: impl Iterator<Item = (Instance, &'a Model)>, now_ns: i64) {
+        for (instance, model) in models.filter(|(_, model)| model.evidence.seen >= LENT_REQUESTS_MIN) {
             let is_better = self.services.get_mut(&instance.service()).is_none_or(|known| {
                 (known.offers, known.offered_ns) = (known.offers + 1, now_ns);
                 let (seen, known_seen) = (model.evidence.seen, known.model.evidence.seen);

@@ -6,11 +6,12 @@ use reqpath_records::{Kind, SECOND_NS, Span};
 use rustc_hash::FxHashSet;
 
 use super::echo::{Echo, Source};
-use super::responses::{Beat, Response, ResponseKind, Responses, Spacing, kind_of};
+use super::responses::{Response, ResponseKind, Responses, kind_of};
 use super::sequels::JOB_GAP_NS;
 use super::waiters::{Busy, Waiters};
 use crate::horizon::TRAILING_NS;
 use crate::share::Share;
+use crate::spacing::{Beat, Spacing};
 use crate::ties::{Prior, Ties};
 use crate::window::clamp_time;
 

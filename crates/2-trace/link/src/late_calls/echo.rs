@@ -11,7 +11,8 @@ use rustc_hash::FxHashMap;
 
 use super::Responder;
 use super::history::{BINS, HELD_NS, History, SHIFTS};
-use super::responses::{ResponseKind, Spacing};
+use super::responses::ResponseKind;
+use crate::spacing::Spacing;
 
 /// Calls are compared in blocks of this many bins.
 const BLOCK: usize = 16;

@@ -21,10 +21,10 @@ use serde::{Deserialize, Serialize};
 use crate::health::kept_over;
 use crate::holders::parentless;
 use crate::share::Share;
+use crate::spacing::Spacing;
 use crate::window::{Tally, clamp_time};
 use callee::{Callee, NEAR_NS};
 use history::{HELD_NS, History};
-pub use responses::Spacing;
 use responses::{ResponseKind, Responses, kind_of};
 use sequels::Returns;
 

@@ -19,8 +19,9 @@ use std::collections::BTreeSet;
 use reqpath_records::{DoubtCause, Exchange, Fragment, Kin, Kind, MILLISECOND_NS, Name, Parentless, SECOND_NS, Span};
 use rustc_hash::FxHashMap;
 
-use crate::late_calls::{LateCalls, Spacing};
+use crate::late_calls::LateCalls;
 use crate::share::Share;
+use crate::spacing::Spacing;
 use crate::track_record::DOUBT_MAX;
 use crate::window::{Window, clamp_time};
 use failures::Failures;

@@ -4,13 +4,6 @@ use std::cell::RefCell;
 
 use reqpath_records::SpanId;
 
-use crate::Matcher;
-
-/// A request's signs are those of the first three lists. A call's are those of the last.
-pub fn sign_names(matcher: Matcher) -> [&'static [&'static str]; 4] {
-    if matcher == Matcher::Flow { crate::flow::SIGN_NAMES } else { crate::belief::SIGN_NAMES }
-}
-
 thread_local! {
     static TRAIL: RefCell<Vec<(SpanId, Vec<f32>)>> = RefCell::default();
 }
