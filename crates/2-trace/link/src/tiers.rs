@@ -18,6 +18,9 @@ use crate::window::{Changes, Tally, Window};
 const REST_NS: i64 = SECOND_NS / 2;
 const DOUBLINGS_MAX: u32 = 6;
 const HURRIED_DOUBLINGS_MAX: u32 = 3;
+/// A proof costs half as much as the full matcher. So one that comes to nothing is not tried again for this many times its
+/// length, unless the host is short of time and its terms are easier.
+const VAIN_REST_FACTOR: i64 = 8;
 /// A routine that lasts this long makes up for one failure.
 const FORGIVEN_NS: i64 = 10 * SECOND_NS;
 /// Calls with no parent may be steps that are yet to be learned. With more than this share, or a class of
@@ -28,6 +31,8 @@ const LEARNING_NS: i64 = 12 * SECOND_NS;
 const UNHURRIED_NS: i64 = 60 * SECOND_NS;
 /// The cheap matcher reads no shared values, so it leaves a process in which this share of a round's calls have one.
 const SHARING_MAX: f32 = 0.1;
+/// No proof begins for this long after such a round, since the next would break it off.
+const SHARED_NS: i64 = 5 * SECOND_NS;
 
 enum Tier {
     Full,
@@ -42,6 +47,10 @@ pub struct Tiers {
     /// When the tier last changed.
     since_ns: Option<i64>,
     failures: u32,
+    /// How long the last proof ran, if it came to nothing.
+    vain_ns: i64,
+    /// When its calls last shared values.
+    shared_ns: Option<i64>,
     /// How long the full matcher has had the process in all, and its last watermark.
     searched_ns: i64,
     watermark_ns: i64,
@@ -65,6 +74,8 @@ impl Tiers {
             knows_spans: false,
             since_ns: None,
             failures: 0,
+            vain_ns: 0,
+            shared_ns: None,
             searched_ns: 0,
             watermark_ns: 0,
             hurried_ns: None,
@@ -150,7 +161,6 @@ impl Tiers {
     fn search(&mut self, window: &mut Window, changes: &Changes, spans: [&[&Span]; 2], horizon: Horizon) {
         let (earlier_fragments, now_ns) = (window.fragments.len(), horizon.watermark_ns);
         self.belief.advance(window, changes, horizon);
-        self.belief.check_self(&window.fragments[earlier_fragments..], window.tally.doubt(), horizon);
         self.belief.relearn(spans[0], spans[1], window, horizon);
         let Tally { linked_calls, lone_calls, .. } = window.tally;
         self.searched_ns +=
@@ -158,11 +168,14 @@ impl Tiers {
         let has_unknowns = lone_calls as f32 >= LONE_SHARE_MAX * linked_calls as f32
             || self.belief.model.callees.entries.iter().any(|(_, callee)| callee.is_unproven());
         let has_learned = horizon.is_hurried() || self.searched_ns > LEARNING_NS || !has_unknowns;
-        let is_due = self.age_ns(now_ns)
-            >= REST_NS << self.failures.min(if horizon.is_hurried() { HURRIED_DOUBLINGS_MAX } else { DOUBLINGS_MAX })
-            || !matches!(self.tier, Tier::Full);
-        let is_plain =
-            is_due && has_learned && !shares_values(spans[0]) && self.belief.is_plain(window, horizon.is_hurried());
+        let rest_ns = match horizon.is_hurried() {
+            true => REST_NS << self.failures.min(HURRIED_DOUBLINGS_MAX),
+            false => (REST_NS << self.failures.min(DOUBLINGS_MAX)).max(VAIN_REST_FACTOR * self.vain_ns),
+        };
+        let is_due = self.age_ns(now_ns) >= rest_ns || !matches!(self.tier, Tier::Full);
+        self.shared_ns = if shares_values(spans[0]) { Some(now_ns) } else { self.shared_ns };
+        let has_values = self.shared_ns.is_some_and(|then_ns| (0..SHARED_NS).contains(&(now_ns - then_ns)));
+        let is_plain = is_due && has_learned && !has_values && self.belief.is_plain(window, horizon.is_hurried());
         match &mut self.tier {
             Tier::Proving(_) if !is_plain => self.enter(Tier::Full, now_ns),
             Tier::Proving(routine) => {
@@ -195,6 +208,8 @@ impl Tiers {
     }
 
     fn enter(&mut self, tier: Tier, now_ns: i64) {
+        let is_vain = matches!((&self.tier, &tier), (Tier::Proving(_), Tier::Full));
+        self.vain_ns = if is_vain { self.age_ns(now_ns).min(LEARNING_NS) } else { 0 };
         (self.tier, self.since_ns, self.hurried_ns) = (tier, Some(now_ns), None);
         self.belief.model.is_routine = self.is_routine();
     }

@@ -61,6 +61,17 @@ impl Recording {
         self.hosts.iter().flat_map(|host| &host.spans).map(|span| span.start_ns).min().unwrap_or(0)
     }
 
+    pub fn select_processes(&mut self, with: &[String], without: &[String]) {
+        let has_any = |span: &Span, parts: &[String]| parts.iter().any(|it| span.instance.name().as_str().contains(it));
+        let is_wanted = |span: &Span| (with.is_empty() || has_any(span, with)) && !has_any(span, without);
+        for Host { spans, answers, .. } in &mut self.hosts {
+            (*spans, *answers) =
+                spans.iter().zip(&*answers).filter(|it| is_wanted(it.0)).map(|it| (*it.0, *it.1)).unzip();
+            spans.iter_mut().zip(0..).for_each(|(span, ordinal)| span.ordinal = ordinal);
+        }
+        self.hosts.retain(|host| !host.spans.is_empty());
+    }
+
     pub fn select(&mut self, services: &[String], keeps_evidence: bool) {
         let is_wanted = |span: &Span| services.iter().any(|part| span.instance.service().as_str().contains(part));
         self.hosts.retain(|host| services.is_empty() || host.spans.iter().any(is_wanted));

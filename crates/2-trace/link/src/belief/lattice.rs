@@ -23,6 +23,7 @@ const SHIFT_MIN: f32 = 0.05;
 /// Smaller changes of belief are not posted to the board.
 const POSTED_CHANGE_MIN: f32 = 0.01;
 const TOTAL_WEIGHT_MAX: f64 = 1e280;
+const KNOWN_PLACES: usize = 64;
 
 /// A move between two nodes. Arcs are in an order in which every arc into a node precedes every arc out of it.
 #[derive(Clone, Copy)]
@@ -279,9 +280,14 @@ impl Lattice {
     /// In a crowded packet every move overtakes something. A request whose other calls are named loses nothing by leaving
     /// such a call out, so it weighs only against the call's other causes.
     pub fn follow_order(&mut self, board: &mut Board, is_named: bool) {
+        // Paths that differ only earlier on make the same move.
+        let mut known = [None::<(Place, f32)>; KNOWN_PLACES];
         for arc in &mut self.arcs {
             if let Some(place) = arc.place_in_order(board) {
-                let order = if is_named { board.order.relative_factor(place) } else { board.order.factor(place) };
+                let weigh = || if is_named { board.order.relative_factor(place) } else { board.order.factor(place) };
+                let known = &mut known[place.input.wrapping_mul(13).wrapping_add(place.turn) as usize % KNOWN_PLACES];
+                let order = known.filter(|it| it.0 == place).map_or_else(weigh, |it| it.1);
+                *known = Some((place, order));
                 self.is_stale |= (order - arc.order).abs() > 0.1 * order;
                 arc.order = order;
             }

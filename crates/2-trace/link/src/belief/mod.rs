@@ -62,6 +62,7 @@ use std::cell::Cell;
 use reqpath_records::Kind;
 
 use crate::backlog::Backlog;
+
 use crate::health::Health;
 use crate::horizon::Horizon;
 use crate::model::Model;
@@ -116,6 +117,7 @@ thread_local! {
 #[derive(Default)]
 pub struct Belief {
     pub model: Model,
+
     board: Board,
     tracks: Vec<Track>,
     runs: Runs,

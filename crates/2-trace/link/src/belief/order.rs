@@ -24,7 +24,7 @@ const OVERTAKING_PRIOR: f32 = 0.2;
 const CAUSE_BELIEF_MIN: f32 = 0.05;
 
 /// An output, and an input that may have set it off.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Place {
     pub class: Class,
     pub turn: TurnId,
@@ -42,12 +42,18 @@ struct Turn {
 
 impl Turn {
     /// The belief in causes before this input, in the input itself, and in later ones.
+    #[inline(always)]
     fn around(&self, input: InputId) -> [f32; 3] {
-        let mut beliefs = [0.0; 3];
-        for (cause, belief) in self.causes {
-            beliefs[((cause.wrapping_sub(input) as i32).signum() + 1) as usize] += belief;
-        }
-        beliefs
+        // Without branches or computed places, so that the sums stay in registers.
+        let masked = |belief: f32, counts: bool| f32::from_bits(belief.to_bits() & u32::from(counts).wrapping_neg());
+        self.causes.iter().fold([0.0; 3], |[earlier, same, later], &(cause, belief)| {
+            let offset = cause.wrapping_sub(input) as i32;
+            [
+                earlier + masked(belief, offset < 0),
+                same + masked(belief, offset == 0),
+                later + masked(belief, offset > 0),
+            ]
+        })
     }
 }
 
@@ -73,8 +79,12 @@ impl Line {
     }
 
     /// If `input` set off `own`: the belief that the neighbour's cause came earlier, and later.
+    #[inline(always)]
     fn sides(own: [f32; 3], neighbour: &Turn, input: InputId) -> [f32; 2] {
         let [earlier, same, later] = neighbour.around(input);
+        if same == 0.0 {
+            return [earlier, later];
+        }
         // A neighbour that loses its cause to this output would take this output's in exchange.
         let exchanged = same / (own[0] + own[2] + earlier + later).max(1e-6);
         [earlier + exchanged * (own[0] + earlier), later + exchanged * (own[2] + later)]
@@ -127,7 +137,7 @@ impl Order {
     /// The share of its weight that this move keeps.
     pub fn factor(&self, Place { class, turn: id, input }: Place) -> f32 {
         let line = &self.lines[line_of(class)];
-        let Some(turn) = line.turn(id) else { return 1.0 };
+        let Some(turn) = line.turn(id).filter(|_| line.losses[0] > 0.0) else { return 1.0 };
         let (own, mut factor) = (turn.around(input), 1.0);
         for (way, wrong_side) in [(-1, 1), (1, 0)] {
             for (distance, neighbour) in (1..=TIED_NEIGHBOURS).zip(line.neighbours(id, way, turn.worker)) {

@@ -8,6 +8,7 @@ use reqpath_records::{SECOND_NS, Span};
 use super::Belief;
 use super::drift::Collapse;
 use super::trial::{Fits, Trial, Verdict};
+use crate::budget::Budget;
 use crate::horizon::Horizon;
 use crate::model::plans::StateKey;
 use crate::window::{Tally, Window};
@@ -18,10 +19,6 @@ const DOUBT_MIN: f32 = 0.01;
 const LONE_CALLS_MIN: u64 = 50;
 /// Plans that have drifted harmlessly are accepted after this long.
 const ACCEPTED_AFTER_NS: i64 = 10 * SECOND_NS;
-/// A trial doubles the work, and a process with little signal drifts for ever. So trials take one part in this many
-/// of the time, beyond a few in a row.
-const TIME_PARTS: i64 = 20;
-const BURST_NS: i64 = 6 * SECOND_NS;
 
 /// When a drift was found, and how many calls had been decided.
 #[derive(Clone, Copy)]
@@ -43,8 +40,8 @@ pub struct Relearning {
     onset: Option<Onset>,
     collapse: Collapse,
     trial: Option<Box<Trial>>,
-    /// When the time taken by past trials will have been earned.
-    repaid_ns: i64,
+    /// Apart from that of challenges, since a deploy often follows one.
+    budget: Budget,
 }
 
 impl Belief {
@@ -73,12 +70,12 @@ impl Belief {
             drift.accept();
         }
         let is_wanted = relearning.collapse.is_found(window, &self.model, now_ns) || is_in_doubt && drift.is_found();
-        is_wanted && relearning.repaid_ns - now_ns < TIME_PARTS * BURST_NS
+        is_wanted && relearning.budget.has_room(now_ns)
     }
 
     fn end_trial(&mut self, verdict: Verdict, now_ns: i64) {
         let Some(trial) = self.relearning.trial.take() else { return };
-        self.relearning.repaid_ns = self.relearning.repaid_ns.max(now_ns) + TIME_PARTS * trial.age_ns(now_ns);
+        self.relearning.budget.spend(trial.age_ns(now_ns), now_ns);
         if verdict == Verdict::Better {
             self.adopt(trial.challenger);
             self.teacher.drift.unsettle(now_ns);

@@ -3,15 +3,13 @@
 //! Beliefs weigh the rivals that the search saw. They say nothing of those that it could not: a wrong plan, a path that fell
 //! out of the beam, or a whole run of links shifted by one. But each of those leaves `signs`, in the request and in the
 //! `history` of its method and its calls. One formula (`odds`) turns them into a probability, with `weights` that
-//! `scripts/fit_ratings.py` fits to recordings whose truth is known. Where a process can be imitated, a `mock` of it
-//! measures what the formula leaves. In a quiet process a link may be surer by `exclusion`. No rating changes a link.
+//! `scripts/fit_ratings.py` fits to recordings whose truth is known. In a quiet process a link may be
+//! surer by `exclusion`. No rating changes a link.
 
 mod bursts;
-mod correction;
 mod exclusion;
 mod history;
 mod measure;
-mod mock;
 pub mod signs;
 mod swaps;
 mod weights;
@@ -25,7 +23,6 @@ use crate::rating::{log_count, log_odds_against, log_share};
 use crate::window::{Slot, Window};
 use bursts::{Bursts, Trades};
 use history::{History, mean};
-use mock::SelfCheck;
 use signs::{LinkSigns, ProcessSigns, RequestSigns, WholeSigns};
 use swaps::{Reaction, crossings_of, find_crossings, odds_of_swap};
 
@@ -72,8 +69,7 @@ pub struct Rater {
     /// Calls that began before this have been counted as wanted or not.
     counted_ns: i64,
     bursts: Bursts,
-    self_check: SelfCheck,
-    /// Its links are thrown away, as in a trial or a mock.
+    /// Its links are thrown away, as in a trial.
     pub is_unheard: bool,
 }
 
@@ -144,7 +140,7 @@ impl Belief {
             let head = window.head_of(call);
             let link_signs = self.signs_of_link(head, request, belief, head != call);
             let confidence = shared.plus(link_signs.values(), &weights::LINK_BY_LINK).probability();
-            let confidence = self.rater.self_check.corrections.links.apply(confidence);
+
             let confidence = if self.board[head].is_witnessed_for(request) {
                 confidence
             } else {
@@ -185,14 +181,7 @@ impl Belief {
         let excluded = if is_whole { of_rest.max(0.0) * by_exclusion.iter().product::<f32>() } else { 0.0 };
         // Each wrong link is a call that another request lacks, however sure that one is of its own.
         let of_others = 1.0 - LACKING_PER_DOUBT * signs.method_doubt.exp();
-        self.rater
-            .self_check
-            .corrections
-            .requests
-            .apply(confidence.min(of_path))
-            .min(of_others)
-            .max(excluded)
-            .min(least)
+        confidence.min(of_path).min(of_others).max(excluded).min(least)
     }
 
     fn signs_of_link(&mut self, head: Slot, request: Slot, belief: f32, is_folded: bool) -> LinkSigns {

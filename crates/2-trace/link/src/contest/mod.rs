@@ -2,14 +2,16 @@
 //!
 //! While the leader is in doubt, the other engine runs beside it now and then, on a copy of its window. It takes the lead if
 //! it is clearly surer of the calls on which the two differ. Only `flow` reads what probes observe, so such a process
-//! is its alone, unless the `audit` finds the probes wrong.
+//! is its alone, unless the `audit` finds the probes wrong. Shared values too make the flow cheaper and better, so a process
+//! that has those starts with it.
 
-use std::ops::Range;
+mod audit;
+mod profile;
+mod schedule;
+mod score;
 
-use reqpath_records::{Fragment, Kind, Parentless, SECOND_NS, Span, SpanId};
-use rustc_hash::FxHashMap;
+use reqpath_records::{Kind, SECOND_NS};
 
-use crate::audit::Audit;
 use crate::engine::{Engine, Round};
 use crate::flow::{self, Flow};
 use crate::model::Model;
@@ -17,22 +19,16 @@ use crate::share::Share;
 use crate::tiers::Tiers;
 use crate::window::{Changes, Window};
 use crate::{Matcher, PlanReport};
+use audit::Audit;
+use schedule::{CONTENT_MIN, Ending, Leader, Schedule};
+use score::{CALLS_MIN, Score};
 
-/// A leader that expects this much is not challenged. Nor is one that expects the second while its host is short of time.
-const CONTENT_MIN: f32 = 0.97;
-const HURRIED_CONTENT_MIN: f32 = 0.8;
-/// With this many calls out at the start, a wrong leader would cost much before it knew.
-const CROWD_MIN: usize = 24;
-/// Likewise if most requests that are this old have no call out.
-const WAITING_NS_MIN: i64 = SECOND_NS / 20;
-/// Fewer calls say nothing of an engine.
-const CALLS_MIN: u64 = 100;
 /// If calls come more often and more are disputed, the search has probably learned a step that the flow lacks.
 const QUIET_INTERVAL_NS: i64 = SECOND_NS / 64;
 const DISPUTED_SHARE_MAX: f32 = 0.06;
 /// A challenge lasts this long after the challenger was last ahead, and for this many calls.
 const CHALLENGE_NS: i64 = 4 * SECOND_NS;
-const CHALLENGE_CALLS: u64 = 1500;
+const CHALLENGE_CALLS: u64 = 800;
 /// The search takes longer to find a timer, a queue or a changed plan.
 const SEARCH_CHALLENGE_NS: i64 = 15 * SECOND_NS;
 const CHALLENGE_NS_MAX: i64 = 120 * SECOND_NS;
@@ -42,67 +38,21 @@ const DEVIATIONS: f32 = 2.0;
 /// The search is not asked while this share of the recent calls have an observed parent.
 const OBSERVED_SHARE_MIN: f32 = 0.1;
 const OBSERVED_MEMORY_CALLS: f32 = 50.0;
+/// A cold process starts with the flow if this share of its calls share a value, or if probes watch it.
+const VALUED_SHARE_MIN: f32 = 0.5;
+/// It must also have had so many calls in about two rounds, among its first so many. A quieter one costs little in either engine,
+/// and the flow takes its timers' first ticks for lost calls.
+const BRISK_CALLS_MIN: f32 = 16.0;
+const FIRST_CALLS: u64 = 300;
 /// By how much a challenger may expect less than the leader does.
 const SHORTFALL_MAX: f32 = 0.12;
 /// A search in doubt may still be learning a pattern that the flow lacks. So its doubt counts in its favour, up to this.
 const HANDICAP_MAX: f32 = 0.12;
-/// What a round leaves of the score, as long as that covers this many calls.
-const KEPT: f32 = 0.5;
-const MEMORY_CALLS: f32 = 1000.0;
-/// The rest after a challenge is twice as long as that, and doubles with each a few times. It ends at once if the leader's
-/// accuracy falls by this much.
-const DOUBLINGS_MAX: u32 = 6;
-const FALL_MIN: f32 = 0.08;
+/// A flow that expects less of requests that share packets has to win like any other.
+const PIPELINING_ACCURACY_MIN: f32 = 0.85;
 
-/// A call's parent or the lack of one, and the probability of that.
-type Answer = (Option<SpanId>, f32);
-
-/// Compares two engines on the same calls. Where they agree, neither gains by being bolder.
-#[derive(Default)]
-struct Score {
-    /// The calls that only one has decided.
-    pending: FxHashMap<SpanId, Answer>,
-    compared: u64,
-    handicap: f32,
-    /// Fading sums: of calls, of the flow's lead in expected right links, and of its square.
-    calls: f32,
-    lead: f32,
-    squares: f32,
-    /// Of the recent calls: those on which the two differ.
-    disputed: Share,
-}
-
-impl Score {
-    fn note(&mut self, fragments: &[Fragment], are_flows: bool) {
-        for fragment in fragments {
-            let mut compare = |call: &Span, answer: Answer| {
-                let Some(other) = self.pending.remove(&call.id) else {
-                    self.pending.insert(call.id, answer);
-                    return 0.0;
-                };
-                (self.compared, self.calls) = (self.compared + 1, self.calls + 1.0);
-                let (flow, search) = if are_flows { (answer, other) } else { (other, answer) };
-                self.disputed.add_fading(1.0, (flow.0 != search.0).into(), MEMORY_CALLS);
-                f32::from(flow.0 != search.0) * (flow.1 - self.handicap - search.1)
-            };
-            // A request's links are right or wrong together, so they count as one draw.
-            let lead: f32 = match fragment {
-                Fragment::Request { request, calls, .. } => {
-                    calls.iter().map(|call| compare(&call.span, (Some(request.id), call.confidence.get()))).sum()
-                }
-                Fragment::Detached { call, cause, .. } => compare(&call.span, (Some(*cause), call.confidence.get())),
-                // A step that an engine has failed to learn looks just like background work to it.
-                Fragment::Lone { call, why } => compare(call, (None, 0.5 * f32::from(*why == Parentless::Background))),
-                Fragment::Unmatched { .. } => 0.0,
-            };
-            (self.lead, self.squares) = (self.lead + lead, self.squares + lead * lead);
-        }
-    }
-
-    fn fade(&mut self) {
-        let kept = (MEMORY_CALLS / self.calls).clamp(KEPT, 1.0);
-        (self.calls, self.lead, self.squares) = (kept * self.calls, kept * self.lead, kept * kept * self.squares);
-    }
+fn pipelines_well(flow: &Flow) -> bool {
+    flow.is_pipelining() && flow.expected_accuracy() >= PIPELINING_ACCURACY_MIN
 }
 
 struct Challenge {
@@ -121,14 +71,13 @@ pub struct Contest {
     challenge: Option<Challenge>,
     /// There is no contest, since one engine was asked for.
     is_fixed: bool,
-    challenges: u32,
-    /// The time after the last challenge, and the most that the leader has expected since.
-    rest_ns: Range<i64>,
-    best_accuracy: f32,
-    had_full_pool: bool,
+    schedule: Schedule,
     /// Of the recent calls: those whose parent was observed.
     observed: Share,
     audit: Audit,
+    /// Of the calls of about two rounds: those with a shared value, or whose process has probes.
+    valued: Share,
+    has_flow_led: bool,
 }
 
 impl Contest {
@@ -139,12 +88,11 @@ impl Contest {
             flow_leads: matcher == Matcher::Flow,
             challenge: None,
             is_fixed: matcher != Matcher::default(),
-            challenges: 0,
-            rest_ns: 0..0,
-            best_accuracy: 0.0,
-            had_full_pool: false,
+            schedule: Schedule::default(),
             observed: Share::default(),
             audit: Audit::default(),
+            valued: Share::default(),
+            has_flow_led: false,
         }
     }
 
@@ -180,27 +128,19 @@ impl Contest {
         if is_flow { &mut **self.flow.get_or_insert_with(new) } else { &mut self.search }
     }
 
-    fn is_challenge_due(&mut self, window: &Window, Round { open, horizon, .. }: Round) -> bool {
-        let accuracy = self.expected_accuracy();
-        self.best_accuracy = self.best_accuracy.max(accuracy);
-        let is_crowded = || open.iter().filter(|span| span.kind == Kind::Client).nth(CROWD_MIN).is_some();
-        let is_old = |span: &&&Span| span.kind == Kind::Server && span.start_ns < horizon.watermark_ns - WAITING_NS_MIN;
-        let waits =
-            || open.iter().filter(is_old).count() > 2 * open.iter().filter(|it| it.kind == Kind::Client).count();
-        let is_in_doubt = if window.tally.linked_calls + window.tally.lone_calls < CALLS_MIN {
-            !horizon.is_hurried() && !self.flow_leads && !self.search.is_routine() && (is_crowded() || waits())
-        } else {
-            accuracy < if horizon.is_hurried() { HURRIED_CONTENT_MIN } else { CONTENT_MIN }
+    fn is_challenge_due(&mut self, window: &Window, round: Round) -> bool {
+        let leader = Leader {
+            accuracy: self.expected_accuracy(),
+            calls: window.tally.linked_calls + window.tally.lone_calls,
+            is_searching: !self.flow_leads && !self.search.is_routine(),
+            has_full_pool: !self.flow_leads && self.search.belief.has_full_pool(),
+            has_evidence: self.flow_leads && self.has_evidence(),
         };
-        let is_resting = self.rest_ns.contains(&horizon.watermark_ns);
-        let has_fallen = accuracy < self.best_accuracy - FALL_MIN;
-        let had_full_pool = std::mem::replace(&mut self.had_full_pool, self.search.belief.has_full_pool());
-        let starts_queue = self.had_full_pool && !had_full_pool && !self.flow_leads && !horizon.is_hurried();
-        !self.is_fixed && !self.needs_flow() && (starts_queue || is_in_doubt && (!is_resting || has_fallen))
+        self.schedule.is_due(leader, round) && !self.is_fixed && !self.needs_flow()
     }
 
     fn needs_flow(&self) -> bool {
-        self.flow.as_ref().is_some_and(|flow| flow.has_queue() || flow.is_pipelining())
+        self.flow.as_ref().is_some_and(|flow| flow.has_queue() || pipelines_well(flow))
     }
 
     /// Runs both engines. If the lead changes, the old leader's round is taken back. Returns the challenge if it goes on.
@@ -221,7 +161,7 @@ impl Contest {
         let is_ahead = lead > if flow_led { 0.0 } else { DEVIATIONS } * it.score.squares.sqrt();
         // Behind a full pool the search stays sure after its count has slipped. The flow checks its own against the responses.
         // Nor can the search learn a call that lies in a buffer until the turn ends.
-        let flow_wins = self.flow.as_ref().is_some_and(|flow| flow.has_proven_queue() || flow.is_pipelining());
+        let flow_wins = self.flow.as_ref().is_some_and(|flow| flow.has_proven_queue() || pipelines_well(flow));
         // The search adopts or loses the calls within waits, and a score would take minutes to show that.
         let knower = self.flow.as_ref().filter(|flow| flow.knows_waits(flow_led));
         let is_quiet = it.score.compared as i64 * QUIET_INTERVAL_NS <= now_ns - it.began_ns;
@@ -251,12 +191,13 @@ impl Contest {
         if !(flow_wins || has_had_its_time || is_needless && !knows_waits || is_overdue) {
             return Some(it);
         }
-        if !is_needless {
-            self.challenges = DOUBLINGS_MAX.min(self.challenges + 1);
-            let lasted_ns =
-                (now_ns - it.began_ns).clamp(if is_far_behind { 0 } else { CHALLENGE_NS }, CHALLENGE_NS_MAX);
-            (self.rest_ns, self.best_accuracy) = (now_ns..now_ns + (lasted_ns << self.challenges), 0.0);
-        }
+        let ending = match (is_far_behind, is_needless) {
+            (_, true) => Ending::Needless,
+            (true, false) => Ending::FarBehind,
+            (false, false) => Ending::Decided,
+        };
+        let lasted_ns = (now_ns - it.began_ns).clamp(0, CHALLENGE_NS_MAX);
+        self.schedule.end(ending, lasted_ns, round);
         self.dismiss_challenger();
         None
     }
@@ -286,7 +227,22 @@ impl Contest {
         !self.is_fixed && !self.audit.is_overruled() && self.observed.leaning_on(0.0, 1.0) > OBSERVED_SHARE_MIN
     }
 
-    fn follow_probes(&mut self, window: &mut Window, round: Round) {
+    fn has_evidence(&self) -> bool {
+        self.valued.all >= BRISK_CALLS_MIN && self.valued.leaning_on(0.0, 1.0) > VALUED_SHARE_MIN
+    }
+
+    /// Says so once, in the round in which a cold process shows it.
+    fn starts_with_evidence(&mut self, window: &Window, round: Round) -> bool {
+        let is_probed = round.finished.iter().any(|span| span.facts.start_lag_us.or(span.facts.end_lag_us).is_some());
+        self.valued.fade(0.5);
+        for call in round.finished.iter().filter(|span| span.kind == Kind::Client) {
+            self.valued.add(1.0, (is_probed || call.shares.is_some()).into());
+        }
+        let is_new = self.search.belief.model.is_cold() && window.tally.linked_calls < FIRST_CALLS;
+        is_new && !self.is_fixed && !self.has_flow_led && self.has_evidence()
+    }
+
+    fn give_to_flow(&mut self, window: &mut Window) {
         if !std::mem::replace(&mut self.flow_leads, true) {
             self.engine(true).forget_spans();
             window.change_hands();
@@ -294,6 +250,10 @@ impl Contest {
         } else if self.challenge.is_some() {
             self.dismiss_challenger();
         }
+    }
+
+    fn follow_probes(&mut self, window: &mut Window, round: Round) {
+        self.give_to_flow(window);
         self.flow.take_if(|flow| flow.is_blind());
         let flow = self.flow.get_or_insert_default();
         if let Some(auditor) = self.audit.advance(round, flow.needs_audit()) {
@@ -308,10 +268,15 @@ impl Contest {
 
 impl Engine for Contest {
     fn advance(&mut self, window: &mut Window, round: Round) {
+        self.has_flow_led |= self.flow_leads;
         if self.is_observed(round) {
             return self.follow_probes(window, round);
         }
         let (began_ns, earlier_fragments) = (round.horizon.watermark_ns, window.fragments.len());
+        if self.starts_with_evidence(window, round) {
+            self.give_to_flow(window);
+            self.schedule.give_head_start(began_ns);
+        }
         let new = || Challenge { began_ns, ahead_ns: began_ns, score: Score::default(), window: None };
         match self.challenge.take().or_else(|| self.is_challenge_due(window, round).then(new)) {
             Some(challenge) => self.challenge = self.compete(challenge, window, round),

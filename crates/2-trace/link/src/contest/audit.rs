@@ -9,10 +9,11 @@ use std::ops::Range;
 use reqpath_records::{Fragment, SECOND_NS, SpanId};
 use rustc_hash::FxHashSet;
 
+use super::profile::Profile;
 use crate::engine::{Engine, Round};
 use crate::flow::Flow;
 use crate::horizon::Horizon;
-use crate::profile::Profile;
+
 use crate::share::Share;
 use crate::window::{Changes, Window};
 
@@ -20,10 +21,15 @@ use crate::window::{Changes, Window};
 const AUDIT_NS: Range<i64> = 2 * SECOND_NS..120 * SECOND_NS;
 const AUDIT_CALLS: u64 = 1500;
 const CALLS_MIN: u64 = 100;
+/// It ends sooner if timing has contradicted the rule on under this share of so many calls.
+const AGREED: (u64, f32) = (200, 0.02);
+/// And after its least time and so many calls, if timing expects to miss this share. It could then overrule nothing.
+/// If it expects to miss twice as many, it ends at once.
+const HOPELESS: (u64, f32) = (400, 0.25);
 /// The rest after an audit is this many times as long, and doubles with each a few times.
 const REST_FACTOR: i64 = 30;
 const DOUBLINGS_MAX: u32 = 2;
-/// A change ends it after this long.
+/// A change ends it after this long, unless timing was hopeless.
 const REST_NS_MIN: u64 = 10 * SECOND_NS as u64;
 /// A process that timing links well needs no more.
 const EFFORT: f32 = 0.1;
@@ -49,10 +55,12 @@ pub struct Audit {
     profile: Profile,
     /// Since the last audit began.
     has_changed: bool,
+    was_hopeless: bool,
     /// The observed calls that timing has decided; those that it expects to have missed; and those that it expects the rule to have.
     calls: u64,
     doubt: Share,
     contradicted: Share,
+
     is_overruled: bool,
 }
 
@@ -69,8 +77,11 @@ impl Audit {
     /// Call it in each round while the rule is believed. Returns the auditor, if it has overruled that.
     pub fn advance(&mut self, round: Round, is_needed: bool) -> Option<Box<Flow>> {
         let now_ns = round.horizon.watermark_ns;
-        let is_due = is_needed && !self.rest_ns.contains(&now_ns)
-            || self.has_changed && now_ns.abs_diff(self.rest_ns.start) >= REST_NS_MIN;
+        let is_resting = self.rest_ns.contains(&now_ns);
+        let is_due = is_needed && !is_resting
+            || self.has_changed
+                && now_ns.abs_diff(self.rest_ns.start) >= REST_NS_MIN
+                && !(self.was_hopeless && is_resting);
         if self.auditor.is_none() && is_due && !round.horizon.is_hurried() {
             let flow = self.trained.take().unwrap_or_else(|| Box::new(Flow::blind()));
             let auditor = Auditor { flow, window: Window::default(), began_ns: now_ns };
@@ -86,9 +97,14 @@ impl Audit {
             return Some(it.flow);
         }
         let lasted_ns = now_ns - it.began_ns;
-        let is_done = lasted_ns >= AUDIT_NS.start && self.calls >= AUDIT_CALLS;
+        let [doubt, contradicted] = [self.doubt, self.contradicted].map(|share| share.leaning_on(0.0, 1.0));
+        let has_agreed = self.calls >= AGREED.0 && contradicted < AGREED.1 && doubt < DOUBT_MAX[0];
+        let is_lost = self.calls >= AGREED.0 && doubt > 2.0 * HOPELESS.1;
+        self.was_hopeless = is_lost || self.calls >= HOPELESS.0 && doubt > HOPELESS.1;
+        let is_done =
+            has_agreed || is_lost || lasted_ns >= AUDIT_NS.start && (self.calls >= AUDIT_CALLS || self.was_hopeless);
         if is_done || round.horizon.is_final || !(0..AUDIT_NS.end).contains(&lasted_ns) {
-            let rest_ns = (REST_FACTOR * lasted_ns.clamp(0, AUDIT_NS.end)) << self.audits;
+            let rest_ns = (REST_FACTOR * lasted_ns.clamp(AUDIT_NS.start, AUDIT_NS.end)) << self.audits;
             (self.rest_ns, self.audits) = (now_ns..now_ns + rest_ns, DOUBLINGS_MAX.min(self.audits + 1));
             it.flow.forget_spans();
             self.trained = (self.doubt.leaning_on(1.0, 1.0) < DOUBT_MAX[0]).then_some(it.flow);
@@ -110,6 +126,7 @@ impl Audit {
                 let Some(named) = call.span.facts.observed else { continue };
                 // A hot key makes timing sure, and says less than a probe does.
                 let follows_value = call.span.shares.is_some_and(|other| own.contains(&other));
+
                 self.note(call.confidence.get(), !own.contains(&named) && !follows_value);
             }
         }
