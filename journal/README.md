@@ -38,6 +38,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [What the agent's fixes cost](agent-cost.md)
 - [Finding the process behind a connection](agent-owners.md)
 - [Socket events beside packets](probes.md)
+- [Probes before Linux 6.3, and an agent for old distributions](old-machines.md)
 - [What probes cost](probe-cost.md)
 - [Reading protocols as an observer](agent-parsers.md)
 - [The agent's spool](agent-spool.md)

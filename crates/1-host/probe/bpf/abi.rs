@@ -476,6 +476,8 @@ pub struct Settings {
     pub sole_user: u64,
     /// The offset of the `fs` register in a `task_struct`, on x86-64.
     pub thread_pointer: u64,
+    /// Reads and writes are found among system calls.
+    pub finds_transfers: u64,
     /// By [`Field`], from the running kernel's BTF.
     pub offsets: [u64; FIELDS.len()],
 }

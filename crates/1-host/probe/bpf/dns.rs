@@ -2,7 +2,7 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event};
-use crate::kernel::{load, read, read_user};
+use crate::kernel::{get, read, read_user};
 use crate::machine::{CALL_ARGUMENTS, SENDTO};
 use crate::sockets::inode;
 use crate::watch::{Task, emit};
@@ -13,8 +13,8 @@ const DNS_PORT: u16 = 53;
 const ADDRESS_PORT: u64 = 2;
 
 #[inline(always)]
-pub unsafe fn report_query(task: Task, sock: u64) -> Option<()> {
-    (load::<u16>(sock, Protocol) == IPPROTO_UDP).then_some(())?;
+pub unsafe fn report_query<const T: bool>(task: Task, sock: u64) -> Option<()> {
+    (get::<T, u16>(sock, Protocol) == IPPROTO_UDP).then_some(())?;
     let mut port: u16 = read(sock, PeerPort);
     if port == 0 && task.system_call() == SENDTO {
         port = read_user(task.registers().register::<u64>(CALL_ARGUMENTS[4]) + ADDRESS_PORT);

@@ -9,7 +9,7 @@ use crate::abi::{FIELDS, Field, Settings};
 #[unsafe(no_mangle)]
 #[unsafe(link_section = ".rodata")]
 pub static SETTINGS: Settings =
-    Settings { pid_namespace: 0, sole_user: 0, thread_pointer: 0, offsets: [0; FIELDS.len()] };
+    Settings { pid_namespace: 0, sole_user: 0, thread_pointer: 0, finds_transfers: 0, offsets: [0; FIELDS.len()] };
 
 macro_rules! helpers {
     ($($number:literal: $name:ident($($argument:ident),*);)*) => {$(

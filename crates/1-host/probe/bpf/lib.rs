@@ -1,7 +1,7 @@
 //! The programs that run in the kernel. They only read, and each begins by asking `watch` about its task.
 //!
 //! They may use whatever of `core` is inlined, and nothing that can panic. A program named `tp_btf/NAME` is attached to
-//! that tracepoint at the start or, if it is in `heap`, once a process needs it.
+//! that tracepoint as `src/hooks.rs` says.
 //! A uprobe is attached by its file in `src/runtimes`.
 #![no_std]
 #![allow(unsafe_op_in_unsafe_fn, dead_code)]
@@ -24,6 +24,7 @@ mod sockets;
 mod tcp;
 mod tls;
 mod tokio;
+mod transfers;
 mod unix;
 mod watch;
 

@@ -16,6 +16,14 @@ mod of_target {
     /// r12 to r15, rbp, rbx and rsp.
     pub const PRESERVED: [u64; 7] = [0, 8, 16, 24, 32, 40, 152];
 
+    /// The code segment.
+    pub const MODE: u64 = 136;
+
+    #[inline(always)]
+    pub fn is_64_bit(mode: u64) -> bool {
+        mode as u16 != 0x23
+    }
+
     pub const READ: u32 = 0;
     pub const WRITE: u32 = 1;
     pub const CLOSE: u32 = 3;
@@ -28,6 +36,8 @@ mod of_target {
     pub const RECVFROM: u32 = 45;
     pub const SENDMSG: u32 = 46;
     pub const RECVMSG: u32 = 47;
+    pub const SENDFILE: u32 = 40;
+    pub const SENDMMSG: u32 = 307;
     pub const SPLICE: u32 = 275;
     pub const EPOLL_WAIT: u32 = 232;
     pub const EPOLL_PWAIT: u32 = 281;
@@ -47,11 +57,21 @@ mod of_target {
     /// x19 to x29, and sp.
     pub const PRESERVED: [u64; 12] = [152, 160, 168, 176, 184, 192, 200, 208, 216, 224, 232, 248];
 
+    /// `pstate`.
+    pub const MODE: u64 = 264;
+
+    #[inline(always)]
+    pub fn is_64_bit(mode: u64) -> bool {
+        mode & 0x10 == 0
+    }
+
     pub const READ: u32 = 63;
     pub const WRITE: u32 = 64;
     pub const CLOSE: u32 = 57;
     pub const READV: u32 = 65;
     pub const WRITEV: u32 = 66;
+    pub const SENDFILE: u32 = 71;
+    pub const SENDMMSG: u32 = 269;
     pub const SPLICE: u32 = 76;
     pub const CONNECT: u32 = 203;
     pub const ACCEPT: u32 = 202;

@@ -70,7 +70,8 @@ unsafe fn emit_parts(task: Task, whole: &Event, action: Action) -> Option<()> {
         _ => return emit_with(&part.event, 0),
     };
     for _ in 0..PARTS_MAX {
-        if part.buffer[1] == 0 {
+        // If the compiler knew this for the first turn, it would jump into the loop, and 6.1 refuses that.
+        if core::ptr::read_volatile(&part.buffer[1]) == 0 {
             part.buffer = read_user(part.vector);
             part.vector += 16;
         }

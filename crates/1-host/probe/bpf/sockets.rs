@@ -5,7 +5,7 @@ use crate::abi::{Action, Event, gone};
 use crate::kernel::{Context, SETTINGS, TYPED, UNTYPED, ktime_get_boot_ns, load, offset, read};
 use crate::machine::*;
 use crate::watch::{Read, Task, emit};
-use crate::{dns, node, outbox, payload, program, python, ruby, tcp, tls, unix};
+use crate::{dns, node, outbox, payload, program, python, ruby, tcp, tls, transfers, unix};
 
 const SHUT_RD: u32 = 0;
 /// `MSG_OOB`, `MSG_PEEK` and `MSG_ERRQUEUE` take nothing from the stream.
@@ -23,7 +23,10 @@ pub unsafe fn inode(sock: u64) -> Option<u32> {
 }
 
 #[inline(always)]
-pub unsafe fn typed_inode(sock: u64) -> Option<u32> {
+pub unsafe fn inode_of<const T: bool>(sock: u64) -> Option<u32> {
+    if !T {
+        return inode(sock);
+    }
     let mut pointer = sock;
     for field in [Socket, SocketFile, FileInode] {
         pointer = load(pointer, field);
@@ -82,57 +85,71 @@ unsafe fn report_hidden_close(task: Task, sock: u64, gone: u64) -> Option<()> {
     emit(event)
 }
 
+/// `len` is the write's result.
+#[inline(always)]
+pub unsafe fn see_write<const T: bool>(task: Task, sock: u64, len: i32) -> Option<()> {
+    (len > 0 || len == -EPIPE || len == -ECONNRESET).then_some(())?;
+    let task = task.with_thread()?;
+    if len > 0 {
+        dns::report_query::<T>(task, sock);
+    }
+    let event = &mut Event::default();
+    if len < 0 {
+        task.begin(event, Action::Fail)?;
+        event.socket = inode_of::<T>(sock)?;
+        return emit(event);
+    }
+    describe::<T>(task, sock, Action::Write, len as u32, event)?;
+    // Its reader may have acted on it by now.
+    let since_ns = core::mem::take(&mut task.known_thread()?.entered_ns);
+    if since_ns != 0 && is_write(task.system_call()) {
+        event.time_ns = since_ns;
+    }
+    emit(event);
+    tls::see_write(task, sock, event);
+    if event.is_hidden || tcp::is_held_up::<T>(task, sock)? {
+        payload::emit_written(task, event);
+    }
+    Some(())
+}
+
+/// The same for a read that takes from the stream.
+#[inline(always)]
+pub unsafe fn see_read<const T: bool>(task: Task, sock: u64, len: i32) -> Option<()> {
+    // A peer that ends with bytes unread resets its connection.
+    let len = if len == -ECONNRESET { 0 } else { len };
+    (len >= 0).then_some(())?;
+    let (task, event) = (task.with_thread()?, &mut Event::default());
+    describe::<T>(task, sock, Action::Read, len as u32, event)?;
+    if len == 0 {
+        event.action = event.is_hidden.then_some(Action::End)?;
+    } else if !event.is_unix {
+        let buffer = task.registers().register(CALL_ARGUMENTS[1]);
+        task.known_thread()?.last_read = Read { sock, buffer, len: event.len, socket: event.socket };
+    }
+    emit(event);
+    (len > 0).then_some(())?;
+    payload::emit_read(task, event)
+}
+
 program! {
     "tp_btf/sock_send_length" fn sock_send_length(task, context) {
-        let (sock, len) = (context.argument(0), context.argument(1) as i32);
-        (len > 0 || len == -EPIPE || len == -ECONNRESET).then_some(())?;
-        let task = task.with_thread()?;
-        if len > 0 {
-            dns::report_query(task, sock);
-        }
-        let event = &mut Event::default();
-        if len < 0 {
-            task.begin(event, Action::Fail)?;
-            event.socket = typed_inode(sock)?;
-            return emit(event);
-        }
-        describe::<TYPED>(task, sock, Action::Write, len as u32, event)?;
-        // Its reader may have acted on it by now.
-        let since_ns = core::mem::take(&mut task.known_thread()?.entered_ns);
-        if since_ns != 0 && is_write(task.system_call()) {
-            event.time_ns = since_ns;
-        }
-        emit(event);
-        tls::see_write(task, sock, event);
-        if event.is_hidden || tcp::is_held_up(task, sock)? {
-            payload::emit_written(task, event);
-        }
-        Some(())
+        see_write::<TYPED>(task, context.argument(0), context.argument(1) as i32)
     }
 }
 
 program! {
     "tp_btf/sock_recv_length" fn sock_recv_length(task, context) {
-        let (sock, len) = (context.argument(0), context.argument(1) as i32);
-        // A peer that ends with bytes unread resets its connection.
-        let len = if len == -ECONNRESET { 0 } else { len };
-        (len >= 0 && context.argument(2) & BESIDE_STREAM == 0).then_some(())?;
-        let (task, event) = (task.with_thread()?, &mut Event::default());
-        describe::<TYPED>(task, sock, Action::Read, len as u32, event)?;
-        if len == 0 {
-            event.action = event.is_hidden.then_some(Action::End)?;
-        } else if !event.is_unix {
-            let buffer = task.registers().register(CALL_ARGUMENTS[1]);
-            task.known_thread()?.last_read = Read { sock, buffer, len: event.len, socket: event.socket };
-        }
-        emit(event);
-        (len > 0).then_some(())?;
-        payload::emit_read(task, event)
+        (context.argument(2) & BESIDE_STREAM == 0).then_some(())?;
+        see_read::<TYPED>(task, context.argument(0), context.argument(1) as i32)
     }
 }
 
 program! {
     "tp_btf/sys_enter" fn sys_enter(task, context) {
+        if core::ptr::read_volatile(&SETTINGS.finds_transfers) != 0 {
+            transfers::see_entry(task, context.argument(1) as u32);
+        }
         if context.argument(1) as u32 == FUTEX {
             return ruby::see_futex(task);
         }

@@ -2,8 +2,8 @@
 
 use crate::abi::Field::*;
 use crate::abi::{Action, Event};
-use crate::kernel::{TYPED, UNTYPED, get, ktime_get_boot_ns, load, read, read_at, skc_to_tcp_sock};
-use crate::sockets::{inode, mapped, typed_inode};
+use crate::kernel::{TYPED, UNTYPED, get, ktime_get_boot_ns, read, read_at, skc_to_tcp_sock};
+use crate::sockets::{inode_of, mapped};
 use crate::watch::{Task, emit};
 use crate::{map, program};
 
@@ -36,7 +36,7 @@ pub unsafe fn is_tcp<const T: bool>(sock: u64) -> bool {
 pub unsafe fn describe<const T: bool>(task: Task, sock: u64, event: &mut Event) -> Option<()> {
     let tcp = if T { skc_to_tcp_sock(sock) } else { sock };
     (tcp != 0).then_some(())?;
-    event.socket = if T { typed_inode(sock)? } else { inode(sock)? };
+    event.socket = inode_of::<T>(sock)?;
     event.ports = [u16::from_be(get::<T, _>(tcp, LocalPort)), u16::from_be(get::<T, _>(sock, PeerPort))];
     if get::<T, u16>(sock, Family) == AF_INET {
         event.addresses =
@@ -79,9 +79,9 @@ unsafe fn has_local_peer(event: &Event) -> bool {
 
 /// Whether the bytes that were just written wait in this host, behind a dead neighbour or bytes that have timed out.
 #[inline(always)]
-pub unsafe fn is_held_up(task: Task, sock: u64) -> Option<bool> {
-    let tcp = skc_to_tcp_sock(sock);
-    Some(core::mem::take(&mut task.known_thread()?.is_held_up) || (tcp != 0 && load::<u8>(tcp, Repeats) > 0))
+pub unsafe fn is_held_up<const T: bool>(task: Task, sock: u64) -> Option<bool> {
+    let tcp = if T { skc_to_tcp_sock(sock) } else { sock };
+    Some(core::mem::take(&mut task.known_thread()?.is_held_up) || (tcp != 0 && get::<T, u8>(tcp, Repeats) > 0))
 }
 
 #[inline(always)]

@@ -63,7 +63,9 @@ pub unsafe fn has_lost_peer(sock: u64) -> bool {
 unsafe fn is_server(sock: u64, peer: u64) -> bool {
     let sharers = |sock| read::<u32>(read(sock, UnixAddress), UnixNameUsers);
     let (own, other) = (sharers(sock), sharers(peer));
-    if own == other { CLIENTS.get([sock, peer]).is_some() } else { own > other }
+    // An earlier connection may have had these two addresses the other way round.
+    let is_known = || CLIENTS.get([sock, peer]).is_some_and(|client| inode(peer).is_none_or(|it| it == *client));
+    if own == other { is_known() } else { own > other }
 }
 
 #[inline(always)]

@@ -46,6 +46,9 @@ pub struct Thread {
     /// The socket that it is connecting, while that has no port yet, and since when.
     pub dialling: u64,
     pub dialled_ns: i64,
+    /// For `transfers`: the socket of its latest read or write, and the bytes that a `sendmmsg` has written.
+    pub subject: u64,
+    pub message_bytes: u64,
     /// When it began its latest system call that writes or connects.
     pub entered_ns: i64,
     /// Its `PyThreadState`, and when that was last sought.

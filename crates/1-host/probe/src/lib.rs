@@ -15,6 +15,8 @@ mod btf;
 #[cfg(target_os = "linux")]
 mod classes;
 #[cfg(target_os = "linux")]
+mod hooks;
+#[cfg(target_os = "linux")]
 mod loader;
 #[cfg(target_os = "linux")]
 mod raw;
@@ -26,6 +28,8 @@ mod tls;
 pub use abi::{Action, Clue, Event, Lost, Network, POLLS_PER_TURN, Runtime, Traits, VIRTUAL, gone};
 #[cfg(target_os = "linux")]
 pub use classes::Classes;
+#[cfg(target_os = "linux")]
+pub use hooks::Transfers;
 #[cfg(target_os = "linux")]
 pub use loader::{Error, Events, Newcomers, Probes};
 #[cfg(target_os = "linux")]

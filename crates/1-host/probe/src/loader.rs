@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use aya::maps::{Array, HashMap, Map, MapData, PerCpuArray, RingBuf};
 use aya::programs::uprobe::{UProbeAttachPoint, UProbeScope};
-use aya::programs::{Program, ProgramError, UProbe};
+use aya::programs::{BtfTracePoint, Program, ProgramError, UProbe};
 use aya::{Btf, Ebpf, EbpfLoader, Pod};
 
 use crate::abi::{
@@ -17,6 +17,7 @@ use crate::abi::{
 };
 use crate::btf::Types;
 use crate::classes::Classes;
+use crate::hooks::Transfers;
 use crate::raw::Raw;
 use crate::runtimes::Plan;
 use crate::runtimes::image::OpenFile;
@@ -24,10 +25,8 @@ use crate::tls::TlsPlan;
 
 static OBJECT: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/probes.o"));
 
-/// These are loaded when a process first needs them. Each has the name of its tracepoint beside it.
-const HEAP_PROGRAMS: [(&str, &str); 2] = [("heap_write", "sock_send_length"), ("heap_read", "sock_recv_length")];
-
 const KERNEL_TYPES: &str = "/sys/kernel/btf/vmlinux";
+const UPROBE_EVENTS: &str = "/sys/bus/event_source/devices/uprobe";
 const CAP_SYS_ADMIN: u32 = 21;
 const CAP_PERFMON: u32 = 38;
 const CAP_BPF: u32 = 39;
@@ -88,6 +87,7 @@ type Links = Vec<Box<dyn Send>>;
 /// The attached probes. They watch nothing until they are told to.
 pub struct Probes {
     programs: Ebpf,
+    transfers: Transfers,
     raw: Raw,
     has_links: bool,
     networks: Array<MapData, Bucket>,
@@ -97,7 +97,7 @@ pub struct Probes {
     tls_layouts: HashMap<MapData, u32, TlsLayout>,
     unix_streams: HashMap<MapData, u32, UnixStream>,
     heaps: HashMap<MapData, u32, Heap>,
-    /// The links of `HEAP_PROGRAMS`, once the kernel has been asked to take them.
+    /// The links of the programs that read heaps, once the kernel has been asked to take them.
     heap_links: Option<Result<Vec<OwnedFd>, Error>>,
     classes: Arc<Classes>,
     uprobes: BTreeMap<u32, Links>,
@@ -122,16 +122,14 @@ impl Probes {
         if !has_capability(CAP_BPF) || !has_capability(CAP_PERFMON) {
             return Err(Error::Lacks("the capabilities CAP_BPF and CAP_PERFMON"));
         }
-        let settings = settings()?;
+        let (settings, transfers) = settings()?;
         let mut programs =
             EbpfLoader::new().override_global("SETTINGS", &settings, true).load(OBJECT).map_err(failed)?;
         let kernel = Btf::from_sys_fs().map_err(failed)?;
-        for (name, program) in programs.programs_mut() {
-            if let Program::BtfTracePoint(program) = program
-                && HEAP_PROGRAMS.iter().all(|(later, _)| *later != name)
-            {
-                program.load(name, &kernel).and_then(|()| program.attach()).map_err(|cause| refused(name, cause))?;
-            }
+        for (name, tracepoint) in transfers.first_hooks() {
+            let program = programs.program_mut(name).expect("hooks name programs of `bpf/`");
+            let program: &mut BtfTracePoint = program.try_into().map_err(failed)?;
+            program.load(tracepoint, &kernel).and_then(|()| program.attach()).map_err(|cause| refused(name, cause))?;
         }
         let raw = Raw::new(OBJECT, &programs).map_err(|cause| Error::Failed(cause.to_string()))?;
         let (networks, layouts) = (take_map(&mut programs, "NETWORKS")?, take_map(&mut programs, "LAYOUTS")?);
@@ -146,6 +144,7 @@ impl Probes {
             classes: Arc::new(classes),
             heap_links: None,
             programs,
+            transfers,
             raw,
             has_links: Raw::has_links(),
             networks,
@@ -158,8 +157,12 @@ impl Probes {
         Ok((probes, Events { ring, lost, lost_before: [0; 2] }, newcomers))
     }
 
+    pub fn transfers(&self) -> Transfers {
+        self.transfers
+    }
+
     /// Has the kernel verify the programs that it otherwise does at their first use. It attaches no uprobe.
-    /// Gives the name of each but `HEAP_PROGRAMS`, and the instructions that the verifier walked for it.
+    /// Gives the name of each but those that read heaps, and the instructions that the verifier walked for it.
     pub fn verify_all(&mut self) -> Result<BTreeMap<String, u32>, Error> {
         self.read_heaps()?;
         let verify = |(name, program): (&str, &mut Program)| {
@@ -170,7 +173,7 @@ impl Probes {
             }
             Ok((name.to_owned(), program.info().map_err(failed)?.verified_instruction_count().unwrap_or(0)))
         };
-        let is_own = |(name, _): &(&str, _)| HEAP_PROGRAMS.iter().all(|(raw, _)| raw != name);
+        let is_own = |(_, it): &(_, &mut Program)| matches!(it, Program::UProbe(_)) || it.fd().is_ok();
         self.programs.programs_mut().filter(is_own).map(verify).collect()
     }
 
@@ -220,7 +223,7 @@ impl Probes {
                 let id = types.as_ref().and_then(|types| types.id(&format!("btf_trace_{tracepoint}")));
                 self.raw.trace(name, id.unwrap_or(0)).map_err(|(cause, log)| refusal(name, &cause, &log))
             };
-            HEAP_PROGRAMS.into_iter().map(link).collect()
+            self.transfers.heap_hooks().iter().copied().map(link).collect()
         };
         self.heap_links.get_or_insert_with(attach).as_ref().map(drop).map_err(Error::clone)
     }
@@ -244,19 +247,19 @@ impl Probes {
         drop(self.tls_layouts.remove(&pid));
     }
 
-    fn attach(&mut self, pid: u32, uprobes: &[Uprobe]) -> Result<Links, Error> {
+    /// Whether this agent may attach any, on this kernel.
+    pub fn allow_uprobes() -> Result<(), Error> {
         // Some kernels ask for less, but this is how an operator allows uprobes.
-        if !uprobes.is_empty() && !has_capability(CAP_SYS_ADMIN) {
-            return Err(Error::Lacks("the capability CAP_SYS_ADMIN"));
-        }
+        has_capability(CAP_SYS_ADMIN).then_some(()).ok_or(Error::Lacks("the capability CAP_SYS_ADMIN"))?;
+        std::fs::metadata(UPROBE_EVENTS).map(drop).map_err(|_| Error::Lacks("a kernel with CONFIG_UPROBE_EVENTS"))
+    }
+
+    fn attach(&mut self, pid: u32, uprobes: &[Uprobe]) -> Result<Links, Error> {
+        allow(pid, uprobes)?;
         let network = std::fs::metadata(format!("/proc/{pid}/ns/net")).map_err(failed)?.ino() as u32;
         let bucket = self.watched.get(&Bucket::index_of(network));
         let pid = NonZeroU32::new(pid).filter(|_| bucket.is_some_and(|it| it.inodes.contains(&network)));
         let pid = pid.ok_or(Error::Lacks("a process that is watched"))?;
-        // A kernel that emulates a call may leave the shadow stack as it was, and the return would then end the process.
-        if !uprobes.is_empty() && has_shadow_stack(&std::fs::read(format!("/proc/{pid}/status")).map_err(failed)?) {
-            return Err(Error::Lacks("a process with no shadow stack"));
-        }
         let (mut groups, mut links) = (BTreeMap::<_, Vec<_>>::new(), Links::new());
         for (name, file, offset, cookie) in uprobes {
             groups.entry((*name, file.path())).or_default().push([*offset, *cookie]);
@@ -297,28 +300,47 @@ impl Probes {
     }
 }
 
+/// Whether these may be attached to a process.
+pub(crate) fn allow(pid: u32, uprobes: &[Uprobe]) -> Result<(), Error> {
+    if uprobes.is_empty() {
+        return Ok(());
+    }
+    Probes::allow_uprobes()?;
+    // A kernel that emulates a call may leave the shadow stack as it was, and the return would then end the process.
+    match has_shadow_stack(&std::fs::read(format!("/proc/{pid}/status")).map_err(failed)?) {
+        true => Err(Error::Lacks("a process with no shadow stack")),
+        false => Ok(()),
+    }
+}
+
 fn take_map<T: TryFrom<Map, Error: std::error::Error>>(programs: &mut Ebpf, name: &str) -> Result<T, Error> {
     programs.take_map(name).expect("`bpf/` has this map").try_into().map_err(failed)
 }
 
-fn settings() -> Result<Settings, Error> {
-    let too_old = || Error::Lacks("Linux 6.3 or later, with BTF and the tracepoints of system calls");
+fn settings() -> Result<(Settings, Transfers), Error> {
+    let too_old = || Error::Lacks("Linux 5.15 or later, with BTF and the tracepoints of system calls");
     let description = std::fs::read(KERNEL_TYPES).map_err(|_| too_old())?;
     let types = Types::parse(&description).ok_or_else(|| Error::Failed("the kernel's BTF cannot be read".into()))?;
-    if types.id("btf_trace_sock_send_length").and(types.id("btf_trace_sys_exit")).is_none() {
+    // The newest helper that the probes call. Distributions add such things to kernels with older numbers.
+    if types.id("bpf_task_pt_regs").and(types.id("btf_trace_sys_exit")).is_none() {
         return Err(too_old());
     }
+    let transfers = Transfers::choose(types.id("btf_trace_sock_send_length").is_some());
     let mut offsets = [0; FIELDS.len()];
     // Before 6.13 a file's users had another name, and were counted from one.
     let is_older = types.offset("file", "f_count").is_some();
     for (offset, &(structure, member)) in offsets.iter_mut().zip(FIELDS) {
         let member = if is_older && member == "f_ref" { "f_count" } else { member };
+        // Before 5.16 this was in a structure that begins with a `sock`.
+        let moved = || types.offset("inet_sock", "rx_dst_ifindex").filter(|_| member == "sk_rx_dst_ifindex");
         let absent = || Error::Failed(format!("this kernel has no {structure}.{member}"));
-        *offset = types.offset(structure, member).ok_or_else(absent)?;
+        *offset = types.offset(structure, member).or_else(moved).ok_or_else(absent)?;
     }
     let pid_namespace = std::fs::metadata("/proc/self/ns/pid").map_err(failed)?.ino();
     let thread_pointer = || Some(types.offset("task_struct", "thread")? + types.offset("thread_struct", "fsbase")?);
-    Ok(Settings { pid_namespace, sole_user: is_older.into(), thread_pointer: thread_pointer().unwrap_or(0), offsets })
+    let (thread_pointer, finds_transfers) =
+        (thread_pointer().unwrap_or(0), (transfers == Transfers::AtSystemCalls).into());
+    Ok((Settings { pid_namespace, sole_user: is_older.into(), thread_pointer, finds_transfers, offsets }, transfers))
 }
 
 fn split(record: &[u8]) -> (Event, &[u8]) {

@@ -8,7 +8,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::process::{Command, Stdio};
-use std::sync::Mutex;
+use std::sync::{Mutex, PoisonError};
 
 use nix::sched::{CloneFlags, unshare};
 use reqpath_probe::{Action, Error, Event, Events, Lost, Network, Probes, Runtime, gone};
@@ -41,15 +41,21 @@ fn bring_up_loopback() {
 }
 
 fn watching(network: Network, work: impl FnOnce(&mut Probes, &mut Events) + Send) {
-    // A child that another test has just forked would hold this one's sockets open.
-    static TURN: Mutex<()> = Mutex::new(());
-    let _turn = TURN.lock();
-    in_new_network(|inode| match Probes::load() {
-        Ok((mut probes, mut events, _)) => {
+    // An emulated kernel takes long to verify them. And a child that another test has just forked would hold this one's
+    // sockets open, so the tests take turns.
+    static LOADED: Mutex<Option<(Probes, Events)>> = Mutex::new(None);
+    let loaded = &mut *LOADED.lock().unwrap_or_else(PoisonError::into_inner);
+    let load = || Probes::load().map(|(probes, events, _)| (probes, events));
+    in_new_network(|inode| match loaded.take().map_or_else(load, Ok) {
+        Ok((mut probes, mut events)) => {
             call_over_tcp();
             assert_eq!(drain(&mut events), [], "the list starts empty");
             probes.watch(&BTreeMap::from([(inode, network)])).unwrap();
             work(&mut probes, &mut events);
+            probes.watch(&BTreeMap::new()).unwrap();
+            drain(&mut events);
+            [Lost::Event, Lost::Bytes].into_iter().for_each(|kind| _ = events.take_lost(kind).unwrap());
+            *loaded = Some((probes, events));
         }
         Err(lack @ Error::Lacks(_)) if !lack.to_string().contains("build") => eprintln!("skipped: this {lack}"),
         Err(refusal) => panic!("{refusal}"),
@@ -221,6 +227,69 @@ listener.accept()[0].recv(9)";
         let events = drain(events);
         let place = |action| events.iter().find(|(it, _)| it.action == action).map(|(it, _)| (it.seq, it.len));
         assert_eq!((place(Action::Received), payload(&events)), (place(Action::Splice), b"ping".to_vec()));
+    });
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn each_way_to_move_bytes_is_counted_once_and_a_peek_or_an_empty_read_is_not() {
+    use std::os::fd::AsRawFd;
+
+    use nix::libc;
+    watching(HOST, |_, events| {
+        let (client, mut server) = unix_connection();
+        let (client, mut file) = (Socket::from(client), tempfile::tempfile().unwrap());
+        file.write_all(b"a file").unwrap();
+        drain(events);
+        client.send(b"a").and_then(|_| client.send_vectored(&[IoSlice::new(b"bc")])).unwrap();
+        let mut parts = [3, 4].map(|iov_len| libc::iovec { iov_base: b"defg".as_ptr().cast_mut().cast(), iov_len });
+        // SAFETY: an empty `mmsghdr` is valid, and the buffers outlive the calls.
+        unsafe {
+            let mut messages: [libc::mmsghdr; 2] = std::mem::zeroed();
+            for (message, part) in messages.iter_mut().zip(&mut parts) {
+                (message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen) = (part, 1);
+            }
+            assert_eq!(libc::sendmmsg(client.as_raw_fd(), messages.as_mut_ptr(), 2, 0), 2);
+            assert_eq!(libc::recv(server.as_raw_fd(), [0u8; 4].as_mut_ptr().cast(), 4, libc::MSG_PEEK), 4);
+            assert_eq!(libc::read(server.as_raw_fd(), [0u8; 4].as_mut_ptr().cast(), 0), 0);
+            assert_eq!(libc::sendfile(client.as_raw_fd(), file.as_raw_fd(), &mut 0, 6), 6);
+        }
+        assert_eq!(server.read_vectored(&mut [std::io::IoSliceMut::new(&mut [0; 5])]).unwrap(), 5);
+        server.read_exact(&mut [0; 11]).unwrap();
+        let events = drain(events);
+        let bytes = |action| events.iter().filter(|(it, _)| it.action == action).map(|(it, _)| it.len).sum::<u32>();
+        assert_eq!([Action::Write, Action::Read].map(bytes), [16, 16]);
+        assert!(events.iter().all(|(event, _)| event.action != Action::End));
+    });
+}
+
+#[test]
+fn a_read_keeps_its_socket_though_another_thread_closes_the_descriptor() {
+    use std::os::fd::AsRawFd;
+    watching(HOST, |_, events| {
+        let (mut client, server) = unix_connection();
+        let (copy, (tell, told)) = (server.try_clone().unwrap(), std::sync::mpsc::channel());
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                tell.send(nix::unistd::gettid()).unwrap();
+                (&copy).read_exact(&mut [0; 4]).unwrap();
+            });
+            let call = format!("/proc/self/task/{}/syscall", told.recv().unwrap());
+            let descriptor = format!("{:#x}", copy.as_raw_fd());
+            while std::fs::read_to_string(&call).unwrap().split(' ').nth(1) != Some(&descriptor) {
+                std::thread::yield_now();
+            }
+            // SAFETY: both descriptors are open, and stay so.
+            #[allow(unsafe_code)]
+            unsafe {
+                nix::libc::dup2(client.as_raw_fd(), copy.as_raw_fd())
+            };
+            client.write_all(b"ping").unwrap();
+        });
+        let events = drain(events);
+        let ports = |action| events.iter().find(|(it, _)| it.action == action).unwrap().0.ports;
+        let [own, peer] = ports(Action::Write);
+        assert_eq!(ports(Action::Read), [peer, own]);
     });
 }
 

@@ -13,9 +13,9 @@ use crate::abi::Field::Backlog;
 use crate::abi::{Action, Class, Event, Heap, Question};
 use crate::java::{self, Occasion};
 use crate::kernel::*;
-use crate::sockets::{BESIDE_STREAM, inode, typed_inode};
+use crate::sockets::{BESIDE_STREAM, inode, inode_of};
 use crate::watch::{Task, emit};
-use crate::{machine, map, program, tcp};
+use crate::{machine, map, program, tcp, transfers};
 
 map!(HEAPS: HASH<u32, Heap>, 1024);
 map!(
@@ -161,10 +161,10 @@ unsafe fn is_served<const T: bool>(sock: u64) -> bool {
 
 /// After the event for the write or the read itself.
 #[inline(always)]
-unsafe fn see_message<const IS_WRITE: bool>(task: Task, sock: u64) -> Option<()> {
+unsafe fn see_message<const T: bool, const IS_WRITE: bool>(task: Task, sock: u64) -> Option<()> {
     let task = task.with_thread()?;
-    let heap = heap_of(task.known_thread()?.pid).filter(|_| tcp::is_tcp::<TYPED>(sock))?;
-    let (socket, slot, is_served) = (typed_inode(sock)?, IS_WRITE.into(), is_served::<TYPED>(sock));
+    let heap = heap_of(task.known_thread()?.pid).filter(|_| tcp::is_tcp::<T>(sock))?;
+    let (socket, slot, is_served) = (inode_of::<T>(sock)?, IS_WRITE.into(), is_served::<T>(sock));
     if IS_WRITE || is_served {
         let served = if IS_WRITE { Occasion::Response } else { Occasion::Request };
         java::sample(task, heap, if is_served { served } else { Occasion::Call }, search(slot)?.new_event());
@@ -216,13 +216,24 @@ unsafe fn see_message<const IS_WRITE: bool>(task: Task, sock: u64) -> Option<()>
 program! {
     "tp_btf/sock_send_length" fn heap_write(task, context) {
         (context.argument(1) as i32 > 0).then_some(())?;
-        see_message::<true>(task, context.argument(0))
+        see_message::<TYPED, true>(task, context.argument(0))
     }
 }
 
 program! {
     "tp_btf/sock_recv_length" fn heap_read(task, context) {
         (context.argument(1) as i32 > 0 && context.argument(2) & BESIDE_STREAM == 0).then_some(())?;
-        see_message::<false>(task, context.argument(0))
+        see_message::<TYPED, false>(task, context.argument(0))
+    }
+}
+
+program! {
+    /// In place of those two, on a kernel that lacks their tracepoints.
+    "tp_btf/sys_exit" fn heap_exit(task, context) {
+        let (task, transfer) = transfers::ended(task, context).filter(|(_, transfer)| transfer.len > 0)?;
+        match transfer.is_write {
+            true => see_message::<UNTYPED, true>(task, transfer.sock),
+            false => see_message::<UNTYPED, false>(task, transfer.sock),
+        }
     }
 }
