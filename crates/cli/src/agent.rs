@@ -15,7 +15,6 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use reqpath_agent::{Boot, HostClock, HttpTransport, Shipper, ShipperConfig, Tally, UNWRITTEN_BYTES_MAX, Urls};
 use reqpath_capture::{HashedWord, Labels, Options, Report, Rules, Totals, file};
 use reqpath_kubernetes::{Api, OwnNode};
-use reqpath_offline::Recording;
 use reqpath_platform::LocalDisk;
 use reqpath_records::files::{self, FileError};
 use reqpath_records::{NAME_BYTES_MAX, Name, Recorder};
@@ -24,7 +23,7 @@ use tokio::sync::mpsc;
 
 /// While this many full reports wait for a slow disk, packets wait in the kernel's ring, which counts what it drops.
 /// Under deep pipelines each takes up to 30 MiB.
-const WAITING_REPORTS_MAX: usize = 1;
+pub const WAITING_REPORTS_MAX: usize = 1;
 /// How long a stopping agent waits for the cluster before it leaves the rest in the spool.
 const FAREWELL: Duration = Duration::from_secs(5);
 
@@ -40,6 +39,9 @@ pub struct Args {
     /// Write call records to this file instead
     #[arg(long, value_name = "SPANS", group = "destination")]
     out: Option<PathBuf>,
+    /// Only say what this host will and will not give, and why
+    #[arg(long, group = "destination", conflicts_with = "pcap")]
+    check: bool,
     /// Read this pcap or pcapng file instead of live traffic
     #[arg(long, value_name = "FILE")]
     pcap: Option<PathBuf>,
@@ -113,6 +115,9 @@ pub fn run(args: Args) -> Result<()> {
         hash_key: Some(args.credentials.hash_key(args.to.as_ref())?),
         hashed_words,
     };
+    if args.check {
+        return check(&options, &args);
+    }
     let host = options.host;
     let (source, clock) = match args.pcap.clone() {
         Some(path) => (file_source(path, options, args.local.clone()), None),
@@ -123,7 +128,7 @@ pub fn run(args: Args) -> Result<()> {
             (Some(path), _) => write(&mut Reports::start(source, None)?, path, args.pcap.as_deref()).await,
             (None, urls) => {
                 let (shipper, tally) =
-                    start_shipper(&args, host, urls.expect("clap asks for one of the two"), clock).await?;
+                    start_shipper(&args, host, urls.expect("clap asks for a destination"), clock).await?;
                 ship(&mut Reports::start(source, tally)?, &shipper, args.pcap.is_none()).await
             }
         }
@@ -167,33 +172,8 @@ impl Args {
     }
 }
 
-fn last_part(path: &Path) -> String {
+pub fn last_part(path: &Path) -> String {
     path.file_name().unwrap_or_default().to_string_lossy().into_owned()
-}
-
-/// A file of call records, or a capture file, whose spans are made as the agent would make them.
-pub fn read_recording(path: &Path, rules: Option<&Path>) -> Result<Recording> {
-    if !file::is_capture(path) {
-        ensure!(rules.is_none(), "--rules applies to a pcap or pcapng file, and {} is not one", path.display());
-        return Recording::read(path);
-    }
-    let rules = rules.map(Rules::read).transpose()?.unwrap_or_default();
-    let options = Options {
-        rules,
-        hash_key: Some(reqpath_access::machine_hash_key()),
-        ..Options::new(Name::new(&last_part(path)))
-    };
-    let (sender, received) = std::sync::mpsc::sync_channel::<Report>(WAITING_REPORTS_MAX);
-    std::thread::scope(|scope| {
-        let send = move |report| Ok(sender.send(report)?);
-        let reading = scope.spawn(|| file::read(path, &options, &[], &AtomicBool::new(false), send));
-        let mut totals = Totals::default();
-        let reports = received.into_iter().inspect(|report| totals.add(report));
-        let recording = Recording::from_batches(path, reports.map(|report| (report.batch, report.missed_since_ns)))?;
-        reading.join().expect("reading does not panic")?;
-        eprintln!("{totals}");
-        Ok(recording)
-    })
 }
 
 fn file_source(path: PathBuf, options: Options, local: Vec<IpAddr>) -> Source {
@@ -201,18 +181,42 @@ fn file_source(path: PathBuf, options: Options, local: Vec<IpAddr>) -> Source {
 }
 
 #[cfg(target_os = "linux")]
-fn live_source(options: Options, args: &Args) -> Result<(Source, Clocks)> {
-    use reqpath_capture::live::{Capture, Scope, SteadyClock, Tap};
-    // Under a flood, reports of tens of megabytes come and go many times a second. Kept for the usual second, their
-    // memory would take the agent past its limit.
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
-    let clock = SteadyClock::start();
-    let scope = Scope {
+fn scope(args: &Args) -> reqpath_capture::live::Scope {
+    reqpath_capture::live::Scope {
         namespace: args.netns.clone(),
         interfaces: args.interfaces.clone(),
         without_probes: args.no_probes,
         without_tls_probes: args.no_tls_probes,
-    };
+    }
+}
+
+/// It fails only if the agent could not run at all.
+#[cfg(target_os = "linux")]
+fn check(options: &Options, args: &Args) -> Result<()> {
+    let findings = reqpath_capture::live::check(options, &scope(args))?;
+    let width = findings.iter().map(|it| it.subject.chars().count()).max().unwrap_or(0);
+    for finding in findings {
+        println!(
+            "{}",
+            crate::program::harmless(&format!("{:4}  {:width$}  {}", finding.grade, finding.subject, finding.text))
+        );
+    }
+    Ok(())
+}
+
+#[cfg(not(target_os = "linux"))]
+fn check(_: &Options, _: &Args) -> Result<()> {
+    bail!("live capture needs Linux; record with tcpdump and pass --pcap")
+}
+
+#[cfg(target_os = "linux")]
+fn live_source(options: Options, args: &Args) -> Result<(Source, Clocks)> {
+    use reqpath_capture::live::{Capture, SteadyClock, Tap};
+    // Under a flood, reports of tens of megabytes come and go many times a second. Kept for the usual second, their
+    // memory would take the agent past its limit.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    let clock = SteadyClock::start();
+    let scope = scope(args);
     let tap = Tap::open(&scope, clock)?;
     let nodes = args.to.clone().filter(|_| scope.namespace.is_none());
     let source: Source = Box::new(move |flags, tally, sink| {

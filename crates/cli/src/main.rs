@@ -1,18 +1,7 @@
 //! The `reqpath` command. Each subcommand has a file of its own, with its `Args` and a `run`.
 
-/// Takes the place of the standard macro, which panics once the terminal has closed or the log's disk is full.
-macro_rules! eprintln {
-    ($($text:tt)*) => {{
-        _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($text)*)));
-    }};
-}
-
-/// The same for messages on standard output. Results are written with `writeln!`, and fail the command.
-macro_rules! println {
-    ($($text:tt)*) => {{
-        _ = std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($text)*)));
-    }};
-}
+#[macro_use]
+mod program;
 
 mod agent;
 mod allocator;
@@ -47,11 +36,9 @@ mod terminal;
 mod trace;
 mod view;
 
-use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -144,18 +131,5 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
-    reqpath_access::install_crypto();
-    let filter =
-        EnvFilter::try_from_env("REQPATH_LOG").unwrap_or_else(|_| EnvFilter::new("warn,reqpath=info,openraft=off"));
-    let coloured = std::io::stderr().is_terminal();
-    // It would tell of a failed write with the standard macro.
-    let log = tracing_subscriber::fmt().log_internal_errors(false);
-    log.with_env_filter(filter).with_ansi(coloured).with_writer(std::io::stderr).init();
-    match run(Cli::parse().command) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            terminal::print_error(&error);
-            ExitCode::FAILURE
-        }
-    }
+    program::run(|| run(Cli::parse().command))
 }

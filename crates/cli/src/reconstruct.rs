@@ -1,11 +1,16 @@
 //! `reqpath reconstruct`: traces from a file, without a cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 
+use anyhow::{Result, ensure};
 use ipnet::IpNet;
+use reqpath_capture::{Report, Rules, Totals, file};
 use reqpath_link::Matcher;
-use reqpath_offline::{Options, Summary, reconstruct};
-use reqpath_records::files;
+use reqpath_offline::{Options, Recording, Summary, reconstruct};
+use reqpath_records::{Name, files};
+
+use crate::agent::{WAITING_REPORTS_MAX, last_part};
 
 const INSTANCES_NAMED_MAX: usize = 10;
 
@@ -38,16 +43,16 @@ enum MatcherName {
     Greedy,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> Result<()> {
     files::check_apart(&args.spans, &args.out)?;
     let is_parquet = args.out.extension().is_some_and(|extension| extension == "parquet");
-    anyhow::ensure!(!is_parquet, "this writes JSON Lines. For Parquet, `reqpath export` from a `reqpath view` of them");
+    ensure!(!is_parquet, "this writes JSON Lines. For Parquet, `reqpath export` from a `reqpath view` of them");
     let matcher = match args.matcher {
         MatcherName::Belief => Matcher::Belief,
         MatcherName::Greedy => Matcher::Greedy,
     };
     let options = Options { link: reqpath_link::Options { matcher }, live: args.live };
-    let mut recording = crate::agent::read_recording(&args.spans, args.rules.as_deref())?;
+    let mut recording = read_recording(&args.spans, args.rules.as_deref())?;
     recording.unmonitored = args.unmonitored;
     let summary = reconstruct(&recording, options, &args.out)?;
     let Summary { spans, traces, incomplete, failed, .. } = summary;
@@ -57,6 +62,31 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
     warn(&summary);
     Ok(())
+}
+
+/// A file of call records, or a capture file, whose spans are made as the agent would make them.
+pub fn read_recording(path: &Path, rules: Option<&Path>) -> Result<Recording> {
+    if !file::is_capture(path) {
+        ensure!(rules.is_none(), "--rules applies to a pcap or pcapng file, and {} is not one", path.display());
+        return Recording::read(path);
+    }
+    let rules = rules.map(Rules::read).transpose()?.unwrap_or_default();
+    let options = reqpath_capture::Options {
+        rules,
+        hash_key: Some(reqpath_access::machine_hash_key()),
+        ..reqpath_capture::Options::new(Name::new(&last_part(path)))
+    };
+    let (sender, received) = std::sync::mpsc::sync_channel::<Report>(WAITING_REPORTS_MAX);
+    std::thread::scope(|scope| {
+        let send = move |report| Ok(sender.send(report)?);
+        let reading = scope.spawn(|| file::read(path, &options, &[], &AtomicBool::new(false), send));
+        let mut totals = Totals::default();
+        let reports = received.into_iter().inspect(|report| totals.add(report));
+        let recording = Recording::from_batches(path, reports.map(|report| (report.batch, report.missed_since_ns)))?;
+        reading.join().expect("reading does not panic")?;
+        eprintln!("{totals}");
+        Ok(recording)
+    })
 }
 
 fn warn(summary: &Summary) {

@@ -70,7 +70,7 @@ impl Trial {
 
 pub fn run(args: Args) -> Result<()> {
     ensure!(args.peak.is_finite() && args.peak > 0.0, "--peak must be above zero");
-    let recording = crate::agent::read_recording(&args.spans, None)?;
+    let recording = crate::reconstruct::read_recording(&args.spans, None)?;
     let (traces, began) = (tempfile::NamedTempFile::new()?, ProcessUse::now());
     reconstruct(&recording, Options { live: true, ..Options::default() }, traces.path())?;
     let (spans, mut trial) = (recording.spans() as f64, Trial::default());

@@ -7,6 +7,9 @@ use reqpath_api::v1::Coverage;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
+pub use crate::program::harmless;
+use crate::program::is_harmful;
+
 /// A reader that has seen enough, such as `head`, is no error.
 pub fn print(text: &[u8]) -> anyhow::Result<()> {
     match io::stdout().write_all(text) {
@@ -57,20 +60,4 @@ impl Page {
         let aligned = String::from_utf8(aligned.into_inner()?)?;
         print(aligned.lines().flat_map(|line| [line.trim_end(), "\n"]).collect::<String>().as_bytes())
     }
-}
-
-pub fn print_error(error: &anyhow::Error) {
-    eprintln!("reqpath: {}", Vec::from_iter(format!("{error:#}").split('\n').map(harmless)).join("\n"));
-}
-
-pub fn harmless(text: &str) -> String {
-    let spelled =
-        |letter: char| if is_harmful(letter) { letter.escape_default().collect() } else { letter.to_string() };
-    text.chars().map(spelled).collect()
-}
-
-/// Control characters, the separators of lines and paragraphs, and those that turn the direction of writing.
-fn is_harmful(letter: char) -> bool {
-    letter.is_control()
-        || matches!(letter, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }

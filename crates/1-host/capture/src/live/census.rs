@@ -298,6 +298,23 @@ impl Census {
         by_network
     }
 
+    /// Those with a TCP socket, in the watched namespace and its containers.
+    pub fn networked_processes(&mut self) -> Vec<(Instance, i32)> {
+        let (others, mut found) = (self.list_processes(), Vec::new());
+        let own =
+            Vec::from_iter(self.pids.clone().into_iter().filter_map(|pid| Some((self.member(pid)?.program, pid))));
+        let containers = BTreeMap::from_iter(self.containers.values().map(|it| (it.network, it.program)));
+        let within = |(network, program)| Some(Vec::from_iter(others.get(&network)?.iter().map(|&pid| (program, pid))));
+        for members in containers.into_iter().filter_map(within).chain([own]) {
+            let table = members.first().map(|(_, pid)| processes::tcp_table(pid)).unwrap_or_default();
+            let inodes = HashSet::<u64>::from_iter(table.iter().map(|socket| socket.inode));
+            let networked =
+                members.into_iter().filter(|(_, pid)| processes::sockets(*pid).any(|it| inodes.contains(&it.1)));
+            found.extend(networked.filter_map(|(program, pid)| Some((program.instance()?, pid))));
+        }
+        found
+    }
+
     fn member(&mut self, pid: i32) -> Option<Member> {
         self.programs.of(pid, &self.addresses, false)
     }

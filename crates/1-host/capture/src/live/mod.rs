@@ -3,6 +3,7 @@
 mod actors;
 mod ages;
 mod census;
+mod check;
 mod clients;
 mod clock;
 mod conntrack;
@@ -45,6 +46,7 @@ use reqpath_records::{CaptureGap, Loss, MILLISECOND_NS, SECOND_NS};
 use reqpath_wire::{Names, WATERMARK_LAG_NS};
 
 use self::census::Census;
+pub use self::check::{Finding, check};
 use self::clock::Restamper;
 pub use self::clock::SteadyClock;
 use self::evidence::Evidence;
@@ -382,9 +384,12 @@ fn explain(cause: io::Error, action: &str, capability: &str) -> anyhow::Error {
 }
 
 fn warn_of_hidden_processes() {
-    for (capability, bit) in [("CAP_SYS_PTRACE", processes::CAP_SYS_PTRACE), ("CAP_DAC_READ_SEARCH", 2)] {
-        if !processes::has_capability(bit) {
-            tracing::warn!("without the capability {capability}, other users' services may be named \"unknown\"");
-        }
+    for capability in lacks_for_names() {
+        tracing::warn!("without the capability {capability}, other users' services may be named \"unknown\"");
     }
+}
+
+fn lacks_for_names() -> impl Iterator<Item = &'static str> {
+    let needed = [("CAP_SYS_PTRACE", processes::CAP_SYS_PTRACE), ("CAP_DAC_READ_SEARCH", 2)];
+    needed.into_iter().filter(|(_, bit)| !processes::has_capability(*bit)).map(|(capability, _)| capability)
 }

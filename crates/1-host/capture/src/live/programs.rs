@@ -199,7 +199,9 @@ impl Programs {
         has_own_network: bool,
     ) -> Option<Program> {
         let mut facts = facts_of(process)?;
-        if facts.executable_name == "reqpath" || process.exe().ok() == std::env::current_exe().ok() {
+        if ["reqpath", "reqpath-agent"].contains(&&*facts.executable_name)
+            || process.exe().ok() == std::env::current_exe().ok()
+        {
             return Some(Program::Tracer);
         }
         facts.stands_for_container = has_own_network;

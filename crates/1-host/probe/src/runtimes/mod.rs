@@ -46,6 +46,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Whether its uprobes may be attached.
+    pub fn is_allowed(&self) -> Result<(), Error> {
+        crate::loader::allow(self.pid, &self.uprobes)
+    }
+
     fn new(process: &Process, layout: Layout, uprobes: Vec<Uprobe>) -> Plan {
         Plan { pid: process.pid as u32, layout, uprobes, objects: None }
     }

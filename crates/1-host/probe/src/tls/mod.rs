@@ -64,6 +64,11 @@ impl TlsPlan {
         go::inspect(&process).unwrap_or_else(|| TlsPlan::of_libraries(&process))
     }
 
+    /// Whether its uprobes may be attached.
+    pub fn is_allowed(&self) -> Result<(), Error> {
+        crate::loader::allow(self.pid, &self.uprobes)
+    }
+
     /// Those that a plan would be made from. This is quick.
     pub fn files_of(pid: u32) -> BTreeSet<PathBuf> {
         let maps = Process::new(pid as i32).and_then(|process| process.maps()).into_iter().flatten();
