@@ -8,7 +8,7 @@ need puma puma
 for package in openjdk={21,25} dotnet={8,10}; do conda_with $package; done
 
 hand_offs=$RELAYS/hand-offs
-jars=(/usr/share/java/{jetty9-{server,util,http,io},servlet-api,tomcat10-embed-core,jakarta-annotation-api}.jar)
+jars=(/usr/share/java/{jetty9-{server,servlet,security,util,util-ajax,http,io},servlet-api,tomcat10-embed-core,jakarta-annotation-api}.jar)
 jars+=(/usr/share/java/{httpclient,httpcore,commons-{logging,codec},okhttp,okio}.jar)
 jars+=(/usr/share/java/netty-{buffer,codec,codec-http,common,handler,resolver,transport}.jar)
 CLASSPATH=$hand_offs:$(IFS=: && echo "${jars[*]}")
@@ -20,10 +20,12 @@ build_hand_offs() (
   for version in 21 25; do ln -s "$cache/conda-openjdk=$version/bin/java" java$version; done
   "$cache/conda-openjdk=21/bin/javac" -nowarn -source 17 -target 17 -d . "$services"/{others,hand_offs}/*.java
   for version in 8 10; do
-    cp -r "$services/hand_offs/dotnet" dotnet$version
-    ln -s "$cache/conda-dotnet=$version/lib/dotnet/dotnet" dotnet$version/dotnet
-    DOTNET_CLI_HOME=$PWD dotnet$version/dotnet build --disable-build-servers --verbosity quiet --configuration Release \
-      --source . dotnet$version --output dotnet$version/out >build.log || { cat build.log && exit 1; }
+    mkdir dotnet$version && ln -s "$cache/conda-dotnet=$version/lib/dotnet/dotnet" dotnet$version/dotnet
+    for name in storefront bookings; do
+      cp -r "$services/hand_offs/$name" dotnet$version
+      DOTNET_CLI_HOME=$PWD dotnet$version/dotnet build --disable-build-servers --verbosity quiet --configuration Release \
+        --source . dotnet$version/$name --output dotnet$version/out >build.log || { cat build.log && exit 1; }
+    done
   done
 )
 

@@ -89,10 +89,12 @@ def score(title: str, records: Path, since_ns: int) -> Counter[str]:
     rows = (json.dumps({"id": call, "parent": request}) + "\n" for call, request in truth.items())
     records.with_suffix(".truth.jsonl").write_text("".join(rows))
     counts: Counter[str] = Counter()
+    by_route: dict[str, list[bool]] = {}
     of_loop: Counter[str] = Counter()
     for call, request in truth.items():
         is_right, is_sure = linked[call]["parent"] == request, linked[call].get("confidence", 0) >= SURE
         counts.update({"right": is_right, "sure": is_sure, "surely wrong": is_sure and not is_right})
+        by_route.setdefault(linked[request]["method"], []).append(is_right)
         # A span names its writer unless the probes saw the process's first thread write it, or saw nothing.
         if "thread" not in linked[call]:
             of_loop.update({"calls of the loop": 1, "right of the loop": is_right})
@@ -101,6 +103,7 @@ def score(title: str, records: Path, since_ns: int) -> Counter[str]:
     shares = ", ".join(f"{100 * count / len(truth):.2f}% {what}" for what, count in counts.items())
     is_flagged = "warning: only about" in warnings
     print(f"{title}: {len(truth)} calls, {shares}{', flagged' * is_flagged}", flush=True)
+    print("   ", *(f"{route} {100 * sum(it) / len(it):.1f}%" for route, it in sorted(by_route.items())), flush=True)
     return counts + of_loop + Counter(calls=len(truth), flagged=is_flagged)
 
 

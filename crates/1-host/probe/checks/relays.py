@@ -52,22 +52,19 @@ for version in ("17", "21", "25"):
         ("tomcat", "jetty"), ("executor", "virtual", "futures"), ("jdk", "okhttp", "apache")
     ):
         COMMANDS[f"{server}{version}-{style}-{client}"] = [*java, "Storefront", server, style, client]
+    for server, style, client in product(("jdk", "servlet", "netty"), ("pool", "virtual", "stages"), ("url", "http")):
+        COMMANDS[f"bookings{version}-{server}-{style}-{client}"] = [*java, "Bookings", server, style, client]
 COMMANDS["tomcat25-zgc"] = [HAND_OFFS / "java25", "-XX:+UseZGC", *COMMANDS["tomcat25-executor-jdk"][1:]]
-for name, threads in [("puma", "512:512"), ("puma-few", "8:64")]:
-    COMMANDS[name] = [
-        "puma",
-        "-q",
-        "-e",
-        "production",
-        "-t",
-        threads,
-        "-b",
-        "tcp://0.0.0.0:8000",
-        "hand_offs/storefront.ru",
-    ]
+for name, threads, app in [
+    ("puma", "512:512", "storefront"),
+    ("puma-few", "8:64", "storefront"),
+    ("bookings-puma", "16:128", "bookings"),
+]:
+    COMMANDS[name] = [*"puma -q -e production -b tcp://0.0.0.0:8000 -t".split(), threads, f"hand_offs/{app}.ru"]
 for version in ("8", "10"):
     dotnet = HAND_OFFS / f"dotnet{version}"
     COMMANDS[f"aspnet{version}"] = ["DOTNET_PROCESSOR_COUNT=4", dotnet / "dotnet", dotnet / "out/Storefront.dll"]
+    COMMANDS[f"bookings-aspnet{version}"] = [*COMMANDS[f"aspnet{version}"][:2], dotnet / "out/Bookings.dll"]
 
 
 class Lab:
