@@ -72,6 +72,7 @@ The floor of the first fell from 60 to 35%. An unproven span keeps its trace com
 | One mark that fell outside every request cleared all methods | Requests near a peer's first three marks are unsure |
 | A mark began with the one-way message, outside its request | It begins with the client's next message |
 | Calls that were taken back, as TLS turned out to overlap, left no mark | They get one, even if a later one has been given |
+| A request had just the size of an HTTP/2 control frame, and left no mark: 1 of 3,000 seeds | It gets one with no wait, if more than a control frame answers it and nothing else has been asked for a second |
 | A request left before its mark came | A mark stands for two seconds |
 
 Then 3,000 fresh seeds (6000000..6003000) passed. Sure requests in these short runs fell from 47 to 37% over the last mends.
@@ -84,4 +85,4 @@ A batch's 41 records were taken on trust as 41 bytes were in view, but those wer
 
 - A first push is still proven if its server has had 32 plain turns, and it comes within 1 ms of an answer or follows a one-way message.
 - In an unknown protocol, or TLS whose opening tells nothing, a tiny prompt request or a tight loop of like ones is unproven even on a new connection.
-- A request of just the size of a control frame leaves no mark on a connection that passes for HTTP/2: 1 of 3,000 earlier seeds.
+- On a connection that passes for HTTP/2, a call whose request and answer both have just the sizes of control frames cannot be told from a ping, and leaves no mark.

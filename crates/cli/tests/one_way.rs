@@ -169,7 +169,6 @@ fn no_request_is_sure_without_its_call() {
 }
 
 #[test]
-#[should_panic(expected = "sure without a call")]
-fn known_issue_requests_of_just_the_size_of_a_control_frame_leave_no_marks() {
+fn nor_is_one_whose_call_has_just_the_size_of_a_control_frame() {
     judge(5_000_342..5_000_343);
 }

@@ -22,6 +22,10 @@ pub(crate) struct Exchange {
     asked_ns: Option<i64>,
     /// When the server last spoke, until the client has asked twice.
     answered_ns: Option<i64>,
+    /// When the client last sent more than a control frame.
+    spoke_ns: i64,
+    /// When it sent what has just such a frame's size, if the server has said nothing since.
+    hinted_ns: Option<i64>,
 }
 
 impl Exchange {
@@ -29,15 +33,28 @@ impl Exchange {
     pub fn mark(&mut self, segment: &Segment, is_asking: bool, is_tls: bool, findings: &mut Findings) -> Option<Call> {
         let (bytes, now_ns) = (segment.wire_bytes() as usize, segment.time_ns);
         let is_control = |overhead: &usize| CONTROL_BYTES.contains(&bytes.wrapping_sub(*overhead));
-        if bytes == 0 || (is_tls && RECORD_OVERHEAD_BYTES.iter().any(is_control)) {
+        if bytes == 0 {
             return None;
         }
-        if !is_asking {
-            self.answered_ns = Some(now_ns);
-        } else if let Some(asked_ns) = self.asked_ns {
-            // The mark must begin within a request that makes such calls, and not with an earlier one's last message.
+        let (hinted_ns, is_control) = (self.hinted_ns.take(), is_tls && RECORD_OVERHEAD_BYTES.iter().any(is_control));
+        // The mark must begin within a request that makes such calls, and not with an earlier one's last message.
+        if is_asking && let Some(asked_ns) = self.asked_ns.filter(|asked_ns| now_ns - asked_ns < PERIOD_NS) {
             let is_trailing = self.answered_ns.take().is_some_and(|answered_ns| asked_ns - answered_ns < TRAILING_NS);
-            self.asked_ns.take_if(|_| is_trailing && now_ns - asked_ns < PERIOD_NS);
+            self.asked_ns = Some(if is_trailing { now_ns } else { asked_ns });
+        }
+        if is_control {
+            self.hinted_ns = (is_asking && now_ns - self.spoke_ns >= PERIOD_NS).then_some(now_ns);
+            return None;
+        }
+        match is_asking {
+            true => self.spoke_ns = now_ns,
+            false => self.answered_ns = Some(now_ns),
+        }
+        if let Some(hinted_ns) = hinted_ns.filter(|_| !is_asking && self.asked_ns.is_none()) {
+            // A request may have that size too. The wait may as well be for a stream's next event, so the mark has none.
+            let mut mark = findings.blind_mark(segment.seq, hinted_ns.max(findings.reported_ns));
+            mark.for_server = false;
+            return Some(mark);
         }
         let asked_ns = self.asked_ns.take_if(|asked_ns| !is_asking || now_ns - *asked_ns >= PERIOD_NS);
         if is_asking {

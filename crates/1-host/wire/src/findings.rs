@@ -46,7 +46,7 @@ pub struct Findings {
     /// A connection that shows first after this time has been silent since. The caller keeps it.
     pub watched_since_ns: Option<i64>,
     /// Calls that began before this time may have been reported as open.
-    pub(crate) reported_ns: i64,
+    pub reported_ns: i64,
     /// Without it, calls get no ids, and messages no keys that are made from their content.
     pub hash_key: Option<HashKey>,
     pub(crate) id_rules: IdRules,
