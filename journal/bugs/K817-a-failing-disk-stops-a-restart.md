@@ -1,4 +1,4 @@
-# K817: a failing disk stops an agent's restart (open)
+# K817: a failing disk stops an agent's restart
 
 **Found by** an independent tester (a model).
 
@@ -6,6 +6,7 @@
 
 **Cause.** A start syncs and reads each file of the spool, and gives up if that fails.
 
-**Not tried**, for lack of time. Passing over the error is not safe: a node must not hear of a frame that a power loss can take back. A fix must begin a new stream in memory, and leave the earlier ones and their counts until the disk works.
+**Fix.** Passing over the error is not safe: a node must not hear of a frame that a power loss can take back. So such a start touches neither the spool nor the tally, and begins a stream in memory.
+The next start at which the disk works ships the earlier streams, and counts what their crash lost. A file of a later release, or one that may not be read, still ends the agent.
 
-**Test.** `known_issue_an_agent_that_restarts_on_a_failing_disk_ships_from_memory`. Its disk fails reads too.
+**Tests.** `an_agent_that_restarts_on_a_failing_disk_ships_from_memory`, and the one after it. Their disk fails reads too.

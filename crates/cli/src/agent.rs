@@ -127,9 +127,8 @@ pub fn run(args: Args) -> Result<()> {
         match (&args.out, args.to.clone()) {
             (Some(path), _) => write(&mut Reports::start(source, None)?, path, args.pcap.as_deref()).await,
             (None, urls) => {
-                let (shipper, tally) =
-                    start_shipper(&args, host, urls.expect("clap asks for a destination"), clock).await?;
-                ship(&mut Reports::start(source, tally)?, &shipper, args.pcap.is_none()).await
+                let shipper = start_shipper(&args, host, urls.expect("clap asks for a destination"), clock).await?;
+                ship(&mut Reports::start(source, shipper.tally())?, &shipper, args.pcap.is_none()).await
             }
         }
     })?;
@@ -316,12 +315,7 @@ async fn write(reports: &mut Reports, path: &Path, input: Option<&Path>) -> Resu
 }
 
 /// A live source brings its own clock, and needs a spool on disk as it cannot be read again.
-async fn start_shipper(
-    args: &Args,
-    host: Name,
-    urls: Urls,
-    live_clocks: Option<Clocks>,
-) -> Result<(Shipper, Option<Arc<Tally>>)> {
+async fn start_shipper(args: &Args, host: Name, urls: Urls, live_clocks: Option<Clocks>) -> Result<Shipper> {
     let http = args.credentials.client_for(&urls)?;
     let mut config =
         ShipperConfig { spool_bytes_max: u64::from(args.spool_mib) << 20, ..ShipperConfig::new(host, urls) };
@@ -334,7 +328,10 @@ async fn start_shipper(
                 config.tally = Some(Arc::new(tally));
             }
             // A host whose disk has failed is one worth tracing.
-            Err(cause) if matches!(cause.kind(), ReadOnlyFilesystem | StorageFull | QuotaExceeded) => {
+            Err(cause)
+                if matches!(cause.kind(), ReadOnlyFilesystem | StorageFull | QuotaExceeded)
+                    || cause.raw_os_error() == Some(libc::EIO) =>
+            {
                 tracing::error!(%cause, "cannot open the spool; until the next start, batches are kept only in memory");
                 config.spool_bytes_max = config.spool_bytes_max.min(UNWRITTEN_BYTES_MAX);
             }
@@ -344,10 +341,10 @@ async fn start_shipper(
         }
         (config.clock, config.boot) = clocks;
     }
-    let tally = config.tally.clone();
+    let has_no_spool = args.pcap.is_none() && config.tally.is_none();
     let shipper = Shipper::start(config, Arc::new(HttpTransport(http))).await?;
-    shipper.count_unseen("spool_write_errors", (args.pcap.is_none() && tally.is_none()).into());
-    Ok((shipper, tally))
+    shipper.count_unseen("spool_write_errors", has_no_spool.into());
+    Ok(shipper)
 }
 
 async fn ship(reports: &mut Reports, shipper: &Shipper, is_live: bool) -> Result<()> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::io::ErrorKind::{PermissionDenied, Unsupported};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -161,18 +162,30 @@ struct Tail {
 impl Shipper {
     /// Begins by sending what earlier starts left on the disk.
     pub async fn start(config: ShipperConfig, transport: Arc<dyn Transport>) -> io::Result<Shipper> {
-        let ShipperConfig { host, urls, clock, boot, disk, tally, spool_bytes_max, seed } = config;
+        let ShipperConfig { host, urls, clock, boot, disk, mut tally, mut spool_bytes_max, seed } = config;
         if host.as_str().len() > NAME_BYTES_MAX {
             return Err(io::Error::other(format!("the host's name is longer than {NAME_BYTES_MAX} bytes")));
         }
-        let log = disk.map(|disk| Log::new(disk, (spool_bytes_max / 8).min(SEGMENT_BYTES_MAX)));
-        let mut earlier = match &log {
-            Some(log) => recover(log, boot.id).await?,
-            None => Default::default(),
+        let mut log = disk.map(|disk| Log::new(disk, (spool_bytes_max / 8).min(SEGMENT_BYTES_MAX)));
+        let recovered = match &log {
+            Some(log) => recover(log, boot.id).await,
+            None => Ok(Default::default()),
+        };
+        let is_mistake = |cause: &io::Error| matches!(cause.kind(), Unsupported | PermissionDenied);
+        let has_failed = recovered.is_err();
+        let mut earlier = match recovered {
+            // A node must not hear of a frame that may not last. So the earlier streams and their tally wait for a
+            // start at which the disk works, and this one leaves both alone.
+            Err(cause) if !is_mistake(&cause) => {
+                tracing::error!(%cause, "cannot read the spool; until the next start, batches are kept only in memory");
+                (log, tally, spool_bytes_max) = (None, None, spool_bytes_max.min(UNWRITTEN_BYTES_MAX));
+                Default::default()
+            }
+            other => other?,
         };
         let finished = FinishedStreams::load(log.as_ref(), host).await;
         let entry = tally.as_ref().map_or_else(Entry::default, |tally| earlier.latest_tally(tally.entry(), boot.id));
-        let lossy = earlier.lost_in_crash(entry) > 0;
+        let lossy = has_failed || earlier.lost_in_crash(entry) > 0;
         if let Some(log) = &log {
             earlier.count_in_crashed_stream(entry, host, log).await;
         }
@@ -213,6 +226,7 @@ impl Shipper {
         let (counts, tail) = (Mutex::default(), Tail { blind_since, lossy, declarer, ..Tail::default() }.into());
         let shipper =
             Shipper { shared, host, spool_bytes_max, tally, counts, gaps: Mutex::default(), tail, _sender: sender };
+        shipper.count_unseen(WRITE_ERRORS, has_failed.into());
         let mut accounted = 0;
         if lost > 0 {
             shipper.count_dropped(AGENT_CRASHED, lost);
@@ -223,6 +237,11 @@ impl Shipper {
             *entry = Entry { order, made: lost, accounted, watermark_ns, offset_ns, synced: (run, 0) }
         });
         Ok(shipper)
+    }
+
+    /// The one to count begun spans in. It is the configured one, unless the spool could not be read.
+    pub fn tally(&self) -> Option<Arc<Tally>> {
+        self.tally.clone()
     }
 
     /// Tells the cluster at once whose these addresses are, ahead of what earlier starts left. Call it before `ship`.

@@ -117,15 +117,18 @@ pub(crate) async fn recover(log: &Log, boot: u64) -> io::Result<Recovered> {
     let mut found: BTreeMap<u64, Found> = BTreeMap::new();
     for (name, _) in log.disk.list(FOLDER).await? {
         let path = format!("{FOLDER}/{name}");
-        let failed = |cause: &dyn std::fmt::Display| io::Error::other(format!("{path}: {cause}"));
+        let failed = |cause: io::Error| io::Error::new(cause.kind(), format!("{path}: {cause}"));
         let [order, part, version] = name.split('.').collect::<Vec<_>>()[..] else { continue };
         let Ok(order) = order.parse::<u64>() else { continue };
         if version != VERSION {
-            return Err(failed(&"this release does not know the file's format"));
+            return Err(failed(io::Error::new(
+                io::ErrorKind::Unsupported,
+                "this release does not know the file's format",
+            )));
         }
         // A kill may have left a frame unsynced, and once a node hears of it a power loss must not take it back.
-        log.disk.sync(&path).await.map_err(|cause| failed(&cause))?;
-        let file = log.disk.read(&path).await.map_err(|cause| failed(&cause))?;
+        log.disk.sync(&path).await.map_err(failed)?;
+        let file = log.disk.read(&path).await.map_err(failed)?;
         let (stream, frames) = (found.entry(order).or_default(), Frame::scan(&file));
         if part == UNSENT {
             stream.noted_unsent = Note::decode(&file);

@@ -213,8 +213,7 @@ fn a_count_that_could_be_neither_written_nor_sent_outlasts_more_crashes() {
 }
 
 #[test]
-#[should_panic(expected = "it does not start")]
-fn known_issue_an_agent_that_restarts_on_a_failing_disk_ships_from_memory() {
+fn an_agent_that_restarts_on_a_failing_disk_ships_from_memory() {
     run(1, |world| async move {
         let rig = Rig::new(world);
         let shipper = rig.boot(ROOMY).await;
@@ -223,9 +222,34 @@ fn known_issue_an_agent_that_restarts_on_a_failing_disk_ships_from_memory() {
         shipper.ship(batch(10..20)).await;
         wait_ms(2000).await;
         assert_eq!(rig.ingest().span_ids().len(), 20);
-        rig.try_boot(ROOMY).await.expect("it does not start").ship(batch(20..30)).await;
+        let shipper = rig.try_boot(ROOMY).await.expect("it does not start");
+        shipper.ship(batch(20..30)).await;
         wait_ms(2000).await;
         assert_eq!(rig.ingest().span_ids().len(), 30);
+    });
+}
+
+#[test]
+fn the_backlog_that_such_a_start_left_alone_is_shipped_and_counted_once_when_the_disk_works_again() {
+    run(1, |world| async move {
+        let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
+        let (shipper, tally) = boot(&rig, &folder).await;
+        rig.ingest().unable_to_commit = true;
+        tally.add(13);
+        shipper.ship(batch(0..10)).await;
+        rig.host.disk.set_failing(true);
+        let (shipper, _) = boot(&rig, &folder).await;
+        rig.ingest().unable_to_commit = false;
+        assert!(shipper.tally().is_none());
+        shipper.ship(batch(20..30)).await;
+        assert_eq!(shipper.finish().await.unseen[&"spool_write_errors".into()], 1);
+        rig.host.disk.set_failing(false);
+        boot(&rig, &folder).await.0.finish().await;
+        let ledger = rig.ingest().ledger();
+        let mut ids = rig.ingest().span_ids();
+        ids.sort_unstable();
+        assert!(ids.into_iter().eq((0..10).chain(20..30)));
+        assert!(ledger.adds_up() && ledger.in_flight == 0 && ledger.captured == 23, "{ledger:?}");
     });
 }
 
