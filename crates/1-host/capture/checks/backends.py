@@ -19,6 +19,7 @@ MONGODB, MEMCACHED, AMQP, NATS, DNS, FASTCGI, SMTP = 27017, 11211, 5672, 4222, 5
 SQL_SERVER, CASSANDRA, MQTT, THRIFT = 1433, 9042, 1883, range(9090, 9094)
 # How soon after a request the manual lets a close be in doubt.
 HALF_CLOSE_NS = 50_000_000
+WORK_PAUSE_NS_MAX = 250_000_000
 CLIENTS = Path(__file__).with_name("clients")
 PAGE = "<?php if (str_contains($_SERVER['REQUEST_URI'], 'broken')) oops(); echo str_repeat('CANARY', 30000);"
 
@@ -211,6 +212,11 @@ class Comparison:
             ends_ns = {it.get("end_ns") or it["start_ns"] for it in own}
             is_last = end_ns == answer_ns or (end_ns > answer_ns and end_ns in ends_ns)
             expect(is_last, True, f"the work that was acknowledged at {answer_ns} ends at {end_ns}")
+            # It does not go on across a pause.
+            busy_ns = answer_ns
+            for call in sorted((it for it in own if it["start_ns"] <= end_ns), key=lambda it: it["start_ns"]):
+                expect(call["start_ns"] - busy_ns <= WORK_PAUSE_NS_MAX, True, f"the pause before {call['start_ns']}")
+                busy_ns = max(busy_ns, call.get("end_ns") or call["start_ns"])
         return self.ends([span for span in answered if span.get("exchange") != "process"], answers("srcport"))
 
     def dns(self) -> str:
