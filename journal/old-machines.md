@@ -16,6 +16,7 @@ What failed:
 
 - **A loop with two ways in.** The compiler knew the first turn of the loop that copies a write, and jumped into its middle. 6.1 calls that a back-edge and refuses it; 7.3 does not. One volatile read prevents it.
 - **One program for both directions** took 6.1's verifier 819,627 steps of its million. That left no room for 5.15, which cannot be tried here, so there are two.
+- **A list of programs to attach** replaced "all of them", and lacked the one on `fork`. Only a new Ruby service showed it, by its sure links. A test now compares the list with what is built.
 - **Tests that share one set of maps,** as a guest needs to be quick, found an older bug at once. A Unix client with a name of its own passed for a server, if an earlier connection had had the same two addresses the other way round.
 
 ## A static agent

@@ -6,8 +6,15 @@ const SYSTEM_CALLS_VARIABLE: &str = "REQPATH_PROBE_SYSTEM_CALLS";
 /// A program's name, and its tracepoint's.
 pub(crate) type Hook = (&'static str, &'static str);
 
-const ALWAYS: [&str; 6] =
-    ["sys_enter", "sys_exit", "sched_process_exit", "inet_sock_set_state", "net_dev_queue", "neigh_event_send_done"];
+const ALWAYS: [&str; 7] = [
+    "sys_enter",
+    "sys_exit",
+    "sched_process_fork",
+    "sched_process_exit",
+    "inet_sock_set_state",
+    "net_dev_queue",
+    "neigh_event_send_done",
+];
 
 /// Where the probes see the reads and writes of sockets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,5 +49,23 @@ impl Transfers {
             Transfers::AtSockets => &[("heap_write", "sock_send_length"), ("heap_read", "sock_recv_length")],
             Transfers::AtSystemCalls => &[("heap_exit", "sys_exit")],
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use aya_obj::{Object, ProgramSection};
+
+    use super::Transfers;
+
+    #[test]
+    fn every_program_for_a_tracepoint_has_a_hook() {
+        let programs = Object::parse(crate::loader::OBJECT).unwrap().programs;
+        let built = programs.iter().filter(|(_, it)| matches!(it.section, ProgramSection::BtfTracePoint));
+        let ways = [Transfers::AtSockets, Transfers::AtSystemCalls].into_iter();
+        let hooked = ways.flat_map(|way| way.first_hooks().chain(way.heap_hooks().iter().copied()));
+        assert_eq!(BTreeSet::from_iter(built.map(|(name, _)| name.as_str())), hooked.map(|(name, _)| name).collect());
     }
 }

@@ -23,7 +23,7 @@ use crate::runtimes::Plan;
 use crate::runtimes::image::OpenFile;
 use crate::tls::TlsPlan;
 
-static OBJECT: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/probes.o"));
+pub(crate) static OBJECT: &[u8] = aya::include_bytes_aligned!(concat!(env!("OUT_DIR"), "/probes.o"));
 
 const KERNEL_TYPES: &str = "/sys/kernel/btf/vmlinux";
 const UPROBE_EVENTS: &str = "/sys/bus/event_source/devices/uprobe";
