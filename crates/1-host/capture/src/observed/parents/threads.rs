@@ -71,7 +71,9 @@ impl Threads {
                 self.threads.get(event.thread).and_then(|it| it.work).is_some_and(|it| it.unclaimed_since_ns.is_none());
             self.starters.remove(event.task);
             if !has_read {
-                self.starters.insert(event.task, (event.thread, event.time_ns));
+                // A helper's helper works for the same one.
+                let starter = self.starters.get(event.parent).copied().unwrap_or((event.thread, event.time_ns));
+                self.starters.insert(event.task, starter);
             }
         } else if matches!(act, Act::TakeRequests | Act::Respond) {
             // A pool has grown by it.
