@@ -89,12 +89,13 @@ def score(title: str, records: Path, since_ns: int) -> Counter[str]:
     rows = (json.dumps({"id": call, "parent": request}) + "\n" for call, request in truth.items())
     records.with_suffix(".truth.jsonl").write_text("".join(rows))
     counts: Counter[str] = Counter()
-    by_route: dict[str, list[bool]] = {}
+    by_route: dict[str, Counter[str]] = {}
     of_loop: Counter[str] = Counter()
     for call, request in truth.items():
         is_right, is_sure = linked[call]["parent"] == request, linked[call].get("confidence", 0) >= SURE
         counts.update({"right": is_right, "sure": is_sure, "surely wrong": is_sure and not is_right})
-        by_route.setdefault(linked[request]["method"], []).append(is_right)
+        of_route = by_route.setdefault(linked[request]["method"], Counter())
+        of_route.update({"calls": 1, "right": is_right, "observed": call in observed})
         # A span names its writer unless the probes saw the process's first thread write it, or saw nothing.
         if "thread" not in linked[call]:
             of_loop.update({"calls of the loop": 1, "right of the loop": is_right})
@@ -103,7 +104,9 @@ def score(title: str, records: Path, since_ns: int) -> Counter[str]:
     shares = ", ".join(f"{100 * count / len(truth):.2f}% {what}" for what, count in counts.items())
     is_flagged = "warning: only about" in warnings
     print(f"{title}: {len(truth)} calls, {shares}{', flagged' * is_flagged}", flush=True)
-    print("   ", *(f"{route} {100 * sum(it) / len(it):.1f}%" for route, it in sorted(by_route.items())), flush=True)
+    for what in ("right", "observed"):
+        each = (f"{route} {100 * it[what] / it['calls']:.1f}%" for route, it in sorted(by_route.items()))
+        print(f"    {what}:", *each, flush=True)
     return counts + of_loop + Counter(calls=len(truth), flagged=is_flagged)
 
 
@@ -114,6 +117,7 @@ def main() -> None:
     parser.add_argument("shapes", type=lambda text: text.split(","), help="of which each request draws one")
     parser.add_argument("--seconds", type=float, default=8)
     parser.add_argument("--warm-up", type=float, default=2, help="seconds with a few users, which are not scored")
+    parser.add_argument("--settle", type=float, default=0, help="seconds with all users, which are not scored either")
     parser.add_argument("--right", type=float, default=0, help="the percentage of links that must be right")
     parser.add_argument("--of-loop", action="store_true", help="count that among the calls that the first thread wrote")
     parser.add_argument("--cluster", action="store_true", help="link in a live cluster")
@@ -148,8 +152,8 @@ def main() -> None:
             break
         if RULE.search(run(REQPATH, "status")) if options.cluster else f'"{options.warm_until}"' in records.read_text():
             break
-    since_ns = time.time_ns()
-    served(lab.start_users(options.users, options.seconds, options.shapes))
+    since_ns = time.time_ns() + int(1e9 * options.settle)
+    served(lab.start_users(options.users, options.settle + options.seconds, options.shapes))
     status = run(REQPATH, "status") if options.cluster else ""
     summary = agent.stop()
     if options.against_packets:

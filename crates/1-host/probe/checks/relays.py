@@ -75,6 +75,10 @@ class Lab:
         self.relay.run("sysctl", "net.ipv4.tcp_max_tw_buckets=0")
 
     def start(self, runtime: str, shapes: list[str], callee_ms: float, *wrapper: Word) -> Process:
+        self.start_callees(shapes, callee_ms)
+        return self.start_relay(runtime, *wrapper)
+
+    def start_callees(self, shapes: list[str], callee_ms: float) -> None:
         self.callee.serve("callee", 9000, INSTALLED / "world", "callee", callee_ms)
         if "cache" in shapes:
             start_redis(self.callee)
@@ -82,6 +86,8 @@ class Lab:
             start_postgres(self.callee, "ssl=off")
         if "channel" in shapes:
             self.callee.serve("prices", 50051, "node", SERVICES / "prices.js", callee_ms)
+
+    def start_relay(self, runtime: str, *wrapper: Word) -> Process:
         settings = ("OTEL_SERVICE_NAME=relay", f"NODE_PATH={INSTALLED}/node_modules", "PYTHONDONTWRITEBYTECODE=1")
         return self.relay.serve("relay", 8000, *wrapper, "env", *settings, *COMMANDS[runtime], cwd=SERVICES)
 

@@ -99,6 +99,7 @@ public class Bookings {
 
     public static void main(String[] arguments) throws Exception {
         System.setProperty("http.maxConnections", "4000");
+        Churn.startIfAsked();
         var trips = new Trips(arguments[1], arguments[2]);
         switch (arguments[0]) {
             case "jdk" -> runJdk(trips);

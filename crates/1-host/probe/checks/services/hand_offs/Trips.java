@@ -56,6 +56,10 @@ class Trips {
         var reply = client == null
                 ? CompletableFuture.supplyAsync(() -> fetch(path, booking), workers)
                 : client.sendAsync(request(path, booking), HttpResponse.BodyHandlers.discarding()).thenApply(HttpResponse::statusCode);
+        if (Churn.latest != null) {
+            var step = Churn.wrap(reply::join);
+            reply = reply.thenApply(size -> step == null ? 0 : size);
+        }
         return reply.orTimeout(99, TimeUnit.SECONDS);
     }
 

@@ -44,6 +44,16 @@ TimeLimit = Struct.new(:app) do
   def call(env) = Timeout.timeout(99) { app.call(env) }
 end
 
+if ENV["CHURN"]
+  Thread.new do
+    loop do
+      50.times { Class.new(Trips).new(nil) && sleep(0.002) }
+      GC.compact
+      $stdout.write("churned\n")
+    end
+  end
+end
+
 use TimeLimit
 %w[chain loop wait fan joins latch].each do |shape|
   map("/#{shape}") { run ->(env) { Trips.new(env["HTTP_X_MARK"]).send(shape) && [200, { "Content-Length" => "2" }, ["ok"]] } }

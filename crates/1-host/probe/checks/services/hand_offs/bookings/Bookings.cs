@@ -1,5 +1,6 @@
 // Minimal APIs with one static client, in other idioms than those of Storefront. Only the log says whose a call is.
 using System.Diagnostics;
+using System.Runtime.Loader;
 
 var builder = WebApplication.CreateBuilder();
 builder.Logging.SetMinimumLevel(LogLevel.Warning);
@@ -53,6 +54,10 @@ routes.MapGet("/latch", async (Trips trips) =>
     }
     return await done.Task;
 });
+if (Environment.GetEnvironmentVariable("CHURN") != null)
+{
+    new Thread(Churn.Run).Start();
+}
 app.Run("http://*:8000");
 
 class Trips(IHttpContextAccessor served)
@@ -66,7 +71,7 @@ class Trips(IHttpContextAccessor served)
         var mark = $"mk{Random.Shared.NextInt64():x16}";
         Console.Out.Write($"call {request} {mark}\n");
         var call = new HttpRequestMessage(HttpMethod.Get, $"http://198.18.0.3:9000/{path}") { Headers = { { "X-Mark", mark } } };
-        using var reply = await Client.SendAsync(call, HttpCompletionOption.ResponseHeadersRead);
+        using var reply = await Churn.Wrap(Client.SendAsync(call, HttpCompletionOption.ResponseHeadersRead));
         return (await reply.Content.ReadAsByteArrayAsync()).Length;
     }
 
@@ -75,6 +80,28 @@ class Trips(IHttpContextAccessor served)
         for (var left = Random.Shared.Next(1, 41); left > 0; left--)
         {
             yield return await Fetch("items");
+        }
+    }
+}
+
+// With CHURN set, calls are awaited by copies of this assembly that are loaded and unloaded all the time.
+public static class Churn
+{
+    public static Func<Task<HttpResponseMessage>, Task<HttpResponseMessage>> Wrap = call => call;
+
+    public static async Task<HttpResponseMessage> Step(Task<HttpResponseMessage> call) => await call;
+
+    public static void Run()
+    {
+        while (true)
+        {
+            var context = new AssemblyLoadContext(null, isCollectible: true);
+            var copy = context.LoadFromAssemblyPath(typeof(Churn).Assembly.Location).GetType(nameof(Churn));
+            Wrap = copy.GetMethod(nameof(Step)).CreateDelegate<Func<Task<HttpResponseMessage>, Task<HttpResponseMessage>>>();
+            Thread.Sleep(100);
+            context.Unload();
+            GC.Collect(GC.MaxGeneration, GCCollectionMode.Forced, blocking: true, compacting: true);
+            Console.Out.Write("churned\n");
         }
     }
 }
