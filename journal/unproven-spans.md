@@ -73,6 +73,7 @@ The floor of the first fell from 60 to 35%. An unproven span keeps its trace com
 | A mark began with the one-way message, outside its request | It begins with the client's next message |
 | Calls that were taken back, as TLS turned out to overlap, left no mark | They get one, even if a later one has been given |
 | A request had just the size of an HTTP/2 control frame, and left no mark: 1 of 3,000 seeds | It gets one with no wait, if more than a control frame answers it and nothing else has been asked for a second |
+| A connection became unreadable after rare marks had taught a low rate: 1 of the next 3,000 | Its first marks with a wait are not held back by those, and count as first marks again |
 | A request left before its mark came | A mark stands for two seconds |
 
 Then 3,000 fresh seeds (6000000..6003000) passed. Sure requests in these short runs fell from 47 to 37% over the last mends.

@@ -172,3 +172,8 @@ fn no_request_is_sure_without_its_call() {
 fn nor_is_one_whose_call_has_just_the_size_of_a_control_frame() {
     judge(5_000_342..5_000_343);
 }
+
+#[test]
+fn nor_is_one_just_after_its_connection_has_become_unreadable() {
+    judge(7_002_931..7_002_932);
+}

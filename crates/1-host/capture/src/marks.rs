@@ -71,14 +71,16 @@ impl Exchange {
 #[derive(Default)]
 pub(crate) struct Marks {
     /// The first and the latest of a run of marks, by the server's endpoint among the rest.
-    made_ns: HashMap<(Instance, Kind, Endpoint, Name), [i64; 2]>,
+    made_ns: HashMap<(Instance, Kind, Endpoint, Name, bool), [i64; 2]>,
 }
 
 impl Marks {
     /// False if a like one is recent. One that turns out to be due before all others is for calls that those leave out.
     pub fn admit(&mut self, span: &Span) -> bool {
         let server = if span.kind == Kind::Server { span.local } else { span.peer };
-        let key = (span.instance, span.kind, server, span.method);
+        // One that stands for a single call must not hide that the whole connection has become unreadable.
+        let has_wait = span.is_blind_mark() && span.last_ns() > span.start_ns;
+        let key = (span.instance, span.kind, server, span.method, has_wait);
         let has_room = self.made_ns.len() < RECENT_MAX;
         let (at_ns, made_ns) = (span.last_ns(), self.made_ns.get(&key).copied());
         let is_due =

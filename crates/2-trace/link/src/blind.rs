@@ -52,8 +52,9 @@ struct Service {
     marks: VecDeque<Mark>,
     /// Fading.
     count: f32,
-    /// That have had a mark.
+    /// That have had a mark, since the first with a wait. Those are of a connection that cannot be read at all.
     periods: usize,
+    has_waits: bool,
     /// For each mark: by how many periods it came later than it could have, which is the wait for a call.
     waits: Share,
 }
@@ -128,6 +129,9 @@ impl Blind {
         }
         service.count += 1.0;
         service.periods += usize::from(service.marks.iter().all(|it| (end_ns - it.end_ns).abs() > PERIOD_NS / 2));
+        if mark.last_ns() > mark.start_ns && !std::mem::replace(&mut service.has_waits, true) {
+            service.periods = 1;
+        }
         service.marks.drain(..service.marks.len().saturating_sub(MARKS_MAX));
         service.marks.push_back(Mark { start_ns: clamp_time(mark.start_ns), end_ns, anchors: Some(Vec::new()) });
     }
