@@ -114,6 +114,8 @@ pub enum Runtime {
     Java,
     DotNet,
     Ruby,
+    /// An event's `task` is the running process, and `parent` the one that spawned it.
+    Erlang,
 }
 
 /// A thread of Tokio's reports a turn after so many polls, so that the agent knows what they cost.
@@ -243,11 +245,24 @@ pub struct Layout {
     pub python_thread_id: u64,
     pub is_tokio: u64,
     pub is_ruby: u64,
+    pub erlang: Schedulers,
     /// It has a [`Heap`].
     pub has_heap: u64,
     pub reports_wakeups: u64,
     /// While its events bear this image, only its connecting and closing is reported.
     pub muted_image: u64,
+}
+
+/// Offsets in Erlang's structures.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(C)]
+pub struct Schedulers {
+    /// Of the pointer to a scheduler's data, from its thread pointer.
+    pub scheduler: u64,
+    /// Of the pointer to the running process, in that.
+    pub process: u64,
+    /// Of its parent's id, in a process. Its own comes first.
+    pub parent: u64,
 }
 
 /// How to read the objects of a process, and where its threads keep them.

@@ -9,6 +9,7 @@
 mod abi;
 mod calls;
 mod dns;
+mod erlang;
 mod go;
 mod heap;
 mod java;

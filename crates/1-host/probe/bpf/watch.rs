@@ -8,7 +8,7 @@ use core::ptr::{null_mut, read_volatile};
 use crate::abi::Field::*;
 use crate::abi::{Action, Bucket, Event, Layout, Lost, Network};
 use crate::kernel::*;
-use crate::{go, heap, java, machine, map, node, program, python, ruby, tokio};
+use crate::{erlang, go, heap, java, machine, map, node, program, python, ruby, tokio};
 
 map!(NETWORKS: ARRAY<u32, Bucket>, Bucket::COUNT);
 map!(LAYOUTS: HASH<u32, Layout>, 4096);
@@ -194,6 +194,7 @@ impl Task {
             node::name_task(thread, event);
             tokio::name_task(thread, layout, event);
             ruby::name_task(self, layout, event);
+            erlang::name_task(self, layout, event);
             if layout.has_heap != 0
                 && let Some(heap) = heap::heap_of(thread.pid)
             {

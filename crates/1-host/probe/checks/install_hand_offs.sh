@@ -1,7 +1,7 @@
-# Installs three versions of Java, two of .NET and Puma, and builds the services that hand work between threads.
+# Installs three versions of Java, two of .NET, Puma and Erlang, and builds the services that hand work between threads.
 # Source it from the repository's root, after install.sh.
 # shellcheck shell=bash disable=SC2154
-for package in lib{jetty9,tomcat10-embed,jakarta-annotation-api,httpclient,okhttp,netty}-java; do
+for package in lib{jetty9,tomcat10-embed,jakarta-annotation-api,httpclient,okhttp,netty}-java erlang-{mochiweb,inets}; do
   dpkg -s "$package" &>/dev/null || need "$package" "$package"
 done
 need puma puma
@@ -19,6 +19,7 @@ build_hand_offs() (
   ln -s "$(command -v java)" java17
   for version in 21 25; do ln -s "$cache/conda-openjdk=$version/bin/java" java$version; done
   "$cache/conda-openjdk=21/bin/javac" -nowarn -source 17 -target 17 -d . "$services"/{others,hand_offs}/*.java
+  erlc "$services/hand_offs/bookings.erl"
   for version in 8 10; do
     mkdir dotnet$version && ln -s "$cache/conda-dotnet=$version/lib/dotnet/dotnet" dotnet$version/dotnet
     for name in storefront bookings; do

@@ -16,6 +16,8 @@ SERVICES = Path(__file__).resolve().with_name("services")
 INSTALLED = Path(os.environ["RELAYS"])
 OTHERS = INSTALLED / "others"
 GUNICORN = "-m gunicorn --bind :8000 --threads 512 --keep-alive 60 --timeout 90 --log-level error relay_threads:app"
+PUMA = "puma -q -e production -b tcp://0.0.0.0:8000 -t"
+BEAM = "+S 4:4 +sbwt none -noshell -s bookings main"
 COMMANDS: dict[str, list[Word]] = {
     "go-old": [INSTALLED / "relay-old"],
     "go": [INSTALLED / "relay"],
@@ -60,7 +62,9 @@ for name, threads, app in [
     ("puma-few", "8:64", "storefront"),
     ("bookings-puma", "16:128", "bookings"),
 ]:
-    COMMANDS[name] = [*"puma -q -e production -b tcp://0.0.0.0:8000 -t".split(), threads, f"hand_offs/{app}.ru"]
+    COMMANDS[name] = [*PUMA.split(), threads, f"hand_offs/{app}.ru"]
+for client in ("own", "httpc"):
+    COMMANDS[f"bookings-erlang-{client}"] = ["erl", "-pa", HAND_OFFS, *BEAM.split(), client]
 for version in ("8", "10"):
     dotnet = HAND_OFFS / f"dotnet{version}"
     COMMANDS[f"aspnet{version}"] = ["DOTNET_PROCESSOR_COUNT=4", dotnet / "dotnet", dotnet / "out/Storefront.dll"]

@@ -99,11 +99,11 @@ impl Jobs {
         }
     }
 
-    /// Tokio's connections write for any task, and Node's tasks are single callbacks.
+    /// Tokio's connections and Erlang's clients write for any task, and Node's tasks are single callbacks.
     fn caller(event: &Event, task: u64) -> Option<Caller> {
         match event.runtime {
             Runtime::Go | Runtime::Python if task != 0 => Some(Caller::Task(event.pid, task)),
-            Runtime::Go | Runtime::Tokio => None,
+            Runtime::Go | Runtime::Tokio | Runtime::Erlang => None,
             _ => Some(Caller::Thread(event.thread)),
         }
     }

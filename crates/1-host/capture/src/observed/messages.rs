@@ -99,7 +99,7 @@ pub(crate) struct Messages {
 
 /// Whether its runtime runs any request on any thread.
 fn shares_threads(event: &Event) -> bool {
-    matches!(event.runtime, Runtime::Go | Runtime::Tokio)
+    matches!(event.runtime, Runtime::Go | Runtime::Tokio | Runtime::Erlang)
 }
 
 pub(super) fn is_before(seq: u32, other: u32) -> bool {

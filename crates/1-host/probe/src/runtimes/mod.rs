@@ -3,6 +3,7 @@
 //! A further runtime is a file here with its line in `RUNTIMES`, and a file in `bpf/` with its programs.
 
 mod dotnet;
+mod erlang;
 pub(crate) mod go;
 pub(crate) mod image;
 mod java;
@@ -26,13 +27,14 @@ use crate::loader::Uprobe;
 /// Gives `None` for a program of another runtime.
 type Inspect = fn(&Process, Traits) -> Option<Result<Plan, Error>>;
 
-const RUNTIMES: [(Runtime, Inspect); 7] = [
+const RUNTIMES: [(Runtime, Inspect); 8] = [
     (Runtime::Java, java::inspect),
     (Runtime::DotNet, dotnet::inspect),
     (Runtime::Go, go::inspect),
     (Runtime::Python, python::inspect),
     (Runtime::Node, node::inspect),
     (Runtime::Ruby, ruby::inspect),
+    (Runtime::Erlang, erlang::inspect),
     (Runtime::Tokio, tokio::inspect),
 ];
 

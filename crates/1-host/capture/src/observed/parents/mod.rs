@@ -11,6 +11,7 @@ mod apartness;
 mod between;
 mod company;
 mod counts;
+mod erlang;
 mod hand_offs;
 mod last_read;
 mod ledger;
@@ -31,6 +32,7 @@ use reqpath_probe::{Action, Event, POLLS_PER_TURN, Runtime, Traits};
 use reqpath_records::{Chance, Instance, Kin, Rule, SECOND_NS, SpanId};
 
 use self::ancestry::Ancestry;
+use self::erlang::Erlang;
 use self::hand_offs::HandOffs;
 use self::last_read::LastRead;
 use self::ledger::{Claim, Ledger, Work};
@@ -103,6 +105,7 @@ fn rules(runtime: Runtime) -> Vec<Box<dyn Follow>> {
         Runtime::Unknown | Runtime::Node | Runtime::Ruby => vec![threads, last_read],
         Runtime::Go => vec![Box::new(Tasks::new(Rule::Goroutine))],
         Runtime::Java | Runtime::DotNet => vec![threads, Box::<HandOffs>::default(), last_read],
+        Runtime::Erlang => vec![Box::<Erlang>::default()],
         Runtime::Tokio => vec![Box::<Wakes>::default()],
         Runtime::Python => vec![threads, Box::new(Tasks::new(Rule::Context)), Box::<Ancestry>::default(), last_read],
     }
