@@ -135,6 +135,8 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Tagged messages and feature levels](tagged-messages.md)
 - [Outages that no clock measured](unmeasured-outages.md)
 - [Zones and copy sets](zones.md)
+- [Two sites, a witness, and long ways that lose packets](two-sites.md)
+- [Staying inside a limit of memory](memory-limit.md)
 - [Founding by an order, and trusting a disk](founding.md)
 - [Backing up a running cluster](backup.md)
 - [Upgrading one node at a time](rolling-upgrade.md)

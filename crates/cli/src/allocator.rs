@@ -1,30 +1,42 @@
-//! Tunes a node's allocator: for speed while traces are on time, and for room while it catches up.
+//! Tunes a node's allocator: for speed while memory is plentiful, and for room near its limit.
 
 use std::ffi::c_long;
+use std::time::Duration;
 
 use mimalloc::option_set;
 use mimalloc::sys::{mi_option_allow_thp, mi_option_purge_delay};
+use reqpath_platform::{LocalMachine, Machine};
+use tokio::time::sleep;
 
 /// A node frees and takes back gigabytes within seconds, and faulting them in again cost 4% of its cores.
 const FREED_MEMORY_KEPT_MS: c_long = 15_000;
-/// A backlog makes large buffers of ever new sizes. Kept for long, or on huge pages that one small block pins, they took
-/// more than the live heap, and more the longer it lasted.
-const KEPT_WHILE_CATCHING_UP_MS: c_long = 100;
+/// A backlog makes large buffers of ever new sizes. Kept for long, or on huge pages that one small block pins, they take
+/// more than the live heap. Giving them back at once took a tenth of the cores of nodes that were behind.
+const KEPT_WHILE_TIGHT_MS: c_long = 100;
+/// The heap about doubles when it is tuned for speed again.
+const PLENTIFUL_PERCENT: u64 = 25;
+const INTERVAL: Duration = Duration::from_millis(100);
 
-/// Gives the function to call whenever the node begins or ends catching up.
-pub fn tune() -> impl FnMut(bool) {
+pub async fn follow_memory() {
     let (huge_pages, were_forbidden) = (mimalloc::option_get(mi_option_allow_thp), huge_pages::are_forbidden());
-    let follow = move |is_catching_up| {
-        option_set(
-            mi_option_purge_delay,
-            if is_catching_up { KEPT_WHILE_CATCHING_UP_MS } else { FREED_MEMORY_KEPT_MS },
-        );
+    let tune = |is_tight| {
+        option_set(mi_option_purge_delay, if is_tight { KEPT_WHILE_TIGHT_MS } else { FREED_MEMORY_KEPT_MS });
         // With 1 it gives back parts of huge pages too.
-        option_set(mi_option_allow_thp, if is_catching_up { huge_pages.min(1) } else { huge_pages });
-        huge_pages::forbid(is_catching_up || were_forbidden);
+        option_set(mi_option_allow_thp, if is_tight { huge_pages.min(1) } else { huge_pages });
+        huge_pages::forbid(is_tight || were_forbidden);
     };
-    follow(false);
-    follow
+    loop {
+        tune(false);
+        while !LocalMachine.memory().is_tight() {
+            sleep(INTERVAL).await;
+        }
+        tune(true);
+        while LocalMachine.memory().is_over_percent(PLENTIFUL_PERCENT) {
+            // What was freed earlier would keep its long delay, and pages that other threads emptied wait for a look.
+            mimalloc::collect(LocalMachine.memory().is_tight());
+            sleep(10 * INTERVAL).await;
+        }
+    }
 }
 
 #[cfg(target_os = "linux")]

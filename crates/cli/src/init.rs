@@ -22,8 +22,11 @@ const PEER_PORT_OFFSET: u16 = NODES_MAX;
 pub struct Args {
     /// Each node's DNS name or IP address, with an optional HTTPS port (7700) and zone, as in trace-1:7700/eu-west-1a.
     /// Nodes reach each other 50 ports higher
-    #[arg(value_name = "HOSTS", required = true, value_delimiter = ',', value_parser = parse_host)]
+    #[arg(value_name = "HOSTS", required_unless_present = "witness", value_delimiter = ',', value_parser = parse_host)]
     hosts: Vec<(Address, Option<Name>)>,
+    /// A further host, in a third site, that only votes and holds no data. Either of two sites can then be lost
+    #[arg(long, value_name = "HOST", value_parser = Address::parse)]
+    witness: Option<Address>,
     /// Where the files go. If it holds a cluster already, new hosts are added to that
     #[arg(long, default_value = DEFAULT_DIR)]
     dir: PathBuf,
@@ -105,7 +108,8 @@ impl Address {
     }
 }
 
-pub fn run(args: Args) -> Result<()> {
+pub fn run(mut args: Args) -> Result<()> {
+    args.hosts.extend(args.witness.clone().map(|witness| (witness, None)));
     args.secrets.around(&args.dir, || write_files(&args))
 }
 
@@ -142,8 +146,9 @@ fn write_files(args: &Args) -> Result<()> {
     for (number, node) in (1..).zip(&nodes).filter(|(number, _)| !node_file(dir, *number, "toml").exists()) {
         let file = node_file(dir, number, "toml");
         let config = configure(number, node, &nodes[..authority.founders], args.data.as_deref());
-        Config { origin: authority.origin, ..config }.save(&file)?;
-        if known > 0 && number > 1 {
+        let witness = args.witness.as_ref() == Some(node);
+        Config { origin: authority.origin, witness, ..config }.save(&file)?;
+        if known > 0 && number > 1 && !witness {
             copy_blobs_table(&node_file(dir, number - 1, "toml"), &file)?;
         }
     }
@@ -161,7 +166,7 @@ fn write_files(args: &Args) -> Result<()> {
         }
     }
     let has_new_founders = args.only && set_founders(args, &nodes, authority.founders)?;
-    let has_new_witness = !args.only && add_witnesses(dir, &nodes[authority.founders..])?;
+    let lists_more_nodes = !args.only && list_later_nodes(dir, &nodes[authority.founders..])?;
     explain(dir, &nodes, known)?;
     if has_new_founders {
         print_line("\nThe `founders` have changed. Copy each of these hosts' node-N.toml to its machine.")?;
@@ -172,7 +177,7 @@ fn write_files(args: &Args) -> Result<()> {
     for number in rezoned {
         print_line(format!("node-{number}.toml has a new zone. Copy it to its machine, and restart that node."))?;
     }
-    if has_new_witness {
+    if lists_more_nodes {
         print_line(
             "\nnode-1.toml has changed too. Once the new nodes have started, copy it to its machine again: with the old\n\
              file, node 1 would trust a copy of its disk from before they joined. It needs no restart.",
@@ -183,7 +188,7 @@ fn write_files(args: &Args) -> Result<()> {
 
 /// Node 1's disk may go back to a time when it was alone, and only the later nodes can then tell it so. Says if its
 /// file changed.
-fn add_witnesses(dir: &Path, later: &[Address]) -> Result<bool> {
+fn list_later_nodes(dir: &Path, later: &[Address]) -> Result<bool> {
     edit(&node_file(dir, 1, "toml"), |config| {
         let founders = founders_in(config)?;
         for address in later.iter().map(|node| node.with_port_offset(PEER_PORT_OFFSET)) {

@@ -50,11 +50,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             std::process::exit(0);
         });
     }
+    tokio::spawn(crate::allocator::follow_memory());
     let founding = Founding::beside(&args.config);
     if args.for_restore {
         founding.withhold_order(&config);
     }
-    match reqpath_node::serve(config, founding, kubernetes.zip(args.kubernetes_node), crate::allocator::tune()).await? {
+    match reqpath_node::serve(config, founding, kubernetes.zip(args.kubernetes_node)).await? {
         Restart::Abandoned => tracing::warn!("an override has left this node out, so it starts again as a new one"),
         Restart::WithOtherFounders => tracing::info!("starting again, with the founders that its file has now"),
     }

@@ -79,6 +79,8 @@ fn write_nodes(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
     for node in &status.nodes {
         let role = if node.leader {
             "leader"
+        } else if node.witness {
+            "witness"
         } else if node.voter {
             "voter"
         } else {
@@ -100,7 +102,11 @@ fn write_nodes(out: &mut impl Write, status: &Status) -> std::io::Result<()> {
     let is_vital =
         |zone: &&str| 2 * voters().filter(|node| node.zone.as_deref() == Some(zone)).count() >= voters().count();
     for zone in BTreeSet::from_iter(voters().filter_map(|node| node.zone.as_deref()).filter(is_vital)) {
-        writeln!(out, "Losing zone {} would stop the cluster. Use three zones of equal size.", zone.escape_debug())?;
+        writeln!(
+            out,
+            "Losing zone {} would stop the cluster. Use three zones of equal size, or two and a witness.",
+            zone.escape_debug()
+        )?;
     }
     for node in status.nodes.iter().filter(|node| node.needs_upgrade) {
         writeln!(out, "Node {} runs a release that is too old for this cluster. Upgrade it.", node.id)?;

@@ -6,10 +6,14 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bytesize::ByteSize;
 use reqpath_blobs::BlobsConfig;
 use reqpath_catalog::Retention;
 use reqpath_records::Name;
 use serde::{Deserialize, Serialize};
+
+/// An idle node takes a good part of this, so less is more likely a missing unit.
+const MEMORY_MIN: ByteSize = ByteSize::mib(256);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +34,11 @@ pub struct Config {
     pub credentials: Option<PathBuf>,
     /// Nodes that can fail together, such as those in one rack or availability zone, give the same name.
     pub zone: Option<Name>,
+    /// The node only votes. It stores no spans and does no work on them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub witness: bool,
+    /// The most that the node may use, if that is less than its cgroup's limit or the machine's memory.
+    pub memory: Option<ByteSize>,
     pub retention: Option<Retention>,
     #[serde(default)]
     pub blobs: BlobsConfig,
@@ -49,6 +58,8 @@ impl Config {
             origin: None,
             credentials: None,
             zone: None,
+            witness: false,
+            memory: None,
             retention: None,
             blobs: BlobsConfig::default(),
         }
@@ -60,6 +71,7 @@ impl Config {
             let is_public = path.metadata()?.mode() & 0o004 != 0;
             ensure!(!is_public || config.blobs.s3.is_none(), "it holds S3 keys that any user can read; chmod o-r it");
             ensure!(!config.founders.is_empty(), "`founders` must name at least one node");
+            ensure!(config.memory.is_none_or(|it| it >= MEMORY_MIN), "`memory` must be at least {MEMORY_MIN}");
             let folder = path.parent().unwrap_or(Path::new(""));
             config.data = folder.join(config.data);
             config.credentials = config.credentials.map(|file| folder.join(file));

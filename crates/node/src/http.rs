@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use axum::Router;
@@ -19,14 +18,15 @@ use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
 use reqpath_kubernetes::Api;
 use reqpath_platform::{LocalDisk, LocalMachine, Platform, TcpNetwork};
-use reqpath_records::{FINAL_WITHIN_NS, SHIPMENT_BYTES_MAX, Shipment};
+use reqpath_records::{SHIPMENT_BYTES_MAX, Shipment};
 use tower::ServiceExt;
 
 use crate::backup::Transfers;
 use crate::kubernetes::{keep_naming_addresses, remember_zone};
 use crate::{Config, Founding, Node, operator};
 
-const BACKLOG_INTERVAL: Duration = Duration::from_millis(100);
+/// On every answer of a node that is cut off.
+const STALE_HEADER: &str = "reqpath-stale";
 
 struct Front {
     catalog: Catalog,
@@ -43,13 +43,9 @@ pub enum Restart {
 }
 
 /// Returns only with the reason why the node cannot go on.
-/// `kubernetes` has the name of the pod's machine. `on_backlog` is told whenever the cluster begins or ends catching up.
-pub async fn serve(
-    mut config: Config,
-    founding: Founding,
-    kubernetes: Option<(Api, String)>,
-    on_backlog: impl FnMut(bool),
-) -> Result<Restart> {
+/// `kubernetes` has the name of the pod's machine.
+pub async fn serve(mut config: Config, founding: Founding, kubernetes: Option<(Api, String)>) -> Result<Restart> {
+    config.memory.into_iter().for_each(|memory| LocalMachine::limit_memory(memory.as_u64()));
     config.origin = config.origin.or(founding.recorded_origin());
     let disk = LocalDisk::open(&config.data).with_context(|| format!("cannot open {}", config.data.display()))?;
     if let Some((api, machine)) = kubernetes.as_ref().filter(|_| config.zone.is_none()) {
@@ -79,25 +75,10 @@ pub async fn serve(
     tokio::select! {
         biased;
         never = server.serve(hash_keys.give_to(routes)) => match never {},
-        never = follow_backlog(catalog.clone(), on_backlog) => match never {},
         never = crate::name_files::run(&*disk, &config.data) => match never {},
         () = catalog.abandoned() => Ok(Restart::Abandoned),
         () = founding.await_other_founders(&catalog, &config) => Ok(Restart::WithOtherFounders),
         worked = work => worked.map(|never| match never {}),
-    }
-}
-
-async fn follow_backlog(catalog: Catalog, mut tell: impl FnMut(bool)) -> Infallible {
-    let mut was_catching_up = false;
-    loop {
-        tokio::time::sleep(BACKLOG_INTERVAL).await;
-        let is_catching_up = catalog.read(|state| {
-            let fronts_ns = state.backlogs(None).filter(|backlog| backlog.is_awaited).map(|backlog| backlog.front_ns);
-            fronts_ns.fold(state.roster.linked_ns(), i64::min) < state.now().time_ns - FINAL_WITHIN_NS
-        });
-        if std::mem::replace(&mut was_catching_up, is_catching_up) != is_catching_up {
-            tell(is_catching_up);
-        }
     }
 }
 
@@ -109,11 +90,15 @@ async fn work(
     front: &Front,
 ) -> Result<Infallible> {
     let (node, mut tasks) = Node::start_sharing_blobs(platform, catalog, config, &front.transfers).await?;
-    let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
-    let routes = reqpath_api::router(node.traces.clone(), node.health.clone()).route(Shipment::PATH, ingest);
-    tasks.spawn(
-        reqpath_api::oversee(node.traces.clone(), node.health.clone(), front.keys.clone()).map(|never| match never {}),
-    );
+    let mut routes = reqpath_api::router(node.traces.clone(), node.health.clone());
+    if config.witness {
+        routes = routes.route(Shipment::PATH, post(async || unavailable("this node is a witness, and takes no spans")));
+    } else {
+        let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
+        routes = routes.route(Shipment::PATH, ingest);
+        let oversight = reqpath_api::oversee(node.traces.clone(), node.health.clone(), front.keys.clone());
+        tasks.spawn(oversight.map(|never| match never {}));
+    }
     if let Some(api) = kubernetes {
         tasks.spawn(keep_naming_addresses(api, node.catalog.clone()).map(|never| match never {}));
     }
@@ -137,7 +122,10 @@ async fn ready(State(front): State<Arc<Front>>) -> Result<&'static str, (StatusC
 
 async fn once_started(State(front): State<Arc<Front>>, request: Request) -> Response {
     match front.started() {
-        Ok((_, routes)) => routes.clone().oneshot(request).await.into_response(),
+        Ok((_, routes)) => {
+            let staleness = front.catalog.staleness().map(|_| [(STALE_HEADER, "true")]);
+            (staleness, routes.clone().oneshot(request).await).into_response()
+        }
         Err((_, cause)) if request.uri().path().starts_with("/api/v1/") => Problem::unavailable(cause).into_response(),
         Err(waiting) => reqpath_api::ui().fallback(async || waiting).oneshot(request).await.into_response(),
     }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use reqpath_api::Health;
 use reqpath_blobs::Blobs;
-use reqpath_catalog::{Catalog, LEVEL, Profile, Store};
+use reqpath_catalog::{Catalog, Command, LEVEL, PULSE_INTERVAL, Profile, SettingsCommand, Store};
 use reqpath_consensus::Replica;
 use reqpath_ingest::Ingest;
 use reqpath_pipeline::Pipeline;
@@ -34,6 +34,7 @@ impl Node {
             founders: config.founders.clone(),
             origin: config.origin,
             zone: config.zone.map(|zone| zone.to_string()),
+            is_witness: config.witness,
         };
         Catalog::new(Replica::open(platform.clone(), config))
     }
@@ -56,7 +57,7 @@ impl Node {
         // A node that waits may lead meanwhile, and the others then depend on it.
         tokio::select! {
             biased;
-            () = catalog.agree_on_store(&mut profile, config.blobs.s3.as_ref()) => {}
+            admitted = await_admission(&catalog, config, &mut profile) => admitted?,
             () = catalog.clone().keep_control() => {}
             () = membership::keep_forgetting_departed_nodes(catalog.clone()) => {}
         }
@@ -85,7 +86,9 @@ impl Node {
         let (ingest, ingesting) =
             Ingest::new(platform.clone(), catalog.clone(), blobs.with_class(Class::Acknowledgement));
         tasks.spawn(owned(ingesting));
-        let traces = reqpath_query::start(platform.clone(), blobs.clone(), catalog.clone(), &mut tasks);
+        // A witness looks after no segments, so its jobs end here.
+        let upkeep = if config.witness { &mut JoinSet::new() } else { &mut tasks };
+        let traces = reqpath_query::start(platform.clone(), blobs.clone(), catalog.clone(), upkeep);
 
         let health = Arc::new(NodeHealth {
             catalog: catalog.clone(),
@@ -103,6 +106,7 @@ impl Node {
     /// Says why the node cannot serve.
     pub fn readiness(&self) -> Result<(), String> {
         self.catalog.readiness()?;
+        self.catalog.staleness().map_or(Ok(()), Err)?;
         if self.blobs.is_full() {
             return Err(
                 "the nodes' disks are full: add room, or lower the budget with `reqpath cluster retention`".into()
@@ -111,8 +115,29 @@ impl Node {
         if let Some(fault) = self.blobs.put_fault() {
             return Err(format!("this node can store nothing: {fault}"));
         }
+        let id = self.catalog.id();
+        let missed = self.catalog.read(|state| state.roster.parted_from(id, state.now()));
+        if let Some(node) = missed.first() {
+            return Err(format!("it cannot reach node {node}, so its answers would be partial"));
+        }
         if self.pipeline.has_joined() { Ok(()) } else { Err("the node is asking for work".into()) }
     }
+}
+
+/// A witness must be known as one before it serves, or it would be given copies and a seat.
+async fn await_admission(catalog: &Catalog, config: &Config, profile: &mut Profile) -> Result<()> {
+    if !config.witness {
+        catalog.agree_on_store(profile, config.blobs.s3.as_ref()).await;
+        return Ok(());
+    }
+    let id = catalog.id();
+    ensure!(catalog.has_fifth_level(), "a witness can join only after `reqpath cluster finish-upgrade`");
+    let has_copies = catalog.read(|state| state.blobs.bytes_by_node().get(&id).is_some_and(|&bytes| bytes > 0));
+    ensure!(!has_copies, "this node holds data, so it cannot be a witness. Remove it, and add it with an empty folder");
+    while catalog.propose(Command::Settings(SettingsCommand::Introduce(id, profile.clone()))).await.is_err() {
+        tokio::time::sleep(PULSE_INTERVAL).await;
+    }
+    Ok(())
 }
 
 /// To be called before the node asks for work, while only an earlier run can have put it on the roster.
@@ -127,6 +152,7 @@ fn profile(catalog: &Catalog, config: &Config) -> Profile {
         retention: config.retention.clone(),
         is_original,
         store,
+        is_witness: config.witness,
         ..Profile::default()
     }
 }

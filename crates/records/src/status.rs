@@ -109,6 +109,9 @@ pub struct NodeStatus {
     pub state: NodeState,
     pub leader: bool,
     pub voter: bool,
+    /// It only votes, and holds no data.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub witness: bool,
     /// How many hosts it links.
     pub hosts: u64,
     pub lag_ms: u64,

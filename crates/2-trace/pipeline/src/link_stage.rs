@@ -146,6 +146,7 @@ fn moment(lane: &Lane, others: &Others) -> Moment {
     let (catalog, is_express) = (&lane.context.catalog, lane.slice.is_some());
     let agreed_ns = if is_express { i64::MIN } else { catalog.read(|state| state.roster.linked_ns()) };
     let (slowest_ns, stuck_after) = (lane.assembled.lock().slowest_ns.max(agreed_ns), lane.stuck_after());
+    let is_short_of_memory = catalog.read(|state| state.memory_pressure() > reqpath_platform::Pressure::None);
     let (time_ns, flow) = (catalog.now_ns(), lane.flow.lock());
     Moment {
         instant: Instant::now(),
@@ -158,6 +159,7 @@ fn moment(lane: &Lane, others: &Others) -> Moment {
         gives_way: others.is_express_short && !is_express,
         is_overloaded: others.is_overloaded,
         is_fleet_cut_off: others.is_fleet_cut_off,
+        is_short_of_memory,
         reach_ns_max: others.reach_ns_max,
     }
 }

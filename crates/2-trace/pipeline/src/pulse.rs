@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use reqpath_blobs::BUCKET;
 use reqpath_catalog::{Command, Join, LEVEL, PULSE_INTERVAL, ProposeError, Pulse, Rejection, Standing};
-use reqpath_platform::NodeId;
+use reqpath_platform::{NodeId, Pressure, PressureGauge};
 use reqpath_records::SECOND_NS;
 use tokio::time::Instant;
 
@@ -40,6 +40,7 @@ impl Load {
 
 pub(crate) async fn run(context: Arc<Context>, current: CurrentStay, address: String, url: String) {
     let mut load = Load { since: Instant::now(), busy_times: context.busy_times(), percent: 0 };
+    let mut gauge = PressureGauge::default();
     loop {
         let (node, incarnation, stay) = (context.node, context.incarnation(), current.get());
         let mut cannot_reach = if stay.is_some() { context.exchange.cannot_reach() } else { probe(&context).await };
@@ -51,7 +52,8 @@ pub(crate) async fn run(context: Arc<Context>, current: CurrentStay, address: St
             applied_index: applied.index,
             applied_ns: applied.time_ns,
             cannot_reach,
-            work: stay.map(|stay| standing(&stay, load.measure(&context))),
+            work: stay
+                .map(|stay| standing(&stay, load.measure(&context), gauge.note(context.platform.machine.memory()))),
         };
         let outcome = context.catalog.propose(Command::Pulse(pulse)).await;
         // The controller must not take it for a node of the release that it ran before.
@@ -69,7 +71,7 @@ pub(crate) async fn run(context: Arc<Context>, current: CurrentStay, address: St
     }
 }
 
-fn standing(Stay { main, express }: &Stay, busy_percent: u8) -> Standing {
+fn standing(Stay { main, express }: &Stay, busy_percent: u8, memory: Pressure) -> Standing {
     let Assembled { view, horizon_ns, slowest_ns, .. } = *main.assembled.lock();
     let express = express.lock().as_ref().map(|lane| (lane.channel(), lane.flow.lock().pacing.clone()));
     let (exchange, is_filling) = (&main.context.exchange, main.context.exchange.is_filling());
@@ -85,6 +87,7 @@ fn standing(Stay { main, express }: &Stay, busy_percent: u8) -> Standing {
         view,
         busy_percent,
         is_filling,
+        memory,
         throttled,
         takes_until_ns,
         main: pacing,

@@ -48,7 +48,11 @@ impl Backend for Cluster {
     }
 
     fn table_at_hand<T>(&self, read: impl FnOnce(&SegmentTable) -> T) -> Option<T> {
-        self.0.catalog.readiness().ok().map(|()| self.0.catalog.read(|state| read(&state.segments)))
+        Some(self.0.catalog.read(|state| read(&state.segments)))
+    }
+
+    fn cut_off(&self) -> Option<String> {
+        self.0.catalog.staleness()
     }
 
     fn cluster(&self) -> u64 {

@@ -33,8 +33,9 @@ pub type ClusterTraces = Engine<Cluster>;
 
 /// Serves the other nodes' queries too. Compaction and retention run in `tasks`, and never end.
 pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut JoinSet<()>) -> Arc<ClusterTraces> {
+    let cache_bytes = platform.machine.memory().allot(CACHE_BYTES, 12);
     let node = Arc::new(Node {
-        reader: Reader::new(Arc::new(worker::BlobSource(blobs.clone(), platform.disk.clone())), CACHE_BYTES),
+        reader: Reader::new(Arc::new(worker::BlobSource(blobs.clone(), platform.disk.clone())), cache_bytes),
         task_slots: Semaphore::new(TASKS_MAX),
         sum_slots: Semaphore::new(platform.machine.cores().div_ceil(2)),
         look_up_budget: Budget::default(),

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
+use reqpath_platform::Memory;
 
 use crate::BlobId;
 
@@ -11,8 +12,8 @@ const BYTES_MAX: usize = 64 << 20;
 /// A node that is behind reads packs a minute late, and a small read from the disk costs a whole block.
 const BLOBS_MAX: usize = 8192;
 
-#[derive(Default)]
 pub(crate) struct Cache {
+    bytes_max: usize,
     blobs: BTreeMap<BlobId, Bytes>,
     /// The blobs that may be evicted, oldest first, with their sizes.
     queue: VecDeque<(BlobId, usize)>,
@@ -20,11 +21,20 @@ pub(crate) struct Cache {
 }
 
 impl Cache {
+    pub fn new(memory: Memory) -> Self {
+        Cache {
+            bytes_max: memory.allot(BYTES_MAX, 32),
+            blobs: BTreeMap::new(),
+            queue: VecDeque::new(),
+            queued_bytes: 0,
+        }
+    }
+
     pub fn add(&mut self, id: BlobId, data: Bytes) {
         self.queued_bytes += data.len();
         self.queue.push_back((id, data.len()));
         self.pin(id, data);
-        while (self.queued_bytes > BYTES_MAX || self.queue.len() > BLOBS_MAX)
+        while (self.queued_bytes > self.bytes_max || self.queue.len() > BLOBS_MAX)
             && let Some((oldest, bytes)) = self.queue.pop_front()
         {
             self.queued_bytes -= bytes;

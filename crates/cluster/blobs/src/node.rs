@@ -55,7 +55,8 @@ impl Node {
         let bucket = config.s3.as_ref().map(Bucket::open).transpose();
         let bucket = bucket.map_err(|cause| io::Error::other(format!("[blobs.s3]: {cause}")))?;
         let shelf = Shelf::open(platform.disk.clone(), config.reserve_bytes).await?;
-        let (cache, health, last_copy_budget, put_budgets, read_budgets, next_id, counters) = Default::default();
+        let cache = Cache::new(platform.machine.memory()).into();
+        let (health, last_copy_budget, put_budgets, read_budgets, next_id, counters) = Default::default();
         let (id, pulls) = (registry.node_id(), Semaphore::new(PULLS_AT_ONCE));
         Ok(Node {
             id,

@@ -23,6 +23,7 @@ use crate::{BLOB_BYTES_MAX, BUCKET, BlobError, BlobId, NewBlob, Peer};
 const PATIENCE: Duration = Duration::from_millis(200);
 /// Nobody waits for the last copy, and a fourth would only add to the load that delays it.
 const LAST_COPY_PATIENCE: Duration = Duration::from_secs(1);
+const ZONES_REVIEW_INTERVAL: Duration = Duration::from_millis(50);
 const GENERATION_WAIT: Duration = Duration::from_secs(5);
 /// A larger blob is pulled in pieces, so that it does not hold up the small ones on the same connection.
 const PUSH_BYTES_MAX: u64 = 16 << 20;
@@ -142,7 +143,12 @@ impl Node {
         let make_quorum = async {
             let zones_of = |copies: &[NodeId]| count_zones(peers.iter().filter(|peer| copies.contains(&peer.id)));
             while copies.len() < needed || zones_of(&copies) < zones_needed {
-                match hedge.next_success().await {
+                let answer = tokio::select! {
+                    biased;
+                    answer = hedge.next_success() => answer,
+                    () = self.await_fewer_zones(zones_needed), if copies.len() >= needed => break,
+                };
+                match answer {
                     Ok((holder, ())) => copies.push(holder),
                     Err(_) if copies.len() >= needed => break,
                     Err(failures) => return Err(refusal(failures, peers.len().saturating_sub(needed))),
@@ -171,6 +177,16 @@ impl Node {
             self.cache.lock().remove(file.id);
         }
         last_copies
+    }
+
+    /// When one of two sites is lost, the puts that are under way must not wait out their calls to it.
+    async fn await_fewer_zones(&self, zones: usize) {
+        loop {
+            tokio::time::sleep(ZONES_REVIEW_INTERVAL).await;
+            if count_zones(self.registry.peers().iter().filter(|peer| peer.takes_copies())) < zones {
+                return;
+            }
+        }
     }
 
     /// A restored blob never is, since nobody would look for it here.

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use reqpath_blobs::{AdmitError, BlobCommand, NewBlob};
-use reqpath_platform::NodeId;
+use reqpath_platform::{NodeId, Pressure};
 use reqpath_records::{Name, Seat, StreamId, StreamReport};
 use reqpath_segments::{SegmentCommand, SegmentSummary};
 use serde::{Deserialize, Serialize};
@@ -128,6 +128,8 @@ pub struct Standing {
     /// Its deliveries queue on most of its links.
     #[serde(default)]
     pub is_filling: bool,
+    #[serde(default)]
+    pub memory: Pressure,
     /// The hosts whose agents should keep their batches for now.
     pub throttled: Vec<Name>,
     /// The credit of all its agents: they should keep the batches that were cut after this.

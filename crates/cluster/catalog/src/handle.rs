@@ -17,6 +17,8 @@ const CONTROL_INTERVAL: Duration = Duration::from_millis(50);
 const LEAP_SETTLES_IN: Duration = Duration::from_millis(2500);
 /// The status must be answered within 4 s.
 const LEAPS_SETTLE_IN: Duration = Duration::from_secs(3);
+/// Pulses add entries all the time, and an election is over by then.
+const STALE_AFTER_NS: i64 = 3 * SECOND_NS;
 /// Linking this far behind is close to making traces late.
 const BEHIND_NS: i64 = 2 * SECOND_NS;
 
@@ -44,6 +46,13 @@ impl Catalog {
 
     pub async fn propose(&self, command: Command) -> Result<Reply, ProposeError> {
         Ok(self.replica.propose(command).await??)
+    }
+
+    /// Says why this node's copy is out of date. Its own requests can go through while no entry reaches it.
+    pub fn staleness(&self) -> Option<String> {
+        let age_ns = self.now_ns() - self.applied().borrow().time_ns;
+        let cause = || self.readiness().err().unwrap_or("the catalog's changes do not reach it".into());
+        (age_ns > STALE_AFTER_NS).then(cause)
     }
 
     /// Joining lifts a node's bar, and a leader of the earlier release would seat it at once. So a new bar goes with it.
@@ -122,8 +131,14 @@ impl Registry for Catalog {
     }
 
     fn peers(&self) -> Vec<Peer> {
-        let members = self.members();
-        self.read(|state| state.peers(&members))
+        let (members, own) = (self.members(), self.id());
+        self.read(|state| {
+            let (mut peers, missed) = (state.peers(&members), state.roster.parted_from(own, state.now));
+            // Otherwise each blob would wait for its copy in a site that is up, and out of this node's reach.
+            let is_parted = |id| missed.contains(&id) || state.roster.parted_from(id, state.now).contains(&own);
+            peers.iter_mut().for_each(|peer| peer.up &= !is_parted(peer.id));
+            peers
+        })
     }
 
     fn is_restored(&self) -> bool {

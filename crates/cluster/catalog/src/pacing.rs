@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use reqpath_platform::Pressure;
 use reqpath_records::{Name, SECOND_NS, Seat};
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +130,11 @@ impl State {
         let keeping_up = |slice| self.pacings(Some(slice)).filter(|(_, it)| it.delay_ns <= EXPRESS_DELAY_NS_MAX);
         let has_skipped = self.skips_ns.iter().any(|skip| self.now.time_ns < skip.end + AFTER_SKIP_NS);
         self.slice().is_some_and(|slice| has_skipped || keeping_up(slice).count() < self.roster.seated().count())
+    }
+
+    /// That of the seat which is worst off, since every seat's spans pass through it.
+    pub fn memory_pressure(&self) -> Pressure {
+        self.roster.seated().map(|(_, seated)| seated.standing.memory).max().unwrap_or_default()
     }
 
     /// How far the middle one of the fleet's hosts is linked, roughly.

@@ -14,6 +14,8 @@ pub const PULSE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Long enough to ride out a busy scheduler, short enough to leave a trace most of its 10 s.
 const SILENT_AFTER_NS: i64 = 1500 * MILLISECOND_NS;
+/// A worker that has died loses its seat before then.
+const PARTED_AFTER_NS: i64 = SILENT_AFTER_NS + 500 * MILLISECOND_NS;
 
 /// Cluster time, and uptime: a clock that stands still while the catalog is down, so that an outage of the catalog
 /// makes nobody look silent.
@@ -140,6 +142,15 @@ impl Roster {
 
     pub fn knows(&self, node: NodeId, incarnation: u64) -> bool {
         self.nodes.get(&node).is_some_and(|node| node.incarnation == incarnation)
+    }
+
+    /// The workers that a node has long been unable to reach, and for which it is kept from work.
+    pub fn parted_from(&self, id: NodeId, now: Moment) -> Vec<NodeId> {
+        let works = |node: &NodeId| self.workers().any(|(_, worker)| worker.node == *node);
+        let has_lasted =
+            |node: &&Node| node.complaining_since_ns.is_some_and(|ns| now.uptime_ns - ns > PARTED_AFTER_NS);
+        let node = self.nodes.get(&id).filter(has_lasted).filter(|_| !works(&id));
+        node.iter().flat_map(|node| &node.cannot_reach).copied().filter(works).collect()
     }
 
     pub(crate) fn is_alive(&self, node: NodeId, now: Moment) -> bool {

@@ -46,6 +46,9 @@ pub struct Profile {
     /// Its disk has no room for blobs.
     #[serde(default)]
     pub is_full: bool,
+    /// From level 5. It gets no seat and no copies.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_witness: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,6 +102,19 @@ impl Settings {
         self.profile(node)?.zone
     }
 
+    pub fn is_witness(&self, node: NodeId) -> bool {
+        self.profile(node).is_some_and(|profile| profile.is_witness)
+    }
+
+    /// The members that hold data.
+    pub(crate) fn holders<'a>(&'a self, members: &'a [Member]) -> impl Iterator<Item = &'a Member> + Clone {
+        members.iter().filter(|member| !self.is_witness(member.id))
+    }
+
+    fn copies(&self, members: &[Member]) -> usize {
+        copies_among(self.holders(members).count())
+    }
+
     pub fn unmonitored(&self) -> Vec<IpNet> {
         self.unmonitored.iter().copied().collect()
     }
@@ -126,7 +142,7 @@ impl Settings {
                 self.unmonitored.extend(add.iter().map(IpNet::trunc));
             }
         }
-        let disks = Disks::new(self.profiles.values().map(|profile| profile.capacity_bytes));
+        let disks = Disks::new(self.profiles.values().filter(|it| !it.is_witness).map(|it| it.capacity_bytes));
         if let Some(disks) = disks.filter(|_| self.has_second_level()) {
             // Level 1 pooled unequal disks, and what it let in stays.
             let inherited_bytes = if was_granting { 0 } else { trace_bytes.min(disks.pooled() / 2) };
@@ -167,14 +183,14 @@ impl State {
     pub fn budget_too_small_without(&self, node: NodeId, members: &[Member]) -> Option<u64> {
         let rest = Vec::from_iter(members.iter().filter(|member| member.id != node).cloned());
         let allowed = |members: &[Member]| self.kept(members).bytes.min(self.granted_room(members).drainable_bytes);
-        let of_one_copy = |members: &[Member]| allowed(members) / copies_among(members.len()) as u64;
+        let of_one_copy = |members: &[Member]| allowed(members) / self.settings.copies(members) as u64;
         (of_one_copy(&rest) < of_one_copy(members).min(self.segments.totals().bytes)).then(|| allowed(&rest))
     }
 
     /// The budget, divided by as many copies as the traces really have.
     pub fn budget_of_one_copy(&self, members: &[Member]) -> u64 {
         let (budget, bytes) = (self.kept(members).bytes, self.segments.totals().bytes);
-        let held_bytes = self.blobs.bytes_held(bytes, copies_among(members.len()));
+        let held_bytes = self.blobs.bytes_held(bytes, self.settings.copies(members));
         (u128::from(budget) * u128::from(bytes)).checked_div(held_bytes.into()).map_or(budget, |bytes| bytes as u64)
     }
 
@@ -184,7 +200,7 @@ impl State {
 
     /// A node that is down still counts, so that an outage deletes nothing.
     fn room(&self, members: &[Member], granted_bytes: u64) -> Room {
-        let disks = Disks::new(members.iter().map(|member| self.settings.profile(member.id)?.capacity_bytes));
+        let disks = Disks::new(self.settings.holders(members).map(|it| self.settings.profile(it.id)?.capacity_bytes));
         disks.filter(|_| !self.blobs.has_blobs_in_bucket()).map_or(Room::UNLIMITED, |disks| {
             let offered_bytes = if self.settings.has_second_level() { disks.placeable() } else { disks.pooled() };
             disks.room(granted_bytes.max(offered_bytes / 2))

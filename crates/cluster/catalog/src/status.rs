@@ -230,11 +230,11 @@ impl State {
     }
 
     fn node_status(&self, member: &Member, leader: Option<NodeId>, blob_bytes: &BTreeMap<NodeId, u64>) -> NodeStatus {
-        let node = self.roster.nodes().get(&member.id);
+        let (node, witness) = (self.roster.nodes().get(&member.id), self.settings.is_witness(member.id));
         let seated = self.roster.seated().find(|(_, seated)| seated.worker.node == member.id);
         let state = match node.filter(|_| self.roster.is_alive(member.id, self.now)) {
             None => NodeState::Down,
-            Some(_) if seated.is_some() => NodeState::Working,
+            Some(_) if seated.is_some() || witness => NodeState::Working,
             Some(node) if node.draining => NodeState::Draining,
             // It takes shipments, keeps copies and answers, and a rolling restart waits for this state.
             Some(_) if self.of_idle_release().contains(&member.id) => NodeState::Working,
@@ -249,6 +249,7 @@ impl State {
             state,
             leader: leader == Some(member.id),
             voter: member.voter,
+            witness,
             hosts: 0,
             lag_ms: seated.map_or(0, |(_, Seated { standing, .. })| {
                 age_ms(self.now.time_ns, standing.linked_ns).max(age_ms(standing.main.delay_ns, 0))
@@ -257,7 +258,7 @@ impl State {
         }
     }
 
-    /// Members that have not yet sent a pulse count as down, but for a restore, in which none sends any.
+    /// Witnesses are left out. Members that have not yet sent a pulse count as down, but for a restore, in which none sends any.
     pub(crate) fn peers(&self, members: &[Member]) -> Vec<Peer> {
         let peer = |member: &Member| Peer {
             id: member.id,
@@ -266,6 +267,6 @@ impl State {
             up: self.roster.is_alive(member.id, self.now) || self.restoring.is_some(),
             draining: self.roster.nodes().get(&member.id).is_some_and(|node| node.draining),
         };
-        members.iter().map(peer).collect()
+        self.settings.holders(members).map(peer).collect()
     }
 }

@@ -40,7 +40,7 @@ impl State {
     /// does not gets no work.
     pub fn awaited_by_store(&self, members: &[Member]) -> Vec<NodeId> {
         let lacks_store = |&id: &NodeId| self.settings.profile(id).is_none_or(|it| it.store.is_none());
-        let lacking = members.iter().map(|member| member.id).filter(lacks_store);
+        let lacking = self.settings.holders(members).map(|member| member.id).filter(lacks_store);
         if self.blobs.has_blobs_in_bucket() { Vec::new() } else { lacking.collect() }
     }
 

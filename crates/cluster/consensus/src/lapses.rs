@@ -76,7 +76,9 @@ impl Node {
         if answers.len() < voters / 2 {
             return Some(Probe::Lapse);
         }
-        let able = answers.iter().filter(|(_, peer)| peer.is_fit && peer.reach.answered_promptly > voters / 2);
+        let able = answers
+            .iter()
+            .filter(|(_, peer)| peer.is_fit && !peer.is_witness && peer.reach.answered_promptly > voters / 2);
         Some(Probe::Majority(able.max_by_key(|(_, peer)| peer.last_index).map(|&(id, _)| id)))
     }
 }

@@ -147,6 +147,8 @@ pub(crate) struct Standing {
     /// Its [`State::LEVEL`](crate::State::LEVEL). Zero from a release that does not tell it.
     #[serde(default)]
     pub level: u32,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_witness: bool,
 }
 
 /// How well a node could serve as the leader, going by its last survey.

@@ -32,6 +32,8 @@ pub struct Config {
     pub founders: Vec<String>,
     /// Voters are spread over zones. A node that names none is taken to fail alone.
     pub zone: Option<String>,
+    /// It votes, but passes the lead on as soon as it can.
+    pub is_witness: bool,
     /// Drawn with the configuration. It becomes the upper half of the number of any cluster that is founded from that.
     pub origin: Option<u32>,
 }

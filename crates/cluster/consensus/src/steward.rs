@@ -109,9 +109,9 @@ impl Steward {
         survey: &Survey,
     ) -> Option<NodeId> {
         let fit_voters = claims.iter().filter(|(claim, _)| *claim == Claim::FitVoter);
-        let best = fit_voters.filter_map(|(_, id)| Some((survey.of(*id)?.reach, *id)));
+        let best = fit_voters.filter_map(|(_, id)| Some((survey.of(*id).filter(|it| !it.is_witness)?.reach, *id)));
         let best = best.max_by_key(|&(reach, id)| (reach.answered, reach.answered_promptly, id));
-        let is_unfit = self.unfit_since.contains_key(&session.identity.id);
+        let is_unfit = self.unfit_since.contains_key(&session.identity.id) || node.config.is_witness;
         // Under load answers are late here and there, whereas a broken path stays the same one.
         let missed = claims.iter().map(|&(_, id)| id).filter(|id| !survey.round_trips.contains_key(id));
         self.missed = missed.filter(|id| self.outdone_since.is_none() || self.missed.contains(id)).collect();

@@ -181,6 +181,7 @@ impl Node {
             reached_leader: self.reached_leader(),
             overrides: self.overrides(),
             level: self.level,
+            is_witness: self.config.is_witness,
         }
     }
 

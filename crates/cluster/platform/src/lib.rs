@@ -9,6 +9,7 @@ mod disk;
 pub mod duration;
 pub mod hedge;
 mod local;
+mod memory;
 mod network;
 #[cfg(feature = "simulation")]
 pub mod simulation;
@@ -24,6 +25,7 @@ pub use local::{
     LocalDisk, LocalMachine, PeerTls, Place, Places, TRAFFIC, TcpNetwork, is_dialled_by_node, is_reading_thread,
     listen, note_path, reading_threads,
 };
+pub use memory::{Memory, Pressure, PressureGauge};
 pub use network::{Class, Handler, MESSAGE_BYTES_MAX, NetError, Network, Service};
 pub use task::{owned, spawn};
 
@@ -70,6 +72,11 @@ pub trait Machine: Send + Sync + 'static {
 
     /// How many cores the work may use. A simulation has one, and with one no work may leave the calling thread.
     fn cores(&self) -> usize;
+
+    /// As of a moment ago.
+    fn memory(&self) -> Memory {
+        Memory::UNLIMITED
+    }
 
     /// How long the calling thread has computed, which leaves out its waits for a core.
     fn thread_time(&self) -> std::time::Duration {

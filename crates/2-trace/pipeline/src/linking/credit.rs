@@ -17,6 +17,8 @@ pub(crate) const WINDOW_NS: i64 = 2 * SECOND_NS;
 pub(crate) const REACH_NS: i64 = 60 * SECOND_NS;
 /// What late batches may add to the spans in memory, in seconds of the seat's traffic and at least.
 const LATE_CREDIT: (f32, u64) = (1.5, 100);
+/// The same while some node is short of memory. All batches then count as late.
+const SHORT_CREDIT: (f32, u64) = (0.25, 100);
 /// Past this, timely batches keep in step too: most of the seat's traces must be waiting for some slow host.
 const TIMELY_CREDIT: (f32, u64) = (10.0, 50_000);
 /// Spans that have not left by then wait for later batches, as those of a long request do.
@@ -42,7 +44,7 @@ impl Credit {
         let spans = |(seconds, least): (f32, u64)| least.max((seconds * spans_per_s) as u64);
         let has_paused = self.paused_since.is_some_and(|since| now.instant - since > PAUSE_MAX);
         self.standing = if has_paused { held } else { self.standing.min(held) };
-        let is_spent = held - self.standing > spans(LATE_CREDIT);
+        let is_spent = held - self.standing > spans(if now.is_short_of_memory { SHORT_CREDIT } else { LATE_CREDIT });
         self.paused_since = is_spent.then(|| self.paused_since.unwrap_or(now.instant));
         Grant { now, fronts_ns, admits_late: !is_spent, is_crowded: held > spans(TIMELY_CREDIT) }
     }
@@ -56,7 +58,7 @@ impl Grant {
 
     pub fn admits(&self, batch @ &Stored { cut_ns, .. }: &Stored) -> bool {
         let is_in_step = || cut_ns - WINDOW_NS < self.now.slowest_ns && !self.has_front_before(cut_ns - WINDOW_NS);
-        match cut_ns < self.now.time_ns - FINAL_WITHIN_NS {
+        match cut_ns < self.now.time_ns - FINAL_WITHIN_NS || self.now.is_short_of_memory {
             _ if self.now.gives_way || batch.reach_ns() > self.now.reach_ns_max => false,
             true => self.admits_late && is_in_step(),
             false => !self.is_crowded || is_in_step(),

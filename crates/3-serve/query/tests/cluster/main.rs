@@ -255,7 +255,7 @@ fn no_search_or_sum_fails_or_takes_two_seconds_when_a_node_is_lost() {
 }
 
 #[test]
-fn a_node_that_is_cut_off_gives_no_stale_answer_and_soon_none() {
+fn a_node_that_is_cut_off_gives_its_final_traces_and_denies_none() {
     run(21, |world| async move {
         let mut cluster = Cluster::start(world, Retention::default()).await;
         let earlier = seal_many(&mut cluster, 1).await.remove(0);
@@ -270,7 +270,11 @@ fn a_node_that_is_cut_off_gives_no_stale_answer_and_soon_none() {
         assert!(answer == final_trace || is_refused(answer));
         assert!(is_refused(look_up(&cluster, TraceId(earlier.id.0 + 1)).await));
         sleep(3 * SECOND).await;
-        assert!(is_refused(look_up(&cluster, earlier.id).await));
+        assert_eq!(look_up(&cluster, earlier.id).await, final_trace);
+        assert!(is_refused(look_up(&cluster, TraceId(earlier.id.0 + 1)).await));
+        let search = Search { filter: Filter::default(), limit: 2_000, after: None };
+        let found = cluster.on(0, |node| async move { node.traces.search(&search).await }).await.unwrap().unwrap();
+        assert!(found.traces.iter().any(|it| it.id == earlier.id) && found.partial.unwrap().cause.contains("stale"));
     });
 }
 

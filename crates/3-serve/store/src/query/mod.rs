@@ -70,6 +70,11 @@ pub trait Backend: Send + Sync + 'static {
         None
     }
 
+    /// Why the table cannot catch up, if that is known without trying.
+    fn cut_off(&self) -> Option<String> {
+        None
+    }
+
     /// Tells this store from every other, so that it takes no other's cursor for its own.
     fn cluster(&self) -> u64 {
         0
@@ -129,7 +134,8 @@ impl<B: Backend> Engine<B> {
         let unread = &first.0.unread;
         let replaced =
             |table: &SegmentTable| unread.iter().any(|gone| table.starting_at(gone.first_sequence) != Some(*gone));
-        if !unread.is_empty() && self.backend.table(replaced).await == Ok(true) { attempt().await } else { Ok(first) }
+        let may_help = !unread.is_empty() && self.backend.cut_off().is_none();
+        if may_help && self.backend.table(replaced).await == Ok(true) { attempt().await } else { Ok(first) }
     }
 
     async fn gather(&self, work: Work) -> Result<Outcome, QueryError> {
@@ -153,11 +159,22 @@ impl<B: Backend> Engine<B> {
         self.gather(task.0).await
     }
 
+    /// A node that is cut off still has final traces to give, and says what it may lack.
+    async fn select_what_is_known(&self, task: &Task) -> Result<(Vec<Run>, Option<Partial>), QueryError> {
+        if let Some(cause) = self.backend.cut_off()
+            && let Some(runs) = self.backend.table_at_hand(|table| task.select(table))
+        {
+            let cause = format!("this node may be stale, as {cause}");
+            return Ok((runs, Some(Partial { segments_unread: 0, cause })));
+        }
+        Ok((self.backend.table(|table| task.select(table)).await?, None))
+    }
+
     /// Reads ever more segments, newest first, until the older ones cannot add to the answer.
-    async fn search_in_rounds(&self, search: &Search) -> Result<(Outcome, ()), QueryError> {
+    async fn search_in_rounds(&self, search: &Search) -> Result<(Outcome, Option<Partial>), QueryError> {
         let (limit, after, mut filter) = (search.limit, search.after, search.filter.clone());
         let task = |filter: &Filter| Task::for_search(filter, limit, after);
-        let mut runs = self.backend.table(|table| task(&filter).select(table)).await?;
+        let (mut runs, staleness) = self.select_what_is_known(&task(&filter)).await?;
         let mut segments = self.locate(&task(&filter), filter.plan().keys(), &mut runs).await;
         // Long requests make later segments overlap the range's end, but most traces there are in the first that do.
         let end_ns = after.map_or(i64::MAX, |after| after.start_ns).min(filter.start_ns().max);
@@ -183,7 +200,7 @@ impl<B: Backend> Engine<B> {
             runs.retain(|run| run.coverage.start_ns.overlaps(filter.start_ns()));
         }
         outcome.give_up(segments, &runs);
-        Ok((outcome, ()))
+        Ok((outcome, staleness))
     }
 }
 
@@ -271,9 +288,9 @@ impl<B: Backend> Traces for Engine<B> {
 
     async fn search(&self, search: &Search) -> Result<SearchAnswer, QueryError> {
         check_limit("the limit", search.limit, SEARCH_LIMIT_MAX)?;
-        let (outcome, ()) = self.insist(|| self.search_in_rounds(search)).await?;
+        let (outcome, staleness) = self.insist(|| self.search_in_rounds(search)).await?;
         let next = outcome.summaries.get(search.limit - 1).map(TraceSummary::cursor);
-        Ok(SearchAnswer { partial: outcome.partial(), traces: outcome.summaries, next })
+        Ok(SearchAnswer { partial: staleness.or(outcome.partial()), traces: outcome.summaries, next })
     }
 
     async fn sample(&self, filter: &Filter, limit: usize) -> Result<Sample, QueryError> {

@@ -34,7 +34,7 @@ impl State {
         let mut weights = BTreeMap::<u32, (u32, u32)>::new();
         for (&id, node) in live() {
             let (cores, seats) = weights.entry(self.level_of(id)).or_default();
-            *cores += if node.draining { 0 } else { node.cores };
+            *cores += if node.draining || self.settings.is_witness(id) { 0 } else { node.cores };
             *seats += u32::from(self.roster.seat_of(id, node.incarnation).is_some());
         }
         let working = weights.into_iter().max_by_key(|&(_, weight)| weight).map(|(level, _)| level);

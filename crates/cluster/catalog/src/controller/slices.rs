@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use reqpath_platform::Pressure;
 use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS};
 
 use crate::{Backlog, Cause, Pacing, Slice, SliceOrder, State};
@@ -39,9 +40,13 @@ const SKIP_NS: (i64, i64) = (2 * SECOND_NS, 6250 * MILLISECOND_NS);
 const SKIP_AHEAD_NS_MAX: i64 = 4 * SECOND_NS;
 /// An express lane that has stood still for this long is begun afresh, however little it has done.
 const STALLED_NS_MAX: i64 = 6 * SECOND_NS;
+/// A second lane holds as much memory as the first. Once that has been too much, the main lane is alone for this long.
+const ONE_LANE_NS: i64 = 15 * SECOND_NS;
 
 #[derive(Default)]
 pub(super) struct Slices {
+    /// In uptime.
+    one_lane_until_ns: i64,
     /// The open slice, whether the main lane is behind, and the uptime since which both have been so.
     seen: Option<(Option<Slice>, bool, i64)>,
     /// How far the main lane was behind then.
@@ -55,6 +60,12 @@ pub(super) struct Slices {
 impl Slices {
     /// A slice has no use for the present of an agent that began to ship it ahead later, so it goes by the last of those.
     pub fn order(&mut self, state: &State) -> Option<SliceOrder> {
+        if state.memory_pressure() == Pressure::Critical {
+            *self = Slices { one_lane_until_ns: state.now.uptime_ns + ONE_LANE_NS, ..Slices::default() };
+        }
+        if state.now.uptime_ns < self.one_lane_until_ns {
+            return state.slice().map(|_| SliceOrder::Close);
+        }
         let sum = |(hosts, active, ns), (_, it): (_, &Pacing)| {
             (hosts + it.stranded.0, active + it.active, it.stranded.1.max(ns))
         };

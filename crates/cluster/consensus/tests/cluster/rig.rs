@@ -126,6 +126,7 @@ impl Rig {
     pub fn start(&mut self, node: usize) {
         let (process, platform) = self.hosts[node].boot();
         let config = Config {
+            is_witness: false,
             address: self.hosts[node].address.clone(),
             founders: self.founders.clone(),
             zone: self.zones.get(node).cloned(),

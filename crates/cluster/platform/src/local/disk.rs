@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use super::cached::PageCache;
 use crate::Disk;
 
 /// Holds files until they are whole.
@@ -24,6 +25,7 @@ struct Folder {
     making: Mutex<()>,
     /// The files that `sync` has given a durable name. Syncing a folder commits the file system's whole journal.
     named: Mutex<HashSet<PathBuf>>,
+    page_cache: Option<PageCache>,
     _lock: File,
 }
 
@@ -39,10 +41,7 @@ impl LocalDisk {
         path: &str,
         work: impl FnOnce(&Folder, &Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        if !Path::new(path).components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir)) {
-            return Err(io::Error::new(ErrorKind::InvalidInput, format!("{path} is outside the data folder")));
-        }
-        let (folder, path) = (self.0.clone(), self.0.root.join(path));
+        let (folder, path) = (self.0.clone(), self.0.locate(path)?);
         tokio::task::spawn_blocking(move || work(&folder, &path).map_err(|cause| naming(&path, cause))).await?
     }
 }
@@ -58,7 +57,19 @@ impl Folder {
         let staging = root.join(STAGING);
         make_folders(&staging)?;
         fs::read_dir(staging)?.try_for_each(|left_over| fs::remove_file(left_over?.path()))?;
-        Ok(Self { root, making: Mutex::new(()), named: Mutex::default(), _lock: lock })
+        let page_cache = PageCache::under(&root);
+        Ok(Self { root, making: Mutex::new(()), named: Mutex::default(), page_cache, _lock: lock })
+    }
+
+    fn locate(&self, path: &str) -> io::Result<PathBuf> {
+        if !Path::new(path).components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir)) {
+            return Err(io::Error::new(ErrorKind::InvalidInput, format!("{path} is outside the data folder")));
+        }
+        Ok(self.root.join(path))
+    }
+
+    fn read_cached<const N: usize>(&self, path: &str, ranges: &[Range<u64>; N]) -> Option<[Bytes; N]> {
+        self.page_cache?.read(&self.locate(path).ok()?, ranges)
     }
 
     fn make_parent(&self, path: &Path) -> io::Result<()> {
@@ -171,10 +182,17 @@ impl Disk for LocalDisk {
     }
 
     async fn read_range(&self, path: &str, range: Range<u64>) -> io::Result<Bytes> {
+        if let Some([bytes]) = self.0.read_cached(path, std::array::from_ref(&range)) {
+            return Ok(bytes);
+        }
         self.at(path, |_, path| read_part(&File::open(path)?, range)).await
     }
 
-    async fn read_ranges(&self, path: &str, [one, other]: [Range<u64>; 2]) -> io::Result<[Bytes; 2]> {
+    async fn read_ranges(&self, path: &str, ranges: [Range<u64>; 2]) -> io::Result<[Bytes; 2]> {
+        if let Some(parts) = self.0.read_cached(path, &ranges) {
+            return Ok(parts);
+        }
+        let [one, other] = ranges;
         self.at(path, |_, path| {
             File::open(path).and_then(|file| Ok([read_part(&file, one)?, read_part(&file, other)?]))
         })

@@ -1,7 +1,7 @@
 //! Holds a node's writers to their [`Shares`] of its link.
 
 use std::collections::HashMap;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use super::congestion::{Congestion, FAR};
 use super::shares::{Key, Shares};
 use crate::Class;
 
@@ -37,6 +38,8 @@ pub(super) struct Pass {
     key: Key,
     turn: Arc<Notify>,
     class: Class,
+    socket: RawFd,
+    congestion: Mutex<Congestion>,
 }
 
 impl Gate {
@@ -52,7 +55,7 @@ impl Gate {
         let key = state.last_key;
         state.shares.open(key, class, Instant::now());
         state.sockets.insert(key, (socket.as_raw_fd(), turn.clone()));
-        Pass { gate: self.clone(), key, turn, class }
+        Pass { gate: self.clone(), key, turn, class, socket: socket.as_raw_fd(), congestion: Congestion::new().into() }
     }
 
     /// A far peer needs more bytes under way to fill the link.
@@ -76,7 +79,9 @@ impl Gate {
     /// Says whether any writer still waits, and whether nothing is under way.
     fn deal(&self) -> (bool, bool) {
         let State { shares, sockets, .. } = &mut *self.state.lock();
-        shares.look(Instant::now(), |key| unacknowledged_bytes(sockets[&key].0));
+        // On a long way one lost packet keeps all behind it unacknowledged for round trips, which would pass for a queue.
+        let request = if shares.round_trip >= FAR { libc::SIOCOUTQNSD as _ } else { libc::TIOCOUTQ };
+        shares.look(Instant::now(), |key| queued_bytes(sockets[&key].0, request));
         shares.deal().iter().for_each(|key| sockets[key].1.notify_one());
         (shares.has_waiting(), shares.is_idle())
     }
@@ -85,6 +90,9 @@ impl Gate {
 impl Pass {
     /// How many of these bytes may be written now. If none, ask again after [`turn`](Self::turn).
     pub fn ask(&self, bytes: usize) -> usize {
+        #[expect(unsafe_code, reason = "the stream that owns the socket is split and wrapped")]
+        // SAFETY: only the socket's writer asks.
+        self.congestion.lock().review(unsafe { BorrowedFd::borrow_raw(self.socket) });
         if self.class == Class::Control {
             return bytes;
         }
@@ -109,11 +117,11 @@ impl Drop for Pass {
     }
 }
 
-/// Sent or not. Unlike an answer from the peer's process, this does not depend on how busy that is.
+/// The unsent or the unacknowledged ones. Unlike an answer from the peer's process, this does not depend on how busy that is.
 #[expect(unsafe_code, reason = "no safe crate offers this request")]
-fn unacknowledged_bytes(socket: RawFd) -> usize {
+fn queued_bytes(socket: RawFd, request: libc::Ioctl) -> usize {
     let mut bytes: libc::c_int = 0;
-    // SAFETY: the request writes one int, or fails and writes nothing, whatever the descriptor is.
-    unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut bytes) };
+    // SAFETY: either request writes one int, or fails and writes nothing, whatever the descriptor is.
+    unsafe { libc::ioctl(socket, request, &raw mut bytes) };
     bytes.max(0) as usize
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::{Machine, Uptime};
+use crate::{Machine, Memory, Uptime};
 
 /// A thread that mostly sleeps gets a core as soon as it wakes, however busy the other threads are.
 static URGENT: LazyLock<Runtime> = LazyLock::new(|| {
@@ -45,6 +45,13 @@ fn lower_thread_priority() {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LocalMachine;
 
+impl LocalMachine {
+    /// Lowers the limit that the process keeps to, which is otherwise its cgroup's or the machine's.
+    pub fn limit_memory(bytes: u64) {
+        super::memory::lower_limit(bytes);
+    }
+}
+
 impl Machine for LocalMachine {
     fn wall_ns(&self) -> i64 {
         SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_nanos() as i64)
@@ -60,15 +67,19 @@ impl Machine for LocalMachine {
     }
 
     fn remember(&self, key: u64, note: &[u8]) {
-        super::memory::remember(key, note);
+        super::notes::remember(key, note);
     }
 
     fn recall(&self, key: u64) -> Option<Vec<u8>> {
-        super::memory::recall(key)
+        super::notes::recall(key)
     }
 
     fn cores(&self) -> usize {
         *CORES
+    }
+
+    fn memory(&self) -> Memory {
+        super::memory::measure()
     }
 
     fn thread_time(&self) -> Duration {

@@ -1,59 +1,95 @@
-//! Small notes that outlast a process, in the machine's shared memory.
+//! This process's memory, and the least of its limits: a setting, its cgroups', and what the machine has left.
 
-use std::fs;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
-use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
-/// A process that ends leaves its note behind. A later one clears them by their number, since clocks can be set.
-const NOTES_MAX: usize = 4096;
+use parking_lot::Mutex;
+use procfs::process::Process;
+use procfs::{Current, Meminfo, ProcResult};
 
-/// `None` if there is no shared memory, or another user could write to the folder.
-static FOLDER: LazyLock<Option<PathBuf>> = LazyLock::new(|| {
-    let user = rustix::process::geteuid().as_raw();
-    let folder = PathBuf::from(format!("/dev/shm/reqpath-{user}"));
-    let _ = fs::DirBuilder::new().mode(0o700).create(&folder);
-    folder.symlink_metadata().ok().filter(|it| it.is_dir() && it.uid() == user && it.mode() & 0o077 == 0)?;
-    clear_oldest(&folder, NOTES_MAX);
-    Some(folder)
-});
+use crate::Memory;
 
-fn clear_oldest(folder: &Path, kept: usize) {
-    let mut notes = Vec::from_iter(fs::read_dir(folder).into_iter().flatten().flatten());
-    notes.sort_by_cached_key(|note| note.metadata().and_then(|it| it.modified()).ok());
-    notes.iter().rev().skip(kept).for_each(|note| _ = fs::remove_file(note.path()));
-}
+/// A busy node takes a few megabytes in this time.
+const USE_KEPT: Duration = Duration::from_millis(40);
+/// A pod can be resized while it runs.
+const LIMIT_KEPT: Duration = Duration::from_secs(5);
 
-/// Where the note with this key is kept.
-pub fn note_path(key: u64) -> Option<PathBuf> {
-    Some(FOLDER.as_ref()?.join(format!("{key:016x}")))
-}
+static SET_BYTES: AtomicU64 = AtomicU64::new(u64::MAX);
+static USED: Reading = Reading(Mutex::new(None));
+static LIMIT: Reading = Reading(Mutex::new(None));
 
-pub(super) fn remember(key: u64, note: &[u8]) {
-    if let Some(path) = note_path(key).filter(|path| fs::write(path, note).is_err()) {
-        let _ = fs::remove_file(path);
+struct Reading(Mutex<Option<(Instant, Option<u64>)>>);
+
+impl Reading {
+    fn get(&self, kept: Duration, read: impl FnOnce() -> ProcResult<u64>) -> Option<u64> {
+        let mut last = self.0.lock();
+        last.take_if(|(at, _)| at.elapsed() > kept);
+        last.get_or_insert_with(|| (Instant::now(), read().ok())).1
     }
 }
 
-pub(super) fn recall(key: u64) -> Option<Vec<u8>> {
-    fs::read(note_path(key)?).ok()
+pub(super) fn lower_limit(bytes: u64) {
+    SET_BYTES.fetch_min(bytes, Relaxed);
+}
+
+pub(super) fn measure() -> Memory {
+    let used_bytes = USED.get(USE_KEPT, anonymous_bytes).unwrap_or(0);
+    let limit_bytes = LIMIT.get(LIMIT_KEPT, || system_limit(used_bytes)).unwrap_or(u64::MAX);
+    Memory { used_bytes, limit_bytes: limit_bytes.min(SET_BYTES.load(Relaxed)) }
+}
+
+/// The kernel takes the pages of files back when it needs them.
+fn anonymous_bytes() -> ProcResult<u64> {
+    let pages = Process::myself()?.statm()?;
+    Ok(pages.resident.saturating_sub(pages.shared) * procfs::page_size())
+}
+
+fn system_limit(used_bytes: u64) -> ProcResult<u64> {
+    let (machine, cgroups) = (Meminfo::current()?, Process::myself()?.cgroups().map_or(Vec::new(), |it| it.0));
+    let root = Path::new("/sys/fs/cgroup");
+    let of_cgroups = cgroups.iter().filter_map(|it| cgroup_limit(root, &it.controllers, &it.pathname));
+    Ok(of_cgroups.fold(machine.mem_available.map_or(machine.mem_total, |free| free + used_bytes), u64::min))
+}
+
+/// Each ancestor's limit holds too. A container may see only its own group, at the root.
+fn cgroup_limit(root: &Path, controllers: &[String], group: &str) -> Option<u64> {
+    let (root, files) = match controllers {
+        [] => (root.to_owned(), &["memory.max", "memory.high"][..]),
+        _ if controllers.iter().any(|it| it == "memory") => (root.join("memory"), &["memory.limit_in_bytes"][..]),
+        _ => return None,
+    };
+    let folders = Path::new(group.trim_start_matches('/')).ancestors().map(|group| root.join(group));
+    let texts =
+        folders.flat_map(|folder| files.iter().flat_map(move |file| std::fs::read_to_string(folder.join(file))));
+    texts.flat_map(|text| text.trim().parse()).min()
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::{Duration, SystemTime};
-
     use super::*;
 
     #[test]
-    fn the_newest_notes_stay_however_old_they_seem() {
-        let folder = tempfile::tempdir().unwrap();
-        let notes = [2, 4, 3].map(|hours| {
-            let path = folder.path().join(hours.to_string());
-            fs::File::create(&path).unwrap().set_modified(SystemTime::now() - Duration::from_hours(hours)).unwrap();
-            path
-        });
-        clear_oldest(folder.path(), 2);
-        assert_eq!(notes.map(|note| note.exists()), [true, false, true]);
+    fn the_least_limit_of_a_cgroup_and_its_ancestors_counts() {
+        let root = tempfile::tempdir().unwrap();
+        let files = [
+            ("pods/memory.max", "900\n"),
+            ("pods/a/memory.max", "max\n"),
+            ("pods/b/memory.high", "700\n"),
+            ("memory/memory.limit_in_bytes", "500\n"),
+        ];
+        for (path, text) in files.map(|(path, text)| (root.path().join(path), text)) {
+            std::fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::fs::write(path, text)).unwrap();
+        }
+        let unified = ["/pods/a", "/pods/b", "/other"].map(|group| cgroup_limit(root.path(), &[], group));
+        assert_eq!(unified, [Some(900), Some(700), None]);
+        let older = ["memory", "cpu"].map(|it| cgroup_limit(root.path(), &[it.into()], "/docker/unseen"));
+        assert_eq!(older, [Some(500), None]);
+    }
+
+    #[test]
+    fn this_process_has_some_memory_and_a_limit() {
+        let Memory { used_bytes, limit_bytes } = measure();
+        assert!(0 < used_bytes && used_bytes < limit_bytes && limit_bytes < u64::MAX);
     }
 }

@@ -1,10 +1,13 @@
 //! The real machine.
 
+mod cached;
 mod client;
+mod congestion;
 mod disk;
 mod gate;
 mod machine;
 mod memory;
+mod notes;
 mod notices;
 mod places;
 mod reading;
@@ -17,7 +20,7 @@ mod wire;
 
 pub use disk::LocalDisk;
 pub use machine::LocalMachine;
-pub use memory::note_path;
+pub use notes::note_path;
 pub use notices::is_dialled_by_node;
 pub use places::{Place, Places};
 pub use reading::{is_reading_thread, reading_threads};

@@ -14,8 +14,8 @@ use reqpath_catalog::Catalog;
 use reqpath_node::backup::Transfers;
 use reqpath_node::operator::{Order, Outcome, obey};
 use reqpath_node::{Config, Node};
-use reqpath_platform::owned;
 use reqpath_platform::simulation::{Host, SimNetwork, World};
+use reqpath_platform::{Memory, owned};
 use reqpath_records::{Name, ServedByService};
 use tokio::runtime::Handle;
 
@@ -62,13 +62,18 @@ impl Cluster {
     pub(super) async fn found(world: World, scenario: &Scenario) -> Result<Arc<Self>> {
         let addresses: Vec<_> = (1..=scenario.nodes + scenario.spares()).map(|it| format!("node-{it}")).collect();
         let pager = Arc::new(Pager { world: world.clone(), letters: Mutex::default() });
+        let holders = scenario.nodes - usize::from(scenario.has_witness);
+        let is_witness = |place| (holders..scenario.nodes).contains(&place);
+        let zone_at = |place| {
+            let zones = scenario.zones.filter(|_| !is_witness(place))?;
+            Some(Name::new(&format!("zone-{}", place * zones / holders % zones)))
+        };
         let server = |(place, address): (usize, &String)| Server {
             host: world.host(address),
             config: Config {
                 url: format!("http://{address}"),
-                zone: scenario
-                    .zones
-                    .map(|zones| Name::new(&format!("zone-{}", place * zones / scenario.nodes % zones))),
+                zone: zone_at(place),
+                witness: is_witness(place),
                 retention: Some(scenario.retention.clone()),
                 ..Config::local("data".into(), 0, address.clone(), addresses[..scenario.nodes].to_vec())
             },
@@ -96,7 +101,9 @@ impl Cluster {
     }
 
     pub(super) fn urls(&self) -> Urls {
-        let urls = Vec::from_iter(self.servers.iter().map(|server| server.config.url.as_str()));
+        let urls = Vec::from_iter(
+            self.servers.iter().filter(|server| !server.config.witness).map(|server| server.config.url.as_str()),
+        );
         urls.join(",").parse().expect("nodes have addresses")
     }
 
@@ -227,17 +234,21 @@ impl Server {
         self.dials.lock().compute_delay = delay;
     }
 
+    /// What its machine says from now on.
+    pub fn set_memory(&self, memory: Memory) {
+        self.dials.lock().memory = Some(memory);
+    }
+
+    /// What `/ready` says.
+    pub fn readiness(&self) -> Result<()> {
+        let Running { catalog, node, .. } = self.running.lock().clone();
+        catalog.context("the node is down")?.readiness().map_err(anyhow::Error::msg)?;
+        node.context("the node is starting")?.readiness().map_err(anyhow::Error::msg)
+    }
+
     /// Or until the operator has removed it.
     pub async fn wait_until_ready(&self) -> Result<()> {
-        let readiness = async || {
-            if self.was_removed.load(Relaxed) {
-                return Ok(());
-            }
-            let Running { catalog, node, .. } = self.running.lock().clone();
-            let catalog = catalog.context("the node is down")?;
-            catalog.readiness().map_err(anyhow::Error::msg)?;
-            node.context("the node is starting")?.readiness().map_err(anyhow::Error::msg)
-        };
+        let readiness = async || if self.was_removed.load(Relaxed) { Ok(()) } else { self.readiness() };
         eventually(&self.host.address, ORDER_LIMIT, readiness).await
     }
 

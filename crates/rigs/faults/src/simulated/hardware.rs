@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use reqpath_platform::{Class, Disk, Handler, Machine, NetError, Network, Platform, Service, Uptime};
+use reqpath_platform::{Class, Disk, Handler, Machine, Memory, NetError, Network, Platform, Service, Uptime};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -22,6 +22,7 @@ pub(super) const BLOB_FOLDER: &str = "blobs/";
 pub(super) struct Dials {
     pub compute_delay: Duration,
     pub has_jumped: bool,
+    pub memory: Option<Memory>,
     pub spans_linked: u64,
     pub time_to_link_a_span: Duration,
     pub linking_until: Option<Instant>,
@@ -69,6 +70,10 @@ impl Machine for Hardware {
 
     fn cores(&self) -> usize {
         self.inner.machine.cores()
+    }
+
+    fn memory(&self) -> Memory {
+        self.dials.lock().memory.unwrap_or(Memory::UNLIMITED)
     }
 
     fn foresee_linking(&self, spans: u64) {

@@ -28,6 +28,8 @@ pub struct Scenario {
     pub nodes: usize,
     /// The nodes fill this many, one after another.
     pub zones: Option<usize>,
+    /// The last node is one, outside the zones.
+    pub has_witness: bool,
     pub limits: Limits,
     pub workload: Workload,
     pub options: Options,
@@ -64,6 +66,7 @@ impl Scenario {
             seed,
             nodes: 3,
             zones: None,
+            has_witness: false,
             limits,
             workload,
             options,

@@ -20,6 +20,7 @@ mod ratings;
 mod recovery;
 mod regressions;
 mod replay;
+mod sites;
 mod snapshots;
 mod traps;
 mod write_off;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use reqpath_faults::Verdict;
 use reqpath_faults::simulated::{Fault, Limits, Rig, SECOND, Scenario, Server, Strike};
+use reqpath_platform::Memory;
 use reqpath_records::{FINAL_WITHIN_NS, MILLISECOND_NS, SECOND_NS, Trace};
 use reqpath_sim::{Options, Window, Workload};
 use tokio::time::sleep;
@@ -165,4 +166,30 @@ fn catching_up_after_an_outage_holds_few_seconds_of_traffic_in_memory() {
         Ok(())
     });
     assert!(most < 10 * USUAL_SPANS_PER_S, "{most} spans were held");
+}
+
+/// A third of a node's memory is fixed, and the rest holds spans. Gives the most that any node used, in percent of its limit.
+fn peak_percent_of_memory(is_told: bool) -> u64 {
+    const LIMIT_SPANS: u64 = 18_000;
+    let limits = Limits { bandwidth: None, processor: Some(1.6e6) };
+    let (scenario, mut most) = (with_burst(3.0, Scenario { nodes: 3, ..crowded(limits) }), 0);
+    survive_with(&scenario, async |rig| {
+        for _ in 0..2500 {
+            sleep(SECOND / 25).await;
+            for server in &rig.cluster.servers {
+                let spans = LIMIT_SPANS / 3 + server.held_spans() + server.sealing_spans();
+                most = most.max(100 * spans / LIMIT_SPANS);
+                is_told.then(|| server.set_memory(Memory { used_bytes: spans << 10, limit_bytes: LIMIT_SPANS << 10 }));
+            }
+        }
+        Ok(())
+    });
+    most
+}
+
+#[test]
+fn an_overload_and_its_backlog_stay_inside_a_limit_of_memory() {
+    let [unlimited, limited] = [false, true].map(peak_percent_of_memory);
+    println!("{unlimited}% and {limited}%");
+    assert!(unlimited > 125 && limited < 100);
 }

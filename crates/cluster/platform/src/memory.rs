@@ -1,0 +1,65 @@
+//! How near a process is to its limit of memory. As it gets nearer, it gives up speed first, and then promptness.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+/// Growth stops here. The rest is for what is under way, here and on the other nodes.
+const SHORT_PERCENT: u64 = 65;
+const CRITICAL_PERCENT: u64 = 85;
+/// Growth is a rise by one in so many parts of the limit within this time.
+const GROWTH: (u64, Duration) = (200, Duration::from_secs(1));
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Memory {
+    /// Resident, so with what the allocator keeps for later.
+    pub used_bytes: u64,
+    pub limit_bytes: u64,
+}
+
+impl Memory {
+    pub const UNLIMITED: Memory = Memory { used_bytes: 0, limit_bytes: u64::MAX };
+
+    /// Freed memory should be given back at once.
+    pub fn is_tight(self) -> bool {
+        self.is_over_percent(50)
+    }
+
+    pub fn is_over_percent(self, percent: u64) -> bool {
+        self.used_bytes > self.limit_bytes / 100 * percent
+    }
+
+    /// The size of a cache or queue that would like `bytes`, and may have one in so many parts of the limit.
+    pub fn allot(self, bytes: usize, parts: u64) -> usize {
+        bytes.min((self.limit_bytes / parts).try_into().unwrap_or(usize::MAX))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pressure {
+    #[default]
+    None,
+    /// Work should leave before more is taken on.
+    Growing,
+    /// Whatever can be done again later should be dropped too.
+    Critical,
+}
+
+/// Memory that was freed often stays resident, and is used again. So a large heap holds work back only while it grows.
+#[derive(Default)]
+pub struct PressureGauge(VecDeque<(Instant, u64)>);
+
+impl PressureGauge {
+    pub fn note(&mut self, memory: Memory) -> Pressure {
+        while self.0.pop_front_if(|(at, _)| at.elapsed() > GROWTH.1).is_some() {}
+        self.0.push_back((Instant::now(), memory.used_bytes));
+        let has_grown = self.0.iter().any(|(_, bytes)| bytes + memory.limit_bytes / GROWTH.0 < memory.used_bytes);
+        match () {
+            () if memory.is_over_percent(CRITICAL_PERCENT) => Pressure::Critical,
+            () if memory.is_over_percent(SHORT_PERCENT) && has_grown => Pressure::Growing,
+            () => Pressure::None,
+        }
+    }
+}
