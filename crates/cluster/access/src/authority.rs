@@ -64,6 +64,11 @@ fn timeless_params(hosts: Vec<String>) -> Result<CertificateParams> {
     Ok(params)
 }
 
+/// The library's own are P-384, with which a handshake costs several times as much. The key exchange is no stronger than this.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
+}
+
 fn authority_params(name: &str) -> Result<CertificateParams> {
     let mut params = timeless_params(Vec::new())?;
     params.distinguished_name.push(DnType::CommonName, name);
@@ -74,7 +79,7 @@ fn authority_params(name: &str) -> Result<CertificateParams> {
 
 impl Generation {
     fn new() -> Result<Self> {
-        let (name, key) = (format!("reqpath cluster {:08x}", rand::random::<u32>()), KeyPair::generate()?);
+        let (name, key) = (format!("reqpath cluster {:08x}", rand::random::<u32>()), new_key()?);
         let token = |role: Role| (role, format!("reqpath_{}_{}", role.name(), hex::encode(rand::random::<[u8; 32]>())));
         let certificate = authority_params(&name)?.self_signed(&key)?.pem();
         Ok(Self { name, certificate, key: key.serialize_pem(), tokens: Role::ALL.map(token).into() })
@@ -148,7 +153,7 @@ impl Authority {
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
         let issuer = Issuer::new(authority_params(&self.current.name)?, KeyPair::from_pem(&self.current.key)?);
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let tokens = self.trusted().flat_map(|generation| &generation.tokens);
         Ok(NodeCredentials {
             certificate: params.signed_by(&key, &issuer)?.pem(),
