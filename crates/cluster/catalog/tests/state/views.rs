@@ -242,6 +242,15 @@ fn a_node_that_alone_complains_of_a_dead_one_is_not_evicted_for_it() {
 }
 
 #[test]
+fn an_election_does_not_put_off_the_loss_of_a_node_that_all_miss() {
+    let mut rig = Rig::with_nodes(3);
+    rig.run(200, &[1, 2, 3], |_| {});
+    rig.at.time_ns += SECOND_NS;
+    rig.run(600, &[2, 3], |pulse| pulse.cannot_reach.push(NodeId(1)));
+    assert_eq!(rig.workers(), [2, 3]);
+}
+
+#[test]
 fn two_nodes_that_are_equally_slow_are_set_aside_unless_that_soon_passes() {
     let (mut rig, nodes) = (Rig::with_nodes(6), [1, 2, 3, 4, 5, 6]);
     rig.run(10_000, &nodes, |_| ());
