@@ -147,7 +147,7 @@ pub fn founders_of_restore(founders: &[String], own: &String, former: &[String])
     remaining.chain(former.iter().filter(|member| !founders.contains(member))).cloned().collect()
 }
 
-const AWAITS_ORDER: &str = "it has no data, and finds no cluster to join. If there is none, run \
+pub(crate) const AWAITS_ORDER: &str = "it has no data, and finds no cluster to join. If there is none, run \
                             `reqpath cluster found` or `reqpath cluster restore`";
 
 #[cfg(test)]

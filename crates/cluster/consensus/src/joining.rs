@@ -3,6 +3,7 @@
 //! It joins any cluster that it can find, under an id that was never used. If it finds none it waits, for that or for
 //! the order to found one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use openraft::{ChangeMembers, EntryPayload};
 use reqpath_platform::NodeId;
 use tokio::time::{sleep, sleep_until};
 
+use crate::founding::AWAITS_ORDER;
 use crate::messages::{Request, Standing};
 use crate::node::{Node, RETRY_PAUSE};
 use crate::session::Session;
@@ -19,6 +21,8 @@ use crate::types::{Entry, Identity, LogId, Membership, Seat, Vote};
 use crate::{NotFounded, Unavailable};
 
 const ADMIT_LIMIT: Duration = Duration::from_secs(2);
+/// Beyond this many, asking all of them ten times a second keeps a new cluster from starting.
+const ASKED_FOUNDERS_MAX: usize = 9;
 /// A founder may know nothing of nodes that joined later. Their leader calls it several times within this time.
 const LISTEN_FOR: Duration = Duration::from_millis(1200);
 
@@ -55,10 +59,39 @@ impl Node {
         }
     }
 
+    /// Whom to ask for the leader, if not all. Only a node that may found the cluster must hear from every founder.
+    fn sample_of_founders(&self) -> Option<BTreeSet<String>> {
+        let founders = &self.config.founders;
+        if founders.len() <= ASKED_FOUNDERS_MAX || founders[0] == self.config.address || self.founding.lock().is_some()
+        {
+            return None;
+        }
+        // Each new one costs a handshake, so they change slowly.
+        let turn = founders.iter().position(|it| *it == self.config.address).unwrap_or(0)
+            + self.started.elapsed().as_secs() as usize;
+        let callers = self.addresses.lock().values().take(2).cloned().collect::<Vec<_>>();
+        Some(
+            [0, turn, turn + founders.len() / 2]
+                .map(|at| founders[at % founders.len()].clone())
+                .into_iter()
+                .chain(callers)
+                .collect(),
+        )
+    }
+
     async fn find_identity(self: &Arc<Self>, seat: &Seat) -> Result<Identity, String> {
-        let mut survey = self.survey_widely([]).await;
+        let sample = self.sample_of_founders();
+        let mut survey = match sample.clone() {
+            Some(sample) => self.survey(sample, true).await,
+            None => self.survey_widely([]).await,
+        };
         self.review_detour(&mut survey, true).await;
-        let Some(leader) = self.find_leader(&survey).await else { return self.found_if_ordered(seat, &survey).await };
+        let Some(leader) = self.find_leader(&survey).await else {
+            return match sample {
+                Some(_) => Err(AWAITS_ORDER.into()),
+                None => self.found_if_ordered(seat, &survey).await,
+            };
+        };
         *self.founding_check.lock() = Err(NotFounded::Exists(leader.clone()));
         let founders = &self.config.founders;
         let wanted = founders.iter().position(|founder| *founder == seat.address).map(|at| NodeId(at as u64 + 1));
