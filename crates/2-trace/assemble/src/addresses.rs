@@ -3,11 +3,12 @@
 use std::cmp::Reverse;
 use std::net::IpAddr;
 
-use reqpath_records::{Endpoint, Name, SECOND_NS, Span};
+use reqpath_records::{Endpoint, Name, SECOND_NS};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::dense_map::DenseMap;
+use crate::side::Side;
 use crate::warm::Depth;
 
 /// The latest are kept. With this many hosts at once, an address such as a container bridge's says nothing about who is behind it.
@@ -42,8 +43,8 @@ impl Tenure {
 
 /// Beyond any translation that the span's own host made.
 #[inline]
-pub(crate) fn peer_of(span: &Span) -> Endpoint {
-    span.facts.real_peer.unwrap_or(span.peer)
+pub(crate) fn peer_of(span: &Side) -> Endpoint {
+    span.real_peer.unwrap_or(span.peer)
 }
 
 fn octets(ip: IpAddr) -> [u8; 16] {

@@ -2,10 +2,10 @@
 
 use std::hash::BuildHasher;
 
-use reqpath_records::Span;
 use rustc_hash::FxBuildHasher;
 
 use crate::dense_map::DenseMap;
+use crate::side::Side;
 use crate::warm::Depth;
 
 /// Of each of two generations. What is forgotten is learned again from the next calls.
@@ -23,7 +23,7 @@ pub(crate) struct Connection {
 
 impl Connection {
     #[inline]
-    pub fn of(span: &Span) -> Self {
+    pub fn of(span: &Side) -> Self {
         Connection { ends: FxBuildHasher.hash_one((span.local, span.peer)), seq: span.seq }
     }
 
@@ -63,11 +63,11 @@ impl<T: Copy> Connections<T> {
     }
 
     /// Whether it would outlast the next [`age`](Self::age).
-    pub fn is_fresh(&self, span: &Span) -> bool {
+    pub fn is_fresh(&self, span: &Side) -> bool {
         Self::find(&self.0[..1], Connection::of(span)).is_some()
     }
 
-    pub fn get(&self, span: &Span) -> Option<T> {
+    pub fn get(&self, span: &Side) -> Option<T> {
         self.of(Connection::of(span))
     }
 
@@ -76,7 +76,7 @@ impl<T: Copy> Connections<T> {
     }
 
     #[inline(always)]
-    pub fn warm(&self, span: &Span, depth: Depth) {
+    pub fn warm(&self, span: &Side, depth: Depth) {
         self.0.iter().for_each(|generation| generation.warm(Connection::of(span).ends, depth));
     }
 

@@ -5,7 +5,7 @@
 
 use std::cell::OnceCell;
 
-use reqpath_records::{ClockAnchor, Exchange, FINAL_WITHIN_NS, Kind, MILLISECOND_NS, Name, SECOND_NS, Span};
+use reqpath_records::{ClockAnchor, FINAL_WITHIN_NS, Kind, MILLISECOND_NS, Name, SECOND_NS};
 
 use crate::WAIT_NS;
 use crate::addresses::peer_of;
@@ -16,6 +16,7 @@ use crate::lost_calls::LostCall;
 use crate::reasons::Gap;
 use crate::renumbering::End;
 use crate::routes::{Outcome, Proof, RouteKey, RouteLesson, Sightings};
+use crate::side::{Pairing, Side};
 
 /// What is known of routes and hosts changes, so no wait is much longer than this.
 pub(crate) const RECHECK_NS: i64 = 500 * MILLISECOND_NS;
@@ -53,7 +54,7 @@ enum Peer {
 }
 
 pub(crate) struct LoneSpan<'a> {
-    span: &'a Span,
+    span: &'a Side,
     fleet: &'a Fleet,
     key: RouteKey,
     route: Option<&'a Sightings>,
@@ -70,7 +71,7 @@ pub(crate) struct LoneSpan<'a> {
 impl<'a> LoneSpan<'a> {
     /// How long to wait, if the host at its peer's address has not reported that far. Most spans that are alone are so
     /// only for that, and nothing that is known of their routes could decide them sooner.
-    pub fn wait_for_owner_ns(span: &'a Span, fragment_end_ns: i64, fleet: &'a Fleet) -> Option<i64> {
+    pub fn wait_for_owner_ns(span: &'a Side, fragment_end_ns: i64, fleet: &'a Fleet) -> Option<i64> {
         let host = fleet.peer_owner(span).filter(|_| fleet.is_repaired)?;
         let (key, peer, owner) = (RouteKey::of(span), Peer::Host(host), Some(host));
         let lone = LoneSpan {
@@ -89,7 +90,7 @@ impl<'a> LoneSpan<'a> {
         is_plain.then_some(behind_ns.min(RECHECK_NS_MAX))
     }
 
-    pub fn new(span: &'a Span, fragment_end_ns: i64, fleet: &'a Fleet) -> Self {
+    pub fn new(span: &'a Side, fragment_end_ns: i64, fleet: &'a Fleet) -> Self {
         let (key, routes) = (RouteKey::of(span), &fleet.routes);
         let route = routes.get(&key);
         let connected = route.filter(|route| route.translated).and_then(|_| routes.connected.get(span));
@@ -174,6 +175,22 @@ impl<'a> LoneSpan<'a> {
             Edge::Pending(_) | Edge::Elsewhere => false,
         };
         Some(if is_premature { Edge::Pending(RECHECK_NS) } else { edge })
+    }
+
+    /// How far all hosts must report however well its clock gets known, if a span that is pending waits for nothing but that or a proof of its connection.
+    pub fn awaits_all_ns(&self) -> Option<i64> {
+        let is_unknown = matches!(self.peer, Peer::New | Peer::Foreign) && self.owner.is_none();
+        is_unknown.then(|| self.needed_ns().saturating_sub(self.uncertainty_ns()))
+    }
+
+    /// How long such a span still has to wait before its deadline, without a look at its route or its clock.
+    #[inline]
+    pub fn wait_for_all_ns(span: &Side, awaits_all_ns: i64, fleet: &Fleet) -> Option<i64> {
+        let is_same = awaits_all_ns > fleet.all_reported_ns()
+            && fleet.is_repaired
+            && fleet.routes.proven.get(span).is_none()
+            && !fleet.may_be_monitored(span);
+        is_same.then(|| awaits_all_ns.saturating_sub(fleet.all_reported_ns()).min(RECHECK_NS))
     }
 
     /// For a span that passes as outside: a host that was not heard, and that is too unlikely a peer to mark it for.
@@ -457,7 +474,7 @@ impl<'a> LoneSpan<'a> {
 
     /// Its caller gave up, or it is only a connection's opening, which the server's program never sees.
     fn needs_no_callee(&self) -> bool {
-        self.span.went_unanswered() || self.span.kind == Kind::Client && self.span.exchange() == Exchange::Connect
+        self.span.went_unanswered() || self.span.kind == Kind::Client && self.span.pairing == Pairing::Connect
     }
 
     fn has_other_side(&self) -> bool {

@@ -14,7 +14,6 @@ use slab::Slab;
 
 use self::kept::Kept;
 use self::repair::Repairs;
-use crate::addresses::peer_of;
 use crate::fleet::Fleet;
 use crate::habits::{Conduct, Habits};
 use crate::hush::Hushes;
@@ -23,10 +22,11 @@ use crate::mail::{Beyond, CalleeNote, Claim, Delivery, Home, Mail, Root, Spot, S
 use crate::parentless::ParentlessCalls;
 use crate::post::Post;
 use crate::reasons::Gap;
+use crate::routes::RouteKey;
 use crate::shelf::{Answer, Held, Label, Marks, Shelf};
 use crate::tree::PackedTree;
 use crate::warm::{CHUNK, Depth, warm, warm_first, warm_in_depth};
-use crate::wire::{Core, Glossary, PieceParts, read_delivery, write_details};
+use crate::wire::{Core, Glossary, PieceParts, Written, read_delivery, write_details};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
@@ -151,7 +151,9 @@ impl Gatherer {
             match span.kind {
                 Kind::Server => self.habits.warm(span, depth - 1),
                 Kind::Client => {
-                    _ = (fleet.routes.warm(span, depth - 1), fleet.addresses.warm(peer_of(span), depth - 1))
+                    let peer = span.facts.real_peer.unwrap_or(span.peer);
+                    fleet.routes.warm(RouteKey::of_call(span.instance, peer), depth - 1);
+                    fleet.addresses.warm(peer, depth - 1);
                 }
             }
         });
@@ -312,7 +314,7 @@ impl Gatherer {
                 .chain(calls.iter().map(|it| (&it.span, Some((it.confidence, &it.runners_up[..])))));
             for (number, (span, inference)) in (head_number..).zip(spans) {
                 let start = out.0.len();
-                let (base, shared_bytes) = post.encoder.write_core(span, out);
+                let Written { base, shared_bytes, pairing } = post.encoder.write_core(span, out);
                 let core = start..out.0.len();
                 // A request's rating stands for those of its links.
                 let cause = inference.filter(|_| number == head_number).and_then(|(rating, _)| rating.cause());
@@ -323,7 +325,7 @@ impl Gatherer {
                     previous.get_or_insert(base),
                     out,
                 );
-                post.stub(Core { span, bytes: &out.0[core] }, Spot { home, span: number }, end_ns);
+                post.stub(Core { span, pairing, bytes: &out.0[core] }, Spot { home, span: number }, end_ns);
                 head_shared_bytes.get_or_insert(shared_bytes);
             }
             head_shared_bytes.unwrap_or(0)

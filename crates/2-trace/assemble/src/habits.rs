@@ -4,6 +4,7 @@ use reqpath_records::{Call, Name, Span};
 
 use crate::dense_map::DenseMap;
 use crate::fleet::Fleet;
+use crate::side::Side;
 use crate::warm::Depth;
 
 const OPERATIONS_MAX: usize = 1 << 14;
@@ -82,7 +83,11 @@ impl Conduct {
         let waited_ns = calls.first().map_or(0, |first| returned_ns.saturating_sub(first.span.start_ns));
         let log_lengths = [start_ns, start_ns.saturating_add(waited_ns)].map(|from_ns| log_length(from_ns, end_ns));
         let shows = |call: &Call| {
-            if call.span.local.octets == request.local.octets { fleet.would_show(&call.span) } else { Some(false) }
+            if call.span.local.octets == request.local.octets {
+                fleet.would_show(&Side::of(&call.span))
+            } else {
+                Some(false)
+            }
         };
         let is_visible = calls.iter().map(shows).min().unwrap_or(Some(true));
         let is_sequential = calls.windows(2).all(|pair| pair[0].span.last_ns() <= pair[1].span.start_ns);

@@ -1,10 +1,11 @@
 //! What shards send to each other.
 
-use reqpath_records::{Callee, Cause, Reason, SECTORS, Seat, Span, SpanId};
+use reqpath_records::{Callee, Cause, Reason, SECTORS, Seat, SpanId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::wire::PlainStub;
+use crate::side::Side;
+use crate::wire::RawStub;
 
 /// A seat's letters are sorted into lanes by their sender, who does not know how many shards the recipient has.
 /// Lane `n` is read by shard `n % shards`, so a seat has no use for more shards than this.
@@ -55,8 +56,7 @@ pub(crate) struct Spot {
 /// One side of a call, looking for the other.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Stub {
-    /// Only its core, its start, a call's id, and the facts that bear on its join.
-    pub span: Span,
+    pub span: Side,
     /// `None` for a span that is in no fragment yet. It will send a second stub, and needs no verdict until then.
     /// Nor has one of [`Mail::sealed_calls`] any.
     pub spot: Option<Spot>,
@@ -166,9 +166,9 @@ pub(crate) struct Delivery<'a> {
 /// A few letters, decoded.
 #[derive(Default)]
 pub(crate) struct Mail<'a> {
+    /// Until they are [unpacked](Self::unpack_stubs), by when their sites are in the cache.
+    pub raw_stubs: Vec<RawStub<'a>>,
     pub stubs: Vec<Stub>,
-    /// They are taken after the others, among which may be their spans' announcements.
-    pub plain_stubs: Vec<PlainStub>,
     /// Those that have had their verdicts. They have no spot.
     pub sealed_calls: Vec<Stub>,
     pub callees: Vec<CalleeNote>,
@@ -179,14 +179,25 @@ pub(crate) struct Mail<'a> {
 }
 
 impl Mail<'_> {
+    pub fn new() -> Self {
+        let (raw_stubs, stubs) = (Vec::with_capacity(MAIL_LETTERS), Vec::with_capacity(MAIL_LETTERS));
+        let (verdicts, claims) = (Vec::with_capacity(MAIL_LETTERS), Vec::with_capacity(MAIL_LETTERS));
+        Mail { raw_stubs, stubs, verdicts, claims, deliveries: Vec::with_capacity(MAIL_LETTERS), ..Mail::default() }
+    }
+
+    pub fn unpack_stubs(&mut self) {
+        self.stubs.extend(self.raw_stubs.iter().map(RawStub::unpack));
+    }
+
+    #[inline]
     pub fn is_full(&self) -> bool {
-        let stubs = self.stubs.len() + self.plain_stubs.len() + self.sealed_calls.len();
+        let stubs = self.raw_stubs.len() + self.sealed_calls.len();
         stubs + self.verdicts.len() + self.claims.len() + self.deliveries.len() >= MAIL_LETTERS
     }
 
     pub fn clear(&mut self) {
         self.stubs.clear();
-        self.plain_stubs.clear();
+        self.raw_stubs.clear();
         self.sealed_calls.clear();
         self.callees.clear();
         self.verdicts.clear();
@@ -200,6 +211,7 @@ impl Mail<'_> {
 pub(crate) struct SeqHash(u64);
 
 impl SeqHash {
+    #[inline]
     pub fn of(seq: u32) -> Self {
         let mixed = u64::from(seq).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         SeqHash((mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93))

@@ -1,11 +1,12 @@
 //! Whether a client span and a server span with the same sequence number are one call, and whether one holds the other.
 
-use reqpath_records::{Kind, MILLISECOND_NS, SECOND_NS, Span};
+use reqpath_records::{Kind, MILLISECOND_NS, SECOND_NS};
 
 use crate::addresses::peer_of;
 use crate::connections::Connection;
 use crate::fleet::Fleet;
 use crate::routes::{Outcome, RouteKey, RouteLesson};
+use crate::side::Side;
 
 /// Two clocks' rates differ by less than one part in this many.
 const RATE_PARTS: i64 = 2000;
@@ -14,8 +15,8 @@ const LOOSE_NS: i64 = SECOND_NS;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Pair<'a> {
-    pub client: &'a Span,
-    pub server: &'a Span,
+    pub client: &'a Side,
+    pub server: &'a Side,
 }
 
 /// The evidence that a pair is one call, with the weightiest first, so that the greater is the likelier.
@@ -28,23 +29,26 @@ pub(crate) struct Evidence {
 }
 
 /// An agent that is older, or has no room for another name, gives only the first words, as in `SELECT`.
-fn names_agree(client: &Span, server: &Span) -> bool {
-    let words = |span: &Span| span.method.as_str().split(' ');
+fn names_agree(client: &Side, server: &Side) -> bool {
+    let words = |span: &Side| span.method.as_str().split(' ');
     client.method == server.method || words(client).zip(words(server)).all(|(one, other)| one == other)
 }
 
 impl<'a> Pair<'a> {
     /// From its two sides in either order.
-    pub fn of(one: &'a Span, other: &'a Span) -> Self {
+    #[inline(always)]
+    pub fn of(one: &'a Side, other: &'a Side) -> Self {
         if one.kind == Kind::Client { Pair { client: one, server: other } } else { Pair { client: other, server: one } }
     }
 
     /// An ephemeral port and a sequence number do not both agree by chance.
+    #[inline(always)]
     pub fn is_certain(self) -> bool {
         talks_to(self.server, self.client)
     }
 
     /// Whether the server span can leave to the client span all that [a twin shares](crate::wire).
+    #[inline(always)]
     pub fn is_twin(self) -> bool {
         let Pair { client, server } = self;
         (client.local, client.method, client.seq) == (server.peer, server.method, server.seq)
@@ -60,7 +64,7 @@ impl<'a> Pair<'a> {
             methods_agree: names_agree(self.client, self.server) || self.client.opaque || self.server.opaque,
         };
         // Earlier calls of the connection outweigh the clocks.
-        let leads_to = |one, other: &Span| fleet.routes.connected.get(one) == Some(other.instance.host());
+        let leads_to = |one, other: &Side| fleet.routes.connected.get(one) == Some(other.instance.host());
         let is_connected = || leads_to(self.client, self.server) || leads_to(self.server, self.client);
         let is_likely = evidence.methods_agree && (apart_ns <= LOOSE_NS || is_connected())
             || evidence.server_end_agrees && evidence.times_agree;
@@ -93,6 +97,7 @@ impl<'a> Pair<'a> {
     }
 
     /// Whether the server span can be drawn inside the client span without bending either.
+    #[inline]
     pub fn fits(self, fleet: &Fleet) -> bool {
         if self.client.end_ns.is_none() {
             return true;
@@ -110,13 +115,13 @@ impl<'a> Pair<'a> {
     pub fn server_has_outlived_client(self, fleet: &Fleet) -> bool {
         // The link stage may hold a request for a while after its end.
         let open_until_ns = fleet.coverage.own_reported_ns(self.server.instance.host()).saturating_sub(SECOND_NS);
-        let so_far = Span { end_ns: self.server.end_ns.or(Some(open_until_ns)), ..*self.server };
+        let so_far = Side { end_ns: self.server.end_ns.or(Some(open_until_ns)), ..*self.server };
         !Pair { server: &so_far, ..self }.fits(fleet)
     }
 
     /// Either side may have been timed before its clock leapt, so it goes by the offsets that bring the two closest.
     fn on_client_clock(self, server_ns: i64, fleet: &Fleet) -> i64 {
-        let offsets_ns = |span: &Span, time_ns| {
+        let offsets_ns = |span: &Side, time_ns| {
             let (host, clocks) = (span.instance.host(), &fleet.clocks);
             [clocks.offset_ns(host, time_ns)].into_iter().chain(clocks.offsets_before_leaps_ns(host, span.start_ns))
         };
@@ -136,23 +141,25 @@ impl<'a> Pair<'a> {
 
 /// Each duration is by its own host's clock.
 #[inline]
-pub(crate) fn has_room_for(call_ns: i64, request_ns: i64) -> bool {
+fn has_room_for(call_ns: i64, request_ns: i64) -> bool {
     request_ns <= call_ns.saturating_add(call_ns / RATE_PARTS)
 }
 
-fn talks_to(span: &Span, other: &Span) -> bool {
-    span.peer == other.local || span.facts.real_peer == Some(other.local)
+#[inline(always)]
+fn talks_to(span: &Side, other: &Side) -> bool {
+    span.peer == other.local || span.real_peer == Some(other.local)
 }
 
-fn duration_ns(span: &Span) -> i64 {
+#[inline(always)]
+fn duration_ns(span: &Side) -> i64 {
     span.last_ns().saturating_sub(span.start_ns)
 }
 
 /// What the route of `span` should learn from its joining `other`. Untranslated routes learn from a sample alone,
 /// since the address book already says who is behind them.
 pub(crate) fn route_lesson(
-    span: &Span,
-    other: &Span,
+    span: &Side,
+    other: &Side,
     mistaken: bool,
     sampled: bool,
     fleet: &Fleet,

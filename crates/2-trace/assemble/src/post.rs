@@ -103,8 +103,8 @@ impl Post {
         let mut core = std::mem::take(&mut self.core);
         for span in spans {
             core.0.clear();
-            self.encoder.write_core(span, &mut core);
-            self.lane_to_join(span).stub(Core { span, bytes: &core.0 }, standing);
+            let pairing = self.encoder.write_core(span, &mut core).pairing;
+            self.lane_to_join(span).stub(Core { span, pairing, bytes: &core.0 }, standing);
         }
         self.core = core;
     }

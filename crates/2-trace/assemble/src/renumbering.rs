@@ -1,7 +1,9 @@
 //! Notices a middlebox that rewrites TCP sequence numbers: both ends of one connection record calls, and none join.
 
-use reqpath_records::{Endpoint, Kind, Span};
+use reqpath_records::{Endpoint, Kind};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::side::Side;
 
 /// What is forgotten is learned again from the next calls.
 const REMEMBERED_MAX: usize = 1 << 16;
@@ -15,7 +17,7 @@ pub(crate) struct End {
 }
 
 impl End {
-    pub fn of(span: &Span) -> Self {
+    pub fn of(span: &Side) -> Self {
         let (client, server) =
             if span.kind == Kind::Client { (span.local, span.peer) } else { (span.peer, span.local) };
         End { kind: span.kind, client, server }

@@ -1,12 +1,14 @@
 //! What each host runs, and what those services serve and call, as every seat's glossary tells.
 
-use reqpath_records::{Kind, Name, Span};
+use reqpath_records::{Kind, Name};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::side::Side;
 
 /// One side of a method. All calls that cannot be read count as one, since their two sides may be named differently.
 pub(crate) type Work = (Kind, Option<Name>);
 
-pub(crate) fn work_of(span: &Span) -> Work {
+pub(crate) fn work_of(span: &Side) -> Work {
     (span.kind, (!span.opaque).then_some(span.method))
 }
 
@@ -53,13 +55,13 @@ impl Roles {
     }
 
     /// The services that have served what this span calls, or called what it serves.
-    pub fn counterparts(&self, span: &Span) -> &[Name] {
+    pub fn counterparts(&self, span: &Side) -> &[Name] {
         let other = if span.kind == Kind::Client { Kind::Server } else { Kind::Client };
         self.doers.get(&(other, work_of(span).1)).map_or(&[], Vec::as_slice)
     }
 
     /// The services that have done what this span does.
-    pub fn doers(&self, span: &Span) -> &[Name] {
+    pub fn doers(&self, span: &Side) -> &[Name] {
         self.doers.get(&work_of(span)).map_or(&[], Vec::as_slice)
     }
 

@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use reqpath_records::{Endpoint, Instance, Kind, Name, SECOND_NS, Span};
+use reqpath_records::{Endpoint, Instance, Kind, Name, SECOND_NS};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -10,6 +10,7 @@ use crate::WAIT_NS;
 use crate::addresses::peer_of;
 use crate::connections::{Connection, Connections};
 use crate::dense_map::{DenseMap, Key};
+use crate::side::Side;
 use crate::warm::Depth;
 
 /// A route that is not learned costs time but no answer: its spans wait for every host.
@@ -71,12 +72,18 @@ impl RouteKey {
     }
 
     #[inline]
-    pub fn of(span: &Span) -> Self {
+    pub fn of_call(caller: Instance, peer: Endpoint) -> Self {
+        let address = u128::from_be_bytes(peer.octets);
+        // ::1, or 127.0.0.0/8 in its mapped form.
+        let is_loopback = address == 1 || address >> 24 == 0xff_ff7f;
+        RouteKey::Callee { peer, loopback_of: is_loopback.then(|| caller.host()) }
+    }
+
+    #[inline]
+    pub fn of(span: &Side) -> Self {
         let peer = peer_of(span);
         match span.kind {
-            Kind::Client => {
-                RouteKey::Callee { peer, loopback_of: peer.ip().is_loopback().then(|| span.instance.host()) }
-            }
+            Kind::Client => RouteKey::of_call(span.instance, peer),
             Kind::Server => RouteKey::Caller { service: span.instance.service(), address: peer.octets },
         }
     }
@@ -259,10 +266,9 @@ impl Routes {
         self.routes.get(*key).map(|route| &route.seen)
     }
 
-    /// The span's instance must be warm.
     #[inline(always)]
-    pub fn warm(&self, span: &Span, depth: Depth) {
-        self.routes.warm(RouteKey::of(span), depth);
+    pub fn warm(&self, key: RouteKey, depth: Depth) {
+        self.routes.warm(key, depth);
     }
 
     /// Whether many connections like this one have led to no agent.

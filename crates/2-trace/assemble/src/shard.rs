@@ -54,7 +54,7 @@ impl Shard {
     pub fn enter_view(&mut self, view: Arc<View>, since_view: u64, glossaries: &Glossaries, fleet: &Fleet) {
         let Shard { joiner, gatherer, post, .. } = self;
         post.enter_view(view);
-        Joining { joiner, fleet, glossaries, post }.repair(since_view);
+        Joining { joiner, fleet, post }.repair(since_view);
         gatherer.repair(since_view, glossaries.at(post.place), post);
     }
 
@@ -68,14 +68,15 @@ impl Shard {
         let (place, present_view) = (self.post.place, self.post.view.number);
         let Shard { joiner, gatherer, post, sealed, origins, walker } = self;
         let mut read = |mail: &mut Mail, view: u64, is_last: bool| {
+            joiner.warm_index(mail);
+            gatherer.warm(mail);
+            mail.unpack_stubs();
             if view < present_view {
                 gatherer.mend(mail, view, glossaries.at(place), post);
             }
-            joiner.warm_buckets(mail, fleet);
-            gatherer.warm(mail);
-            joiner.prepare(mail, glossaries, fleet);
+            joiner.warm_rows(mail, fleet);
             gatherer.take_mail(mail, post);
-            let mut joining = Joining { joiner, fleet, glossaries, post };
+            let mut joining = Joining { joiner, fleet, post };
             joining.take_stubs(mail);
             // The hosts' progress already counts all these stubs, so none is judged to be alone until all are in.
             if is_last {
@@ -92,7 +93,7 @@ impl Shard {
             }
             mail.clear();
         };
-        let (mut mail, mut view) = (Mail::default(), present_view);
+        let (mut mail, mut view) = (Mail::new(), present_view);
         for mut parcel in parcels {
             if parcel.view != view {
                 read(&mut mail, std::mem::replace(&mut view, parcel.view), false);

@@ -40,7 +40,14 @@ pub(crate) fn warm_first<T>(list: &[T], count: usize) {
 /// Asks for all of a value, and does not wait for it.
 #[inline(always)]
 pub(crate) fn warm<T: ?Sized>(value: &T) {
-    warm_from(value, size_of_val(value));
+    let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    if bytes <= align_of_val(value) || align_of_val(value) >= CACHE_LINE_BYTES {
+        for line in 0..bytes.div_ceil(CACHE_LINE_BYTES) {
+            prefetch_read_data::<_, NEAREST_CACHE>(start.wrapping_add(line * CACHE_LINE_BYTES));
+        }
+    } else {
+        warm_from(value, bytes);
+    }
 }
 
 /// The same for some bytes from the value's start, which may reach past its end.

@@ -7,7 +7,6 @@ pub(crate) mod envelope;
 mod glossary;
 pub(crate) mod letters;
 mod piece;
-mod plain;
 mod span;
 #[cfg(test)]
 mod tests;
@@ -18,9 +17,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::glossary::{Encoder, Entry, Glossaries, Glossary};
+pub(crate) use self::letters::RawStub;
 pub(crate) use self::piece::{Piece, PieceParts, partners_in, read_delivery};
-pub(crate) use self::plain::{Ends, PlainStub};
-pub(crate) use self::span::{Core, read_spans, write_details};
+pub(crate) use self::span::{Core, Written, read_spans, write_details};
 use crate::mail::{Beyond, Home, PARTNER};
 
 const SERIAL_BYTES: usize = 4;

@@ -130,7 +130,6 @@ impl Gatherer {
         for stubs in [&mut mail.stubs, &mut mail.sealed_calls] {
             stubs.retain(|stub| !post.has_moved(stub.span.seq, view));
         }
-        mail.plain_stubs.retain(|stub| !post.has_moved(stub.core.seq, view));
         // A span that has asked again goes by the new answer, as its other side will.
         let was_resent =
             |to: Spot| self.repairs.resent.get(&(to.home.serial, to.span)).is_some_and(|&then| then > view);

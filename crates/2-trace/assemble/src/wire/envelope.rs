@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Result;
 use crate::mail::LANES;
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 const HEADER_BYTES_MAX: usize = 32;
 
 /// The [news](crate::coverage::News) of the sender's hosts.

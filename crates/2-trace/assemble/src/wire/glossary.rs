@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use reqpath_records::{DecodeError, Endpoint, Instance, Kind, Labels, Name, Seat, Seats, Span};
+use reqpath_records::{DecodeError, Exchange, Facts, Instance, Kind, Labels, Name, Seat, Seats, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
@@ -12,6 +12,7 @@ use super::span::{Base, ports};
 use crate::dense_map::{DenseMap, Key};
 use crate::mail::{seat_at, shard_at};
 use crate::roles::Roles;
+use crate::side::Pairing;
 use crate::warm::{Depth, warm_interned};
 
 const UNDEFINED: DecodeError = DecodeError::Malformed("a span uses a number that was not defined");
@@ -73,8 +74,6 @@ fn site_key_of(span: &Span) -> SiteKey {
 pub(crate) struct Glossary {
     /// Each with its host, which saves a wait for its instance.
     sites: Vec<(Name, Site)>,
-    /// Each site's address and server's port once more, close together.
-    usual_ends: Vec<Endpoint>,
     methods: Vec<Name>,
 }
 
@@ -89,11 +88,6 @@ impl Glossary {
             match entry {
                 Entry::Site(number, site) => {
                     define(&mut self.sites, number, (site.instance.host(), site));
-                    define(
-                        &mut self.usual_ends,
-                        number,
-                        Endpoint { octets: site.usual.address, port: site.usual.server_port },
-                    );
                     roles.note_service(site.instance.host(), site.instance.service());
                 }
                 Entry::Labels(number, labels) => {
@@ -110,11 +104,6 @@ impl Glossary {
     #[inline]
     pub(super) fn site(&self, number: u64) -> Result<&(Name, Site)> {
         self.sites.get(number as usize).ok_or(UNDEFINED)
-    }
-
-    #[inline]
-    pub(super) fn usual_end(&self, site: u32) -> Result<&Endpoint> {
-        self.usual_ends.get(site as usize).ok_or(UNDEFINED)
     }
 
     #[inline]
@@ -156,7 +145,8 @@ const JUST_USED: i64 = i64::MAX;
 #[derive(Default)]
 pub(crate) struct Encoder {
     sites: Numbers<SiteKey, Usual>,
-    methods: Numbers<Use, ()>,
+    /// With whether the name alone may say that a span is no call.
+    methods: Numbers<Use, bool>,
     log: Log,
     /// How many entries had been made when each seat was last told.
     told: FxHashMap<Seat, u64>,
@@ -227,9 +217,13 @@ impl Encoder {
     }
 
     #[inline]
-    pub(super) fn method_number(&mut self, span: &Span) -> u32 {
+    pub(super) fn method_of(&mut self, span: &Span) -> (u32, Pairing) {
         let key = use_of(span);
-        self.methods.get_or_define(key, |number| self.log.add(Entry::Method(number, key, !span.opaque))).0
+        let (number, &is_reserved) = self.methods.get_or_define(key, |number| {
+            self.log.add(Entry::Method(number, key, !span.opaque));
+            Span { opaque: true, facts: Facts::default(), ..*span }.exchange() != Exchange::Call
+        });
+        (number, if is_reserved || span.facts.exchange.is_some() { Pairing::of(span) } else { Pairing::Usual })
     }
 
     #[inline]

@@ -1,16 +1,17 @@
 //! One lane of mail, as a run of letters. Each opens with a number that holds its kind and one small field.
 
 use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{DecodeError, Exchange, Facts, Form, Kind, SEATS, SpanId};
+use reqpath_records::{DecodeError, Endpoint, Kind, SEATS, SpanId};
 
 use super::piece::read_delivery;
-use super::span::{begin_at, read_core};
+use super::span::{ReadCore, read_core};
 use super::{
-    Core, Glossary, PieceParts, PlainStub, Result, read_beyond, read_change, read_rare, read_serial, skip_unknown,
-    write_beyond, write_change, write_rare, write_serial,
+    Core, Glossary, PieceParts, Result, read_beyond, read_change, read_rare, read_serial, skip_unknown, write_beyond,
+    write_change, write_rare, write_serial,
 };
 use crate::mail::{Beyond, CalleeNote, Claim, Home, LANES, Mail, Root, Spot, Standing, Stub, Verdict};
-use crate::warm::warm_room;
+use crate::side::{Pairing, Side};
+use crate::warm::{warm, warm_room};
 
 const STUB: u64 = 0;
 /// Its field says which it is. A later build's is followed by its length.
@@ -69,19 +70,16 @@ impl Lane {
 
     /// Only a call's id is ever needed, as a cause.
     #[inline]
-    pub fn stub(&mut self, Core { span, bytes }: Core, standing: Standing) {
+    pub fn stub(&mut self, Core { span, pairing, bytes }: Core, standing: Standing) {
         let (kind, field) = match standing {
             Standing::Held(spot, _) => (STUB, spot.span),
             Standing::Open => (OTHER, OPEN_STUB),
             Standing::Sealed => (OTHER, SEALED_STUB),
         };
-        let Facts { real_peer, exchange, .. } = span.facts;
-        // A stub lacks the sizes that tell whether a send has another side.
-        let exchange =
-            span.is_one_sided().then_some(Exchange::OneWay).or(exchange.filter(|&it| it == Exchange::Connect));
-        if real_peer.is_some() || exchange.is_some() {
+        if span.facts.real_peer.is_some() || pairing != Pairing::Usual {
             self.open_letter(OTHER, FACTS);
-            Facts { real_peer, exchange, ..Facts::default() }.write(span.id, &mut self.out);
+            self.out.flags([pairing == Pairing::Connect, pairing == Pairing::OneSided, span.facts.real_peer.is_some()]);
+            span.facts.real_peer.into_iter().for_each(|peer| self.out.endpoint(peer));
         }
         self.open_letter(kind, field);
         let Lane { out, latest } = self;
@@ -140,7 +138,7 @@ pub(crate) struct Parcel<'a> {
     input: Reader<'a>,
     latest: Latest,
     /// For the next stub.
-    facts: Option<Facts>,
+    facts: JoinFacts,
     /// The sender's place and glossary.
     from: u32,
     glossary: &'a Glossary,
@@ -150,7 +148,7 @@ pub(crate) struct Parcel<'a> {
 
 impl<'a> Parcel<'a> {
     pub fn new(letters: &'a [u8], from: u32, glossary: &'a Glossary, view: u64) -> Self {
-        Parcel { input: Reader(letters), latest: Latest::default(), facts: None, from, glossary, view }
+        Parcel { input: Reader(letters), latest: Latest::default(), facts: JoinFacts::default(), from, glossary, view }
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -169,18 +167,9 @@ impl<'a> Parcel<'a> {
                     mail.callees.push(read_rare(&mut Reader(input.take(length)?))?);
                 }
                 OTHER if field > FACTS => skip_unknown(input)?,
-                OTHER if field == FACTS => {
-                    Form::read(input)?.fill(self.facts.insert(Facts::default()), SpanId(0), |_| input.signed())?;
-                }
-                OTHER if field == SEALED_STUB => mail.sealed_calls.push(self.read_stub(input, None)?),
-                STUB if self.facts.is_none()
-                    && let Some((method, core)) = PlainStub::read_core(input, self.glossary)? =>
-                {
-                    let (start_ns, id) = self.latest.read_start_and_id(input, field > 0)?;
-                    let (spot, fragment_end_ns) = self.latest.read_standing(input, self.from, field)?;
-                    mail.plain_stubs.push(PlainStub { core, method, spot, fragment_end_ns, start_ns, id });
-                }
-                STUB | OTHER => mail.stubs.push(self.read_stub(input, (kind == STUB).then_some(field))?),
+                OTHER if field == FACTS => self.facts = JoinFacts::read(input)?,
+                OTHER if field == SEALED_STUB => mail.sealed_calls.push(self.read_stub(input, None)?.unpack()),
+                STUB | OTHER => mail.raw_stubs.push(self.read_stub(input, (kind == STUB).then_some(field))?),
                 VERDICT | VERDICT_OF_TWIN | VERDICT_WITH_NOTES => {
                     let to = Spot { home: read_serial(to, input)?, span: field };
                     let beyond = if field == 0 { Beyond::unpack([input.narrow()?, 0]) } else { read_beyond(input)? };
@@ -205,18 +194,65 @@ impl<'a> Parcel<'a> {
     }
 
     #[inline(always)]
-    fn read_stub(&mut self, input: &mut Reader, held_as: Option<u32>) -> Result<Stub> {
-        let Parcel { latest, facts, from, glossary, .. } = self;
-        let mut span = read_core(input, glossary, None)?.span();
-        if let Some(facts) = facts.take() {
-            span.facts = Facts { labels: span.facts.labels, ..facts };
-        }
-        let (start_ns, id) = latest.read_start_and_id(input, span.kind == Kind::Client)?;
-        span.id = id;
-        begin_at(&mut span, start_ns);
-        let Some(number) = held_as else { return Ok(Stub { span, spot: None, fragment_end_ns: 0 }) };
-        let (spot, fragment_end_ns) = latest.read_standing(input, *from, number)?;
-        Ok(Stub { span, spot: Some(spot), fragment_end_ns })
+    fn read_stub(&mut self, input: &mut Reader, held_as: Option<u32>) -> Result<RawStub<'a>> {
+        let core = read_core(input, self.glossary, None)?;
+        warm(core.site);
+        let (start_ns, id) = self.latest.read_start_and_id(input, core.is_call())?;
+        let (spot, fragment_end_ns) = match held_as {
+            Some(number) => self.latest.read_standing(input, self.from, number).map(|(spot, ns)| (Some(spot), ns))?,
+            None => (None, 0),
+        };
+        Ok(RawStub { core, facts: std::mem::take(&mut self.facts), start_ns, id, spot, fragment_end_ns })
+    }
+}
+
+/// Those facts of a span that bear on its join.
+#[derive(Clone, Copy, Default)]
+struct JoinFacts {
+    pairing: Pairing,
+    real_peer: Option<Endpoint>,
+}
+
+impl JoinFacts {
+    #[inline(always)]
+    fn read(input: &mut Reader) -> Result<Self> {
+        let [is_connect, is_one_sided, has_real_peer] = input.flags()?;
+        let pairing = if is_one_sided {
+            Pairing::OneSided
+        } else if is_connect {
+            Pairing::Connect
+        } else {
+            Pairing::Usual
+        };
+        let real_peer = if has_real_peer {
+            Some(Endpoint { octets: input.address()?, port: input.fixed(2)? as u16 })
+        } else {
+            None
+        };
+        Ok(JoinFacts { pairing, real_peer })
+    }
+}
+
+/// A stub that has been read, without a look at its site.
+pub(crate) struct RawStub<'a> {
+    core: ReadCore<'a>,
+    facts: JoinFacts,
+    start_ns: i64,
+    id: SpanId,
+    spot: Option<Spot>,
+    fragment_end_ns: i64,
+}
+
+impl RawStub<'_> {
+    #[inline(always)]
+    pub fn seq(&self) -> u32 {
+        self.core.seq()
+    }
+
+    #[inline(always)]
+    pub fn unpack(&self) -> Stub {
+        let &RawStub { facts: JoinFacts { pairing, real_peer }, start_ns, id, spot, fragment_end_ns, .. } = self;
+        Stub { span: Side { id, pairing, real_peer, ..self.core.side(start_ns) }, spot, fragment_end_ns }
     }
 }
 

@@ -9,7 +9,7 @@ use super::span::{Base, read_details};
 use super::write_details;
 use crate::Assembler;
 
-const RECORDED: &[u8] = include_bytes!("format-2.bin");
+const RECORDED: &[u8] = include_bytes!("format-3.bin");
 const NOW_NS: i64 = 1_800_000_000 * SECOND_NS;
 
 /// The client's and the server's side of a call between hosts `a` and `b`.
@@ -68,6 +68,18 @@ fn recorded_messages_of_this_format_are_still_read() {
     let mut recorded = Reader(RECORDED);
     let mut next = || recorded.narrow().and_then(|length| recorded.take(length)).map(Bytes::from_static);
     assert_whole(&assemble(|_| next().unwrap()));
+}
+
+#[test]
+#[ignore = "for a format that no release has yet"]
+fn record_messages() {
+    let mut out = Writer::default();
+    assemble(|message| {
+        out.number(message.len() as u64);
+        out.0.extend_from_slice(&message);
+        message
+    });
+    std::fs::write(concat!(env!("CARGO_MANIFEST_DIR"), "/src/wire/format-3.bin"), out.0).unwrap();
 }
 
 #[test]
