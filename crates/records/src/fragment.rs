@@ -169,11 +169,13 @@ impl Exactness {
 }
 
 impl Fragment {
+    #[inline]
     pub fn spans(&self) -> impl Iterator<Item = &Span> {
         let calls = if let Fragment::Request { calls, .. } = self { &calls[..] } else { &[] };
         [self.head()].into_iter().chain(calls.iter().map(|call| &call.span))
     }
 
+    #[inline]
     pub fn head(&self) -> &Span {
         match self {
             Fragment::Request { request, .. } => request,

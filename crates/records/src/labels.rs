@@ -122,8 +122,12 @@ impl Batch {
     pub fn label_spans(&mut self) {
         let labels = self.labels();
         if !labels.is_empty() {
-            for span in self.spans.iter_mut().chain(&mut self.open) {
-                span.facts.labels = labels.get(&span.instance).copied().or(span.facts.labels);
+            let runs =
+                [&mut self.spans, &mut self.open].map(|it| it.chunk_by_mut(|one, next| one.instance == next.instance));
+            for run in runs.into_iter().flatten() {
+                if let Some(&labels) = labels.get(&run[0].instance) {
+                    run.iter_mut().for_each(|span| span.facts.labels = Some(labels));
+                }
             }
         }
     }

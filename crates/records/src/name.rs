@@ -84,7 +84,7 @@ impl Name {
     }
 
     #[inline]
-    fn find(text: &[u8]) -> Option<Self> {
+    pub(crate) fn find(text: &[u8]) -> Option<Self> {
         let hash = xxh3_64(text);
         let is_it = |name: Name| name.stable_hash() == hash && name.as_str().as_bytes() == text;
         recall(&RECENT_NAMES, hash, is_it, || NAMES.find(hash, |entry| entry.text.as_bytes() == text).map(Name))

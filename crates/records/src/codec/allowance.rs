@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::DecodeError;
+use super::wire::Reader;
 use crate::name::ENTRY_OVERHEAD_BYTES;
 use crate::{Instance, Name, NameStorage};
 
@@ -41,6 +42,13 @@ pub(super) enum Allowance {
 impl Allowance {
     pub fn name(self, text: &str) -> Result<Name, DecodeError> {
         Name::existing(text).map_or_else(|| self.spend(text.len()).map(|()| Name::new(text)), Ok)
+    }
+
+    /// Checks only text that is new.
+    pub fn read_name(self, input: &mut Reader) -> Result<Name, DecodeError> {
+        let mut rest = Reader(input.0);
+        let known = Name::find(rest.text_bytes()?).inspect(|_| input.0 = rest.0);
+        known.map_or_else(|| self.name(input.text()?), Ok)
     }
 
     pub fn instance(self, host: Name, service: Name, name: Name) -> Result<Instance, DecodeError> {

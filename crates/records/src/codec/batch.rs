@@ -31,6 +31,8 @@ pub const TIME_NS_MAX: i64 = i64::MAX / 2;
 /// A row's two indexes, sequence number, port and start.
 const ROW_BYTES_MIN: usize = 9;
 const ROW_BYTES_TYPICAL: usize = 32;
+/// Of a batch's names, shapes or peers.
+const ENTRIES_TYPICAL: usize = 64;
 
 impl Batch {
     /// Ordinals are not carried. [`Batch::decode`] enforces the limits, so split a large batch first.
@@ -170,8 +172,8 @@ impl Batch {
         let id_bytes = check_limit(input.number()?, 8, "bytes in an id")?;
         let id_high = input.number()?;
 
-        let names = Names { host, allowance: of_host(host), known: Vec::new() };
-        let (shapes, peers) = Default::default();
+        let names = Names { host, allowance: of_host(host), known: Vec::with_capacity(ENTRIES_TYPICAL), last: None };
+        let (shapes, peers) = (Vec::with_capacity(ENTRIES_TYPICAL), Vec::with_capacity(ENTRIES_TYPICAL));
         let mut decoder = RowDecoder { id_bytes, id_high, previous_start_ns: watermark_ns, names, shapes, peers };
         let (spans, count) = decoder.rows(input, kept_max, see)?;
         let (open, open_count) = decoder.rows(input, kept_max, see_open)?;
@@ -286,6 +288,8 @@ struct Names {
     host: Name,
     allowance: Allowance,
     known: Vec<Name>,
+    /// Of the latest shape. A process's rows mostly lie together.
+    last: Option<Instance>,
 }
 
 struct RowDecoder {
@@ -325,20 +329,22 @@ impl RowDecoder {
         let (input, kept) = (&mut Reader(all.0), count.min(kept_max));
         let mut spans = Vec::with_capacity(kept.min(input.0.len() / ROW_BYTES_MIN));
         for _ in 0..kept {
-            spans.push(self.row(input)?);
+            let row = self.row(input)?;
+            // Unlike `push`, this makes room first, so the span is built where it stays.
+            spans.extend(std::iter::once_with(|| row.span()));
         }
         spans.iter().for_each(&mut see);
         for _ in kept..count {
-            see(&self.row(input)?);
+            see(&self.row(input)?.span());
         }
         all.0 = input.0;
         Ok((spans, count))
     }
 
     #[inline(always)]
-    fn row(&mut self, input: &mut Reader) -> Result<Span, DecodeError> {
+    fn row(&mut self, input: &mut Reader) -> Result<Row<'_>, DecodeError> {
         let shape = read_indexed(&mut self.shapes, input, |input| read_shape(&mut self.names, input))?;
-        let peer_octets = *read_indexed(&mut self.peers, input, Reader::address)?;
+        let peer_octets = read_indexed(&mut self.peers, input, Reader::address)?;
         let id = SpanId(self.id_high | input.fixed(self.id_bytes)?);
         let port_and_seq = input.fixed(6)?;
         let start_ns = checked_time(self.previous_start_ns.wrapping_add(input.signed()?))?;
@@ -347,13 +353,35 @@ impl RowDecoder {
         let (req_bytes, resp_bytes) = if shape.has_sizes { (input.narrow()?, input.narrow()?) } else { (0, 0) };
         let (thread, change): (u32, u32) = if shape.has_threads { (input.narrow()?, input.narrow()?) } else { (0, 0) };
         let shares = if shape.has_shares { Some(SpanId(id.0.wrapping_sub(input.signed()? as u64))) } else { None };
+        let (sizes, threads) = ([req_bytes, resp_bytes], [thread, thread ^ change]);
+        Ok(Row { shape, peer_octets, id, port_and_seq, start_ns, end_ns, sizes, threads, shares })
+    }
+}
 
+/// One that has been read. Making its span cannot fail.
+struct Row<'a> {
+    shape: &'a Shape,
+    peer_octets: &'a [u8; 16],
+    id: SpanId,
+    port_and_seq: u64,
+    start_ns: i64,
+    end_ns: Option<i64>,
+    sizes: [u32; 2],
+    threads: [u32; 2],
+    shares: Option<SpanId>,
+}
+
+impl Row<'_> {
+    #[inline(always)]
+    fn span(self) -> Span {
+        let Row { shape, peer_octets, id, port_and_seq, start_ns, end_ns, sizes, threads, shares } = self;
+        let ([req_bytes, resp_bytes], [thread, end_thread]) = (sizes, threads);
         let client_port = (port_and_seq >> 32) as u16;
         let (kind, local_port, peer_port) = match shape.client {
             true => (Kind::Client, client_port, shape.server_port),
             false => (Kind::Server, shape.server_port, client_port),
         };
-        Ok(Span {
+        Span {
             id,
             ordinal: 0,
             instance: shape.instance,
@@ -362,7 +390,7 @@ impl RowDecoder {
             start_ns,
             end_ns,
             local: Endpoint { octets: shape.local_address.to_be_bytes(), port: local_port },
-            peer: Endpoint { octets: peer_octets, port: peer_port },
+            peer: Endpoint { octets: *peer_octets, port: peer_port },
             seq: port_and_seq as u32,
             status: shape.status,
             error: shape.error,
@@ -370,22 +398,23 @@ impl RowDecoder {
             req_bytes,
             resp_bytes,
             thread,
-            end_thread: thread ^ change,
+            end_thread,
             shares,
             facts: Facts::default(),
-        })
+        }
     }
 }
 
 #[inline(never)]
 fn read_shape(names: &mut Names, input: &mut Reader) -> Result<Shape, DecodeError> {
     let Names { host, allowance, .. } = *names;
-    let mut name = || read_indexed(&mut names.known, input, |input| allowance.name(input.text()?)).copied();
+    let mut name = || read_indexed(&mut names.known, input, |input| allowance.read_name(input)).copied();
     if name()? != host {
         return Err(DecodeError::Malformed("a span belongs to another host"));
     }
     let (service, process, method) = (name()?, name()?, name()?);
-    let instance = allowance.instance(host, service, process)?;
+    let same = names.last.filter(|last| (last.service(), last.name()) == (service, process));
+    let instance = *names.last.insert(same.map_or_else(|| allowance.instance(host, service, process), Ok)?);
     let local_address = u128::from_be_bytes(input.address()?);
     let (server_port, status) = (input.narrow()?, input.narrow()?);
     let [client, outcome_seen, failed, opaque, has_end, has_sizes, has_threads, has_shares] = input.flags()?;

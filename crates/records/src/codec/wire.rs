@@ -157,12 +157,21 @@ impl<'a> Reader<'a> {
     }
 
     pub fn text(&mut self) -> Result<&'a str, DecodeError> {
+        str::from_utf8(self.text_bytes()?).map_err(|_| DecodeError::Malformed("a name is not UTF-8"))
+    }
+
+    #[inline]
+    pub(super) fn text_bytes(&mut self) -> Result<&'a [u8], DecodeError> {
         let length = self.count(NAME_BYTES_MAX, "bytes in a name")?;
-        str::from_utf8(self.take(length)?).map_err(|_| DecodeError::Malformed("a name is not UTF-8"))
+        self.take(length)
     }
 
     #[inline(always)]
     pub fn address(&mut self) -> Result<[u8; 16], DecodeError> {
+        if let [4, a, b, c, d, ref rest @ ..] = *self.0 {
+            self.0 = rest;
+            return Ok(std::net::Ipv4Addr::new(a, b, c, d).to_ipv6_mapped().octets());
+        }
         let length = self.fixed(1)? as usize;
         if length != 4 && length != 16 {
             return Err(DecodeError::Malformed("an address is neither IPv4 nor IPv6"));
