@@ -16,7 +16,7 @@ const SLOTS_MIN: usize = 8;
 const EMPTY: u32 = u32::MAX;
 
 pub(crate) trait Key: Copy + Eq {
-    /// What is hashed. It must follow no pointer.
+    /// What is hashed. It should follow no pointer.
     fn identity(self) -> impl Hash;
 }
 
@@ -117,7 +117,7 @@ impl<K: Key, V> DenseMap<K, V> {
     }
 
     /// It holds until an entry is removed.
-    #[inline]
+    #[inline(always)]
     pub fn place_of(&self, key: K) -> Option<usize> {
         self.find(key).map(|(_, place)| place)
     }
@@ -137,7 +137,7 @@ impl<K: Key, V> DenseMap<K, V> {
         self.place_of(key).map(|place| self.at(place))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_or_insert_with(&mut self, key: K, make: impl FnOnce() -> V) -> &mut V {
         let place = self.place_of(key).unwrap_or_else(|| self.push(key, make()));
         self.at(place)
@@ -158,6 +158,7 @@ impl<K: Key, V> DenseMap<K, V> {
         }
     }
 
+    #[cold]
     fn push(&mut self, key: K, value: V) -> usize {
         self.entries.push(Entry { key, value });
         if 2 * self.len() > self.slots.len() {

@@ -26,7 +26,7 @@ use crate::routes::RouteKey;
 use crate::shelf::{Answer, Held, Label, Marks, Shelf};
 use crate::tree::PackedTree;
 use crate::warm::{CHUNK, Depth, warm, warm_first, warm_in_depth};
-use crate::wire::{Core, Glossary, PieceParts, Written, read_delivery, write_details};
+use crate::wire::{Core, Glossary, PieceParts, Written, read_delivery};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
@@ -318,7 +318,7 @@ impl Gatherer {
                 let core = start..out.0.len();
                 // A request's rating stands for those of its links.
                 let cause = inference.filter(|_| number == head_number).and_then(|(rating, _)| rating.cause());
-                write_details(
+                post.encoder.write_details(
                     span,
                     inference.map(|(rating, others)| (rating.get(), others)),
                     cause,

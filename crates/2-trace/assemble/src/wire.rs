@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 pub(crate) use self::glossary::{Encoder, Entry, Glossaries, Glossary};
 pub(crate) use self::letters::RawStub;
 pub(crate) use self::piece::{Piece, PieceParts, partners_in, read_delivery};
-pub(crate) use self::span::{Core, Written, read_spans, write_details};
+pub(crate) use self::span::{Core, Written, read_spans};
 use crate::mail::{Beyond, Home, PARTNER};
 
 const SERIAL_BYTES: usize = 4;

@@ -2,7 +2,7 @@
 
 use std::hash::Hash;
 
-use reqpath_records::{DecodeError, Exchange, Facts, Instance, Kind, Labels, Name, Seat, Seats, Span};
+use reqpath_records::{DecodeError, Exchange, Facts, Form, Instance, Kind, Labels, Name, Seat, Seats, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
@@ -32,8 +32,6 @@ pub(crate) struct Site {
     pub instance: Instance,
     pub kind: Kind,
     pub usual: Usual,
-    /// They follow in an entry of their own, which the previous release is never sent.
-    #[serde(skip)]
     pub labels: Option<Labels>,
 }
 
@@ -42,7 +40,24 @@ pub(crate) enum Entry {
     Site(u32, Site),
     /// With the service that serves or calls it, and whether it was read.
     Method(u32, Use, bool),
-    Labels(u32, Labels),
+    Form(u32, #[serde(with = "form_as_bytes")] Form),
+}
+
+mod form_as_bytes {
+    use reqpath_records::Form;
+    use reqpath_records::wire::{Reader, Writer};
+    use serde::de::Error as _;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(form: &Form, out: S) -> Result<S::Ok, S::Error> {
+        let mut bytes = Writer::default();
+        form.write(&mut bytes);
+        out.serialize_bytes(&bytes.0)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Form, D::Error> {
+        Form::read(&mut Reader(<&[u8]>::deserialize(input)?)).map_err(D::Error::custom)
+    }
 }
 
 /// A service, its side and a method.
@@ -61,6 +76,12 @@ impl Key for SiteKey {
     }
 }
 
+impl Key for Form {
+    fn identity(self) -> impl Hash {
+        self
+    }
+}
+
 fn use_of(span: &Span) -> Use {
     (span.instance.service(), span.kind, span.method)
 }
@@ -75,6 +96,7 @@ pub(crate) struct Glossary {
     /// Each with its host, which saves a wait for its instance.
     sites: Vec<(Name, Site)>,
     methods: Vec<Name>,
+    forms: Vec<Form>,
 }
 
 fn define<T: Copy>(values: &mut Vec<T>, number: u32, value: T) {
@@ -90,9 +112,7 @@ impl Glossary {
                     define(&mut self.sites, number, (site.instance.host(), site));
                     roles.note_service(site.instance.host(), site.instance.service());
                 }
-                Entry::Labels(number, labels) => {
-                    self.sites.get_mut(number as usize).into_iter().for_each(|(_, site)| site.labels = Some(labels));
-                }
+                Entry::Form(number, form) => define(&mut self.forms, number, form),
                 Entry::Method(number, (service, kind, method), is_read) => {
                     define(&mut self.methods, number, method);
                     roles.note_work(service, (kind, is_read.then_some(method)));
@@ -104,6 +124,11 @@ impl Glossary {
     #[inline]
     pub(super) fn site(&self, number: u64) -> Result<&(Name, Site)> {
         self.sites.get(number as usize).ok_or(UNDEFINED)
+    }
+
+    #[inline]
+    pub(super) fn form(&self, number: u64) -> Result<&Form> {
+        self.forms.get(number as usize).ok_or(UNDEFINED)
     }
 
     #[inline]
@@ -147,6 +172,7 @@ pub(crate) struct Encoder {
     sites: Numbers<SiteKey, Usual>,
     /// With whether the name alone may say that a span is no call.
     methods: Numbers<Use, bool>,
+    forms: Numbers<Form, ()>,
     log: Log,
     /// How many entries had been made when each seat was last told.
     told: FxHashMap<Seat, u64>,
@@ -165,7 +191,7 @@ impl<K, V> Default for Numbers<K, V> {
 }
 
 impl<K: Key, V> Numbers<K, V> {
-    #[inline]
+    #[inline(always)]
     fn get_or_define(&mut self, key: K, define: impl FnOnce(u32) -> V) -> (u32, &V) {
         let (number, used_ns, value) = self.by_key.get_or_insert_with(key, || {
             let number = self.taken.insert(()) as u32;
@@ -233,9 +259,13 @@ impl Encoder {
             let (address, server_port) = (span.local.octets, ports(span)[1]);
             let usual = Usual { address, server_port, status: span.status, base: Base::of(span) };
             self.log.add(Entry::Site(number, Site { instance, kind, usual, labels }));
-            labels.into_iter().for_each(|labels| self.log.add(Entry::Labels(number, labels)));
             usual
         })
+    }
+
+    #[inline(always)]
+    pub(super) fn form_number(&mut self, form: Form) -> u32 {
+        self.forms.get_or_define(form, |number| self.log.add(Entry::Form(number, form))).0
     }
 
     /// The entries that the seat has not been told yet.
@@ -248,8 +278,10 @@ impl Encoder {
     pub fn sweep(&mut self, now_ns: i64, stale_ns: i64) {
         self.sites.sweep(now_ns, stale_ns);
         self.methods.sweep(now_ns, stale_ns);
+        self.forms.sweep(now_ns, stale_ns);
         self.log.entries.retain(|&(_, entry)| match entry {
-            Entry::Site(number, _) | Entry::Labels(number, _) => self.sites.taken.contains(number as usize),
+            Entry::Form(number, _) => self.forms.taken.contains(number as usize),
+            Entry::Site(number, _) => self.sites.taken.contains(number as usize),
             Entry::Method(number, ..) => self.methods.taken.contains(number as usize),
         });
     }

@@ -153,8 +153,12 @@ impl<'a> Piece<'a> {
             callee: None,
         }));
         let placed = trace.last_mut().expect("it was just added");
-        (placed.inference, self.doubt) =
-            read_details(&mut input, self.previous.get_or_insert(core.site.usual.base), &mut placed.span)?;
+        (placed.inference, self.doubt) = read_details(
+            &mut input,
+            self.glossary,
+            self.previous.get_or_insert(core.site.usual.base),
+            &mut placed.span,
+        )?;
         (self.spans, self.unread_spans) = (input, self.unread_spans - 1);
         Ok(beyond)
     }
