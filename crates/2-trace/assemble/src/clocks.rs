@@ -112,6 +112,12 @@ impl Clock {
         [offset_ns, new_anchor.map_or(offset_ns, |anchor| anchor.offset_ns)].map(|ns| host_ns.saturating_sub(ns))
     }
 
+    #[inline]
+    fn offsets_before_leaps_ns(&self, host_ns: i64) -> impl Iterator<Item = i64> + Clone {
+        let may_have_read = move |&&(offset_ns, heard_ns): &&(i64, i64)| host_ns.saturating_sub(offset_ns) <= heard_ns;
+        self.leapt_from.iter().filter(may_have_read).map(|leap| leap.0)
+    }
+
     fn set(&mut self, offset_ns: i64, uncertainty_ns: i64, now_ns: i64) {
         let drift_ns_max = now_ns.saturating_sub(self.at_ns) / DRIFT_PARTS + 2 * UNCERTAINTY_NS_MIN;
         // A better estimate is not drift.
@@ -197,8 +203,7 @@ impl Clocks {
 
     /// The offsets from before the host's leaps under which this time may have been read.
     pub(crate) fn offsets_before_leaps_ns(&self, host: Name, host_ns: i64) -> impl Iterator<Item = i64> + Clone {
-        let leaps = self.clocks.get(host).into_iter().flat_map(|clock| &clock.leapt_from);
-        leaps.filter(move |&&(offset_ns, heard_ns)| host_ns.saturating_sub(offset_ns) <= heard_ns).map(|leap| leap.0)
+        self.clocks.get(host).into_iter().flat_map(move |clock| clock.offsets_before_leaps_ns(host_ns))
     }
 
     pub(crate) fn correct_at_earliest(&self, host: Name, host_ns: i64, now_ns: i64) -> i64 {
@@ -208,10 +213,10 @@ impl Clocks {
 
     /// The latest cluster time that this can stand for, up to now, whether it was read before a leap or after.
     pub(crate) fn correct_at_latest(&self, host: Name, host_ns: i64, now_ns: i64) -> i64 {
-        let [one_ns, other_ns] = self.clocks.get(host).map_or([host_ns; 2], |it| it.readings_ns(host_ns, now_ns));
+        let Some(clock) = self.clocks.get(host) else { return host_ns.min(now_ns) };
+        let [one_ns, other_ns] = clock.readings_ns(host_ns, now_ns);
         let present_ns = one_ns.max(other_ns);
-        let former_ns =
-            self.offsets_before_leaps_ns(host, host_ns).min().map(|offset_ns| host_ns.saturating_sub(offset_ns));
+        let former_ns = clock.offsets_before_leaps_ns(host_ns).min().map(|offset_ns| host_ns.saturating_sub(offset_ns));
         match former_ns {
             Some(former_ns) if former_ns > present_ns || present_ns > now_ns.saturating_add(FAR_OFF_NS) => former_ns,
             _ => present_ns.min(now_ns),

@@ -224,7 +224,7 @@ impl Coverage {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn host(&self, name: Name) -> Option<Host> {
         let carried =
             |(seat, host): &(Seat, Host)| self.watermarks.get(seat).and_then(|it| host.carried(it)).unwrap_or(*host);

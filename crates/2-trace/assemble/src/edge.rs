@@ -64,8 +64,8 @@ pub(crate) struct LoneSpan<'a> {
     is_connected: bool,
     /// In cluster time, by the anchor that came with it.
     fragment_end_ns: i64,
-    /// Nearly every question needs it.
-    needed_ns: OnceCell<i64>,
+    /// Nearly every question needs these, by its host's clock: its start and its end at the latest, and their error.
+    times_ns: OnceCell<[i64; 3]>,
 }
 
 impl<'a> LoneSpan<'a> {
@@ -83,7 +83,7 @@ impl<'a> LoneSpan<'a> {
             owner,
             is_connected: false,
             fragment_end_ns,
-            needed_ns: OnceCell::new(),
+            times_ns: OnceCell::new(),
         };
         let (behind_ns, _) = lone.named_behind().next()?;
         let is_plain = !(fleet.routes.is_front(peer_of(span)) || span.is_one_sided() || lone.is_left_out());
@@ -104,7 +104,7 @@ impl<'a> LoneSpan<'a> {
             owner,
             is_connected,
             fragment_end_ns,
-            needed_ns: OnceCell::new(),
+            times_ns: OnceCell::new(),
         };
         let joined = route.filter(|route| route.has_joined());
         let is_direct = joined.is_some_and(|it| !(it.translated || it.often_misses() && lone.may_be_forwarded()));
@@ -512,18 +512,23 @@ impl<'a> LoneSpan<'a> {
             && self.fleet.clocks.is_unsettled(self.span.instance.host(), self.fleet.now_ns)
     }
 
-    fn at_latest_ns(&self, host_ns: i64) -> i64 {
-        self.fleet.clocks.correct_at_latest(self.span.instance.host(), host_ns, self.fleet.now_ns)
+    #[inline]
+    fn times_ns(&self) -> [i64; 3] {
+        *self.times_ns.get_or_init(|| {
+            let (Fleet { clocks, now_ns, .. }, host) = (self.fleet, self.span.instance.host());
+            let at_latest_ns = |host_ns| clocks.correct_at_latest(host, host_ns, *now_ns);
+            [at_latest_ns(self.span.start_ns), at_latest_ns(self.span.last_ns()), clocks.dating_error_ns(host)]
+        })
     }
 
     fn uncertainty_ns(&self) -> i64 {
-        self.fleet.clocks.dating_error_ns(self.span.instance.host())
+        self.times_ns()[2]
     }
 
     /// The cluster times between which its other side was open, if there is one.
     fn period_ns(&self) -> (i64, i64) {
         let error_ns = self.uncertainty_ns().saturating_add(ClockAnchor::STEP_NS_MIN);
-        let [from_ns, until_ns] = [self.span.start_ns, self.span.last_ns()].map(|ns| self.at_latest_ns(ns));
+        let [from_ns, until_ns, _] = self.times_ns();
         // Its start may fit a former clock too, though its end does not.
         let from_ns = from_ns.min(until_ns.saturating_sub(self.span.last_ns().saturating_sub(self.span.start_ns)));
         (from_ns.saturating_sub(error_ns), until_ns.saturating_add(error_ns))
@@ -532,18 +537,16 @@ impl<'a> LoneSpan<'a> {
     /// The cluster time by which the other side has begun, if there is one. A caller begins before its callee does,
     /// and a callee before its caller ends.
     fn began_by_ns(&self) -> i64 {
-        self.at_latest_ns(if self.span.kind == Kind::Client { self.span.last_ns() } else { self.span.start_ns })
+        self.times_ns()[usize::from(self.span.kind == Kind::Client)]
     }
 
     /// How far a host must have reported to be ruled out.
     fn needed_ns(&self) -> i64 {
-        *self
-            .needed_ns
-            .get_or_init(|| self.began_by_ns().saturating_add(self.uncertainty_ns().saturating_add(MARGIN_NS)))
+        self.began_by_ns().saturating_add(self.uncertainty_ns().saturating_add(MARGIN_NS))
     }
 
     fn ended_ns(&self) -> i64 {
-        self.at_latest_ns(self.span.last_ns()).min(self.fragment_end_ns)
+        self.times_ns()[1].min(self.fragment_end_ns)
     }
 
     /// A span of a backlog may be from before a leap, which hosts that have died since know nothing of.

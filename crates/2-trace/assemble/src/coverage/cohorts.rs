@@ -75,6 +75,7 @@ impl Host {
     }
 
     /// Another seat's host, moved on as far as its cohort.
+    #[inline(always)]
     pub(super) fn carried(mut self, heard: &Heard) -> Option<Host> {
         let (told, cohort_ns) = (self.told.as_mut()?, (*heard.watermarks.cohorts_ns.get(usize::from(self.cohort?))?)?);
         let gain_ns = cohort_ns.saturating_sub(told.reported_ns).max(0);
