@@ -29,6 +29,7 @@ mod library;
 mod link_stage;
 mod linking;
 mod ordinals;
+mod pace;
 mod packed;
 mod pulse;
 mod receipt;

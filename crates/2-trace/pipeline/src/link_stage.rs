@@ -24,8 +24,8 @@ use crate::lane::{Input, Lane};
 use crate::linking::announce::{Announcement, SEAT_SPANS_MAX};
 use crate::linking::credit::{Credit, Grant, WINDOW_NS};
 use crate::linking::job::{self, Done, Job};
-use crate::linking::pace::Hurry;
 use crate::linking::{Books, Host, Moment, Retelling, backlog, horizon, ready_to_leave, skips};
+use crate::pace::Hurry;
 
 const TURN_INTERVAL_MAX: Duration = Duration::from_millis(50);
 /// Waking a thread costs as much as linking a few spans, so small hosts share a task. The other lane waits while one

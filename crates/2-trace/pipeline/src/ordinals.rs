@@ -77,8 +77,11 @@ impl Ordinals {
 
     pub fn count_missing(&self, Range { start, end }: Range<u64>) -> u64 {
         let from = |word: u64, ordinal: u64| u64::MAX.unbounded_shl(ordinal.saturating_sub(word * 64).min(64) as u32);
-        let words = (start / 64).max(self.first_word)..end.div_ceil(64);
-        words.map(|word| u64::from((self.gaps_in(word) & from(word, start) & !from(word, end)).count_ones())).sum()
+        // All beyond the window are missing, and a backlog has millions there.
+        let window_end = ((self.first_word + self.gaps.len() as u64) * 64).min(end);
+        let words = (start / 64).max(self.first_word)..window_end.div_ceil(64);
+        let count = |word| u64::from((self.gaps_in(word) & from(word, start) & !from(word, end)).count_ones());
+        words.map(count).sum::<u64>() + end.saturating_sub(window_end.max(start))
     }
 
     /// No ordinal from here on is in the set.

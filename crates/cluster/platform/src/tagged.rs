@@ -30,7 +30,11 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 
 /// For long lists of small structs, whose names would otherwise take most of the room.
 pub fn encode_compressed(value: &impl Serialize) -> Vec<u8> {
-    let plain = encode(value);
+    compress(encode(value))
+}
+
+/// For what [`encode`] wrote.
+pub fn compress(plain: Vec<u8>) -> Vec<u8> {
     if plain.len() < COMPRESSED_BYTES_MIN {
         return plain;
     }

@@ -30,6 +30,7 @@ use super::saved::in_runs;
 use super::suspects::Suspects;
 use crate::detached::Detached;
 use crate::ordinals::Ordinals;
+use crate::pace::Pace;
 use crate::packed;
 use crate::roll::Roll;
 
@@ -70,6 +71,9 @@ pub(crate) struct Book {
     #[serde(with = "packed", skip_serializing_if = "ForgottenCalls::is_empty")]
     pub forgotten_calls: ForgottenCalls,
     pub models: Bytes,
+    /// As of its last step. Without it a next owner would begin a costly host with its longest step at full effort.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub saved_pace: Option<Pace>,
     /// Of its last arrival, unless a checkpoint had that.
     #[serde(skip)]
     pub(super) heard_position: Option<u64>,

@@ -12,7 +12,8 @@ struct Disk {
 impl Disk {
     fn checkpoint(&mut self, books: &mut Books) -> Books {
         books.hosts.values_mut().for_each(|book| book.forget_sealed(LATER_NS));
-        let (dormant, checkpoint) = (books.encode_dormant(LATER_NS), books.encode(Vec::new()));
+        let (dormant, checkpoint) =
+            (books.encode_dormant(LATER_NS).map(|it| it.finish(Vec::new())), books.encode().finish(Vec::new()));
         self.written_bytes += dormant.iter().chain([&checkpoint]).map(|(bytes, _)| bytes.len()).sum::<usize>();
         self.dormant =
             dormant.or(self.dormant.take().filter(|_| books.dormant.current.len() + books.dormant.outdated.len() > 0));
@@ -36,7 +37,7 @@ fn ledgers(books: &Books) -> BTreeMap<Name, Ledger> {
 fn the_books_of_hosts_that_have_left_are_not_written_with_each_checkpoint() {
     let (mut books, mut disk) = (Books::of_all(), Disk::default());
     (0..200).for_each(|host| live_and_leave(&mut books, &format!("h{host}"), 0..4));
-    let whole_bytes = books.encode(Vec::new()).0.len();
+    let whole_bytes = books.encode().finish(Vec::new()).0.len();
     for _ in 0..50 {
         assert_eq!(ledgers(&disk.checkpoint(&mut books)), ledgers(&books));
     }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use reqpath_records::{Batch, MILLISECOND_NS};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// A backlog up to this is one long step. It absorbs bursts, and still leaves traces on time.
@@ -87,9 +88,16 @@ impl Effort {
         let spans = batches.iter().map(|batch| batch.spans.len() + batch.open.len()).sum();
         Effort { share, spans, covered_ns: moved_ns.max(0).saturating_add(first_ns), ..Effort::default() }
     }
+
+    /// For a step that left out what earlier owners had linked, and so would make its host seem cheap.
+    pub fn of_part(self, taken: usize, all: usize) -> Self {
+        let share = if taken < all { taken as f64 / all as f64 } else { 1.0 };
+        Effort { covered_ns: (self.covered_ns as f64 * share) as i64, ..self }
+    }
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(default)]
 pub(crate) struct Pace {
     /// The share of its usual work that its last step could do.
     effort: f32,
