@@ -191,3 +191,4 @@ A second reader, a model, found the filters' check as strict. The look-ups no lo
 
 The check wanted it at the acknowledgement, and failed when a publisher of the same address sent 1.6 ms later. By the manual, work goes on to its last call. It may now end with a call of the same process that began after the delivery.
 A second reader, a model, agreed that the old check was wrong. It also asked that no pause before that call be over 250 ms, which the check now demands.
+That replacement was wrong too, and failed the first time that the case came again: work ends 10 µs after its last call, and the check now asks for just that.

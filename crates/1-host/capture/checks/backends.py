@@ -19,6 +19,8 @@ MONGODB, MEMCACHED, AMQP, NATS, DNS, FASTCGI, SMTP = 27017, 11211, 5672, 4222, 5
 SQL_SERVER, CASSANDRA, MQTT, THRIFT = 1433, 9042, 1883, range(9090, 9094)
 # How soon after a request the manual lets a close be in doubt.
 HALF_CLOSE_NS = 50_000_000
+# The agent ends a consumer's work this long after its last call.
+TURN_NS = 10_000
 WORK_PAUSE_NS_MAX = 250_000_000
 CLIENTS = Path(__file__).with_name("clients")
 PAGE = "<?php if (str_contains($_SERVER['REQUEST_URI'], 'broken')) oops(); echo str_repeat('CANARY', 30000);"
@@ -209,7 +211,7 @@ class Comparison:
         for work, answer_ns in zip(works, answers("dstport"), strict=True):
             end_ns = work["end_ns"]
             own = [it for it in calls if it["instance"] == work["instance"] and it["start_ns"] >= work["start_ns"]]
-            ends_ns = {it.get("end_ns") or it["start_ns"] for it in own}
+            ends_ns = {(it.get("end_ns") or it["start_ns"]) + TURN_NS for it in own}
             is_last = end_ns == answer_ns or (end_ns > answer_ns and end_ns in ends_ns)
             expect(is_last, True, f"the work that was acknowledged at {answer_ns} ends at {end_ns}")
             # It does not go on across a pause.
