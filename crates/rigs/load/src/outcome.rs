@@ -27,7 +27,7 @@ const SURE_PERCENT: f64 = 90.0;
 const LINKS_PERCENT_MIN: f64 = 80.0;
 const JOINS_PERCENT_MIN: f64 = 99.9;
 const CULPRITS_PERCENT_MIN: f64 = 90.0;
-/// By how much confidence may exceed accuracy, on average. Ratings are bounds, so they may be twice as far off in all.
+/// The mean distance between confidence and accuracy.
 const LINK_CALIBRATION_POINTS_MAX: f64 = 5.0;
 const TRACE_CALIBRATION_POINTS_MAX: f64 = 10.0;
 /// A wrong link can take the branch that lost a record out of its trace.
@@ -149,10 +149,6 @@ impl Outcome {
         let are_few = |met: u64, calls: f64, requests: u64| {
             met < LATE_CALLS_MIN || calls <= LATE_CALLS_SHARE_MAX * requests as f64
         };
-        let are_links_within =
-            |error, times: f64| is_calibrated(error, "inferred links", times * LINK_CALIBRATION_POINTS_MAX);
-        let are_traces_within =
-            |error, times: f64| is_calibrated(error, "exact traces", times * TRACE_CALIBRATION_POINTS_MAX);
         let rules = [
             (self.ledger.as_ref().is_some_and(LedgerCheck::is_exact), "the ledger differs from what the agents saw"),
             (self.rogue.is_none_or(|fate| fate.is_counted()), "the rogue host's spans are not all counted"),
@@ -176,15 +172,13 @@ impl Outcome {
                 delays.iter().all(|it| it.p50_ms <= MEDIAN_ANSWER_MS_MAX),
                 "most queries of a kind stalled for over 0.5 s",
             ),
-            (are_links_within(report.overconfidence_percent, 1.0), "links' confidence is over 5 points too high"),
-            (are_links_within(report.calibration_error_percent, 2.0), "links' confidence is over 10 points off"),
             (
-                are_traces_within(report.trace_overconfidence_percent, 1.0),
-                "traces' confidence is over 10 points too high",
+                is_calibrated(report.calibration_error_percent, "inferred links", LINK_CALIBRATION_POINTS_MAX),
+                "links' confidence is over 5 points off",
             ),
             (
-                are_traces_within(report.trace_calibration_error_percent, 2.0),
-                "traces' confidence is over 20 points off",
+                is_calibrated(report.trace_calibration_error_percent, "exact traces", TRACE_CALIBRATION_POINTS_MAX),
+                "traces' confidence is over 10 points off",
             ),
         ];
         rules.into_iter().filter(|(holds, _)| !holds).map(|(_, why)| why.to_owned())
