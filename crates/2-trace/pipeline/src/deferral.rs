@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use reqpath_assemble::Origin;
 use reqpath_records::{SECOND_NS, Span, Trace};
+use reqpath_segments::{SpanRow, SpanTable};
 
 use crate::lane::{Input, Lane};
 use crate::linking::LOOKAHEAD_NS;
@@ -32,16 +33,22 @@ pub(crate) fn defer_unfinished(
 
 /// Tells the main lane of the spans whose other sides may yet come to it, which it must not take for lost. The traces must
 /// be committed: it links again those that a slice's end fences off, and would take each side's partner for sealed.
-pub(crate) fn tell_loose_ends(main: &Lane, traces: &[Trace]) {
-    let sealed_calls = Vec::from_iter(traces.iter().flat_map(loose_ends));
+pub(crate) fn tell_loose_ends<'a>(main: &Lane, tables: impl Iterator<Item = &'a SpanTable>) {
+    let sealed_calls = Vec::from_iter(tables.flat_map(loose_ends));
     if !sealed_calls.is_empty() {
         main.tell_assembler(Input::Again { since_view: 0, unfinished: Vec::new(), sealed_calls });
     }
 }
 
 /// A trace is complete without the callee of a call that was given up.
-fn loose_ends(trace: &Trace) -> impl Iterator<Item = Span> {
-    trace.spans.iter().map(|placed| &placed.span).filter(|span| !trace.is_complete() || span.was_left()).copied()
+fn loose_ends(table: &SpanTable) -> impl Iterator<Item = Span> {
+    (0..table.trace_count()).flat_map(move |trace| {
+        let is_complete = table.head(trace).is_complete();
+        let may_be_loose =
+            move |row: &&SpanRow| !is_complete || table.classes()[row.class as usize].error == Some(true);
+        let spans = table.rows_of(trace).iter().filter(may_be_loose).map(|row| table.span(row).span);
+        spans.filter(move |span| !is_complete || span.was_left())
+    })
 }
 
 /// A failure at a host that has fallen silent is most likely the incident itself, so it does not wait for that host.
@@ -86,6 +93,6 @@ mod tests {
             first_failure,
             spans,
         };
-        assert_eq!(Vec::from_iter(loose_ends(&trace)), [call(1)]);
+        assert_eq!(Vec::from_iter(loose_ends(&SpanTable::from_iter([trace]))), [call(1)]);
     }
 }

@@ -10,8 +10,9 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use reqpath_catalog::Groups;
-use reqpath_records::{Name, Seat, Trace};
-use rustc_hash::FxHashMap;
+use reqpath_records::{Name, Seat};
+use reqpath_segments::SpanTable;
+use reqpath_segments::packing::{Numbering, grouped};
 
 use crate::detached::Finding;
 
@@ -51,19 +52,25 @@ pub(crate) struct EncodedReceipt {
 }
 
 impl Receipt {
-    pub fn of(traces: &[Trace]) -> Self {
-        let mut ordinals = FxHashMap::<Name, Vec<u64>>::default();
-        for placed in traces.iter().flat_map(|trace| &trace.spans) {
-            ordinals.entry(placed.span.instance.host()).or_default().push(placed.span.ordinal);
+    pub fn of<'a>(tables: impl IntoIterator<Item = &'a SpanTable>) -> Self {
+        let (mut hosts, mut pairs) = (Numbering::default(), Vec::new());
+        for table in tables {
+            let of_source = Vec::from_iter(table.sources().iter().map(|source| hosts.number(source.instance.host())));
+            pairs.extend(table.rows().iter().map(|row| (of_source[row.source as usize], row.ordinal)));
         }
-        let spans = ordinals.values().map(|ordinals| ordinals.len() as u64).sum();
-        let encode = |(host, mut ordinals): (Name, Vec<u64>)| {
+        let mut by_host = grouped(hosts.list.len(), pairs.iter().copied());
+        let encode = |(number, host): (usize, Name)| {
+            let ordinals = by_host.of_mut(number);
             ordinals.sort_unstable();
             (1..ordinals.len()).rev().for_each(|index| ordinals[index] -= ordinals[index - 1]);
             assert!(!ordinals[1..].contains(&0), "a span of {host} is in two traces");
-            (host, postcard::to_stdvec(&ordinals).expect("numbers serialize"))
+            (
+                host,
+                postcard::to_extend(ordinals, Vec::with_capacity(2 * ordinals.len() + 16)).expect("numbers serialize"),
+            )
         };
-        Receipt { spans, hosts: ordinals.into_iter().map(encode).collect(), parts: Vec::new() }
+        let hosts = hosts.list.into_iter().enumerate().map(encode).collect();
+        Receipt { spans: pairs.len() as u64, hosts, parts: Vec::new() }
     }
 
     /// Whoever takes over from a seat reads that seat's sections.
@@ -149,7 +156,7 @@ pub(crate) mod tests {
 
     /// What the heirs of a seat read of a receipt with these causes.
     pub fn through_receipt(causes: &Causes) -> Section {
-        let receipt = Receipt::of(&[]).with_causes(Seat(1), causes);
+        let receipt = Receipt::of([]).with_causes(Seat(1), causes);
         read_section(&receipt.encode(receipt.address(&Groups::default())).section(Seat(1))).unwrap()
     }
 

@@ -8,12 +8,15 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use reqpath_assemble::Origin;
 use reqpath_records::{MILLISECOND_NS, SpanId, Trace, TraceId};
+use reqpath_segments::SpanTable;
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use self::lot_size::{LOT_SPANS_MAX, LotSize};
 use crate::receipt::Causes;
 
+/// A larger lot becomes several segments, so that it is encoded on several cores.
+const PART_SPANS_MAX: usize = 250_000;
 /// Past any of these the linkers stop feeding the assembler.
 const QUEUED_SPANS_MAX: usize = 2 * LOT_SPANS_MAX;
 const QUEUED_FOR_MAX: Duration = Duration::from_secs(3);
@@ -25,7 +28,11 @@ pub(crate) struct SealQueue(Mutex<Queued>);
 
 #[derive(Default)]
 struct Queued {
-    lot: Lot,
+    parts: VecDeque<Part>,
+    /// How many of the first part's traces have gone into lots.
+    taken: usize,
+    /// Empty, for the next part.
+    spare: SpanTable,
     spans: usize,
     added: VecDeque<Added>,
     lot_size: LotSize,
@@ -38,32 +45,73 @@ struct Added {
     traces_left: usize,
 }
 
-/// The traces of one commit, each with its origin. Those of one tree are together.
+/// The traces of one segment, each with its origin. Those of one tree are together.
+#[derive(Default)]
+pub(crate) struct Part {
+    pub table: SpanTable,
+    pub origins: Vec<Origin>,
+}
+
+/// The traces of one commit.
 #[derive(Default)]
 pub(crate) struct Lot {
-    pub traces: Vec<Trace>,
-    pub origins: Vec<Origin>,
+    /// None is empty.
+    pub parts: Vec<Part>,
     /// How far their times have been moved back.
     pub ahead_ns: i64,
     /// What this seat's linkers have found since its last lot.
     pub causes: Causes,
 }
 
+impl Part {
+    /// A copy of some of its traces.
+    pub fn select(&self, traces: impl Iterator<Item = usize> + Clone) -> Part {
+        Part {
+            table: traces.clone().map(|it| self.table.trace(it)).collect(),
+            origins: traces.map(|it| self.origins[it]).collect(),
+        }
+    }
+}
+
 impl Queued {
     fn waited(&self) -> Duration {
         self.added.front().map_or(Duration::ZERO, |added| added.at.elapsed())
     }
+
+    fn add(&mut self, trace: &Trace, origin: Origin) {
+        let has_room = |part: &Part| part.table.rows().len() < PART_SPANS_MAX || part.origins.last() == Some(&origin);
+        if !self.parts.back().is_some_and(has_room) {
+            self.parts.push_back(Part { table: std::mem::take(&mut self.spare), origins: Vec::new() });
+        }
+        let part = self.parts.back_mut().expect("one has room");
+        part.table.push(trace);
+        part.origins.push(origin);
+        self.spans += trace.spans.len();
+    }
+
+    /// Whole trees of the first part, until they have so many spans.
+    fn take_part(&mut self, spans_wanted: usize) -> Option<Part> {
+        let (first @ Part { table, origins }, start) = (self.parts.front()?, self.taken);
+        let (mut end, mut spans) = (start, 0);
+        while end < origins.len() && (spans < spans_wanted || origins[end] == origins[end - 1]) {
+            (end, spans) = (end + 1, spans + table.rows_of(end).len());
+        }
+        (self.spans, self.taken) = (self.spans - spans, end % origins.len());
+        let copy = (end - start < origins.len()).then(|| first.select(start..end));
+        let emptied = self.parts.pop_front_if(|first| end == first.origins.len());
+        emptied.iter().for_each(|part| self.spare = SpanTable::sized_like(&part.table));
+        copy.or(emptied)
+    }
 }
 
 impl SealQueue {
+    /// It takes some time for each span, so it is for the assembler's thread, which has them in its cache.
     pub fn push(&self, mut traces: Vec<Trace>, origins: Vec<Origin>, horizon_ns: i64) {
         make_distinct(traces.iter_mut().map(|trace| &mut trace.id));
-        let (mut queued, spans) = (self.0.lock(), traces.iter().map(|trace| trace.spans.len()).sum::<usize>());
         if !traces.is_empty() {
-            queued.spans += spans;
+            let mut queued = self.0.lock();
             queued.added.push_back(Added { at: Instant::now(), horizon_ns, traces_left: traces.len() });
-            queued.lot.traces.extend(traces);
-            queued.lot.origins.extend(origins);
+            traces.iter().zip(origins).for_each(|(trace, origin)| queued.add(trace, origin));
         }
     }
 
@@ -87,21 +135,20 @@ impl SealQueue {
         self.0.lock().lot_size.note(spans, took);
     }
 
-    pub fn take(&self) -> Option<Lot> {
-        let queued = &mut *self.0.lock();
-        queued.added.front()?;
-        let (Lot { traces, origins, .. }, mut spans, mut count) = (&mut queued.lot, 0, 0);
-        while count < traces.len() && (spans < queued.lot_size.spans || origins[count] == origins[count - 1]) {
-            spans += traces[count].spans.len();
-            count += 1;
+    pub fn take(&self) -> Lot {
+        let (queued, mut lot, mut count) = (&mut *self.0.lock(), Lot::default(), 0);
+        let mut spans_left = queued.lot_size.spans;
+        while spans_left > 0
+            && let Some(part) = queued.take_part(spans_left)
+        {
+            (count, spans_left) = (count + part.origins.len(), spans_left.saturating_sub(part.table.rows().len()));
+            lot.parts.push(part);
         }
-        let rest = Lot { traces: traces.split_off(count), origins: origins.split_off(count), ..Lot::default() };
-        queued.spans -= spans;
         while let Some(taken) = queued.added.pop_front_if(|added| added.traces_left <= count) {
             count -= taken.traces_left;
         }
         queued.added.front_mut().into_iter().for_each(|added| added.traces_left -= count);
-        Some(std::mem::replace(&mut queued.lot, rest))
+        lot
     }
 }
 

@@ -17,9 +17,10 @@ use std::time::Duration;
 use clap::Parser;
 use cpu_time::ThreadTime;
 use reqpath_records::{Batch, HashKey, Linked, MILLISECOND_NS, SECOND_NS, ServedByService, Trace};
+use reqpath_segments::{SegmentCodec, SpanTable};
 use reqpath_sim::{Mesh, Options, Window, Workload};
 use reqpath_store::{
-    Bounds, EncodedSegment, MemoryTraces, Merger, RollupQuery, Segment, Traces, encode, for_each_trace,
+    Bounds, Codec, EncodedSegment, MemoryTraces, Merger, RollupQuery, Segment, Traces, for_each_trace,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -31,6 +32,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// At first no route is known, and every trace waits out its deadline. By this time those have been sealed.
 const WARM_UP_NS: i64 = 15 * SECOND_NS;
+const STEPS_PER_COMMIT: usize = 20;
 const MERGED_AT_ONCE: usize = 16;
 
 #[derive(Parser)]
@@ -187,22 +189,34 @@ fn measure_rollup<'a>(args: &Args, lots: impl Iterator<Item = &'a Vec<Trace>> + 
     println!("digest of roll-up: {:016x}", digest([format!("{answer:?}")]));
 }
 
+/// With the time for making rows, and for encoding them.
+fn encode_lots<'a>(lots: impl Iterator<Item = &'a Vec<Trace>>) -> ([Duration; 2], Vec<EncodedSegment>) {
+    let (mut took, mut table) = ([Duration::ZERO; 2], SpanTable::default());
+    let encode = |lot: &Vec<Trace>| {
+        table = SpanTable::sized_like(&table);
+        // A node makes rows of each step's traces at once.
+        for step in lot.chunks(lot.len().div_ceil(STEPS_PER_COMMIT)).map(<[Trace]>::to_vec) {
+            took[0] += timed("rows", || step.into_iter().for_each(|trace| table.push(&trace))).0;
+        }
+        let (encoding, segment) = timed("encode", || Codec.encode(&table, true));
+        took[1] += encoding;
+        segment
+    };
+    let segments = lots.map(encode).collect();
+    (took, segments)
+}
+
 fn measure_store(args: &Args, traces: Vec<Trace>) {
     let (spans, mut lots) = (traces.iter().map(|trace| trace.spans.len()).sum(), BTreeMap::<_, Vec<Trace>>::new());
     for trace in traces {
         let commit = trace.id.assembled_ns() / (args.commit_ms * MILLISECOND_NS);
         lots.entry((commit, trace.id.assembler())).or_default().push(trace);
     }
-    let (took, segments) = cheapest(args.rounds, || {
-        // A node encodes traces soon after it has made them.
-        let encoded = lots.values().map(|lot| {
-            let copy = lot.clone();
-            timed("encode", || encode(&copy))
-        });
-        let (times, segments): (Vec<_>, Vec<_>) = encoded.unzip();
-        (times.iter().sum(), Vec::from_iter(segments.into_iter().flatten()))
-    });
-    print_cost("encode", took, spans);
+    let rounds = Vec::from_iter((0..args.rounds).map(|_| encode_lots(lots.values())));
+    for (place, stage) in ["rows", "encode"].into_iter().enumerate() {
+        print_cost(stage, rounds.iter().map(|round| round.0[place]).min().unwrap(), spans);
+    }
+    let (_, segments) = rounds.into_iter().next().unwrap();
     describe(args, "segments", &segments);
     measure_rollup(args, lots.values(), spans);
     let inputs = (1..).zip(segments).map(|(sequence, it)| (listed(&it, sequence, 0), it));

@@ -9,41 +9,64 @@ use reqpath_records::Trace;
 /// The path is walked back from a span's end: it enters the child that ended last, and goes on from that child's
 /// start. A child that was still running at that point was not being waited for, and is passed over.
 pub fn critical_path_ns(trace: &Trace) -> Vec<i64> {
-    Walker::default().own_ns(trace).to_vec()
+    let mut walker = Walker::default();
+    walker.walk(trace.spans.iter().map(|it| (it.parent.map(|parent| parent as usize), it.start_ns, it.last_ns())));
+    walker.own_ns
 }
 
 /// Keeps its buffers from one trace to the next.
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(crate) struct Walker {
-    /// All spans but the root: the parent, the end and the index.
-    children: Vec<(u32, Reverse<i64>, u32)>,
-    own_ns: Vec<i64>,
-    /// For each span on the path, the time back to which it has been walked.
-    walked_to_ns: Vec<Option<i64>>,
+    pub own_ns: Vec<i64>,
+    nodes: Vec<Node>,
+    /// The spans on the path whose children are yet to be walked.
+    pending: Vec<u32>,
+    /// Of one span: each child's end and index.
+    children: Vec<(Reverse<i64>, u32)>,
+}
+
+/// Zero, the root's index, stands for none.
+#[derive(Clone, Copy)]
+struct Node {
+    start_ns: i64,
+    last_ns: i64,
+    last_child: u32,
+    previous_sibling: u32,
 }
 
 impl Walker {
-    pub fn own_ns(&mut self, trace: &Trace) -> &[i64] {
-        let (Walker { children, own_ns, walked_to_ns }, spans) = (self, &trace.spans);
-        children.clear();
-        children.extend((0..).zip(spans).filter_map(|(at, span)| Some((span.parent?, Reverse(span.last_ns()), at))));
-        children.sort_unstable();
+    /// Takes each span's parent, start and last time. Parents come before their children.
+    #[inline]
+    pub fn walk(&mut self, spans: impl Iterator<Item = (Option<usize>, i64, i64)>) {
+        let Walker { own_ns, nodes, pending, children } = self;
+        nodes.clear();
+        for (at, (parent, start_ns, last_ns)) in (0..).zip(spans) {
+            let parent = parent.and_then(|parent| nodes.get_mut(parent));
+            let previous_sibling = parent.map_or(0, |parent| std::mem::replace(&mut parent.last_child, at));
+            nodes.push(Node { start_ns, last_ns, last_child: 0, previous_sibling });
+        }
         own_ns.clear();
-        own_ns.resize(spans.len(), 0);
-        walked_to_ns.clear();
-        walked_to_ns.resize(spans.len(), None);
-
-        let duration_ns = |at: usize| spans[at].last_ns().saturating_sub(spans[at].start_ns).max(0);
-        (own_ns[0], walked_to_ns[0]) = (duration_ns(0), Some(spans[0].last_ns()));
-        for &(parent, Reverse(last_ns), at) in children.iter() {
-            let (parent, at) = (parent as usize, at as usize);
-            if walked_to_ns[parent] >= Some(last_ns) {
-                own_ns[at] = duration_ns(at).min(own_ns[parent]);
-                own_ns[parent] -= own_ns[at];
-                walked_to_ns[parent] = Some(spans[at].start_ns);
-                walked_to_ns[at] = Some(last_ns);
+        own_ns.resize(nodes.len(), 0);
+        let duration_ns = |node: Node| node.last_ns.saturating_sub(node.start_ns).max(0);
+        own_ns[0] = duration_ns(nodes[0]);
+        pending.push(0);
+        while let Some(parent) = pending.pop() {
+            let Node { last_ns: mut walked_to_ns, last_child: mut child, .. } = nodes[parent as usize];
+            children.clear();
+            while child != 0 {
+                children.push((Reverse(nodes[child as usize].last_ns), child));
+                child = nodes[child as usize].previous_sibling;
+            }
+            children.sort_unstable();
+            for &(Reverse(last_ns), at) in children.iter() {
+                if last_ns <= walked_to_ns {
+                    let node = nodes[at as usize];
+                    own_ns[at as usize] = duration_ns(node).min(own_ns[parent as usize]);
+                    own_ns[parent as usize] -= own_ns[at as usize];
+                    walked_to_ns = node.start_ns;
+                    pending.extend((node.last_child != 0).then_some(at));
+                }
             }
         }
-        own_ns
     }
 }

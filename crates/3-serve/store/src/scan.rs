@@ -1,19 +1,20 @@
 //! Whole segments, as the pipeline writes and reads them.
 
 use reqpath_records::Trace;
-use reqpath_segments::{EncodedSegment, SegmentCodec};
+use reqpath_segments::{EncodedSegment, SegmentCodec, SpanTable};
 
-use crate::Segment;
 use crate::format::body::Dictionary;
+use crate::format::draft::encode_table;
 use crate::format::head::{Head, slice};
 use crate::format::rows::{Selection, decode_rows};
 use crate::format::{Corrupt, read_page};
+use crate::{Segment, TraceSummary};
 
 pub struct Codec;
 
 impl SegmentCodec for Codec {
-    fn encode(&self, traces: &[Trace], has_fifth_level: bool) -> Vec<EncodedSegment> {
-        crate::format::draft::encode_for(traces, has_fifth_level)
+    fn encode(&self, table: &SpanTable, has_fifth_level: bool) -> EncodedSegment {
+        encode_table(table, has_fifth_level, TraceSummary::in_table)
     }
 
     fn for_each_trace(&self, segment: &Segment, bytes: &[u8], visit: &mut dyn FnMut(Trace)) -> Result<(), Corrupt> {

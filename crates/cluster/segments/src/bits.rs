@@ -69,6 +69,12 @@ impl BitWriter {
         self.length
     }
 
+    /// Pads to a whole byte, gives all that was written, and begins anew.
+    pub fn drain(&mut self) -> &[u8] {
+        self.align();
+        &self.bytes[..std::mem::take(&mut self.length)]
+    }
+
     pub fn finish(mut self) -> Vec<u8> {
         self.make_room(0);
         let length = self.align();

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use reqpath_records::Trace;
 
-use crate::{Corrupt, Segment, SegmentSummary};
+use crate::{Corrupt, Segment, SegmentSummary, SpanTable};
 
 #[derive(Clone, Debug)]
 pub struct EncodedSegment {
@@ -12,7 +12,7 @@ pub struct EncodedSegment {
 }
 
 pub trait SegmentCodec: Send + Sync {
-    fn encode(&self, traces: &[Trace], has_fifth_level: bool) -> Vec<EncodedSegment>;
+    fn encode(&self, table: &SpanTable, has_fifth_level: bool) -> EncodedSegment;
 
     /// The traces have no stamps.
     fn for_each_trace(&self, segment: &Segment, bytes: &[u8], visit: &mut dyn FnMut(Trace)) -> Result<(), Corrupt>;

@@ -26,7 +26,7 @@ use std::ops::DerefMut;
 
 use reqpath_catalog::{Arrival, FeedEntry, FeedItem, Group, Moment, QuietStream, State, add_intake};
 use reqpath_records::status::Ledger;
-use reqpath_records::{Name, SECOND_NS, Seats, ServedByService, Span};
+use reqpath_records::{Name, SECOND_NS, Seats, ServedByService};
 use rustc_hash::FxHashMap;
 
 use self::book::Entered;
@@ -289,10 +289,9 @@ impl<H: Holder> Books<H> {
     }
 
     /// Whether a trace with this span as its root may be later than it looks.
-    pub fn doubts(&self, root: &Span) -> bool {
-        let host = root.instance.host();
+    pub fn doubts(&self, host: Name, root_ordinal: u64) -> bool {
         let doubt = self.hosts.get(&host).map(|book| &book.doubt).or_else(|| self.lent_doubts.get(&host));
-        doubt.is_some_and(|doubt| doubt.covers(root.ordinal))
+        doubt.is_some_and(|doubt| doubt.covers(root_ordinal))
     }
 }
 

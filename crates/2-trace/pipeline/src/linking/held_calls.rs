@@ -1,7 +1,7 @@
 //! When the spans began that are past their time: calls that a host's matcher holds in doubt, and traces that are sealed
 //! and cannot be read yet. Answers about those times may lack traces.
 
-use reqpath_records::{CaptureGap, ClockAnchor, FINAL_WITHIN_NS, SECOND_NS, Span, Trace};
+use reqpath_records::{CaptureGap, ClockAnchor, FINAL_WITHIN_NS, SECOND_NS, Span};
 
 /// From the last step that held a call until its trace can be read.
 const SEALING_NS: i64 = 3 * SECOND_NS;
@@ -20,9 +20,8 @@ impl HeldCalls {
     }
 
     /// The lag stops counting a trace at its commit, and it can be read only once it is stamped.
-    pub fn note_sealed(&mut self, trace: &Trace, now_ns: i64) {
-        let root = trace.root();
-        let period = CaptureGap { from_ns: root.start_ns.saturating_sub(1), until_ns: root.start_ns.saturating_add(1) };
+    pub fn note_sealed(&mut self, start_ns: i64, now_ns: i64) {
+        let period = CaptureGap { from_ns: start_ns.saturating_sub(1), until_ns: start_ns.saturating_add(1) };
         match self.0.last_mut().filter(|last| last.1 == now_ns) {
             Some(last) => last.0 = union(last.0, period),
             None => self.note(Some(period), now_ns),
@@ -30,8 +29,8 @@ impl HeldCalls {
     }
 
     /// Whether a trace that is being sealed may be overdue before it can be read.
-    pub fn is_nearly_due(trace: &Trace, now_ns: i64) -> bool {
-        now_ns.saturating_sub(trace.root().last_ns()) > FINAL_WITHIN_NS - SEALING_NS / 2
+    pub fn is_nearly_due(root_end_ns: i64, now_ns: i64) -> bool {
+        now_ns.saturating_sub(root_end_ns) > FINAL_WITHIN_NS - SEALING_NS / 2
     }
 
     pub(crate) fn note(&mut self, period: Option<CaptureGap>, now_ns: i64) {

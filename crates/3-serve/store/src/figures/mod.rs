@@ -127,15 +127,22 @@ pub fn bucket_from_ns(bucket: usize) -> f64 {
         * (1.0 + (bucket % CLASS_BUCKETS) as f64 / CLASS_BUCKETS as f64)
 }
 
+impl Beyond {
+    #[inline]
+    pub(crate) fn without_child(kind: Kind, is_unobserved: bool, peer: Endpoint) -> Self {
+        match (kind, is_unobserved) {
+            (Kind::Server, _) => Beyond::Nothing,
+            (Kind::Client, true) => Beyond::UnobservedAt(peer),
+            (Kind::Client, false) => Beyond::MissingAt(peer),
+        }
+    }
+}
+
 impl Site {
     /// As if it had no child.
     #[inline]
     pub fn alone(PlacedSpan { span, unobserved_beyond, .. }: &PlacedSpan) -> Self {
-        let beyond = match (span.kind, unobserved_beyond) {
-            (Kind::Server, _) => Beyond::Nothing,
-            (Kind::Client, true) => Beyond::UnobservedAt(span.peer),
-            (Kind::Client, false) => Beyond::MissingAt(span.peer),
-        };
+        let beyond = Beyond::without_child(span.kind, *unobserved_beyond, span.peer);
         // These are told from calls by their names alone.
         let method = match span.facts.exchange {
             Some(Exchange::Connect) => "connect".into(),
@@ -149,15 +156,16 @@ impl Site {
     /// Replaces `sites` with those of a trace's spans.
     pub fn load(spans: &[PlacedSpan], sites: &mut Vec<Site>) {
         sites.clear();
-        for placed in spans {
-            let site = Site::alone(placed);
-            if let Some(call) = placed.parent.and_then(|parent| sites.get_mut(parent as usize))
-                && call.kind == Kind::Client
-            {
-                call.beyond = Beyond::Service(site.service);
-            }
-            sites.push(site);
+        spans.iter().for_each(|placed| Site::alone(placed).push_under(placed.parent.map(|it| it as usize), sites));
+    }
+
+    /// Its service is then what lies beyond a parent that is a call.
+    #[inline]
+    pub(crate) fn push_under(self, parent: Option<usize>, sites: &mut Vec<Site>) {
+        if let Some(call) = parent.and_then(|parent| sites.get_mut(parent)).filter(|it| it.kind == Kind::Client) {
+            call.beyond = Beyond::Service(self.service);
         }
+        sites.push(self);
     }
 
     /// Whether its spans are no calls, but an agent's signs of an unreadable connection, a stalled broker, a failed handshake or a port that refuses.

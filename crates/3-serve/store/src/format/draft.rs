@@ -1,31 +1,30 @@
 //! A segment that is being written, from new traces or from other segments.
 
-use reqpath_records::{Name, Trace};
+use reqpath_records::{Fingerprint, Name, Trace};
 pub(crate) use reqpath_segments::EncodedSegment;
+use reqpath_segments::SpanTable;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::body::{EncodedPart, encode_part};
+use super::body::encode_part;
 use super::head::{Extent, Head, Part, RollupPage, RowPage};
 use super::index::{Field, Postings, Term};
-use super::keys::{KeyList, keys_of, prefix_of};
+use super::keys::{KeyList, places_of_keys, prefix_of};
+use super::numbered::Numbered;
 use super::packing::Numbering;
 use super::rows::{ROWS_PER_PAGE, Row, encode_rows};
 use super::write_page;
-use crate::rollup::Cells;
+use crate::rollup::{Cells, Counter, Page};
 use crate::{Coverage, Operation, SegmentSummary, TraceSummary};
 
 /// A part ends with the trace that reaches this many spans.
 pub(crate) const PART_SPANS: usize = 400_000;
+const SPAN_BYTES_TYPICAL: usize = 32;
 
 /// One segment, or several for very many traces. It works on the calling thread alone.
 ///
 /// # Panics
 /// If a trace has no span, or lists a child before its parent.
 pub fn encode(traces: &[Trace]) -> Vec<EncodedSegment> {
-    encode_for(traces, true)
-}
-
-pub(crate) fn encode_for(traces: &[Trace], has_fifth_level: bool) -> Vec<EncodedSegment> {
     let mut traces: Vec<&Trace> = traces.iter().collect();
     traces.sort_unstable_by_key(|trace| trace.id);
     let mut spans = 0;
@@ -33,23 +32,30 @@ pub(crate) fn encode_for(traces: &[Trace], has_fifth_level: bool) -> Vec<Encoded
         spans = if spans >= PART_SPANS { 0 } else { spans } + trace.spans.len();
         spans >= PART_SPANS
     };
-    traces.split_inclusive(is_full).map(|traces| encode_segment(traces, has_fifth_level, TraceSummary::of)).collect()
+    let tables = traces.split_inclusive(is_full).map(|traces| traces.iter().copied().collect());
+    tables.map(|table| encode_table(&table, true, TraceSummary::in_table)).collect()
 }
 
-pub(crate) fn encode_segment(
-    traces: &[&Trace],
+pub(crate) fn encode_table(
+    table: &SpanTable,
     has_fifth_level: bool,
-    summarize: impl Fn(&Trace) -> TraceSummary,
+    summarize: impl Fn(&SpanTable, usize) -> TraceSummary,
 ) -> EncodedSegment {
-    let mut draft = Draft { cells: Cells::new(has_fifth_level), ..Draft::default() };
-    let mut rows = vec![None; traces.len()];
-    let part = encode_part(traces, |at| {
-        let summary = summarize(traces[at]);
-        draft.cells.add(traces[at], &summary);
-        rows[at] = Some(Row { summary, sequence: 0, sealed_ns: None, part: 0, body: 0..0 });
-    });
-    let rows: Vec<Row> = rows.into_iter().flatten().collect();
-    draft.describe(&part, traces, &rows);
+    let by_id = sorted((0..table.trace_count()).map(|trace| (table.head(trace).id, trace as u32)));
+    let part = Numbered::new(table, by_id.into_iter().map(|(_, trace)| trace).collect());
+    let row = |&trace: &u32| Row {
+        summary: summarize(table, trace as usize),
+        sequence: 0,
+        sealed_ns: None,
+        part: 0,
+        body: 0..0,
+    };
+    let (rows, mut draft) =
+        (Vec::from_iter(part.traces.iter().map(row)), Draft::with_capacity(table.rows().len() * SPAN_BYTES_TYPICAL));
+    draft.describe(&part, &rows);
+    let mut counter = Counter::new(table, has_fifth_level);
+    part.in_turn().for_each(|(row, trace)| counter.add(trace, &rows[row].summary));
+    draft.counted = counter.finish();
     draft.add_part(&part, rows);
     draft.finish()
 }
@@ -61,6 +67,8 @@ pub(crate) struct Draft {
     rows: Vec<Row>,
     pub postings: Postings,
     pub keys: KeyList,
+    /// The roll-ups of new traces, and those that are added up from other segments.
+    counted: Vec<Page>,
     pub cells: Cells,
     pub operations: FxHashSet<Operation>,
     pub hosts: FxHashMap<Name, u64>,
@@ -74,32 +82,51 @@ impl Draft {
     }
 
     /// Enters the part that is added next in the index and the lists of operations and hosts.
-    pub fn describe(&mut self, part: &EncodedPart, traces: &[&Trace], rows: &[Row]) {
-        let (first_row, postings) = (self.rows.len() as u32, &mut self.postings);
-        for (number, (trace, row)) in (first_row..).zip(traces.iter().zip(rows)) {
+    pub fn describe(&mut self, part: &Numbered, rows: &[Row]) {
+        let (table, postings) = (part.table, &mut self.postings);
+        let services =
+            part.services.iter().map(|service| postings.number(Term::new(Field::Service, service.stable_hash())));
+        let services = Vec::from_iter(services);
+        let classes = Vec::from_iter(table.classes().iter().map(|class| {
+            let callee = class.callee.map(|it| Term::new(Field::Callee, it.member().instance.name().stable_hash()));
+            let method = Term::qualified(Field::Method, class.method.stable_hash(), class.service.stable_hash());
+            (postings.number(method), callee.map(|term| postings.number(term)), places_of_keys(&class.form))
+        }));
+        // Each source's two terms, and its number of spans.
+        let mut sources = Vec::from_iter(part.instance_of_source.iter().map(|&instance| {
+            let (instance, service) = part.instances[instance as usize];
+            (
+                [
+                    services[service as usize],
+                    postings.number(Term::new(Field::Instance, instance.name().stable_hash())),
+                ],
+                0,
+            )
+        }));
+        for (number, (&trace, row)) in (self.rows.len() as u32..).zip(part.traces.iter().zip(rows)) {
             postings.add_summary(&row.summary, number);
-            trace.caused_by.into_iter().for_each(|cause| postings.add(Term::cause(cause.span), number));
-            keys_of(trace).for_each(|key| self.keys.add(prefix_of(key), number));
-            for callee in trace.spans.iter().filter_map(|placed| placed.callee) {
-                postings.add(Term::new(Field::Callee, callee.member().instance.name().stable_hash()), number);
+            let cause = table.head(trace as usize).caused_by;
+            cause.into_iter().for_each(|cause| postings.add(Term::cause(cause.span), number));
+            for span in table.rows_of(trace as usize) {
+                let ((method, callee, keys), (terms, spans)) =
+                    (&classes[span.class as usize], &mut sources[span.source as usize]);
+                *spans += 1;
+                [terms[0], terms[1], *method].into_iter().for_each(|term| postings.add_numbered(term, number));
+                callee.iter().for_each(|&term| postings.add_numbered(term, number));
+                for &key in &table.numbers_from(span)[keys.clone()] {
+                    self.keys.add(prefix_of(Fingerprint::of(key as u64)), number);
+                }
             }
         }
-        let mut add = |term, rows: &[u32]| postings.add_all(term, rows.iter().map(|row| first_row + row));
-        for (service, rows) in &part.services {
-            add(Term::new(Field::Service, service.stable_hash()), rows);
-        }
-        for (operation, rows) in &part.operations {
-            add(Term::qualified(Field::Method, operation.method.stable_hash(), operation.service.stable_hash()), rows);
-            self.operations.insert(*operation);
-        }
-        for ((instance, spans), rows) in &part.instances {
-            add(Term::new(Field::Instance, instance.name().stable_hash()), rows);
-            *self.hosts.entry(instance.host()).or_default() += spans;
+        self.operations.extend(part.operations.iter().map(|&(operation, _)| operation));
+        for (source, (_, spans)) in table.sources().iter().zip(sources) {
+            *self.hosts.entry(source.instance.host()).or_default() += spans;
         }
     }
 
     /// Appends a new part with its rows, whose places are filled in here.
-    pub fn add_part(&mut self, part: &EncodedPart, mut rows: Vec<Row>) {
+    pub fn add_part(&mut self, part: &Numbered, mut rows: Vec<Row>) {
+        let part = encode_part(part);
         let mut start = 0;
         for (row, &end) in rows.iter_mut().zip(&part.ends) {
             row.body = std::mem::replace(&mut start, end)..end;
@@ -115,7 +142,7 @@ impl Draft {
     }
 
     pub fn finish(self) -> EncodedSegment {
-        let Draft { mut bytes, mut head, rows, postings, keys, cells, operations, hosts, mut coverage } = self;
+        let Draft { mut bytes, mut head, rows, postings, keys, counted, cells, operations, hosts, mut coverage } = self;
         let mut sorts = Numbering::default();
         for page in rows.chunks(ROWS_PER_PAGE) {
             let covered = page.iter().fold(Coverage::default(), |all, row| all.union(row.summary.coverage()));
@@ -131,7 +158,7 @@ impl Draft {
         for (prefixes, page) in keys.encode() {
             head.keys.push((prefixes, append(&mut bytes, &page)));
         }
-        for (detail, start_ns, page) in cells.encode() {
+        for (detail, start_ns, page) in counted.into_iter().chain(cells.encode()) {
             head.rollups.push(RollupPage { extent: append(&mut bytes, &page), detail, start_ns });
         }
         head.operations = append(&mut bytes, &write_page(&sorted(operations), &[]));

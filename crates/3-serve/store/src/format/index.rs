@@ -7,12 +7,13 @@ use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use reqpath_records::SpanId;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Corrupt;
 use super::bits::{BitReader, BitWriter};
+use super::draft::sorted;
+use super::packing::{Numbering, grouped};
 use crate::TraceSummary;
 
 const PAGE_BYTES: usize = 16 << 10;
@@ -109,17 +110,36 @@ pub(crate) fn hash_text(text: &str) -> u64 {
 }
 
 #[derive(Default)]
-pub(crate) struct Postings(FxHashMap<Term, Vec<u32>>);
+pub(crate) struct Postings {
+    terms: Numbering<Term>,
+    /// For each term, the row that was added last.
+    last_rows: Vec<u32>,
+    /// Each a term's number and a row.
+    entries: Vec<(u32, u32)>,
+}
 
 impl Postings {
+    /// Every term that is given a number must be given a row.
     #[inline]
-    pub fn add(&mut self, term: Term, row: u32) {
-        self.0.entry(term).or_default().push(row);
+    pub fn number(&mut self, term: Term) -> u32 {
+        let number = self.terms.number(term);
+        self.last_rows.resize(self.terms.list.len(), u32::MAX);
+        number
     }
 
     /// Rows may come in any order, and more than once.
-    pub fn add_all(&mut self, term: Term, rows: impl Iterator<Item = u32>) {
-        self.0.entry(term).or_default().extend(rows);
+    #[inline]
+    pub fn add_numbered(&mut self, term: u32, row: u32) {
+        let is_repeat = std::mem::replace(&mut self.last_rows[term as usize], row) == row;
+        // Cheaper than a branch that cannot be predicted.
+        self.entries.push((term, row));
+        self.entries.truncate(self.entries.len() - usize::from(is_repeat));
+    }
+
+    #[inline]
+    pub fn add(&mut self, term: Term, row: u32) {
+        let term = self.number(term);
+        self.add_numbered(term, row);
     }
 
     pub fn add_summary(&mut self, summary: &TraceSummary, row: u32) {
@@ -139,28 +159,25 @@ impl Postings {
     /// Adds another index's page, whose rows are numbered from `first_row` here.
     pub fn add_page(&mut self, page: &[u8], first_row: u32) -> Result<(), Corrupt> {
         for_each_list(page, |term, list| {
-            let rows = self.0.entry(term).or_default();
-            list.for_each_row(|row| rows.push(first_row + row));
+            let term = self.number(term);
+            list.for_each_row(|row| self.add_numbered(term, first_row + row));
         })
     }
 
     /// The pages, each with its first and last term.
     pub fn encode(self) -> Vec<(Terms, Vec<u8>)> {
-        let mut lists: Vec<_> = self.0.into_iter().collect();
-        lists.sort_unstable_by_key(|&(term, _)| term);
-        let mut pages: Vec<(Terms, Vec<u8>)> = Vec::new();
-        for (term, mut rows) in lists {
-            // The stable sort, since it merges sorted runs.
-            rows.sort();
-            rows.dedup();
+        let mut lists = grouped(self.terms.list.len(), self.entries.iter().copied());
+        let (mut pages, mut gaps): (Vec<(Terms, Vec<u8>)>, _) = Default::default();
+        for (term, number) in sorted(self.terms.list.into_iter().zip(0..)) {
+            let rows = distinct(lists.of_mut(number));
             match pages.last_mut().filter(|(_, page)| page.len() < PAGE_BYTES) {
                 Some((terms, page)) => {
-                    write_list(page, term.0 - terms.end().0, &rows);
+                    write_list(page, term.0 - terms.end().0, rows, &mut gaps);
                     *terms = *terms.start()..=term;
                 }
                 None => {
                     let mut page = Vec::new();
-                    write_list(&mut page, term.0, &rows);
+                    write_list(&mut page, term.0, rows, &mut gaps);
                     pages.push((term.alone(), page));
                 }
             }
@@ -169,24 +186,38 @@ impl Postings {
     }
 }
 
+/// Sorts them, and moves the repeats out of the way.
+fn distinct(rows: &mut [u32]) -> &[u32] {
+    if rows.is_sorted_by(|row, next| row < next) {
+        return rows;
+    }
+    let mut kept = sorted(rows.iter().copied());
+    kept.dedup();
+    rows[..kept.len()].copy_from_slice(&kept);
+    &rows[..kept.len()]
+}
+
 /// The step from the previous term, the list's form and size, and then the list: a bitmap, or the gaps between rows.
-fn write_list(page: &mut Vec<u8>, term_step: u128, rows: &[u32]) {
+fn write_list(page: &mut Vec<u8>, term_step: u128, rows: &[u32], gaps: &mut BitWriter) {
     let last = rows[rows.len() - 1] as usize;
     let mean_gap = last / rows.len();
-    let (form, list) = if mean_gap < BITMAP_GAP {
-        let mut bitmap = vec![0_u8; last / 8 + 1];
-        rows.iter().for_each(|&row| bitmap[row as usize / 8] |= 1 << (row % 8));
-        (BITMAP_FORM, bitmap)
-    } else {
-        let (mut gaps, mut next, gap_bits) = (BitWriter::default(), 0, mean_gap.ilog2());
-        for &row in rows {
-            gaps.make_room(1);
-            gaps.write((row - std::mem::replace(&mut next, row + 1)).into(), gap_bits, true);
-        }
-        ((rows.len() as u64) << 5 | u64::from(gap_bits), gaps.finish())
+    let mut begin = |form: u64, bytes: usize| {
+        let head = postcard::to_slice(&(term_step, form, bytes), &mut [0; 40]).map(|head| page.extend_from_slice(head));
+        head.expect("three numbers fit");
     };
-    *page = postcard::to_extend(&(term_step, form, list.len()), std::mem::take(page)).expect("numbers serialize");
-    page.extend_from_slice(&list);
+    if mean_gap < BITMAP_GAP {
+        begin(BITMAP_FORM, last / 8 + 1);
+        let start = page.len();
+        page.resize(start + last / 8 + 1, 0);
+        rows.iter().for_each(|&row| page[start + row as usize / 8] |= 1 << (row % 8));
+    } else {
+        let (mut next, gap_bits) = (0, mean_gap.ilog2());
+        gaps.make_room(rows.len());
+        rows.iter().for_each(|&row| gaps.write((row - std::mem::replace(&mut next, row + 1)).into(), gap_bits, true));
+        let list = gaps.drain();
+        begin((rows.len() as u64) << 5 | u64::from(gap_bits), list.len());
+        page.extend_from_slice(list);
+    }
 }
 
 pub(crate) fn for_each_list(mut page: &[u8], mut visit: impl FnMut(Term, List)) -> Result<(), Corrupt> {

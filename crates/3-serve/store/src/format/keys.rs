@@ -3,9 +3,10 @@
 //! Nearly every key has one place, so a list for each, as the inverted index has, would cost four times as much. A page
 //! holds only the leading bits of its keys. The traces have them whole, and are checked.
 
-use std::ops::RangeInclusive;
+use std::convert::Infallible;
+use std::ops::{Range, RangeInclusive};
 
-use reqpath_records::{Fingerprint, Trace};
+use reqpath_records::{Facts, Fingerprint, Form, SpanId, Trace};
 
 use super::Corrupt;
 use super::packing::{Codes, Packer};
@@ -30,7 +31,19 @@ pub(crate) fn prefixes_of(keys: &[Fingerprint]) -> Vec<Prefix> {
 
 /// With repeats.
 pub(crate) fn keys_of(trace: &Trace) -> impl Iterator<Item = Fingerprint> {
-    trace.spans.iter().flat_map(|placed| placed.span.facts.ids.iter().chain(placed.span.facts.message_key))
+    trace.spans.iter().flat_map(|placed| keys_in(&placed.span.facts))
+}
+
+fn keys_in(facts: &Facts) -> impl Iterator<Item = Fingerprint> + use<> {
+    facts.ids.iter().chain(facts.message_key)
+}
+
+/// Where the keys lie among the numbers of a span that has this form. Their tags are neighbours.
+pub(crate) fn places_of_keys(form: &Form) -> Range<usize> {
+    let (mut facts, mut places) = (Facts::default(), 0..);
+    let Ok(()) = form.fill(&mut facts, SpanId(0), |_| Ok::<_, Infallible>(places.next().unwrap_or_default()));
+    let first = keys_in(&facts).map(|place| place.bits() as usize).min().unwrap_or_default();
+    first..first + keys_in(&facts).count()
 }
 
 /// Whether a page can hold one of these sorted prefixes.

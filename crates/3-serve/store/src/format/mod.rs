@@ -6,6 +6,7 @@ pub(crate) mod head;
 pub(crate) mod index;
 pub(crate) mod keys;
 pub(crate) mod names;
+pub(crate) mod numbered;
 pub(crate) mod rows;
 pub(crate) mod travelling;
 
@@ -25,9 +26,35 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
+/// Most of a page's values take one byte, for which a call to copy memory costs several times as much as a push.
+#[derive(Default)]
+struct ShortValues(Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for ShortValues {
+    type Output = Vec<u8>;
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
+}
+
 /// A compressed value, then bytes that are kept as they are.
 pub(crate) fn write_page(value: &impl Serialize, rest: &[u8]) -> Vec<u8> {
-    let plain = postcard::to_stdvec(value).expect("pages serialize");
+    let plain = postcard::serialize_with_flavor(value, ShortValues::default()).expect("pages serialize");
     let packed = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&plain)).expect("compressing in memory cannot fail");
     let mut page = postcard::to_stdvec(&(plain.len() as u32, packed.len() as u32)).expect("lengths serialize");
     page.extend_from_slice(&packed);

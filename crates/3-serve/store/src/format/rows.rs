@@ -3,7 +3,8 @@
 use std::net::{IpAddr, Ipv6Addr};
 use std::ops::Range;
 
-use reqpath_records::{Kind, Name, REQUEST_NS_MAX, Trace, TraceId};
+use reqpath_records::{Kind, Name, PlacedSpan, REQUEST_NS_MAX, Trace, TraceId};
+use reqpath_segments::SpanTable;
 use serde::{Deserialize, Serialize};
 
 use super::packing::{Codes, Numbering, Packer, Unpacker};
@@ -25,7 +26,24 @@ pub(crate) struct Row {
 
 impl TraceSummary {
     pub fn of(trace: &Trace) -> Self {
-        let root = trace.root();
+        let error_spans = trace.spans.iter().filter(|placed| placed.span.failed()).count();
+        Self::new(trace, trace.root(), [trace.spans.len(), error_spans], |at| Operation::of(&trace.spans[at].span))
+    }
+
+    pub(crate) fn in_table(table: &SpanTable, trace: usize) -> Self {
+        let (rows, classes) = (table.rows_of(trace), table.classes());
+        let error_spans = rows.iter().filter(|row| classes[row.class as usize].error == Some(true)).count();
+        let operation_at = |at: usize| Operation::of(&table.span(&rows[at]).span);
+        Self::new(table.head(trace), &table.span(&rows[0]), [rows.len(), error_spans], operation_at)
+    }
+
+    #[inline]
+    fn new(
+        trace: &Trace,
+        root: &PlacedSpan,
+        [spans, error_spans]: [usize; 2],
+        operation_at: impl Fn(usize) -> Operation,
+    ) -> Self {
         TraceSummary {
             id: trace.id,
             entry: Operation::of(&root.span),
@@ -33,12 +51,12 @@ impl TraceSummary {
             duration_ns: root.end_ns.map(|end_ns| end_ns.saturating_sub(root.start_ns)),
             status: root.span.status,
             client: Some(if root.span.kind == Kind::Server { root.span.peer } else { root.span.local }.ip()),
-            spans: trace.spans.len() as u32,
-            error_spans: trace.spans.iter().filter(|placed| placed.span.failed()).count() as u32,
+            spans: spans as u32,
+            error_spans: error_spans as u32,
             complete: trace.is_complete(),
             caused: trace.caused_by.is_some(),
             failure: trace.first_failure.map(|failure| FailureSummary {
-                operation: Operation::of(&trace.spans[failure.span as usize].span),
+                operation: operation_at(failure.span as usize),
                 reason: failure.reason,
                 confidence: confidence_of(doubt_per_mille(failure.confidence).into()),
             }),

@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::Corrupt;
 use super::body::{Dictionary, encode_part};
 use super::head::slice;
+use super::numbered::Numbered;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Travelling {
@@ -20,7 +21,8 @@ pub(crate) fn serialize<S: Serializer>(traces: &[(u64, Trace)], serializer: S) -
     if traces.is_empty() {
         return Travelling::default().serialize(serializer);
     }
-    let part = encode_part(&Vec::from_iter(traces.iter().map(|(_, trace)| trace)), |_| ());
+    let table = traces.iter().map(|(_, trace)| trace).collect();
+    let part = encode_part(&Numbered::new(&table, (0..traces.len() as u32).collect()));
     let row = |((sequence, trace), end): (&(u64, Trace), u32)| (*sequence, trace.id, trace.spans.len() as u32, end);
     let rows = traces.iter().zip(part.ends).map(row).collect();
     Travelling { rows, dictionary: part.dictionary.into(), bodies: part.bodies.into() }.serialize(serializer)

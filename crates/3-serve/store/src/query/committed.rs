@@ -7,7 +7,7 @@ use reqpath_records::{SECOND_NS, TraceId};
 use super::task::Work;
 use super::{Backend, Engine, Outcome, Task, digest, unavailable};
 use crate::rollup::{Cells, Scope, Window};
-use crate::{Committed, Filter, QueryError, RollupQuery, Segment, SegmentTable, TraceSummary};
+use crate::{Committed, Filter, QueryError, RollupQuery, Segment, SegmentTable};
 
 const SEGMENTS_MAX: usize = 4_096;
 /// Of a merged segment that is partly counted. Its roll-ups cannot be parted, so the rest of its traces are read.
@@ -79,10 +79,8 @@ impl<B: Backend> Engine<B> {
                 _ => break (outcome, end),
             }
         };
-        let mut cells = Cells::default();
-        for (_, trace) in outcome.traces.drain(..).filter(|&(sequence, _)| sequence < next) {
-            cells.add(&trace, &TraceSummary::of(&trace));
-        }
+        let traces = outcome.traces.drain(..).filter(|&(sequence, _)| sequence < next);
+        let cells = Cells::counted(&traces.map(|(_, trace)| trace).collect(), true);
         outcome.cells.add_cells(&cells, &Scope::Window(window));
         (outcome, next)
     }

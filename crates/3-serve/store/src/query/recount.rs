@@ -1,13 +1,14 @@
 //! Roll-ups of the traces that pass through some labels. Stored roll-ups cannot be parted so, and are counted anew
 //! from the traces: from all of them if they are few, and otherwise from an even sample.
 
+use reqpath_segments::SpanTable;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::reader::{OpenSegment, ReadError, are_near};
 use crate::format::rows::{ROWS_PER_PAGE, Selection};
 use crate::rollup::{Cells, Scope, Window};
-use crate::{Bounds, Filter, Partial, Run, Segment, TraceSummary};
+use crate::{Bounds, Filter, Partial, Run, Segment};
 
 /// About two million spans, which take a core one second.
 const BYTES_MAX: u64 = 32 << 20;
@@ -67,7 +68,7 @@ impl Window {
     }
 
     pub(super) async fn recount(&self, open: &OpenSegment<'_>, sum: &mut Cells) -> Result<(), ReadError> {
-        let (plan, strides, mut cells) = (self.filter().plan(), self.strides, Cells::new(self.knows_statuses));
+        let (plan, strides, mut table) = (self.filter().plan(), self.strides, SpanTable::default());
         let (passing, stride) = (open.passing(&plan).await?, strides.traces / strides.of_segments(open.segment));
         for (number, page) in open.head.rows.iter().enumerate() {
             let is_in_time = page.coverage.start_ns.overlaps(self.start_ns());
@@ -82,10 +83,11 @@ impl Window {
             rows.retain(|row| plan.admits(&row.summary));
             for near in rows.chunk_by(are_near) {
                 for trace in open.traces(near).await?.iter().filter(|trace| plan.admits_spans(trace)) {
-                    cells.add(trace, &TraceSummary::of(trace));
+                    table.push(trace);
                 }
             }
         }
+        let mut cells = Cells::counted(&table, self.knows_statuses);
         cells.scale(strides.traces);
         sum.add_cells(&cells, &Scope::Window(self));
         Ok(())

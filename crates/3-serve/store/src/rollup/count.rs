@@ -1,16 +1,19 @@
-//! Counts one trace into the cells. A span that went well costs one look-up, and an entry's two.
+//! Counts traces into cells. A span that went well costs one tally, and a request up to three more.
 
-use std::cmp::Reverse;
 use std::sync::LazyLock;
 
-use crate::figures::{Answer, Beyond, Listener, Site, StatusClass, always_waits, size_class};
-use reqpath_records::{Endpoint, Exchange, Kind, Name, PlacedSpan, Reason, Span, Trace, Trouble};
+use reqpath_records::{Endpoint, Kind, Labels, Member, Name, Reason, SECOND_NS, Trace, Trouble};
+use reqpath_segments::{SpanRow, SpanTable};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::pages::Page;
+use super::tallies::Tallies;
 use super::tally::microseconds;
-use super::{Cells, Detail, Fact, Group, Origin};
+use super::traits::Traits;
+use super::{Cells, Detail, Fact, Group, Origin, Scope};
 use crate::TraceSummary;
 use crate::critical_path::Walker;
+use crate::figures::{Answer, Beyond, Listener, Site, size_class};
 use crate::format::doubt_per_mille;
 
 /// A crawler calls endless addresses, so a segment keeps only this many of each service's.
@@ -24,58 +27,313 @@ const LISTENERS_MAX: usize = 192;
 
 static ANY_METHOD: LazyLock<Name> = LazyLock::new(|| Name::new(""));
 
-#[derive(Clone, Default)]
-pub(super) struct Scratch {
-    pub sites: Vec<Site>,
-    walker: Walker,
+pub(crate) struct Counter<'a> {
+    table: &'a SpanTable,
+    tallies: Tallies,
+    classes: Vec<Class>,
+    /// For each source, once it has served a request: the facts of its member, and of its version.
+    sources: Vec<Option<(u32, Option<u32>)>>,
     addresses: FxHashMap<Name, FxHashSet<Endpoint>>,
     traces: u64,
-    pub omits_statuses: bool,
-    pub versions: super::members::Versions,
+    /// These three are of the present trace.
+    sites: Vec<Site>,
+    has_read_request: Vec<bool>,
+    walker: Walker,
 }
 
-impl Scratch {
+/// Most classes have one thing beyond them, so the facts of the latest are kept at hand.
+struct Class {
+    traits: Traits,
+    /// What lay beyond, what of that was kept, and the fact.
+    spans: Option<(Beyond, Beyond, u32)>,
+    callees: Option<(Beyond, u32)>,
+}
+
+impl Cells {
+    /// For traces that were read back.
+    pub fn counted(table: &SpanTable, counts_statuses: bool) -> Self {
+        let (mut counter, mut cells) = (Counter::new(table, counts_statuses), Cells::default());
+        (0..table.trace_count()).for_each(|trace| counter.add(trace, &TraceSummary::in_table(table, trace)));
+        for (.., page) in counter.finish() {
+            cells.add_page(&page, &Scope::Everything).expect("it was just written");
+        }
+        cells
+    }
+
+    /// For a trace that its stamp made late.
+    pub fn add_incomplete(&mut self, summary: &TraceSummary) {
+        self.groups.entry(Group::of_incomplete(summary)).or_default().entry(Fact::Incomplete).or_default().count += 1;
+    }
+}
+
+impl Group {
+    /// For facts that hold whatever the entry.
+    fn for_all(detail: Detail, summary: &TraceSummary) -> Self {
+        Group { entry: None, ..Group::new(detail, summary, Origin::Loose) }
+    }
+
+    /// Whatever its origin, it is counted with its entry's requests.
+    fn of_incomplete(summary: &TraceSummary) -> Self {
+        Group::new(Detail::Requests, summary, Origin::Request)
+    }
+}
+
+impl<'a> Counter<'a> {
+    /// Nodes below level 5 cannot read a page that has statuses.
+    pub fn new(table: &'a SpanTable, counts_statuses: bool) -> Self {
+        let class = |example| Class { traits: Traits::of(&example, counts_statuses), spans: None, callees: None };
+        Counter {
+            table,
+            tallies: Tallies::with_capacity(2 * table.classes().len() + table.sources().len(), table.rows().len()),
+            classes: table.examples().map(class).collect(),
+            sources: vec![None; table.sources().len()],
+            addresses: FxHashMap::default(),
+            traces: 0,
+            sites: Vec::new(),
+            has_read_request: Vec::new(),
+            walker: Walker::default(),
+        }
+    }
+
+    pub fn finish(self) -> Vec<Page> {
+        self.tallies.encode()
+    }
+
+    pub fn add(&mut self, trace: usize, summary: &TraceSummary) {
+        let (head, rows) = (self.table.head(trace), self.table.rows_of(trace));
+        let root = *self.traits(&rows[0]);
+        self.traces += 1;
+        self.add_listeners(head, rows, summary);
+        self.load_sites(rows);
+        if root.is_blind_mark {
+            return self.add_spans(rows, Group::for_all(Detail::Operations, summary));
+        }
+        if !summary.complete {
+            self.count(Group::of_incomplete(summary), Fact::Incomplete);
+            for &reason in head.reasons.iter().filter(|reason| is_unreported(reason)) {
+                self.count(Group::for_all(Detail::Requests, summary), Fact::Gap(reason));
+            }
+        }
+        let is_everywhere = |check: &_| rows.iter().all(|row| self.traits(row).key_check == Some(*check));
+        if let Some(check) = root.key_check.filter(is_everywhere) {
+            self.count(Group::for_all(Detail::Requests, summary), Fact::KeyCheck(check));
+        }
+        let origin = match (root.site.kind, head.caused_by) {
+            (Kind::Server, Some(cause)) => Origin::AbandonedBy(cause.instance.service()),
+            (Kind::Server, None) if !root.is_message && !lacks_caller(&head.reasons, &self.sites) => Origin::Request,
+            _ => Origin::Loose,
+        };
+        self.add_spans(rows, Group::new(Detail::Operations, summary, origin));
+        self.add_requests(rows, summary);
+        if self.is_sampled() {
+            self.add_reaches(rows, summary);
+        }
+        self.add_trace(head, rows, summary, origin);
+    }
+
+    #[inline]
+    fn traits(&self, row: &SpanRow) -> &Traits {
+        &self.classes[row.class as usize].traits
+    }
+
     /// Steps of the golden ratio keep time with no round of requests.
     fn is_sampled(&self) -> bool {
         self.traces <= FIRST_TRACES || self.traces.wrapping_mul(0x9e37_79b9_7f4a_7c15).leading_zeros() >= SAMPLE_BITS
     }
-}
 
-impl Origin {
-    fn of(trace: &Trace, sites: &[Site]) -> Self {
-        match (trace.root().span.kind, trace.caused_by) {
-            (Kind::Server, Some(cause)) => Origin::AbandonedBy(cause.instance.service()),
-            (Kind::Server, None) if is_message(&trace.root().span) => Origin::Loose,
-            (Kind::Server, None) if !lacks_caller(trace, sites) => Origin::Request,
-            _ => Origin::Loose,
+    fn count(&mut self, group: Group, fact: Fact) {
+        let group = self.tallies.group(group);
+        self.count_in(group, fact);
+    }
+
+    fn count_in(&mut self, group: u32, fact: Fact) {
+        let cell = self.tallies.cell_of(group, fact);
+        self.tallies.at(cell).count += 1;
+    }
+
+    fn load_sites(&mut self, rows: &[SpanRow]) {
+        self.sites.clear();
+        for row in rows {
+            let Traits { site, unobserved_beyond, .. } = self.classes[row.class as usize].traits;
+            let beyond = Beyond::without_child(site.kind, unobserved_beyond, row.peer);
+            Site { beyond, ..site }.push_under(row.parent(), &mut self.sites);
+        }
+    }
+
+    fn add_trace(&mut self, head: &Trace, rows: &[SpanRow], summary: &TraceSummary, origin: Origin) {
+        let group = self.tallies.group(Group::new(Detail::Requests, summary, origin));
+        let cell = self.tallies.cell_of(group, Fact::Traces);
+        self.tallies.count_one(cell, summary.failure.is_some(), summary.duration_ns);
+        if let Some(failure) = head.first_failure {
+            let cell = self.tallies.cell_of(group, Fact::Failure(self.sites[failure.span as usize], failure.reason));
+            let doubt = doubt_per_mille(failure.confidence);
+            self.tallies.count_one(cell, false, None).amount += u64::from(1000 - doubt);
+            self.tallies.add_example(cell, doubt, head.id);
+        }
+        if !self.traits(&rows[0]).went_well && self.table.span(&rows[0]).span.is_hidden() {
+            let is_wholly_hidden = rows.iter().all(|row| !self.traits(row).has_web_outcome);
+            let cell = self.tallies.cell_of(group, Fact::HiddenRequests);
+            self.tallies.count_one(cell, false, None).amount += u64::from(is_wholly_hidden);
+        }
+    }
+
+    /// It also takes from `sites` the addresses that are not kept.
+    fn add_spans(&mut self, rows: &[SpanRow], group: Group) {
+        let group = self.tallies.group(group);
+        self.walker.walk(rows.iter().map(|row| (row.parent(), row.start_ns, row.last_ns)));
+        self.has_read_request.clear();
+        for (at, row) in rows.iter().enumerate() {
+            let fact = self.fact_of_spans(row, at);
+            let (traits, cell) = (&self.classes[row.class as usize].traits, self.tallies.cell(group, fact));
+            let cell = self.tallies.count_one(cell, traits.failed, timed_ns(row, traits));
+            let own_ns = if traits.is_wait { 0 } else { self.walker.own_ns[at] };
+            cell.amount = cell.amount.saturating_add(microseconds(own_ns));
+            let Traits { status, went_well, is_web, has_counted_status, site: Site { kind, .. }, .. } = *traits;
+            if has_counted_status {
+                self.count_in(group, Fact::Status(self.sites[at], status));
+            }
+            let (trouble, is_hidden) = if went_well { (None, false) } else { self.add_unusual(rows, at, group) };
+            // Users get the first answer on its way that can be read.
+            let is_read_above = row.parent().is_some_and(|parent| self.has_read_request[parent]);
+            let is_read = (kind == Kind::Server) & !is_hidden;
+            self.has_read_request.push(is_read | is_read_above);
+            if is_read & is_web & !is_read_above {
+                let cell = self.tallies.cell_of(group, Fact::Answers(self.sites[at]));
+                self.tallies.add_to(cell, Answer::of(trouble, status) as u8);
+            }
+        }
+    }
+
+    #[inline]
+    fn fact_of_spans(&mut self, row: &SpanRow, at: usize) -> u32 {
+        let (site, known) = (&mut self.sites[at], &mut self.classes[row.class as usize].spans);
+        match *known {
+            Some((beyond, kept, fact)) if beyond == site.beyond => {
+                site.beyond = kept;
+                fact
+            }
+            _ => {
+                let beyond = site.beyond;
+                limit_addresses(site, &mut self.addresses);
+                known.insert((beyond, site.beyond, self.tallies.fact(Fact::Spans(*site)))).2
+            }
+        }
+    }
+
+    /// Returns its trouble, and whether its outcome is hidden.
+    fn add_unusual(&mut self, rows: &[SpanRow], at: usize, group: u32) -> (Option<Trouble>, bool) {
+        let (row, site, span) = (&rows[at], self.sites[at], self.table.span(&rows[at]).span);
+        if let Some(trouble) = Trouble::proven(&span) {
+            let was_passed = row.parent().is_some_and(|parent| self.traits(&rows[parent]).went_well);
+            let (duration_ns, cell) =
+                (timed_ns(row, self.traits(row)), self.tallies.cell_of(group, Fact::Trouble(site, trouble)));
+            self.tallies.count_one(cell, false, duration_ns).amount += u64::from(was_passed);
+        } else if span.is_hidden() && (span.kind == Kind::Client || row.parent().is_none()) {
+            let cell = self.tallies.cell_of(group, Fact::Hidden(site));
+            self.tallies.add_to(cell, size_class(span.resp_bytes));
+        }
+        (Trouble::of(&span), span.is_hidden())
+    }
+
+    /// Counts the requests by their callers, instances and versions.
+    fn add_requests(&mut self, rows: &[SpanRow], summary: &TraceSummary) {
+        let (mut callees, mut members, mut versions) = (None, None, None);
+        for row in rows {
+            let traits = &self.classes[row.class as usize].traits;
+            let Traits { failed, has_end, is_mark, is_blind_mark, is_failed_connection, has_process_age, .. } = *traits;
+            let (is_served, duration_ns) = (traits.site.kind == Kind::Server && !is_blind_mark, timed_ns(row, traits));
+            if let Some(parent) = row.parent().filter(|&parent| self.sites[parent].kind == Kind::Client && !is_mark) {
+                let group =
+                    *callees.get_or_insert_with(|| self.tallies.group(Group::for_all(Detail::Operations, summary)));
+                let fact = self.fact_of_callees(&rows[parent], parent);
+                let cell = self.tallies.cell(group, fact);
+                self.tallies.count_one(cell, false, duration_ns);
+            }
+            if !is_served {
+                continue;
+            }
+            let (member, version) = self.facts_of_source(row);
+            if is_failed_connection || !is_mark {
+                let group = Group::for_all(Detail::Members, summary);
+                let group = match is_failed_connection {
+                    true => self.tallies.group(Group { origin: Origin::Probe, ..group }),
+                    false => *members.get_or_insert_with(|| self.tallies.group(group)),
+                };
+                let cell = self.tallies.cell(group, member);
+                self.tallies.count_one(cell, failed, has_end.then_some(row.last_ns.saturating_sub(row.start_ns)));
+            }
+            let Some(version) = version else { continue };
+            let group = *versions.get_or_insert_with(|| self.tallies.group(Group::for_all(Detail::Versions, summary)));
+            let cell = self.tallies.cell(group, version);
+            self.tallies.at(cell).count += 1;
+            if let Some(span) = has_process_age.then(|| self.table.span(row).span)
+                && let Some(age_s) = span.facts.process_age_s
+            {
+                self.count_in(group, Fact::Process(span.member(), row.start_ns / SECOND_NS - i64::from(age_s)));
+            }
+        }
+    }
+
+    #[inline]
+    fn fact_of_callees(&mut self, call: &SpanRow, at: usize) -> u32 {
+        let (site, known) = (&self.sites[at], &mut self.classes[call.class as usize].callees);
+        match *known {
+            Some((beyond, fact)) if beyond == site.beyond => fact,
+            _ => known.insert((site.beyond, self.tallies.fact(Fact::Answers(Site { method: *ANY_METHOD, ..*site })))).1,
+        }
+    }
+
+    #[inline]
+    fn facts_of_source(&mut self, row: &SpanRow) -> (u32, Option<u32>) {
+        *self.sources[row.source as usize].get_or_insert_with(|| {
+            let source = self.table.sources()[row.source as usize];
+            let (instance, labels) = (source.instance, source.labels);
+            let version = labels.and_then(|labels| labels.get(Labels::VERSION));
+            let version = version.map(|it| self.tallies.fact(Fact::Version(instance.service(), Name::new(it))));
+            (self.tallies.fact(Fact::Member(Member { instance, labels })), version)
+        })
+    }
+
+    fn add_reaches(&mut self, rows: &[SpanRow], summary: &TraceSummary) {
+        let group = self.tallies.group(Group::for_all(Detail::Operations, summary));
+        for (at, row) in rows.iter().enumerate().filter(|(_, row)| row.confidence >= SAMPLED_CONFIDENCE_MIN) {
+            if let (Site { kind: Kind::Client, beyond, .. }, Some(parent)) = (self.sites[at], row.parent()) {
+                self.count_in(group, Fact::Reaches(Site { beyond, ..self.sites[parent] }));
+            }
+        }
+    }
+
+    fn add_listeners(&mut self, head: &Trace, rows: &[SpanRow], summary: &TraceSummary) {
+        let (root, is_sampled) = (*self.traits(&rows[0]), self.is_sampled());
+        // These roots may be all that tells who is behind a call.
+        let is_mark = root.is_failed_connection || root.is_blind_mark;
+        if !is_sampled && head.caused_by.is_none() && !is_mark {
+            return;
+        }
+        // Nothing need listen where a connection fails, so those addresses are kept apart.
+        let origin = if root.is_failed_connection { Origin::Loose } else { Origin::Probe };
+        let group = self.tallies.group(Group { origin, ..Group::for_all(Detail::Operations, summary) });
+        for row in &rows[..if is_sampled { rows.len() } else { 1 }] {
+            let Site { kind: Kind::Server, service, .. } = self.traits(row).site else { continue };
+            let local = Endpoint { octets: self.table.sources()[row.source as usize].address, port: row.local_port };
+            let call = row.parent().map(|parent| &rows[parent]);
+            let (address, seen_by) = call.map_or((local, service), |call| (call.peer, self.traits(call).site.service));
+            let fact = Fact::Listens(Listener { address, service, seen_by });
+            if self.tallies.group_size(group) < LISTENERS_MAX || is_mark || self.tallies.has(group, &fact) {
+                self.count_in(group, fact);
+            }
         }
     }
 }
 
-/// It lasts until there is work, which says nothing of its callee's speed. One without facts has only its name.
-fn is_wait(PlacedSpan { span, .. }: &PlacedSpan) -> bool {
-    match span.facts.exchange {
-        Some(exchange) => exchange == Exchange::Wait,
-        None => span.facts.is_empty() && always_waits(span.method),
-    }
-}
-
-fn timed_ns(placed: &PlacedSpan) -> Option<i64> {
-    placed.end_ns.filter(|_| !is_wait(placed)).map(|end_ns| end_ns.saturating_sub(placed.start_ns))
-}
-
-/// Until an upgrade is finished, agents leave out all facts. A consumer's work then has only its name.
-fn is_message(root: &Span) -> bool {
-    let is_named = || root.method.as_str().split(' ').next() == Some(Exchange::Process.word());
-    match root.facts.exchange {
-        Some(exchange) => exchange == Exchange::Process,
-        None => root.facts.is_empty() && is_named(),
-    }
+#[inline]
+fn timed_ns(row: &SpanRow, traits: &Traits) -> Option<i64> {
+    (traits.has_end & !traits.is_wait).then_some(row.last_ns.saturating_sub(row.start_ns))
 }
 
 /// Whether a monitored host called the root. Some reasons fit a gap on either side, and a missing callee explains them.
-fn lacks_caller(trace: &Trace, sites: &[Site]) -> bool {
-    trace.reasons.iter().any(|reason| match reason.code.as_str() {
+fn lacks_caller(reasons: &[Reason], sites: &[Site]) -> bool {
+    reasons.iter().any(|reason| match reason.code.as_str() {
         "caller_missing" | "caller_apart" | "never_claimed" => true,
         "agent_late" | "agent_silent" | "out_of_reach" | "ambiguous_join" => {
             !sites.iter().any(|it| matches!(it.beyond, Beyond::MissingAt(_)))
@@ -87,150 +345,6 @@ fn lacks_caller(trace: &Trace, sites: &[Site]) -> bool {
 /// A file cannot show that an agent was silent, only that a host's spans are missing.
 fn is_unreported(reason: &Reason) -> bool {
     reason.subject.is_some() && matches!(reason.code.as_str(), "agent_silent" | "callee_missing" | "caller_missing")
-}
-
-impl Cells {
-    pub fn add(&mut self, trace: &Trace, summary: &TraceSummary) {
-        self.add_listeners(trace, summary);
-        Site::load(&trace.spans, &mut self.scratch.sites);
-        let root = &trace.root().span;
-        if root.is_blind_mark() {
-            return self.add_spans(trace, Group::for_all(Detail::Operations, summary));
-        }
-        if !summary.complete {
-            self.add_incomplete(summary);
-            for &reason in trace.reasons.iter().filter(|reason| is_unreported(reason)) {
-                self.count_for_all(Detail::Requests, summary, Fact::Gap(reason));
-            }
-        }
-        let is_everywhere = |check: &_| trace.spans.iter().all(|it| it.span.facts.key_check == Some(*check));
-        if let Some(check) = root.facts.key_check.filter(is_everywhere) {
-            self.count_for_all(Detail::Requests, summary, Fact::KeyCheck(check));
-        }
-        self.add_members(trace, summary);
-        let origin = Origin::of(trace, &self.scratch.sites);
-        self.add_spans(trace, Group::new(Detail::Operations, summary, origin));
-        self.add_callees(trace, summary);
-        if self.scratch.is_sampled() {
-            self.add_reaches(trace, summary);
-        }
-
-        let facts = self.groups.entry(Group::new(Detail::Requests, summary, origin)).or_default();
-        facts.entry(Fact::Traces).or_default().count_one(summary.failure.is_some(), summary.duration_ns);
-        if let Some(failure) = trace.first_failure {
-            let tally =
-                facts.entry(Fact::Failure(self.scratch.sites[failure.span as usize], failure.reason)).or_default();
-            let doubt = doubt_per_mille(failure.confidence);
-            tally.count += 1;
-            tally.amount += u64::from(1000 - doubt);
-            tally.add_examples(&[(doubt, Reverse(trace.id))]);
-        }
-        if root.is_hidden() {
-            let tally = facts.entry(Fact::HiddenRequests).or_default();
-            tally.count += 1;
-            tally.amount += u64::from(trace.spans.iter().all(|it| it.span.error.is_none() || !it.span.is_web()));
-        }
-    }
-
-    fn add_spans(&mut self, trace: &Trace, group: Group) {
-        let Scratch { sites, walker, addresses, omits_statuses, .. } = &mut self.scratch;
-        let facts = self.groups.entry(group).or_default();
-        for ((placed, site), &own_ns) in trace.spans.iter().zip(sites).zip(walker.own_ns(trace)) {
-            let (span, duration_ns, own_ns) =
-                (&placed.span, timed_ns(placed), if is_wait(placed) { 0 } else { own_ns });
-            let tally = match facts.get_mut(&Fact::Spans(*site)) {
-                Some(tally) => tally,
-                None => {
-                    limit_addresses(site, addresses);
-                    facts.entry(Fact::Spans(*site)).or_default()
-                }
-            };
-            tally.count_one(span.failed(), duration_ns);
-            tally.amount = tally.amount.saturating_add(microseconds(own_ns));
-            if let Some(answer) = Answer::to_user(placed, &trace.spans) {
-                facts.entry(Fact::Answers(*site)).or_default().latency.add_to(answer as u8);
-            }
-            if StatusClass::of(span.status).is_some() && span.is_web() && !*omits_statuses {
-                facts.entry(Fact::Status(*site, span.status)).or_default().count += 1;
-            }
-            if let Some(trouble) = Trouble::proven(span) {
-                let tally = facts.entry(Fact::Trouble(*site, trouble)).or_default();
-                let request = placed.parent.map(|parent| &trace.spans[parent as usize].span);
-                tally.count_one(false, duration_ns);
-                tally.amount +=
-                    u64::from(request.is_some_and(|it| it.error == Some(false) && Trouble::of(it).is_none()));
-            } else if span.is_hidden() && (span.kind == Kind::Client || placed.parent.is_none()) {
-                facts.entry(Fact::Hidden(*site)).or_default().latency.add_to(size_class(span.resp_bytes));
-            }
-        }
-    }
-
-    fn add_callees(&mut self, trace: &Trace, summary: &TraceSummary) {
-        let (sites, group) = (&self.scratch.sites, Group::for_all(Detail::Operations, summary));
-        for (served, site) in trace.spans.iter().zip(sites) {
-            let call = served.parent.map(|parent| sites[parent as usize]);
-            if let Some(call) = call.filter(|call| call.kind == Kind::Client && !site.is_mark()) {
-                let fact = Fact::Answers(Site { method: *ANY_METHOD, ..call });
-                self.groups.entry(group).or_default().entry(fact).or_default().count_one(false, timed_ns(served));
-            }
-        }
-    }
-
-    fn add_reaches(&mut self, trace: &Trace, summary: &TraceSummary) {
-        let (sites, group) = (&self.scratch.sites, Group::for_all(Detail::Operations, summary));
-        for (placed, call) in trace.spans.iter().zip(sites).filter(|(_, site)| site.kind == Kind::Client) {
-            if let (Some(parent), Some(link)) = (placed.parent, &placed.inference)
-                && link.confidence >= SAMPLED_CONFIDENCE_MIN
-            {
-                let fact = Fact::Reaches(Site { beyond: call.beyond, ..sites[parent as usize] });
-                self.groups.entry(group).or_default().entry(fact).or_default().count += 1;
-            }
-        }
-    }
-
-    fn add_listeners(&mut self, trace: &Trace, summary: &TraceSummary) {
-        self.scratch.traces += 1;
-        let root = &trace.root().span;
-        let is_sampled = self.scratch.is_sampled();
-        // These roots may be all that tells who is behind a call.
-        let has_failed = Site::alone(trace.root()).is_failed_connection();
-        let is_mark = has_failed || root.is_blind_mark();
-        let is_telling = trace.caused_by.is_some() || is_mark || root.went_unanswered();
-        if !is_sampled && !is_telling {
-            return;
-        }
-        // Nothing need listen where a connection fails, so those addresses are kept apart.
-        let origin = if has_failed { Origin::Loose } else { Origin::Probe };
-        let facts = self.groups.entry(Group { origin, ..Group::for_all(Detail::Operations, summary) });
-        let facts = facts.or_default();
-        let requests = trace.spans.iter().take(if is_sampled { usize::MAX } else { 1 });
-        for PlacedSpan { span, parent, .. } in requests.filter(|placed| placed.span.kind == Kind::Server) {
-            let call = parent.map(|parent| &trace.spans[parent as usize].span);
-            let (address, seen_by) = call.map_or((span.local, span.instance), |call| (call.peer, call.instance));
-            let fact =
-                Fact::Listens(Listener { address, service: span.instance.service(), seen_by: seen_by.service() });
-            if facts.len() < LISTENERS_MAX || is_mark || facts.contains_key(&fact) {
-                facts.entry(fact).or_default().count += 1;
-            }
-        }
-    }
-
-    pub(super) fn count_for_all(&mut self, detail: Detail, summary: &TraceSummary, fact: Fact) {
-        self.groups.entry(Group::for_all(detail, summary)).or_default().entry(fact).or_default().count += 1;
-    }
-
-    /// Also for a trace that its stamp made late. Whatever its origin, it is counted with its entry's requests.
-    pub fn add_incomplete(&mut self, summary: &TraceSummary) {
-        let facts = self.groups.entry(Group::new(Detail::Requests, summary, Origin::Request)).or_default();
-        facts.entry(Fact::Incomplete).or_default().count += 1;
-    }
-}
-
-impl Group {
-    /// For facts that hold whatever the entry.
-    pub(super) fn for_all(detail: Detail, summary: &TraceSummary) -> Self {
-        Group { entry: None, ..Group::new(detail, summary, Origin::Loose) }
-    }
 }
 
 fn limit_addresses(site: &mut Site, addresses: &mut FxHashMap<Name, FxHashSet<Endpoint>>) {

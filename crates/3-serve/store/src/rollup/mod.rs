@@ -6,7 +6,9 @@ mod members;
 mod pages;
 mod spread;
 mod sums;
+mod tallies;
 mod tally;
+mod traits;
 mod window;
 
 use std::num::NonZeroU32;
@@ -17,11 +19,12 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bounds, OPERATION_GRAIN_NS, Operation, TraceSummary};
-use count::Scratch;
 use tally::Tally;
 
 pub use calls::Calls;
+pub(crate) use count::Counter;
 pub use members::{MemberStep, Requests, VersionStep};
+pub(crate) use pages::Page;
 pub use spread::{Spread, Spreads};
 pub(crate) use window::Window;
 
@@ -99,7 +102,6 @@ enum Fact {
 #[derive(Clone, Default)]
 pub(crate) struct Cells {
     groups: FxHashMap<Group, FxHashMap<Fact, Tally>>,
-    scratch: Scratch,
 }
 
 impl Origin {
@@ -184,13 +186,6 @@ impl Scope<'_> {
 }
 
 impl Cells {
-    /// Nodes below level 5 cannot read a page that has statuses.
-    pub fn new(counts_statuses: bool) -> Self {
-        let mut cells = Cells::default();
-        cells.scratch.omits_statuses = !counts_statuses;
-        cells
-    }
-
     pub fn merge(&mut self, other: Cells) {
         for (group, mut more) in other.groups {
             let facts = self.groups.entry(group).or_default();
@@ -204,7 +199,7 @@ impl Cells {
     pub fn shifted(&self, by_s: i64) -> Cells {
         let groups =
             self.groups.iter().map(|(group, it)| (Group { second: group.second + by_s, ..*group }, it.clone()));
-        Cells { groups: groups.collect(), ..Cells::default() }
+        Cells { groups: groups.collect() }
     }
 
     /// For cells that were counted from one trace in so many.

@@ -1,22 +1,25 @@
 //! Roll-ups as pages of a segment. A page holds whole groups of one detail, in order of time.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use crate::figures::{Beyond, Site};
 use bytes::Bytes;
 use reqpath_records::{Instance, Kind, Labels, Member, Name, TraceId};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Cells, Detail, Fact, Group, Scope, Tally};
 use crate::Bounds;
-use crate::format::draft::sorted;
 use crate::format::names::Names;
 use crate::format::packing::{Codes, Numbering, Packer, Unpacker};
 use crate::format::{Corrupt, read_page, write_page};
 
 /// A page ends with the group that reaches this many cells.
 const PAGE_CELLS: usize = 30_000;
+const VALUES_PER_CELL: usize = 16;
+
+/// Its detail, the starts of its groups, and its bytes.
+pub(crate) type Page = (Detail, Bounds, Vec<u8>);
 
 #[derive(Serialize, Deserialize)]
 struct Directory {
@@ -40,9 +43,9 @@ enum StoredFact {
     /// A fleet has thousands, which are passed over unread unless their service is wanted.
     Member {
         service: u32,
-        name: String,
+        name: Cow<'static, str>,
         labels: String,
-        host: String,
+        host: Cow<'static, str>,
     },
 }
 
@@ -64,21 +67,13 @@ enum Field {
 }
 
 impl Cells {
-    pub fn encode(&self) -> Vec<(Detail, Bounds, Vec<u8>)> {
-        let mut groups: Vec<_> = self.groups.iter().collect();
-        groups.sort_unstable_by_key(|&(group, _)| group);
-        let mut cells = 0;
-        let pages = groups.chunk_by(|(group, facts), (next, _)| {
-            cells += facts.len();
-            let goes_on = group.detail == next.detail && cells < PAGE_CELLS;
-            cells *= usize::from(goes_on);
-            goes_on
-        });
-        let page = |groups: &[(&Group, _)]| {
-            let start_ns = Bounds { min: groups[0].0.start_ns(), max: groups[groups.len() - 1].0.start_ns() };
-            (groups[0].0.detail, start_ns, encode_page(groups))
-        };
-        pages.map(page).collect()
+    pub fn encode(&self) -> Vec<Page> {
+        let mut known = Numbering::default();
+        let cells = Vec::from_iter(self.groups.values().flatten().map(|(&fact, tally)| (known.number(fact), tally)));
+        let mut rest = &cells[..];
+        let groups =
+            self.groups.iter().map(|(&group, facts)| (group, rest.split_off(..facts.len()).unwrap_or_default()));
+        encode_pages(groups.collect(), &known.list, |cell| cell.0, |cell, packer| put_tally(packer, cell.1))
     }
 
     /// Groups outside the scope are passed over unread.
@@ -120,7 +115,7 @@ impl StoredFact {
     fn new(fact: Fact, names: &mut Numbering<Name>) -> Self {
         if let Fact::Member(Member { instance, labels }) = fact {
             let (service, labels) = (names.number(instance.service()), Labels::stored_text(labels, instance.name()));
-            let [name, host] = [instance.name(), instance.host()].map(|name| name.to_string());
+            let [name, host] = [instance.name(), instance.host()].map(|name| name.as_str().into());
             return StoredFact::Member { service, name, labels, host };
         }
         let Fact::Spans(Site { service, method, kind, beyond }) = fact else { return StoredFact::Other(fact) };
@@ -149,29 +144,58 @@ impl StoredFact {
     }
 }
 
-fn encode_page(groups: &[(&Group, &FxHashMap<Fact, Tally>)]) -> Vec<u8> {
-    let (mut packer, mut known, mut names) = (Packer::default(), Numbering::default(), Numbering::default());
-    // Neighbours then have most of their text in common.
-    let members = groups.iter().flat_map(|(_, facts)| facts.keys()).filter_map(|fact| match fact {
-        Fact::Member(member) => Some((member.instance.service().stable_hash(), member.instance.name(), *fact)),
-        _ => None,
+/// `fact_of` gives the place of a cell's fact in `facts`.
+pub(super) fn encode_pages<Cell>(
+    mut groups: Vec<(Group, &[Cell])>,
+    facts: &[Fact],
+    fact_of: impl Fn(&Cell) -> u32,
+    mut put: impl FnMut(&Cell, &mut Packer),
+) -> Vec<Page> {
+    groups.sort_unstable_by_key(|&(group, _)| group);
+    let mut cells = 0;
+    let pages = groups.chunk_by(|(group, of_group), (next, _)| {
+        cells += of_group.len();
+        let goes_on = group.detail == next.detail && cells < PAGE_CELLS;
+        cells *= usize::from(goes_on);
+        goes_on
     });
-    sorted(members).into_iter().for_each(|(.., fact)| _ = known.number(fact));
-    for (_, facts) in groups {
-        packer.put(Field::Cells as u32, facts.len() as u32);
-        for (&fact, tally) in *facts {
-            packer.put(Field::Fact as u32, known.number(fact));
-            put_tally(&mut packer, tally);
+    let mut places = vec![None; facts.len()];
+    let page = |groups: &[(Group, &[Cell])]| {
+        let cells = groups.iter().flat_map(|(_, cells)| *cells);
+        let listed = list_facts(cells.clone().map(&fact_of), facts, &mut places);
+        let mut packer = Packer::with_capacity(cells.count() * VALUES_PER_CELL);
+        for (_, cells) in groups {
+            packer.put(Field::Cells as u32, cells.len() as u32);
+            for cell in *cells {
+                packer.put(Field::Fact as u32, places[fact_of(cell) as usize].expect("it is listed"));
+                put(cell, &mut packer);
+            }
+            packer.mark();
         }
-        packer.mark();
-    }
-    let packed = packer.finish();
-    let facts = known.list.into_iter().map(|fact| StoredFact::new(fact, &mut names)).collect();
-    let groups = groups.iter().map(|&(&group, _)| group).zip(packed.ends).collect();
-    write_page(&Directory { codes: packed.codes, names: Names::of(&names.list), facts, groups }, &packed.bytes)
+        listed.iter().for_each(|&fact| places[fact as usize] = None);
+        let (packed, mut names) = (packer.finish(), Numbering::default());
+        let facts = listed.into_iter().map(|fact| StoredFact::new(facts[fact as usize], &mut names)).collect();
+        let (first, last) = (groups[0].0, groups[groups.len() - 1].0);
+        let groups = groups.iter().map(|&(group, _)| group).zip(packed.ends).collect();
+        let directory = Directory { codes: packed.codes, names: Names::of(&names.list), facts, groups };
+        (first.detail, Bounds { min: first.start_ns(), max: last.start_ns() }, write_page(&directory, &packed.bytes))
+    };
+    pages.map(page).collect()
 }
 
-fn put_tally(packer: &mut Packer, tally: &Tally) {
+/// Each of the used facts once, and notes its place in that list.
+fn list_facts(used: impl Iterator<Item = u32>, facts: &[Fact], places: &mut [Option<u32>]) -> Vec<u32> {
+    let mut listed = Vec::from_iter(used.filter(|&fact| places[fact as usize].replace(0).is_none()));
+    // Neighbours then have most of their text in common.
+    listed.sort_by_cached_key(|&fact| match facts[fact as usize] {
+        Fact::Member(member) => Some((member.instance.service().stable_hash(), member.instance.name())),
+        _ => None,
+    });
+    (0..).zip(&listed).for_each(|(place, &fact)| places[fact as usize] = Some(place));
+    listed
+}
+
+pub(super) fn put_tally(packer: &mut Packer, tally: &Tally) {
     let mut put = |field: Field, value: u64| packer.put(field as u32, value as i64);
     put(Field::Count, tally.count);
     put(Field::Failed, tally.failed);

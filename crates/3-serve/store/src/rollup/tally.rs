@@ -21,13 +21,6 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
-    #[inline]
-    pub fn count_one(&mut self, failed: bool, duration_ns: Option<i64>) {
-        self.count += 1;
-        self.failed += u64::from(failed);
-        duration_ns.into_iter().for_each(|duration_ns| self.latency.add(microseconds(duration_ns)));
-    }
-
     pub fn merge(&mut self, other: &Tally) {
         self.count += other.count;
         self.failed += other.failed;
@@ -79,21 +72,12 @@ pub(crate) struct Histogram {
 const BUCKET_SHIFT: u32 = 21;
 const ONE_BITS: u32 = 1_f32.to_bits();
 
+#[inline]
+pub(super) fn bucket_of(duration_us: u64) -> u8 {
+    (((duration_us.max(1) as i64 as f32).to_bits() - ONE_BITS) >> BUCKET_SHIFT) as u8
+}
+
 impl Histogram {
-    #[inline]
-    fn add(&mut self, duration_us: u64) {
-        self.sum_us = self.sum_us.saturating_add(duration_us);
-        self.add_to((((duration_us.max(1) as i64 as f32).to_bits() - ONE_BITS) >> BUCKET_SHIFT) as u8);
-    }
-
-    #[inline]
-    pub fn add_to(&mut self, bucket: u8) {
-        match self.counts.get_mut(usize::from(bucket).wrapping_sub(self.first_bucket.into())) {
-            Some(count) => *count += 1,
-            None => self.window(bucket, 1)[0] += 1,
-        }
-    }
-
     fn merge(&mut self, other: &Histogram) {
         self.sum_us = self.sum_us.saturating_add(other.sum_us);
         if !other.counts.is_empty() {

@@ -10,7 +10,7 @@ use reqpath_blobs::BlobId;
 use reqpath_records::{Endpoint, Kind, TraceLine, files};
 
 use super::*;
-use crate::format::draft::encode_segment;
+use crate::format::draft::encode_table;
 use crate::format::head::VERSION;
 
 const RELEASED: [u8; 2] = [1, 2];
@@ -64,11 +64,11 @@ fn calls_whose_rows_have_no_client_are_found_by_it() {
             (trace.spans[0].span.kind, trace.spans[0].span.local) = (Kind::Client, Endpoint::new(client, 1));
         }
         traces.sort_by_key(|trace| trace.id);
-        let as_first_released = |trace: &Trace| {
-            let summary = TraceSummary::of(trace);
+        let as_first_released = |table: &_, trace| {
+            let summary = TraceSummary::in_table(table, trace);
             TraceSummary { client: summary.client.filter(|_| summary.entry.kind == Kind::Server), ..summary }
         };
-        let segment = encode_segment(&Vec::from_iter(&traces), false, as_first_released);
+        let segment = encode_table(&traces.iter().collect(), false, as_first_released);
         let mut store = rig.store.backend().store.write();
         let blob = store.put(segment.bytes);
         store.table.add(blob, segment.summary, 0);

@@ -93,3 +93,18 @@ fn a_segment_of_a_later_version_is_refused_by_name() {
     let error = block_on(rig.store.trace(rig.published[0].id)).unwrap_err().to_string();
     assert!(error.contains("version 9"), "{error}");
 }
+
+#[test]
+fn a_table_of_spans_gives_back_its_traces_also_once_their_times_are_moved() {
+    let mut rig = Rig::new(9);
+    let mut traces = Vec::from_iter((0..3000).map(|_| rig.traffic.trace(START_NS)));
+    let mut table = reqpath_segments::SpanTable::from_iter(&traces);
+    for back_ns in [0, 7 * SECOND_NS, i64::MIN] {
+        table.move_back(back_ns);
+        for placed in traces.iter_mut().flat_map(|trace| &mut trace.spans) {
+            placed.start_ns = placed.start_ns.saturating_sub(back_ns);
+            placed.end_ns = placed.end_ns.map(|end_ns| end_ns.saturating_sub(back_ns));
+        }
+        assert_same(&Vec::from_iter((0..table.trace_count()).map(|trace| table.trace(trace))), &traces);
+    }
+}

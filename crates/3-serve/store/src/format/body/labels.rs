@@ -26,6 +26,10 @@ impl LabelsEncoder {
         self.0.place(instance, labels)
     }
 
+    pub fn has_choice(&self) -> bool {
+        self.0.has_choice()
+    }
+
     pub fn finish(self, instance_names: impl Iterator<Item = Name>) -> LabelsDictionary {
         if self.0.lists.iter().flatten().all(Option::is_none) {
             return LabelsDictionary::default();
