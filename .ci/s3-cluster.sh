@@ -45,7 +45,13 @@ stop_cluster() {
   eventually 10 nodes_have_ended
 }
 
+# The first start only writes the nodes' files, but has no store yet, and may leave an empty checkpoint on their disks.
+disks_hold_no_blob() {
+  [[ -z $(find "$scratch/cluster" -path "$scratch/cluster/*/blobs/*" -newer "$scratch/store-since") ]]
+}
+
 use_store() {
+  [[ -e $scratch/store-since ]] || touch "$scratch/store-since"
   tee -a "$scratch"/cluster/node-*.toml >/dev/null <<END
 
 [blobs.s3]
