@@ -19,8 +19,14 @@ const UNSENT_BYTES_MAX: usize = 512 << 20;
 /// Smaller answers are bounded by the number of connections, and get through when the large ones have no room.
 const SMALL_BYTES_MAX: usize = 64 << 10;
 /// The routes that hold up to 200,000 spans while they make an answer, and how many do so at once. The others wait.
-const BULKY_ROUTES: [&str; 5] =
-    ["/metrics/services", "/api/v1/export", "/api/traces", "/api/v3/traces", "/api/v3/trace-summaries"];
+const BULKY_ROUTES: [&str; 6] = [
+    "/metrics/services",
+    "/tempo/api/search",
+    "/api/v1/export",
+    "/api/traces",
+    "/api/v3/traces",
+    "/api/v3/trace-summaries",
+];
 const BULKY_AT_ONCE: usize = 16;
 
 /// Not those of queries' tasks, whose deadlines would pass while a large answer is encoded.

@@ -1,4 +1,4 @@
-//! What a node serves to people and tools: our own API under `/api/v1`, Jaeger's, `/metrics` and the web UI.
+//! What a node serves to people and tools: our own API under `/api/v1`, Jaeger's, Tempo's, `/metrics` and the web UI.
 
 mod assets;
 mod client;
@@ -16,6 +16,7 @@ mod pulse;
 mod reads;
 mod service_metrics;
 mod sources;
+mod tempo;
 pub mod text;
 mod time;
 pub mod v1;
@@ -58,6 +59,7 @@ fn routes(sources: Sources) -> Router {
     Router::new()
         .merge(v1::routes())
         .merge(jaeger::routes())
+        .merge(tempo::routes())
         .merge(metrics::routes())
         .merge(service_metrics::routes())
         .route_layer(axum::middleware::from_fn_with_state(isolation::Room::default(), isolation::isolate))

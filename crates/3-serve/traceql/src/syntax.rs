@@ -315,6 +315,20 @@ impl Spans {
 }
 
 impl Function {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Function::Rate => "rate",
+            Function::Count => "count_over_time",
+            Function::Fold(Fold::Min, _) => "min_over_time",
+            Function::Fold(Fold::Max, _) => "max_over_time",
+            Function::Fold(Fold::Sum, _) => "sum_over_time",
+            Function::Fold(Fold::Avg, _) => "avg_over_time",
+            Function::Quantiles(..) => "quantile_over_time",
+            Function::Histogram(_) => "histogram_over_time",
+            Function::Compare { .. } => "compare",
+        }
+    }
+
     /// The field whose values it sums up, if it does not only count.
     pub fn subject(&self) -> Option<&Field> {
         match self {

@@ -27,7 +27,7 @@ pub(crate) fn routes() -> Router<Arc<Sources>> {
 }
 
 /// Jaeger's clients drop an id's leading zeros.
-fn trace_id(text: &str) -> Result<TraceId, Problem> {
+pub(crate) fn trace_id(text: &str) -> Result<TraceId, Problem> {
     format!("{text:0>32}").parse().map_err(|_| Problem::invalid(format!("{text:?} is not a trace id")))
 }
 
@@ -42,13 +42,13 @@ fn span_kind(kind: Kind, method: Name) -> &'static str {
 }
 
 /// What Jaeger shows on the root of a trace that is incomplete, or has notes.
-fn warnings(trace: &Trace) -> Vec<String> {
+pub(crate) fn warnings(trace: &Trace) -> Vec<String> {
     let reasons = trace.reasons.iter().map(|&reason| format!("This trace is incomplete. {}", explain_reason(reason)));
     reasons.chain(trace.notes.iter().copied().map(explain_reason)).collect()
 }
 
 /// Jaeger's formats have no place for a warning beside the traces, so it goes in a header.
-fn declaring(partial_because: &[String], answer: impl IntoResponse) -> Response {
+pub(crate) fn declaring(partial_because: &[String], answer: impl IntoResponse) -> Response {
     let reasons = partial_because.join("; ").replace(|it: char| !it.is_ascii() || it.is_ascii_control(), "?");
     ((!reasons.is_empty()).then_some([("reqpath-partial", reasons)]), answer).into_response()
 }

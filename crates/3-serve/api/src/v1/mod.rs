@@ -61,11 +61,13 @@ pub use map::ServiceMap;
 pub(crate) use overview::{Asker, Review, overview_of};
 pub use overview::{Overview, OverviewQuery};
 pub use query::{Answered, Attribute, Match, MatchedSpan, Measurement, Question, Series, Unit};
+pub(crate) use query::{STEPS_MAX, USUAL_PERIOD, parse as parse_query};
 pub use releases::{Release, Releases, ReleasesQuery};
 pub use search::{Found, TraceSummary};
 pub use selection::{Order, Selection, Side};
 pub use service::{ServicePage, ServiceQuery, ServiceRow, ServiceRows, StatusCount};
 pub use tally::Place;
+pub(crate) use trace::family_of;
 pub use tree::{Link, QueueView, SpanView, TraceView};
 
 use crate::problem::{Nothing, Problem, Query};

@@ -27,9 +27,23 @@ const LINKED_TRACES_MAX: usize = 200;
 const LINKED_SPANS_MAX: usize = 50_000;
 const LINKED_AT_ONCE: usize = 16;
 
+/// A trace, and then those that are linked to it.
+pub(crate) struct Family {
+    pub traces: Vec<Trace>,
+    deliveries: Deliveries,
+    is_cut: bool,
+}
+
+impl Family {
+    pub fn view(&self) -> TraceView {
+        TraceView::of(&self.traces, &self.deliveries, self.is_cut)
+    }
+}
+
 impl Sources {
     async fn view(&self, asked: Trace) -> TraceView {
-        let (mut view, blame) = tokio::join!(view_with_linked(self, asked.clone()), self.blame(&asked));
+        let (family, blame) = tokio::join!(family_of(self, asked.clone()), self.blame(&asked));
+        let mut view = family.view();
         if let Some(shared) = view.first_failure.as_mut().and_then(|failure| failure.shared_call.as_mut())
             && let Some(holder) = self.holder_of_shared_call(&asked).await
         {
@@ -143,7 +157,7 @@ pub(super) async fn runner_up(
 }
 
 /// Follows `caused_by` and messages both ways, the nearest traces first. What cannot be had is left out, and the view says so.
-async fn view_with_linked(sources: &Sources, asked: Trace) -> TraceView {
+pub(crate) async fn family_of(sources: &Sources, asked: Trace) -> Family {
     let store = &sources.traces;
     let mut seen = FxHashSet::from_iter([asked.id]);
     let mut spans_left = LINKED_SPANS_MAX;
@@ -178,5 +192,5 @@ async fn view_with_linked(sources: &Sources, asked: Trace) -> TraceView {
     let lacks_send =
         |root: &PlacedSpan| root.span.exchange() == Exchange::Process && !deliveries.contains_key(&root.span.id);
     is_cut |= kept_since_ns.is_some() && family.iter().map(Trace::root).any(lacks_send);
-    TraceView::of(&family, &deliveries, is_cut || unread.cause().is_some())
+    Family { traces: family, deliveries, is_cut: is_cut || unread.cause().is_some() }
 }

@@ -24,6 +24,7 @@ mod scene;
 mod shares;
 mod status;
 mod support;
+mod tempo;
 mod traceql;
 mod traces;
 mod upgraded;

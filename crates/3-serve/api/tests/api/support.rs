@@ -189,7 +189,7 @@ impl Server {
 }
 
 /// With no time limit, since the servers share its thread and may keep that busy.
-fn http() -> reqwest::Client {
+pub fn http() -> reqwest::Client {
     reqpath_access::install_crypto();
     reqwest::Client::builder()
         .no_proxy()

@@ -12,7 +12,7 @@ use crate::reads::Unread;
 use crate::sources::Sources;
 
 const USUAL_STEPS: u64 = 60;
-const STEPS_MAX: usize = 1_000;
+pub(crate) const STEPS_MAX: usize = 1_000;
 const USUAL_SERIES: usize = 20;
 const SERIES_MAX: usize = 10_000;
 /// Of all series together.

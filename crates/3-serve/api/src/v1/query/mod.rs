@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use matches::{Match, MatchedSpan};
+pub(crate) use metric::STEPS_MAX;
 pub use metric::{Measurement, Series, Unit};
 pub(super) use vocabulary::{__path_fields, __path_values, fields, values};
 
