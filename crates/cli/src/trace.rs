@@ -15,7 +15,8 @@ const UNSURE_BELOW: f32 = 0.9;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The trace's id, as `search` and `failures` print it
+    /// The trace's id, as `search` and `failures` print it, or that of its W3C or B3 header
+    #[arg(value_parser = parse_id)]
     id: TraceId,
     #[command(flatten)]
     remote: Remote,
@@ -30,6 +31,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if args.json { print_json(&trace) } else { page(&trace).print() }
 }
 
+/// B3's may have 16 digits.
+fn parse_id(text: &str) -> Result<TraceId, String> {
+    if text.len() == 16 { format!("{text:0>32}").parse() } else { text.parse() }
+}
+
 fn page(trace: &TraceView) -> Page {
     let mut page = Page::default();
     page.line(format!(
@@ -38,6 +44,9 @@ fn page(trace: &TraceView) -> Page {
         time(trace.start_ms),
         counted(trace.spans.len() as u64, "span")
     ));
+    if let Some(id) = trace.propagated_id {
+        page.line(format!("Other tracers and the logs know it as {id}."));
+    }
     if let Some(confidence) = trace.confidence {
         let doubt = trace.doubt.as_ref().filter(|_| confidence < UNSURE_BELOW);
         let why = doubt.map_or(String::new(), |doubt| format!(" {}", doubt.explanation));

@@ -26,6 +26,7 @@ pub mod status;
 mod stuck;
 mod text;
 mod trace;
+mod trace_context;
 mod trace_line;
 mod trouble;
 mod turns;
@@ -63,6 +64,7 @@ pub use shipment::{
 pub use span::{Endpoint, Kind, Span, SpanId};
 pub use stuck::Stuck;
 pub use trace::{Cause, FirstFailure, PlacedSpan, Reason, Trace, TraceId};
+pub use trace_context::TraceContext;
 pub use trace_line::TraceLine;
 pub use trouble::Trouble;
 pub use turns::Turns;

@@ -38,6 +38,9 @@ prop_compose! {
             labels: statement.and_then(|it| reqpath_records::Labels::new([("version", it.as_str())])),
             key_check: observed.and_then(|it| std::num::NonZeroU32::new(it as u32)), process_age_s: end_lag_us.map(|it| it as u32),
             message_key: message_key.map(Fingerprint::of), destination: observed.xor(message_key).map(Fingerprint::of),
+            trace_context: reqpath_records::TraceContext::new(
+                message_key.map(|it| reqpath_records::TraceId(u128::from(it) << (it % 65))), observed.map(SpanId),
+            ),
         }
     }
 }

@@ -1,6 +1,8 @@
 //! One call, from its request's first byte to its response's last.
 
-use reqpath_records::{Breakdown, Exchange, Facts, Fingerprint, Ids, Kind, Name, Outcome, Protocol, Unproven};
+use reqpath_records::{
+    Breakdown, Exchange, Facts, Fingerprint, Ids, Kind, Name, Outcome, Protocol, TraceContext, Unproven,
+};
 
 use crate::calls::QUIET_NS;
 use crate::routes::Ticket;
@@ -42,6 +44,7 @@ pub struct Call {
     /// Messages behind it have no span, so the traces of its process may lack them.
     pub stands_for_more: bool,
     pub(crate) ids: Ids,
+    pub(crate) trace_context: TraceContext,
     pub req_bytes: u32,
     pub resp_bytes: u32,
     /// Whose span this is. The two part when a caller gives up and its callee works on.
@@ -116,6 +119,7 @@ impl Call {
             destination: self.destination,
             made_lag_us: self.made_lag_us,
             ids: self.ids,
+            trace_context: self.trace_context,
             unproven: self.unproven,
             ..Facts::default()
         }

@@ -163,6 +163,7 @@ impl Findings {
             follows_in_batch: false,
             stands_for_more: false,
             ids: Ids::default(),
+            trace_context: Default::default(),
             req_bytes: 0,
             resp_bytes: 0,
             for_client: true,

@@ -1,16 +1,19 @@
-//! The values that people find a request by. Only their keyed hashes are kept.
+//! The values that people find a request by. Only their keyed hashes are kept, but for the random ids of W3C and B3.
 
 use percent_encoding::percent_decode;
+use reqpath_records::{SpanId, TraceContext, TraceId};
 
 use crate::RoutePattern;
 use crate::calls::Calls;
 
 /// A header whose name ends so holds an id, whoever's prefix it has.
 const ID_SUFFIXES: [&str; 6] = ["request-id", "requestid", "correlation-id", "correlationid", "trace-id", "traceid"];
-const HEADERS: [(&str, Holds); 12] = [
+const HEADERS: [(&str, Holds); 14] = [
     ("traceparent", Holds::Id),
     ("traceresponse", Holds::Id),
-    ("b3", Holds::Id),
+    ("b3", Holds::B3),
+    ("x-b3-traceid", Holds::B3),
+    ("x-b3-spanid", Holds::B3Span),
     ("x-cloud-trace-context", Holds::Id),
     ("x-amz-cf-id", Holds::Id),
     ("cf-ray", Holds::Id),
@@ -36,12 +39,42 @@ pub struct IdRules {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Holds {
     Id,
+    /// A trace id, and perhaps more fields that begin with a span id.
+    B3,
+    B3Span,
     /// The client's, and then its proxies'.
     Addresses,
     /// The same as RFC 7239 writes them.
     Forwarded,
     /// A path or a URL, such as that of the order that was just made.
     Target,
+}
+
+impl Holds {
+    /// Whether it differs from one request to the next.
+    pub(crate) fn is_own(self) -> bool {
+        matches!(self, Holds::Id | Holds::B3 | Holds::B3Span)
+    }
+
+    /// A `traceparent` is known by its form, since HTTP/2 may have sent its name before the agent started.
+    fn context_in(self, value: &[u8]) -> Option<TraceContext> {
+        let number = |digits: &[u8], lengths: &[usize]| {
+            let digit = |digit: &u8| char::from(*digit).to_digit(16).map(u128::from);
+            lengths.contains(&digits.len()).then(|| digits.iter().try_fold(0, |all, it| Some(all << 4 | digit(it)?)))?
+        };
+        let span = |digits: Option<&[u8]>| number(digits?, &[16]).map(|id| SpanId(id as u64));
+        let mut fields = value.trim_ascii().split(|byte| *byte == b'-');
+        let (trace, span) = match self {
+            Holds::Id => {
+                number(fields.next()?, &[2])?;
+                (Some(number(fields.next()?, &[32])?), Some(span(fields.next())?))
+            }
+            Holds::B3 => (Some(number(fields.next()?, &[16, 32])?), span(fields.next())),
+            Holds::B3Span => (None, span(fields.next())),
+            Holds::Addresses | Holds::Forwarded | Holds::Target => return None,
+        };
+        Some(TraceContext::new(trace.map(TraceId), span))
+    }
 }
 
 /// CGI writes a dash as an underscore.
@@ -58,16 +91,17 @@ pub(crate) fn looks_like_id(value: &[u8]) -> bool {
 impl IdRules {
     pub(crate) fn what_is_in(&self, name: &[u8]) -> Option<Holds> {
         let ends_with = |suffix: &&str| is_named(&name[name.len().saturating_sub(suffix.len())..], suffix);
-        if ID_SUFFIXES.iter().any(ends_with) || self.headers.iter().any(|wanted| is_named(name, wanted)) {
-            return Some(Holds::Id);
-        }
-        HEADERS.iter().find(|(known, _)| is_named(name, known)).map(|&(_, holds)| holds)
+        let is_id = || ID_SUFFIXES.iter().any(ends_with);
+        let known = HEADERS.iter().find(|(known, _)| is_named(name, known)).map(|&(_, holds)| holds);
+        let is_listed = self.headers.iter().any(|wanted| is_named(name, wanted));
+        known.filter(|&holds| holds == Holds::B3 || !is_listed).or_else(|| (is_listed || is_id()).then_some(Holds::Id))
     }
 
     fn for_each_id(&self, holds: Holds, value: &[u8], visit: &mut dyn FnMut(&[u8])) {
         let first = value.split(|byte| *byte == b',').next().unwrap_or_default();
         match holds {
-            Holds::Id => visit(value),
+            Holds::Id | Holds::B3 => visit(value),
+            Holds::B3Span => {}
             Holds::Addresses => visit(first),
             Holds::Forwarded => {
                 let pairs = first.split(|byte| *byte == b';').filter_map(|pair| pair.trim_ascii().split_at_checked(4));
@@ -99,6 +133,12 @@ impl IdRules {
 impl Calls<'_> {
     pub fn note_ids(&mut self, index: usize, holds: Holds, value: &[u8]) {
         let (Some(key), Some(call)) = (&self.findings.hash_key, self.open.get_mut(index)) else { return };
+        // The first header counts, and a later one of the same trace may complete it.
+        let known = call.trace_context;
+        let agrees = |new: &TraceContext| known.trace().zip(new.trace()).is_none_or(|(known, new)| known == new);
+        if let Some(new) = holds.context_in(value).filter(agrees) {
+            call.trace_context = TraceContext::new(known.trace().or(new.trace()), known.span().or(new.span()));
+        }
         self.findings.id_rules.for_each_id(holds, value, &mut |id| {
             if !id.trim_ascii().is_empty() {
                 call.ids.insert(key.of_id(id));

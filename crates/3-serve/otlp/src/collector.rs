@@ -14,7 +14,7 @@ use crate::failure::Failure;
 use crate::grpc::GrpcTransport;
 use crate::http::HttpTransport;
 use crate::links::{Links, Messages};
-use crate::{resource_spans, spans_of};
+use crate::{resource_spans_as_propagated, spans_of};
 
 pub(crate) const ANSWER_WITHIN: Duration = Duration::from_secs(30);
 pub(crate) const ANSWER_BYTES_MAX: usize = 4 << 20;
@@ -158,7 +158,9 @@ impl Collector {
     }
 
     async fn send(&self, batch: &[(&Trace, usize)]) -> Result<ExportTraceServiceResponse, Failure> {
-        let request = ExportTraceServiceRequest { resource_spans: resource_spans(batch.iter().copied(), &self.links) };
+        let request = ExportTraceServiceRequest {
+            resource_spans: resource_spans_as_propagated(batch.iter().copied(), &self.links),
+        };
         match &self.transport {
             Transport::Http(transport) => transport.send(request).await,
             Transport::Grpc(transport) => transport.send(request).await,

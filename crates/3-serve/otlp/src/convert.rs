@@ -21,10 +21,37 @@ pub fn spans_of(traces: &[Trace]) -> impl Iterator<Item = (&Trace, usize)> {
 
 /// One resource for each instance.
 pub fn resource_spans<'a>(spans: impl IntoIterator<Item = (&'a Trace, usize)>, links: &Links) -> Vec<ResourceSpans> {
+    by_resource(spans, |trace, index| otlp::Span { links: links.of(trace.spans[index].span.id), ..span(trace, index) })
+}
+
+/// The same under the ids that the requests' headers carried, so that they join the traces which SDKs have sent.
+pub fn resource_spans_as_propagated<'a>(
+    spans: impl IntoIterator<Item = (&'a Trace, usize)>,
+    links: &Links,
+) -> Vec<ResourceSpans> {
+    let mut ids = FxHashMap::default();
+    by_resource(spans, |trace, index| {
+        let own = &trace.spans[index].span;
+        let mut span = otlp::Span { links: links.of(own.id), ..span(trace, index) };
+        if let Some(id) = *ids.entry(trace.id).or_insert_with(|| trace.propagated_id()) {
+            span.trace_id = id.0.to_be_bytes().into();
+            if index == 0 {
+                span.attributes.push(text("reqpath.trace_id", trace.id));
+                let sender = trace.caused_by.map(|cause| span_id(cause.span)).or(own.facts.trace_context.span());
+                span.parent_span_id = sender.map_or(Vec::new(), |sender| sender.0.to_be_bytes().into());
+            }
+        }
+        span
+    })
+}
+
+fn by_resource<'a>(
+    spans: impl IntoIterator<Item = (&'a Trace, usize)>,
+    mut convert: impl FnMut(&Trace, usize) -> otlp::Span,
+) -> Vec<ResourceSpans> {
     let mut by_instance = FxHashMap::<Member, Vec<otlp::Span>>::default();
     for (trace, index) in spans {
-        let own = &trace.spans[index].span;
-        by_instance.entry(own.member()).or_default().push(otlp::Span { links: links.of(own.id), ..span(trace, index) });
+        by_instance.entry(trace.spans[index].span.member()).or_default().push(convert(trace, index));
     }
     let scope = InstrumentationScope {
         name: "reqpath".into(),
@@ -152,6 +179,25 @@ mod tests {
         let mut attributes = span(&failed_with_shared_call(), 0).attributes;
         attributes.retain(|it| it.key.starts_with("reqpath.f"));
         assert_eq!(attributes, [text("reqpath.failed_with", "0000000000000008")]);
+    }
+
+    #[test]
+    fn an_export_joins_the_trace_that_the_request_s_header_named() {
+        let mut traces = [failed_with_shared_call()];
+        let exported = |traces: &[Trace]| {
+            resource_spans_as_propagated(spans_of(traces), &Links::default())
+                .remove(0)
+                .scope_spans
+                .remove(0)
+                .spans
+                .remove(0)
+        };
+        assert_eq!(exported(&traces), span(&traces[0], 0));
+        let context = reqpath_records::TraceContext::new(Some(reqpath_records::TraceId(7)), Some(SpanId(9)));
+        traces[0].spans[0].span.facts.trace_context = context;
+        let root = exported(&traces);
+        assert_eq!((root.trace_id[15], root.parent_span_id[7]), (7, 9));
+        assert_eq!(root.attributes.last(), Some(&text("reqpath.trace_id", traces[0].id)));
     }
 
     #[test]

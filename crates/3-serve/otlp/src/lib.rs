@@ -8,6 +8,9 @@ mod http;
 mod links;
 
 pub use collector::{Collector, CollectorError, Delivery, Protocol, Settings};
-pub use convert::{instance_id, of_value, resource_attributes, resource_spans, span, span_id, spans_of, text, texts};
+pub use convert::{
+    instance_id, of_value, resource_attributes, resource_spans, resource_spans_as_propagated, span, span_id, spans_of,
+    text, texts,
+};
 pub use links::{Links, Messages};
 pub use opentelemetry_proto::tonic as proto;

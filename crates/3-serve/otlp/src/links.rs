@@ -36,10 +36,16 @@ impl End {
 }
 
 fn ends_of(traces: &[Trace], are_sends: bool) -> impl Iterator<Item = (Fingerprint, End)> {
-    let spans = traces.iter().flat_map(|trace| trace.spans.iter().map(|placed| (trace.id, placed)));
+    let spans = traces.iter().flat_map(|trace| trace.spans.iter().map(move |placed| (trace, placed)));
+    let spans = spans.filter(|(_, placed)| placed.message_keys().next().is_some());
     spans.flat_map(move |(trace, placed)| {
         let is_send = placed.span.facts.exchange != Some(Exchange::Process);
-        let end = End { trace, span: placed.span.id, message: MessageEnd::of(&placed.span), is_send };
+        let end = End {
+            trace: trace.propagated_id().unwrap_or(trace.id),
+            span: placed.span.id,
+            message: MessageEnd::of(&placed.span),
+            is_send,
+        };
         placed.message_keys().filter(move |_| is_send == are_sends).map(move |key| (key, end))
     })
 }

@@ -151,6 +151,8 @@ fields! {
         EndLag "span.reqpath.end_lag_us" Int Whole = span.facts.end_lag_us;
         MessageKey "span.reqpath.message_key" Text Whole = span.facts.message_key.map(|it| it.to_string());
         Ids "span.reqpath.ids" Text Whole = list(span.facts.ids.iter());
+        TraceContext "span.reqpath.trace_context" Text Whole =
+            Some(span.facts.trace_context).filter(|it| !it.is_empty()).map(String::from);
         ClockOffset "span.reqpath.clock_offset_ns" Int Whole = span.start_ns.saturating_sub(placed.start_ns);
         Confidence "span.reqpath.confidence_percent" Int Outline =
             placed.inference.as_ref().map(|it| percent(it.confidence));
@@ -169,6 +171,8 @@ fields! {
         RequestBytes "span.reqpath.request_bytes" Int Whole = Some(span.req_bytes).filter(|&bytes| bytes > 0);
         ResponseBytes "span.reqpath.response_bytes" Int Whole = Some(span.resp_bytes).filter(|&bytes| bytes > 0);
         Thread "span.reqpath.thread" Int Whole = Some(span.thread).filter(|&thread| thread > 0);
+        RawStart "span.reqpath.raw_start_ns" Int Whole = span.start_ns;
+        RawEnd "span.reqpath.raw_end_ns" Int Whole = span.end_ns;
         ParentService "span.reqpath.parent.service" Text Outline =
             placed.parent.map(|it| node.trace.spans[it as usize].span.instance.service());
         CalleeService "span.reqpath.callee.service" Text Whole = callee(placed).map(|it| it.instance.service());

@@ -44,6 +44,27 @@ fn the_usual_headers_of_a_request_and_its_response_need_no_rule() {
 }
 
 #[test]
+fn only_the_ids_of_w3c_and_b3_are_kept_as_they_are() {
+    let (span, short) = ("00f067aa0ba902b7", "0000000000000000a3ce929d0e0e4736");
+    let cases = [
+        (format!("TraceParent: {PARENT}\r\nb3: {}-{span}", "1".repeat(32)), Some(TRACE)),
+        (format!("b3: {TRACE}-{span}-1"), Some(TRACE)),
+        (format!("X-B3-SpanId: {span}\r\nX-B3-TraceId: {}", &short[16..]), Some(short)),
+        (format!("X-Request-Id: {TRACE}\r\nX-Trace-Id: {TRACE}-{span}\r\nb3: 0"), None),
+        (format!("traceparent: 00-{}-{span}-01", TRACE.replace('4', "x")), None),
+    ];
+    let mut recording = Recording::connected();
+    cases.iter().for_each(|(headers, _)| _ = recording.ask(format!("GET / HTTP/1.1\r\n{headers}\r\n\r\n")).answer(OK));
+    let options = Options { hash_key: Some(HashKey::derive(b"a secret")), ..Options::new("host".into()) };
+    let found = Found::in_file(&recording.raw_pcap(), &options).unwrap();
+    for kind in [Kind::Client, Kind::Server] {
+        let kept = found.spans(kind).into_iter().map(|it| Some(it.facts.trace_context).filter(|it| !it.is_empty()));
+        let expected = cases.iter().map(|(_, trace)| trace.map(|trace| format!("{trace}-{span}")));
+        assert_eq!(Vec::from_iter(kept.map(|it| it.map(String::from))), Vec::from_iter(expected));
+    }
+}
+
+#[test]
 fn rules_add_a_path_s_variables_a_parameter_and_a_header() {
     let mut recording = Recording::connected();
     recording.ask("GET /shops/3/orders/A%2F12/items?page=2&user=ann+b%40c HTTP/1.1\r\nx-basket: 7\r\n\r\n").answer(OK);

@@ -15,6 +15,10 @@ use super::messages::Deliveries;
 pub struct TraceView {
     #[schema(value_type = String)]
     pub id: TraceId,
+    /// The id that its W3C or B3 headers carried, by which other tracers and the logs know it. Every look-up takes it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub propagated_id: Option<TraceId>,
     /// The index in `spans` of this trace's root: zero, unless it is shown inside the trace that caused it.
     pub root: usize,
     /// When `spans[0]` began, in Unix nanoseconds as text. Offsets count from it.
@@ -174,6 +178,10 @@ pub struct SpanView {
     pub exchange: Option<String>,
     /// A query's text, without its literals and comments.
     pub statement: Option<String>,
+    /// The trace id in its W3C or B3 header.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub propagated_id: Option<TraceId>,
     /// Zero if unknown.
     pub req_bytes: u32,
     pub resp_bytes: u32,
@@ -233,6 +241,7 @@ impl TraceView {
         let all_spans: usize = family.iter().map(|trace| trace.spans.len()).sum();
         TraceView {
             id: asked.id,
+            propagated_id: asked.propagated_id(),
             root: index_of[&(0, 0)],
             start_ns: origin_ns.to_string(),
             start_ms: origin_ns.div_euclid(MILLISECOND_NS),
@@ -373,6 +382,7 @@ impl SpanView {
             protocol: span.facts.protocol.map(|it| it.word().into()),
             exchange: span.facts.exchange.map(|it| it.word().into()),
             statement: span.facts.statement.map(|it| it.to_string()),
+            propagated_id: span.facts.trace_context.trace(),
             req_bytes: span.req_bytes,
             resp_bytes: span.resp_bytes,
         }

@@ -105,7 +105,7 @@ impl Fields {
                 self.of_caller[usize::from(index)] = value;
             }
             Key::Id(holds) => {
-                self.custom.extend(value.clone().filter(|value| holds == Holds::Id && value.len() < CUSTOM_BYTES_MAX));
+                self.custom.extend(value.clone().filter(|value| holds.is_own() && value.len() < CUSTOM_BYTES_MAX));
                 self.ids.extend(value.filter(|value| value.len() < VALUE_BYTES_MAX).map(|value| (holds, value)));
             }
             Key::Custom => self.custom.extend(value),

@@ -109,6 +109,7 @@ function heading(trace, calls, waterfall) {
       { class: "muted" },
       `${dateTime(Number((BigInt(trace.start_ns) + BigInt(root.offset_ns)) / 1_000_000n))} · ${duration(root.duration_ns)} · ${own}${sizes} · `,
       h("code", {}, trace.id),
+      Boolean(trace.propagated_id) && [" · to other tracers ", h("code", {}, trace.propagated_id)],
     ),
   );
   const actions = line(
