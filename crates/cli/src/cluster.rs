@@ -153,6 +153,18 @@ enum Action {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Give each span a link to its logs
+    LinkLogs {
+        /// In it, {service}, {host}, {instance}, {pod}, {namespace}, {label.KEY}, {trace_id}, {from}, {until}, {from_ms} and
+        /// {until_ms} are filled in
+        #[arg(value_name = "URL", required_unless_present = "off")]
+        template: Option<String>,
+        /// Give no more links
+        #[arg(long, conflicts_with = "template")]
+        off: bool,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// End an incident whose harm is there to stay, such as a slower release
     CloseIncident {
         /// As in `reqpath incidents`
@@ -246,6 +258,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
         Action::FinishUpgrade { remote } => (remote, Order::FinishUpgrade),
         Action::Unmonitored { add, remove, remote } => (remote, Order::Unmonitored { add, remove }),
+        Action::LinkLogs { template, remote, .. } => (remote, Order::LinkLogs { template }),
         Action::CloseIncident { id, remote } => (remote, Order::CloseIncident { id }),
         Action::RetireHost { host, remote } => (remote, Order::RetireHost { host }),
         Action::AbandonMissing { remote, .. } => (remote, Order::AbandonMissing),

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use reqpath_api::text::{chance, counted, duration, time};
-use reqpath_api::v1::{Link, QueueView, SpanView, TraceView};
+use reqpath_api::v1::{Link, QueueView, SdkSpanView, SpanView, TraceView};
 use reqpath_records::{Breakdown, Kind, TraceId};
 
 use crate::remote::Remote;
@@ -80,6 +80,9 @@ fn page(trace: &TraceView) -> Page {
     if trace.parts_left_out {
         page.line("Linked traces may be missing: they are too many, expired or out of reach.");
     }
+    trace.sdk_spans_left_out.iter().for_each(|cause| page.line(format!("This may be partial: {cause}.")));
+    let noted = &trace.spans[trace.first_failure.as_ref().map_or(trace.root, |first| first.span)];
+    noted.logs.iter().for_each(|link| page.line(format!("Logs of {}: {link}", noted.service)));
     page.line("");
     page.row(["SPAN", "START", "TOOK", "STATUS", "NOTES"]);
     let delivered = HashSet::<usize>::from_iter(trace.spans.iter().filter_map(|it| it.queue.as_ref().and(it.parent)));
@@ -94,8 +97,28 @@ fn page(trace: &TraceView) -> Page {
             status(span.status),
             notes(span, is_first_failure, delivered.contains(&index)),
         ]);
+        let trunk = branches.replace('├', "│").replace('└', " ");
+        let has_calls = trace.spans.get(index + 1).is_some_and(|next| next.parent == Some(index));
+        sdk_rows(&mut page, &span.sdk_spans, &(trunk + if has_calls { "│ " } else { "  " }));
+    }
+    if !trace.other_sdk_spans.is_empty() {
+        page.line("Spans from SDKs that fit none of its requests:");
+        sdk_rows(&mut page, &trace.other_sdk_spans, "");
     }
     page
+}
+
+fn sdk_rows(page: &mut Page, spans: &[SdkSpanView], trunk: &str) {
+    for span in spans {
+        let exceptions = Vec::from_iter(span.exceptions()).join("; ");
+        page.row([
+            format!("{trunk}{}· {}", "  ".repeat(span.depth.min(DRAWN_LEVELS_MAX)), span.name),
+            duration(span.offset_ns),
+            duration(span.duration_ns),
+            if span.failed { "error" } else { "-" }.into(),
+            if exceptions.is_empty() { span.status_message.clone() } else { exceptions },
+        ]);
+    }
 }
 
 /// The lines that lead to each span.

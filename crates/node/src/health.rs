@@ -9,15 +9,16 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use reqpath_access::REFUSED_REQUESTS;
-use reqpath_api::{Health, Measure, MeasureKind, StatusSummary};
+use reqpath_api::{Health, Measure, MeasureKind, SdkSpans, StatusSummary};
 use reqpath_assemble::ClockReport;
 use reqpath_blobs::{Blobs, Registry};
-use reqpath_catalog::{Catalog, Group, Worker};
+use reqpath_catalog::{Catalog, Group, State, Worker};
 use reqpath_ingest::Ingest;
 use reqpath_link::InstanceReport;
 use reqpath_pipeline::{Pipeline, Reports};
 use reqpath_platform::{Handler, Network, Service, TRAFFIC, tagged};
 use reqpath_query::ClusterTraces;
+use reqpath_receiver::Receiver;
 use reqpath_records::status::Status;
 use reqpath_records::{Instance, Name, SECOND_NS, Seats, ServedByService, Stuck};
 use serde::de::DeserializeOwned;
@@ -74,6 +75,7 @@ fn encode(answer: impl Serialize) -> Result<Bytes, String> {
 pub(crate) struct NodeHealth {
     pub catalog: Catalog,
     pub network: Arc<dyn Network>,
+    pub receiver: Arc<Receiver>,
     pub blobs: Blobs,
     pub traces: Arc<ClusterTraces>,
     pub ingest: Arc<Ingest>,
@@ -203,6 +205,10 @@ impl Health for NodeHealth {
         self.pipeline.served()
     }
 
+    fn sdk_spans(&self) -> Option<&dyn SdkSpans> {
+        Some(&*self.receiver)
+    }
+
     fn measures(&self) -> Vec<Measure> {
         let counter = |name, help, count: &AtomicU64| Measure {
             name,
@@ -220,7 +226,28 @@ impl Health for NodeHealth {
             |name, help, time: Duration| Measure { name, help, kind: MeasureKind::Counter, value: time.as_secs_f64() };
         let [linking_time, assembling_time, encoding_time] = self.pipeline.busy_times();
         let [taken_over, sent_again] = self.pipeline.redone();
+        let (otlp, [received, expired, written_off, stored_bytes]) = (
+            &self.receiver.counters,
+            self.catalog.read(|State { parcels, .. }| {
+                [parcels.received, parcels.expired, parcels.written_off, parcels.bytes()]
+            }),
+        );
         let mut measures = vec![
+            counter("sdk_spans_received", "Spans that the cluster has taken over OTLP", &received.into()),
+            counter("sdk_spans_expired", "Of those, the ones that retention has removed", &expired.into()),
+            counter("sdk_spans_written_off", "Of those, the ones that were given up as lost", &written_off.into()),
+            gauge("sdk_spans_bytes", "The size of one copy of the spans from OTLP", stored_bytes),
+            counter(
+                "sdk_spans_rejected",
+                "Spans that this node left out of OTLP requests as unsound",
+                &otlp.spans_rejected,
+            ),
+            counter(
+                "otlp_requests_unusable",
+                "OTLP requests that were malformed or too large",
+                &otlp.requests_unusable,
+            ),
+            counter("otlp_requests_deferred", "OTLP requests whose senders must try again", &otlp.requests_deferred),
             seconds(
                 "linking_seconds",
                 "Wall time in which this node was linking, as a mean over its cores",

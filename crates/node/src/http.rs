@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use bytes::Bytes;
 use futures::FutureExt;
-use reqpath_access::{KeySource, Keys, MachineKeys, READY_PATH, Server};
+use reqpath_access::{KeySource, Keys, MachineKeys, READY_PATH, Server, otlp};
 use reqpath_api::{HashKeys, Problem};
 use reqpath_catalog::Catalog;
 use reqpath_ingest::{Ingest, IngestError};
@@ -92,10 +92,12 @@ async fn work(
     let (node, mut tasks) = Node::start_sharing_blobs(platform, catalog, config, &front.transfers).await?;
     let mut routes = reqpath_api::router(node.traces.clone(), node.health.clone());
     if config.witness {
-        routes = routes.route(Shipment::PATH, post(async || unavailable("this node is a witness, and takes no spans")));
+        for path in [Shipment::PATH, otlp::HTTP_PATH, otlp::GRPC_PATH] {
+            routes = routes.route(path, post(async || unavailable("this node is a witness, and takes no spans")));
+        }
     } else {
         let ingest = post(ingest).layer(DefaultBodyLimit::max(SHIPMENT_BYTES_MAX)).with_state(node.ingest.clone());
-        routes = routes.route(Shipment::PATH, ingest);
+        routes = routes.route(Shipment::PATH, ingest).merge(node.receiver.clone().routes());
         let oversight = reqpath_api::oversee(node.traces.clone(), node.health.clone(), front.keys.clone());
         tasks.spawn(oversight.map(|never| match never {}));
     }
@@ -127,6 +129,7 @@ async fn once_started(State(front): State<Arc<Front>>, request: Request) -> Resp
             (staleness, routes.clone().oneshot(request).await).into_response()
         }
         Err((_, cause)) if request.uri().path().starts_with("/api/v1/") => Problem::unavailable(cause).into_response(),
+        Err((status, cause)) if let Some(form) = otlp::Form::of(request.headers()) => form.failure(status, &cause),
         Err(waiting) => reqpath_api::ui().fallback(async || waiting).oneshot(request).await.into_response(),
     }
 }

@@ -10,6 +10,7 @@ use reqpath_consensus::Replica;
 use reqpath_ingest::Ingest;
 use reqpath_pipeline::Pipeline;
 use reqpath_platform::{Class, Platform, Service, owned};
+use reqpath_receiver::Receiver;
 use reqpath_store::{Codec, Traces};
 use tokio::task::JoinSet;
 
@@ -20,6 +21,7 @@ use crate::{Config, membership};
 pub struct Node {
     pub catalog: Catalog,
     pub ingest: Arc<Ingest>,
+    pub receiver: Arc<Receiver>,
     pub traces: Arc<dyn Traces>,
     pub health: Arc<dyn Health>,
     pub pipeline: Arc<Pipeline>,
@@ -89,6 +91,7 @@ impl Node {
         // A witness looks after no segments, so its jobs end here.
         let upkeep = if config.witness { &mut JoinSet::new() } else { &mut tasks };
         let traces = reqpath_query::start(platform.clone(), blobs.clone(), catalog.clone(), upkeep);
+        let receiver = Receiver::start(platform.clone(), &blobs, catalog.clone(), &mut tasks);
 
         let health = Arc::new(NodeHealth {
             catalog: catalog.clone(),
@@ -96,11 +99,12 @@ impl Node {
             blobs: blobs.clone(),
             traces: traces.clone(),
             ingest: ingest.clone(),
+            receiver: receiver.clone(),
             pipeline: pipeline.clone(),
             last_summary: Default::default(),
         });
         health.network.serve(Service::Reports, Arc::new(Reporter(pipeline.clone(), Arc::downgrade(&health))));
-        Ok((Node { catalog, ingest, traces, health, pipeline, blobs }, tasks))
+        Ok((Node { catalog, ingest, receiver, traces, health, pipeline, blobs }, tasks))
     }
 
     /// Says why the node cannot serve.

@@ -28,6 +28,8 @@ pub const PATH: &str = "/api/operator";
 /// Each span that meets nobody is compared with all of them.
 const UNMONITORED_RANGES_MAX: usize = 256;
 const RECEIVERS_MAX: usize = 16;
+/// Each span of a tree has its own copy.
+const LOGS_LINK_BYTES_MAX: usize = 1024;
 const JOIN_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +78,10 @@ pub enum Order {
     Notify {
         receivers: Vec<Receiver>,
         link: Option<String>,
+    },
+    /// Sets the template of each span's link to its logs.
+    LinkLogs {
+        template: Option<String>,
     },
     CloseIncident {
         id: i64,
@@ -203,6 +209,7 @@ pub async fn obey(catalog: &Catalog, order: Order) -> Result<Outcome, Refusal> {
         }
         Order::Unmonitored { add, remove } => declare_unmonitored(catalog, add, remove).await,
         Order::Notify { receivers, link } => notify(catalog, receivers, link, None).await,
+        Order::LinkLogs { template } => link_logs(catalog, template).await,
         Order::CloseIncident { id } => close_incident(catalog, id).await,
         Order::AbandonMissing => {
             catalog.abandon_missing().await.map(|nodes| Outcome::Abandoned { nodes }).map_err(not_overridden)
@@ -233,6 +240,19 @@ async fn declare_unmonitored(catalog: &Catalog, add: Vec<IpNet>, remove: Vec<IpN
         commit(catalog, Command::Settings(SettingsCommand::Unmonitored { add, remove })).await?;
     }
     Ok(Outcome::Unmonitored { ranges: ranges() })
+}
+
+async fn link_logs(catalog: &Catalog, template: Option<String>) -> Result<Outcome, Refusal> {
+    let is_web = |it: &String| ["http://", "https://"].iter().any(|scheme| it.starts_with(scheme));
+    if template.as_ref().is_some_and(|it| !is_web(it) || it.len() > LOGS_LINK_BYTES_MAX) {
+        let rule = format!("the link must begin with http:// or https://, and have up to {LOGS_LINK_BYTES_MAX} bytes");
+        return Err((StatusCode::BAD_REQUEST, rule));
+    }
+    catalog.barrier().await.map_err(unavailable)?;
+    if !catalog.has_fifth_level() {
+        return Err((StatusCode::CONFLICT, "run `reqpath cluster finish-upgrade` first".into()));
+    }
+    commit(catalog, Command::Settings(SettingsCommand::LinkLogs(template))).await
 }
 
 async fn notify(

@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use reqpath_assemble::ClockReport;
 use reqpath_catalog::Catalog;
 use reqpath_link::InstanceReport;
+use reqpath_otlp::sdk::SdkSpans;
 use reqpath_records::status::Status;
 use reqpath_records::{Instance, Name, ServedByService, Stuck};
 
@@ -58,6 +59,10 @@ pub trait Health: Send + Sync + 'static {
 
     /// This node's copy, which has the services' counters and the incidents.
     fn catalog(&self) -> Option<&Catalog> {
+        None
+    }
+
+    fn sdk_spans(&self) -> Option<&dyn SdkSpans> {
         None
     }
 

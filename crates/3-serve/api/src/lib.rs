@@ -34,6 +34,7 @@ pub use health::{Health, Measure, MeasureKind};
 pub use oversight::{Courier, Letter, Past, Watch, oversee, oversee_on};
 pub use problem::Problem;
 pub use pulse::StatusSummary;
+pub use reqpath_otlp::sdk::SdkSpans;
 pub use service_metrics::service_metrics;
 pub use time::{Length, Moment, Period, wall_ns};
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::Request;
 use axum::http::header::EXPECT;
 use axum::http::{HeaderMap, Method};
@@ -19,7 +19,7 @@ use tower::ServiceExt;
 
 use crate::limits::{BODIES_BYTES_MAX, Limits};
 use crate::refusal::Refusal;
-use crate::{Keys, Role, browser};
+use crate::{Keys, Role, browser, otlp};
 
 const ADDRESS_BYTES_MAX: usize = 8 << 10;
 /// The server stops reading a head soon after this, but not exactly at it.
@@ -36,11 +36,13 @@ pub const TRANSFER_PATH: &str = "/api/operator/transfer";
 /// By all gates of this process.
 pub static REFUSED_REQUESTS: AtomicU64 = AtomicU64::new(0);
 
-/// Shipping needs the agent's role, a `GET` the reader's, and everything else the operator's.
+/// Shipping and OTLP need the agent's role, a `GET` the reader's, and everything else the operator's.
 pub struct Gate {
     router: Router,
     keys: Option<Arc<Keys>>,
     ingest: Limits,
+    /// Apart from ingest, so that SDKs cannot starve agents.
+    otlp: Limits,
     reads: Limits,
     /// Orders and readiness probes, which must get through when readers have filled their share.
     control: Limits,
@@ -54,6 +56,7 @@ impl Gate {
         Self {
             // One address may speak for a whole fleet: a load balancer, a NAT or the simulator.
             ingest: Limits::new(50_000, 16_384, SHIPMENT_BYTES_MAX),
+            otlp: Limits::new(50_000, 4_096, otlp::BODY_BYTES_MAX),
             reads: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
             control: Limits::new(2_000, 512, SMALL_BODY_BYTES_MAX),
             transfers: Limits::new(50_000, 512, BODIES_BYTES_MAX).patient(),
@@ -78,7 +81,7 @@ impl Gate {
             Ok(response) => response,
             Err(refusal) => {
                 REFUSED_REQUESTS.fetch_add(1, Relaxed);
-                let answer = refusal.answer(request.uri().path());
+                let answer = refusal.answer(request.uri().path(), request.headers());
                 discard_body(request).await;
                 answer
             }
@@ -96,8 +99,10 @@ impl Gate {
         if !is_allowed && request.uri().path() != READY_PATH {
             return Err(role.map_or(Refusal::NoCredential, |_| Refusal::NeedsRole(needed)));
         }
-        let _room = limits.make_room(request.body())?;
+        let [_turn, mut room] = limits.make_room(request.body())?;
         *request.body_mut() = limits.read(std::mem::take(request.body_mut())).await?;
+        // gRPC never says its length.
+        drop(room.split(room.num_permits().saturating_sub(request.body().size_hint().lower() as usize)));
         let Ok(response) = self.router.clone().oneshot(std::mem::take(request)).await;
         Ok(if is_allowed { response } else { response.status().into_response() })
     }
@@ -131,6 +136,7 @@ impl Gate {
     fn rules_for(&self, request: &Request) -> (Role, &Limits) {
         match (request.method(), request.uri().path()) {
             (&Method::POST, Shipment::PATH) => (Role::Agent, &self.ingest),
+            (&Method::POST, path) if otlp::is_path(path) => (Role::Agent, &self.otlp),
             (&Method::POST, TRANSFER_PATH) => (Role::Operator, &self.transfers),
             (&Method::GET | &Method::HEAD, READY_PATH) => (Role::Reader, &self.control),
             (&Method::GET | &Method::HEAD, _) => (Role::Reader, &self.reads),

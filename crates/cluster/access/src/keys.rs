@@ -126,13 +126,17 @@ fn tls(file: &NodeCredentials) -> Result<(TlsAcceptor, PeerTls)> {
         .into_iter()
         .try_for_each(|root| roots.add(root))?;
     let (roots, crypto) = (Arc::new(roots), Arc::new(crypto()));
-    let server = |verifier| {
+    let server = |verifier, alpn_protocols| {
         let config = ServerConfig::builder_with_provider(crypto.clone()).with_safe_default_protocol_versions()?;
         let config = config.with_client_cert_verifier(verifier);
-        config.with_single_cert(chain.clone(), key.clone_key()).map(|config| TlsAcceptor::from(Arc::new(config)))
+        let mut config = config.with_single_cert(chain.clone(), key.clone_key())?;
+        config.alpn_protocols = alpn_protocols;
+        Ok::<_, rustls::Error>(TlsAcceptor::from(Arc::new(config)))
     };
-    let https = server(WebPkiClientVerifier::no_client_auth())?;
-    let acceptor = server(WebPkiClientVerifier::builder_with_provider(roots.clone(), crypto.clone()).build()?)?;
+    // HTTP/2 comes last, so that only gRPC gets it.
+    let https = server(WebPkiClientVerifier::no_client_auth(), ["http/1.1", "http/1.0", "h2"].map(Vec::from).into())?;
+    let acceptor =
+        server(WebPkiClientVerifier::builder_with_provider(roots.clone(), crypto.clone()).build()?, Vec::new())?;
     let client = ClientConfig::builder_with_provider(crypto).with_safe_default_protocol_versions()?;
     let client = client.with_root_certificates(roots).with_client_auth_cert(chain, key)?;
     Ok((https, PeerTls { acceptor, connector: Arc::new(client).into() }))

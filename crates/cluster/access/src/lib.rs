@@ -10,6 +10,7 @@ mod gate;
 mod hash_keys;
 mod keys;
 mod limits;
+pub mod otlp;
 mod refusal;
 mod server;
 mod vault;

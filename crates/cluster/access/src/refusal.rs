@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use axum::Json;
-use axum::http::StatusCode;
 use axum::http::header::{CONNECTION, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 
-use crate::Role;
+use crate::{Role, otlp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Refusal {
@@ -54,9 +54,12 @@ impl Refusal {
         }
     }
 
-    /// The query API's errors are JSON, and all others text.
-    pub fn answer(self, path: &str) -> Response {
+    /// The query API's errors are JSON, OTLP has forms of its own, and all others are text.
+    pub fn answer(self, path: &str, headers: &HeaderMap) -> Response {
         let (status, message) = self.status_and_message();
+        if otlp::is_path(path) {
+            return otlp::Form::of(headers).unwrap_or(otlp::Form::Protobuf).failure(status, &message);
+        }
         let header = match self {
             Self::NoCredential => (WWW_AUTHENTICATE, r#"Basic realm="reqpath""#),
             Self::TooFrequent { .. } | Self::Busy => (RETRY_AFTER, "1"),

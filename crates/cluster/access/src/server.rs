@@ -9,17 +9,20 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::Body;
-use axum::http::header::{CONNECTION, HeaderValue};
-use hyper::server::conn::http1;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use axum::http::StatusCode;
+use axum::http::header::{CONNECTION, HOST, HeaderValue};
+use axum::response::IntoResponse;
+use hyper::server::conn::{http1, http2};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use reqpath_platform::{Place, Places};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::gate::HEAD_BYTES_MAX;
-use crate::{Gate, Keys, REFUSED_REQUESTS};
+use crate::{Gate, Keys, REFUSED_REQUESTS, otlp};
 
 const CONNECTIONS_MAX: u64 = 16_384;
 /// Connections leave at least this many descriptors to files and peers. Strangers at the peer port can take half.
@@ -32,6 +35,9 @@ const HEAD_WITHIN: Duration = Duration::from_secs(30);
 const TAKEN_WITHIN: Duration = Duration::from_secs(30);
 /// A usual shipment. Left alone, rustls makes a system call for every 4 KiB.
 const READ_BYTES: usize = 24 << 10;
+/// Of `PRI * HTTP/2.0`. No method of HTTP/1 that is served begins so.
+const HTTP2_START: &[u8] = b"PRI";
+const STREAMS_MAX: u32 = 64;
 const TLS_HANDSHAKE_BYTE: u8 = 22;
 const USE_HTTPS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nconnection: close\r\n\r\nthis node speaks only https\n";
 const SLOW_HEAD: &[u8] =
@@ -69,7 +75,7 @@ impl Server {
     }
 }
 
-async fn connect(gate: &Gate, caller: &Place, mut socket: TcpStream) -> io::Result<()> {
+async fn connect(gate: &Arc<Gate>, caller: &Place, mut socket: TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(TAKEN_WITHIN))?;
@@ -85,7 +91,50 @@ async fn connect(gate: &Gate, caller: &Place, mut socket: TcpStream) -> io::Resu
         .await
 }
 
-async fn answer(gate: &Gate, caller: &Place, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+async fn answer(gate: &Arc<Gate>, caller: &Place, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    // Larger reads pass this buffer by.
+    let mut stream = BufReader::with_capacity(HTTP2_START.len(), stream);
+    match timeout(HEAD_WITHIN, stream.fill_buf()).await?? == HTTP2_START {
+        true => answer_http2(gate, caller, stream).await,
+        false => answer_http1(gate, caller, stream).await,
+    }
+}
+
+/// Only OTLP is served so, since gRPC needs it.
+async fn answer_http2(gate: &Arc<Gate>, caller: &Place, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+    let (address, has_role) = (caller.address, Arc::new(Notify::new()));
+    let service = hyper::service::service_fn(|mut request: hyper::Request<_>| {
+        let (gate, has_role) = (gate.clone(), has_role.clone());
+        async move {
+            if !otlp::is_path(request.uri().path()) {
+                return Ok(
+                    (StatusCode::HTTP_VERSION_NOT_SUPPORTED, "only OTLP is served over HTTP/2\n").into_response()
+                );
+            }
+            let host = request.uri().authority().and_then(|host| HeaderValue::from_str(host.as_str()).ok());
+            request.headers_mut().extend(host.map(|host| (HOST, host)));
+            Ok::<_, Infallible>(gate.handle_noting(address, request.map(Body::new), || has_role.notify_one()).await)
+        }
+    });
+    let mut http = http2::Builder::new(TokioExecutor::new());
+    http.timer(TokioTimer::new()).keep_alive_interval(HEAD_WITHIN);
+    http.max_concurrent_streams(STREAMS_MAX).max_header_list_size(HEAD_BYTES_MAX as u32);
+    let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
+    loop {
+        tokio::select! {
+            ended = &mut connection => return ended.map_err(io::Error::other),
+            heard = timeout(HEAD_WITHIN, has_role.notified()) => match heard {
+                Ok(()) if !caller.are_all_taken() => caller.keep(),
+                _ => break,
+            },
+        }
+    }
+    // It is idle, or others wait for a place.
+    connection.as_mut().graceful_shutdown();
+    timeout(HEAD_WITHIN, connection).await?.map_err(io::Error::other)
+}
+
+async fn answer_http1(gate: &Gate, caller: &Place, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
     let service = hyper::service::service_fn(|request: hyper::Request<_>| async move {
         let mut response = gate.handle_noting(caller.address, request.map(Body::new), || caller.keep()).await;
         // Agents are never idle, so those that wait for a place would wait for ever.
@@ -167,7 +216,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn heads_that_never_reach_the_gate_are_answered_and_counted() {
-        let gate = Gate::new(Router::new(), None);
+        let gate = Arc::new(Gate::new(Router::new(), None));
         let cases = [
             (format!("GET / HTTP/1.1\r\n{}\r\n", "a: b\r\n".repeat(120)), "HTTP/1.1 431", 1),
             (format!("GET / HTTP/1.1\r\na: {}\r\n\r\n", "b".repeat(200_000)), "HTTP/1.1 431", 1),

@@ -57,6 +57,8 @@ pub enum Command {
     FinishRestore,
     /// From level 3.
     Oversight(crate::OversightCommand),
+    /// From level 5.
+    Parcels(crate::ParcelCommand),
     /// Only ever read from a log that the first release wrote.
     Released(migration::Command),
 }

@@ -18,6 +18,7 @@ pub mod migration;
 mod oversight;
 mod pacing;
 mod pack;
+mod parcels;
 mod restore;
 mod retention;
 mod room;
@@ -47,6 +48,7 @@ pub use oversight::{
 };
 pub use pacing::{Backlog, Cause, Pacing, Slice, SliceOrder};
 pub use pack::{Arrival, BatchArrival, CLOCK_SLACK_NS, Taken};
+pub use parcels::{Parcel, ParcelCommand, Parcels};
 pub use restore::Restoring;
 pub use retention::{Budget, Kept, Retention, RetentionOrder};
 pub use roster::{Bar, Moment, Node, PULSE_INTERVAL, Roster, Seated, Worker};

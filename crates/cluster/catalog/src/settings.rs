@@ -30,6 +30,9 @@ pub struct Settings {
     /// An operator has said that no agent runs at or behind these addresses.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     unmonitored: BTreeSet<IpNet>,
+    /// The template of each span's link to its logs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub logs_link: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -61,6 +64,8 @@ pub enum SettingsCommand {
         add: Vec<IpNet>,
         remove: Vec<IpNet>,
     },
+    /// From level 5.
+    LinkLogs(Option<String>),
 }
 
 impl Settings {
@@ -137,6 +142,7 @@ impl Settings {
                 self.retention.obey(order);
             }
             SettingsCommand::RaiseLevel(level) => self.level = self.level.max(level),
+            SettingsCommand::LinkLogs(template) => self.logs_link = template,
             SettingsCommand::Unmonitored { add, remove } => {
                 remove.iter().for_each(|range| _ = self.unmonitored.remove(&range.trunc()));
                 self.unmonitored.extend(add.iter().map(IpNet::trunc));

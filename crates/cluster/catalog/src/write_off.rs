@@ -89,7 +89,7 @@ impl State {
         let needed = self.feed.blobs().chain(self.checkpoints.iter().copied());
         let needed = needed.chain(self.released.iter().flat_map(Released::blobs));
         let lost: Vec<BlobId> = needed.filter(|&blob| self.blobs.is_lost(blob)).collect();
-        let spans = self.write_off_segments();
+        let spans = self.write_off_segments().or(self.parcels.write_off(&mut self.blobs).then_some(0));
         lost.iter().for_each(|&blob| self.write_off_blob(blob));
         spans.or((!lost.is_empty()).then_some(0)).ok_or(Rejection::NothingLost)
     }

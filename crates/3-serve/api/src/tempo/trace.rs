@@ -1,4 +1,6 @@
-//! One request, with its timed-out and queued parts in place.
+//! One request, with its timed-out and queued parts and its SDKs' spans in place.
+
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
@@ -6,8 +8,10 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use prost::Message;
-use reqpath_otlp::proto::trace::v1::{Status, TracesData};
-use reqpath_otlp::{Links, resource_spans, span_id, spans_of};
+use reqpath_otlp::proto::trace::v1::{ResourceSpans, ScopeSpans, Status, TracesData};
+use reqpath_otlp::sdk::SdkSpan;
+use reqpath_otlp::{Links, resource_spans, span_id, spans_of, text};
+use reqpath_records::{SpanId, Trace, TraceId};
 use rustc_hash::FxHashMap;
 use serde_json::json;
 
@@ -16,7 +20,7 @@ use crate::HashKeys;
 use crate::jaeger::{trace_id, warnings};
 use crate::problem::{Path, Problem};
 use crate::sources::{Shared, Sources};
-use crate::v1::family_of;
+use crate::v1::{Placed, TraceView, family_of};
 
 const PROTOBUF: &str = "application/protobuf";
 
@@ -32,23 +36,78 @@ struct Found {
     message: String,
 }
 
+fn bytes(id: SpanId) -> Vec<u8> {
+    span_id(id).0.to_be_bytes().into()
+}
+
 async fn find(sources: &Sources, keys: &HashKeys, id: &str) -> Result<Found, Problem> {
-    let family = family_of(sources, sources.trace(trace_id(id)?, keys).await?).await;
-    let (view, id) = (family.view(), family.traces[0].id.0.to_be_bytes());
-    let bytes = |id| span_id(id).0.to_be_bytes().to_vec();
-    let parents = view.spans.iter().filter_map(|span| Some((bytes(span.id), view.spans[span.parent?].id)));
-    let (parents, mut resource_spans) =
-        (FxHashMap::from_iter(parents), resource_spans(spans_of(&family.traces), &Links::default()));
-    for span in resource_spans.iter_mut().flat_map(|it| &mut it.scope_spans).flat_map(|it| &mut it.spans) {
-        span.trace_id = id.to_vec();
-        span.parent_span_id = parents.get(&span.span_id).map_or(Vec::new(), |&parent| bytes(parent));
-        // Grafana reads it unchecked.
-        span.status.get_or_insert_with(Status::default);
-    }
-    let mut notes = warnings(&family.traces[0]);
+    let id = trace_id(id)?;
+    let family = match sources.trace(id, keys).await {
+        Err(absent) if absent.status == StatusCode::NOT_FOUND => {
+            let resource_spans = Vec::from_iter(sources.sent_by_sdks(id).await?.into_iter().map(alone));
+            let message = "No captured request is known to be this one.".into();
+            return if resource_spans.is_empty() {
+                Err(absent)
+            } else {
+                Ok(Found::of(resource_spans, id, false, message))
+            };
+        }
+        trace => family_of(sources, trace?).await,
+    };
+    let (view, mut notes) = (family.view(), warnings(&family.traces[0]));
     notes.extend(view.parts_left_out.then(|| "Linked traces may be missing.".into()));
-    let is_partial = view.parts_left_out || !family.traces[0].is_complete();
-    Ok(Found { trace: Some(TracesData { resource_spans }), is_partial, message: notes.join(" ") })
+    let placed = sources.placed_in(&family.traces).await.map_err(|problem| notes.push(problem.error));
+    let is_partial = view.parts_left_out || !family.traces[0].is_complete() || placed.is_err();
+    let placed = placed.unwrap_or_default();
+    let id = view.propagated_id.or(placed.0.first().map(|(span, ..)| span.request().trace)).unwrap_or(view.id);
+    Ok(Found::of(one_tree(&family.traces, &view, placed), id, is_partial, notes.join(" ")))
+}
+
+/// An SDK's span of a request goes under the captured one, and a captured call under the SDK's span that it was sent in.
+fn one_tree(traces: &[Trace], view: &TraceView, Placed(placed): Placed) -> Vec<ResourceSpans> {
+    let sent = FxHashMap::from_iter(placed.iter().map(|(span, request, _)| (span.id(), *request)));
+    let captured = traces.iter().flat_map(|trace| &trace.spans).map(|placed| &placed.span);
+    let senders = FxHashMap::from_iter(captured.filter_map(|it| Some((it.id, it.facts.trace_context.span()?))));
+    let parents = FxHashMap::from_iter(view.spans.iter().filter_map(|span| {
+        let request = span.parent.map(|parent| view.spans[parent].id);
+        let sender = senders.get(&span.id).copied().filter(|sender| sent.get(sender) == Some(&request));
+        Some((bytes(span.id), sender.or(request)?))
+    }));
+    let mut all = resource_spans(spans_of(traces), &Links::default());
+    for span in all.iter_mut().flat_map(|it| &mut it.scope_spans).flat_map(|it| &mut it.spans) {
+        span.parent_span_id = parents.get(&span.span_id).map_or(Vec::new(), |&parent| bytes(parent));
+    }
+    let offsets_ns = FxHashMap::from_iter(view.spans.iter().map(|span| (span.id, span.clock_offset_ns)));
+    all.extend(placed.into_iter().map(|(mut sdk, request, depth)| {
+        let (span, offset_ns) = (&mut sdk.span, request.and_then(|id| offsets_ns.get(&id).copied()).unwrap_or(0));
+        let times_ns = span.events.iter_mut().map(|event| &mut event.time_unix_nano);
+        for time_ns in times_ns.chain([&mut span.start_time_unix_nano, &mut span.end_time_unix_nano]) {
+            *time_ns = time_ns.saturating_sub_signed(offset_ns);
+        }
+        request.filter(|_| depth == 0).into_iter().for_each(|request| span.parent_span_id = bytes(request));
+        alone(sdk)
+    }));
+    all
+}
+
+fn alone(SdkSpan { resource, scope, span }: SdkSpan) -> ResourceSpans {
+    let mut resource = Arc::unwrap_or_clone(resource);
+    // Grafana drops the spans of a resource with no attributes.
+    resource.attributes.extend(resource.attributes.is_empty().then(|| text("service.name", "unknown_service")));
+    let scope_spans =
+        vec![ScopeSpans { scope: Some(Arc::unwrap_or_clone(scope)), spans: vec![span], schema_url: String::new() }];
+    ResourceSpans { resource: Some(resource), scope_spans, schema_url: String::new() }
+}
+
+impl Found {
+    fn of(mut resource_spans: Vec<ResourceSpans>, id: TraceId, is_partial: bool, message: String) -> Self {
+        for span in resource_spans.iter_mut().flat_map(|it| &mut it.scope_spans).flat_map(|it| &mut it.spans) {
+            span.trace_id = id.0.to_be_bytes().into();
+            // Grafana reads it unchecked.
+            span.status.get_or_insert_with(Status::default);
+        }
+        Found { trace: Some(TracesData { resource_spans }), is_partial, message }
+    }
 }
 
 fn encoded(headers: &HeaderMap, message: &impl Message, json: impl FnOnce() -> serde_json::Value) -> Response {

@@ -1,7 +1,7 @@
 //! From the text that someone gives as an id to its traces, or to why there are none.
 
 use reqpath_records::{Fingerprint, MILLISECOND_NS, Trace, TraceId};
-use reqpath_store::{Filter, KeyQuery};
+use reqpath_store::{Filter, KeyQuery, Partial};
 
 use super::tally::whole;
 use super::{Absence, AbsenceCause, Selection};
@@ -36,7 +36,35 @@ impl Sources {
                 }
             }
         }
+        for id in pasted::trace_ids(text) {
+            let cause = match self.trace_by_sdk_id(id, &exact, unread).await {
+                Ok(Some(trace)) => return Ok(Sought::Trace(Box::new(trace))),
+                Ok(None) => continue,
+                Err(problem) => problem.error,
+            };
+            unread.note(Partial { segments_unread: 0, cause });
+        }
         Ok(Sought::Keys(exact))
+    }
+
+    /// For a request that sent no header, so that only its SDK knew the id. `None` also if some trace has one of the keys.
+    async fn trace_by_sdk_id(
+        &self,
+        id: TraceId,
+        keys: &[Fingerprint],
+        unread: &Unread,
+    ) -> Result<Option<Trace>, Problem> {
+        if !self.has_sdk_spans() || (!keys.is_empty() && self.has_any(keys, unread).await?) {
+            return Ok(None);
+        }
+        let spans = self.sent_by_sdks(id).await?;
+        match self.trace_served_by(&spans).await? {
+            None if !spans.is_empty() => Err(Problem::not_found(format!(
+                "SDKs sent {} of trace {id}, but no stored request is known to be theirs. They are at /tempo/api/v2/traces/{id}",
+                counted(spans.len() as u64, "span"),
+            ))),
+            found => Ok(found),
+        }
     }
 
     async fn has_any(&self, keys: &[Fingerprint], unread: &Unread) -> Result<bool, Problem> {
@@ -59,6 +87,9 @@ impl Sources {
             let parts = self.traces.keyed(&query).await?.noting(&unread);
             if let Some(first) = parts.into_iter().min_by_key(|part| part.caused_by.is_some()) {
                 return Ok(first);
+            }
+            if let Some(trace) = self.trace_by_sdk_id(id, &[], &unread).await? {
+                return Ok(trace);
             }
             unread.refuse()?;
             let (pulse, stored) = tokio::try_join!(self.pulse(), self.stored())?;

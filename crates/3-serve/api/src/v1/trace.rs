@@ -44,6 +44,14 @@ impl Sources {
     async fn view(&self, asked: Trace) -> TraceView {
         let (family, blame) = tokio::join!(family_of(self, asked.clone()), self.blame(&asked));
         let mut view = family.view();
+        match self.placed_in(&family.traces).await {
+            Ok(placed) => view.add_sdk_spans(&placed),
+            Err(problem) => view.sdk_spans_left_out = Some(problem.error),
+        }
+        let catalog = self.health().ok().and_then(|health| health.catalog());
+        if let Some(template) = catalog.and_then(|catalog| catalog.read(|state| state.settings.logs_link.clone())) {
+            view.add_links_to_logs(&template);
+        }
         if let Some(shared) = view.first_failure.as_mut().and_then(|failure| failure.shared_call.as_mut())
             && let Some(holder) = self.holder_of_shared_call(&asked).await
         {

@@ -8,8 +8,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Place;
 use super::messages::Deliveries;
+use super::{Place, SdkSpanView};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TraceView {
@@ -36,6 +36,12 @@ pub struct TraceView {
     pub parts: Vec<Part>,
     /// Linked traces may be missing: they are too many, not stored or out of reach, or retention has thinned their time.
     pub parts_left_out: bool,
+    /// Spans that SDKs sent under its id, and that fit none of its requests.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_sdk_spans: Vec<SdkSpanView>,
+    /// Why it may lack the spans that SDKs sent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sdk_spans_left_out: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -185,6 +191,12 @@ pub struct SpanView {
     /// Zero if unknown.
     pub req_bytes: u32,
     pub resp_bytes: u32,
+    /// What an OpenTelemetry SDK sent of this request, depth first. More may come after the trace is final.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sdk_spans: Vec<SdkSpanView>,
+    /// Where its logs are, if the cluster has a link for that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub logs: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -248,6 +260,8 @@ impl TraceView {
             confidence: asked.confidence,
             doubt: asked.doubt.map(|it| ReasonView { code: it.word().into(), explanation: it.explanation().into() }),
             first_failure,
+            other_sdk_spans: Vec::new(),
+            sdk_spans_left_out: None,
             parts: family.iter().map(Part::of).collect(),
             parts_left_out: is_cut || family[top].caused_by.is_some() || spans.len() < all_spans,
             spans,
@@ -385,6 +399,8 @@ impl SpanView {
             propagated_id: span.facts.trace_context.trace(),
             req_bytes: span.req_bytes,
             resp_bytes: span.resp_bytes,
+            sdk_spans: Vec::new(),
+            logs: None,
         }
     }
 }

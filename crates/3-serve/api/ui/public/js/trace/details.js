@@ -5,6 +5,7 @@ import { h } from "../dom.js";
 import { bytes, chance, count, duration, signedDuration } from "../format.js";
 import { facts, meter, placeName, stack, toned } from "../widgets/blocks.js";
 import { calleeOf, failureOf, isUnsure, statusOf } from "./calls.js";
+import { sdkSection } from "./sdk.js";
 
 /** @typedef {import("./calls.js").Span} Span */
 /** @typedef {import("schema").TraceView} Trace */
@@ -35,6 +36,7 @@ export function callDetails(call, shown) {
     call.first.exchange === "process" && message(call, trace),
     call.client && side("Caller", call.client, trace),
     call.server ? side("Callee", call.server, trace) : h("p", { class: "muted" }, missingCallee(call.first)),
+    sdkSection(call.server?.sdk_spans),
     rawTimes([call.client, call.server].filter((span) => span !== undefined)),
   );
 }
@@ -123,6 +125,8 @@ function side(title, span, trace) {
     ],
     ["Protocol", span.opaque ? "unreadable, so the call was made out from the connection's turns" : span.protocol],
     ["Statement", span.statement && h("code", {}, span.statement)],
+    ["Trace header", span.propagated_id && h("code", {}, span.propagated_id)],
+    ["Logs", span.logs && h("a", { href: span.logs, target: "_blank", rel: "noreferrer" }, `of ${span.instance}`)],
     ["Detached", detached],
   ]);
   return h("section", {}, h("h3", {}, title), pairs);

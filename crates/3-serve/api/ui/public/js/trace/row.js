@@ -4,6 +4,7 @@ import { h, percentOf } from "../dom.js";
 import { count, duration, percent, serviceColour, signedDuration } from "../format.js";
 import { chip, swatch, toned } from "../widgets/blocks.js";
 import { calleeOf, endOf, failureOf, hasFailed, isAnswered, isDetached, isUnsure } from "./calls.js";
+import { exceptionChip } from "./sdk.js";
 
 /** @typedef {import("./calls.js").Call} Call */
 /** @typedef {{ fromNs: number, toNs: number }} Extent */
@@ -46,6 +47,7 @@ function marks(call, isFirstFailure) {
   return [
     isFirstFailure && chip("bad", "first failure"),
     hasFailed(call) && !(isFirstFailure && isAnswered(failed)) && chip("bad", failureOf(failed)),
+    exceptionChip(call.server?.sdk_spans),
     dispute && chip("warn", `disputed, ${percent(dispute.chance)}`),
     !dispute && isUnsure(call) && chip("warn", `${percent(first.confidence ?? first.queue?.confidence)} sure`),
     first.queue && chip("muted", `queued ${duration(first.queue.waited_ns)}`),

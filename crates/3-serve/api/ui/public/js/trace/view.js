@@ -6,6 +6,7 @@ import { card, chip, line, notice, placeName, stack, toned } from "../widgets/bl
 import { calleeOf, callsOf, hasFailed, isUnsure, SURE_FROM } from "./calls.js";
 import { callDetails } from "./details.js";
 import { addDisputed } from "./dispute.js";
+import { otherSdkSpans } from "./sdk.js";
 import { Waterfall } from "./waterfall.js";
 
 /** @typedef {import("schema").TraceView} Trace */
@@ -74,6 +75,7 @@ function drawTrace(trace, query, home) {
       failureNotice(trace, () => waterfall.select(firstFailure)),
       gapNotices(trace),
       doubtNotice(trace),
+      otherSdkSpans(trace),
     ),
     h("div", { class: "panes" }, tree, details),
   );

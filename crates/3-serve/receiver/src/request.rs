@@ -1,0 +1,243 @@
+//! From the body of an `ExportTraceServiceRequest` to the entries of a parcel.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+
+use bytes::Bytes;
+use prost::Message;
+use reqpath_access::otlp::BODY_BYTES_MAX;
+use reqpath_otlp::proto::common::v1::InstrumentationScope;
+use reqpath_otlp::proto::resource::v1::Resource;
+use reqpath_otlp::proto::trace::v1::{ResourceSpans, Span, TracesData};
+use reqpath_otlp::sdk::Request;
+use reqpath_segments::Bounds;
+use serde::Deserialize;
+
+use crate::parcel::{Entry, root_key};
+
+/// JSON is decoded whole, which can take 90 times its size.
+const JSON_BYTES_MAX: usize = 4 << 20;
+const SPAN_BYTES_MAX: usize = 256 << 10;
+/// Each trace is stored with its own copy of its resource.
+pub(crate) const CONTENTS_BYTES_MAX: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Encoding {
+    Protobuf,
+    Json,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Unusable {
+    Malformed(String),
+    TooLarge(usize),
+}
+
+#[derive(Debug, Default)]
+pub struct Contents {
+    /// By trace id. Each holds a `TracesData`.
+    pub(crate) traces: Vec<Entry>,
+    /// The requests with which traces begin, by their start.
+    pub(crate) roots: Vec<Entry>,
+    pub(crate) start_ns: Bounds,
+    pub(crate) bytes: usize,
+    pub spans: u64,
+    /// The spans that can never be taken, and why the last cannot.
+    pub rejected: u64,
+    pub complaint: String,
+}
+
+/// The levels of OTLP's messages, with what is below left encoded. So a span is stored as it came, with the fields that
+/// this release does not know, and one that is unsound is rejected alone.
+#[derive(Message)]
+struct Outer {
+    #[prost(bytes = "bytes", repeated, tag = 1)]
+    resources: Vec<Bytes>,
+}
+
+/// `ResourceSpans` or `ScopeSpans`.
+#[derive(Message)]
+struct Level {
+    #[prost(bytes = "bytes", tag = 1)]
+    owner: Bytes,
+    #[prost(bytes = "bytes", repeated, tag = 2)]
+    parts: Vec<Bytes>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct Json {
+    resource_spans: Vec<ResourceSpans>,
+}
+
+fn malformed(cause: impl ToString) -> Unusable {
+    Unusable::Malformed(cause.to_string())
+}
+
+fn small<T: Message + Default>(bytes: &Bytes, what: &str) -> Result<T, String> {
+    if bytes.len() > SPAN_BYTES_MAX {
+        return Err(format!("a {what} may take up to {SPAN_BYTES_MAX} bytes"));
+    }
+    T::decode(bytes.clone()).map_err(|cause| cause.to_string())
+}
+
+fn check_ids(span: Span) -> Result<Span, String> {
+    let is_id = |id: &[u8], length| id.len() == length && id.iter().any(|&byte| byte != 0);
+    let is_sound = is_id(&span.trace_id, 16) && is_id(&span.span_id, 8) && matches!(span.parent_span_id.len(), 0 | 8);
+    if is_sound { Ok(span) } else { Err("a trace id must have 16 bytes and a span id 8, not all of them zero".into()) }
+}
+
+impl Contents {
+    pub fn decode(mut body: Bytes, encoding: Encoding, is_gzip: bool) -> Result<Contents, Unusable> {
+        let bytes_max = if encoding == Encoding::Json { JSON_BYTES_MAX } else { BODY_BYTES_MAX };
+        if is_gzip {
+            let mut plain = Vec::new();
+            flate2::read::MultiGzDecoder::new(&*body)
+                .take(bytes_max as u64 + 1)
+                .read_to_end(&mut plain)
+                .map_err(malformed)?;
+            body = plain.into();
+        }
+        if body.len() > bytes_max {
+            return Err(Unusable::TooLarge(bytes_max));
+        } else if encoding == Encoding::Json && !body.is_empty() {
+            let Json { resource_spans } = serde_json::from_str(&String::from_utf8_lossy(&body)).map_err(malformed)?;
+            body = TracesData { resource_spans }.encode_to_vec().into();
+        }
+        let mut contents = Contents::default();
+        for resource in Outer::decode(body).map_err(malformed)?.resources {
+            let Level { owner, parts } = Level::decode(resource).map_err(malformed)?;
+            let resource = small::<Resource>(&owner, "resource");
+            for scope in parts {
+                contents.add(&owner, resource.as_ref(), Level::decode(scope).map_err(malformed)?)?;
+            }
+        }
+        Ok(contents)
+    }
+
+    fn add(&mut self, owner: &Bytes, resource: Result<&Resource, &String>, scope: Level) -> Result<(), Unusable> {
+        let resource = resource.map_err(String::clone);
+        let resource = small::<InstrumentationScope>(&scope.owner, "scope").and(resource);
+        let mut traces = BTreeMap::<u128, Vec<Bytes>>::new();
+        for bytes in scope.parts {
+            let (resource, span) = match resource.clone().and_then(|it| Ok((it, check_ids(small(&bytes, "span")?)?))) {
+                Ok(both) => both,
+                Err(complaint) => {
+                    (self.rejected, self.complaint) = (self.rejected + 1, complaint);
+                    continue;
+                }
+            };
+            let request = Request::of(resource, &span);
+            (self.spans, self.start_ns) = (self.spans + 1, self.start_ns.union(Bounds::at(request.start_ns)));
+            traces.entry(request.trace.0).or_default().push(bytes);
+            if Request::is_first(&span) {
+                let value = postcard::to_stdvec(&request).expect("a request serializes");
+                self.grow(self.bytes + value.len())?;
+                self.roots.push(Entry { key: root_key(request.start_ns), value });
+            }
+        }
+        for (key, parts) in traces {
+            let scope = Level { owner: scope.owner.clone(), parts }.encode_to_vec();
+            let resource = Level { owner: owner.clone(), parts: vec![scope.into()] }.encode_to_vec();
+            let value = Outer { resources: vec![resource.into()] }.encode_to_vec();
+            self.grow(self.bytes + value.len())?;
+            self.traces.push(Entry { key, value });
+        }
+        Ok(())
+    }
+
+    fn grow(&mut self, bytes: usize) -> Result<(), Unusable> {
+        self.bytes = bytes + size_of::<Entry>();
+        if self.bytes > CONTENTS_BYTES_MAX { Err(Unusable::TooLarge(CONTENTS_BYTES_MAX)) } else { Ok(()) }
+    }
+
+    pub(crate) fn absorb(&mut self, other: Contents) {
+        self.traces.extend(other.traces);
+        self.roots.extend(other.roots);
+        (self.spans, self.start_ns) = (self.spans + other.spans, self.start_ns.union(other.start_ns));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+    use reqpath_otlp::proto::trace::v1::ScopeSpans;
+    use reqpath_otlp::text;
+
+    use super::*;
+
+    const JSON: &str = r#"{"unknown":1,"resourceSpans":[{"resource":{"attributes":[{"key":"service.name","value":{"stringValue":"cart"}}]},
+        "scopeSpans":[{"scope":{"name":"flask"},"spans":[{"traceId":"5B8EFFF798038103d269b633813fc60c","spanId":"EEE19B7EC3C1B174",
+        "name":"GET /","kind":2,"startTimeUnixNano":"1544712660000000000","endTimeUnixNano":1544712661000000000,"later":{"a":[]},
+        "attributes":[{"key":"client.port","value":{"intValue":"4711"}}],"status":{"code":2}}]}]}]}"#;
+
+    fn request(resource_bytes: usize, spans: impl Iterator<Item = Span>) -> Vec<u8> {
+        let resource =
+            Some(Resource { attributes: vec![text("a", "b".repeat(resource_bytes))], ..Resource::default() });
+        let scope_spans = vec![ScopeSpans { spans: spans.collect(), ..ScopeSpans::default() }];
+        TracesData { resource_spans: vec![ResourceSpans { resource, scope_spans, schema_url: String::new() }] }
+            .encode_to_vec()
+    }
+
+    fn span(trace: u128, name: &str) -> Span {
+        Span { trace_id: trace.to_be_bytes().into(), span_id: vec![1; 8], name: name.into(), ..Span::default() }
+    }
+
+    fn gzip(bytes: &[u8]) -> Bytes {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        encoder.write_all(bytes).and_then(|()| encoder.finish()).unwrap().into()
+    }
+
+    #[test]
+    fn json_is_read_as_the_specification_writes_it() {
+        let contents = Contents::decode(gzip(JSON.as_bytes()), Encoding::Json, true).unwrap();
+        let root: Request = postcard::from_bytes(&contents.roots[0].value).unwrap();
+        assert_eq!((contents.traces[0].key, root.peer_port), (0x5b8efff798038103d269b633813fc60c, Some(4711)));
+        assert_eq!((root.service.as_deref(), root.end_ns - root.start_ns), (Some("cart"), 1_000_000_000));
+        for (body, encoding) in [("{}", Encoding::Json), ("", Encoding::Json), ("", Encoding::Protobuf)] {
+            assert_eq!(Contents::decode(body.into(), encoding, false).unwrap().spans, 0);
+        }
+    }
+
+    #[test]
+    fn an_unsound_span_is_rejected_alone() {
+        let long = "x".repeat(SPAN_BYTES_MAX);
+        let mut body =
+            request(1, [span(1, "kept"), span(0, "no id"), span(2, &long), span(3, "é"), span(1, "also")].into_iter());
+        let accent = body.windows(2).rposition(|pair| pair == "é".as_bytes()).unwrap();
+        body[accent] = 0xff;
+        let contents = Contents::decode(body.into(), Encoding::Protobuf, false).unwrap();
+        assert_eq!((contents.spans, contents.rejected, contents.traces.len()), (2, 3, 1));
+        assert_eq!(contents.traces[0].value, request(1, [span(1, "kept"), span(1, "also")].into_iter()));
+    }
+
+    #[test]
+    fn what_grows_too_large_is_refused() {
+        let too_large = |body, is_gzip| Contents::decode(body, Encoding::Protobuf, is_gzip).unwrap_err();
+        assert_eq!(too_large(gzip(&vec![0; BODY_BYTES_MAX + 1]), true), Unusable::TooLarge(BODY_BYTES_MAX));
+        let repeated = request(200_000, (1..1_000).map(|trace| span(trace, "")));
+        assert_eq!(too_large(repeated.into(), false), Unusable::TooLarge(CONTENTS_BYTES_MAX));
+    }
+
+    /// A short, seeded form of `fuzz/targets/request.rs`.
+    #[test]
+    fn whatever_is_taken_can_be_read_back() {
+        let (mut random, mut taken) = (SmallRng::seed_from_u64(1), 0);
+        let protobuf =
+            request(9, (1..4).map(|trace| Span { kind: 2, attributes: vec![text("k", "v")], ..span(trace, "a") }));
+        for (body, encoding) in [(JSON.as_bytes(), Encoding::Json), (&protobuf, Encoding::Protobuf)].repeat(10_000) {
+            let mut body = body.to_vec();
+            for _ in 0..random.random_range(1..4) {
+                let at = random.random_range(0..body.len());
+                if random.random() { body[at] = random.random() } else { _ = body.remove(at) }
+            }
+            for entry in Contents::decode(body.into(), encoding, false).into_iter().flat_map(|it| it.traces) {
+                taken += TracesData::decode(&*entry.value).unwrap().resource_spans.len();
+            }
+        }
+        assert!(taken > 3_000, "{taken}");
+    }
+}
