@@ -44,6 +44,22 @@ COLUMNS = {
     **{name: (f"Bool {ZSTD}", name) for name in ["error", "opaque", "unobserved_beyond", "failed"]},
 }
 
+STEP = "intDiv(start_ns, 15000000000)"
+P99 = "quantile(0.99)(duration_ns)"
+# As measure_store asks them in TraceQL. Each row begins with the number of traces or spans that it stands for.
+QUESTIONS = {
+    "slow errors of a service": """SELECT 1, hex(trace_id) FROM spans WHERE service = '{service}' AND error
+        AND duration_ns > 1e6 GROUP BY trace_id ORDER BY min(start_ns) DESC LIMIT 100""",
+    "a rare status": "SELECT 1 FROM spans WHERE status = 418 GROUP BY trace_id ORDER BY min(start_ns) DESC LIMIT 100",
+    "p99 by entry point": f"SELECT count(), {P99} FROM spans WHERE parent = 0 GROUP BY service, method, {STEP}",
+    "p99 by route": f"SELECT count(), {P99} FROM spans WHERE kind = 'server' GROUP BY service, method, {STEP}",
+    "p99 of a service's routes": f"""SELECT count(), {P99} FROM spans WHERE service = '{{service}}' AND kind = 'server'
+        GROUP BY method, {STEP}""",
+    "slow calls of a service": f"""SELECT count() FROM spans WHERE duration_ns > 1e7 AND (trace_id, parent) IN
+        (SELECT trace_id, row_in_trace FROM spans WHERE service = '{{service}}' AND duration_ns > 2e7)
+        GROUP BY method, {STEP}""",
+}
+
 
 def measure(spans: Spans, layout: str, folder: Path) -> None:
     database = session.Session(str(folder))
@@ -81,4 +97,13 @@ def measure(spans: Spans, layout: str, folder: Path) -> None:
         lambda trace_id: len(run(f"SELECT * EXCEPT trace_id FROM spans WHERE trace_id = unhex('{trace_id}')")),
         lambda service: len(run(search.format(service, SEARCH_LIMIT))),
     )
+    [service] = run("SELECT service FROM spans GROUP BY service ORDER BY count() DESC, service LIMIT 1 OFFSET 9")
+    for name, sql in QUESTIONS.items():
+        times_ms = []
+        for _ in range(5):
+            start_s = time.process_time()
+            rows = run(sql.format(service=service))
+            times_ms.append((time.process_time() - start_s) * 1e3)
+        found = sum(int(row.split("\t")[0]) for row in rows)
+        print(f"  {name:<26} median {sorted(times_ms)[2]:7.2f} ms of CPU, {found} found")
     database.close()

@@ -8,7 +8,7 @@ mod shelf;
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -34,6 +34,9 @@ const SAMPLES: usize = 200;
 const REPEATS: usize = 5;
 /// They ask the same within one second.
 const READERS: u32 = 50;
+
+/// Of the last metric.
+static SAMPLED_ONE_IN: AtomicU64 = AtomicU64::new(1);
 
 struct Store {
     engine: Arc<Engine<Nodes>>,
@@ -71,10 +74,13 @@ impl Store {
     async fn ask(&self, path: &str, after: Duration) -> Result<f64> {
         tokio::time::sleep(after).await;
         let began = Instant::now();
-        let answer = self.router.clone().oneshot(Request::get(path).body(Body::empty())?).await?;
+        let answer = self.router.clone().oneshot(Request::get(escaped(path)).body(Body::empty())?).await?;
         ensure!(answer.status().is_success(), "{path} gave {}", answer.status());
         let body = to_bytes(answer.into_body(), usize::MAX).await?;
         let is_short = str::from_utf8(&body)?.contains("out of reach");
+        if let Some((_, rest)) = str::from_utf8(&body)?.split_once(r#""sampled_one_in":"#) {
+            SAMPLED_ONE_IN.store(rest.split(',').next().unwrap_or_default().parse()?, Relaxed);
+        }
         ensure!(!is_short || path.contains("overview?label"), "{path} was not whole");
         Ok(began.elapsed().as_secs_f64() * 1e3)
     }
@@ -90,12 +96,17 @@ impl Store {
             times_ms.push(self.ask(path, Duration::ZERO).await?);
         }
         let (cpu_ms, [reads, bytes]) = (began.elapsed().as_secs_f64() * 1e3 / paths.len() as f64, counts());
-        let readers = (0..READERS).map(|reader| self.ask(&paths[0], Duration::from_secs(1) * reader / READERS));
+        let readers = (0..if route.contains("/query") { 0 } else { READERS })
+            .map(|reader| self.ask(&paths[0], Duration::from_secs(1) * reader / READERS));
         let crowd_ms = try_join_all(readers).await?.into_iter().fold(0.0, f64::max);
         times_ms.sort_by(f64::total_cmp);
         let [median_ms, p99_ms] = [50, 99].map(|share| times_ms[times_ms.len() * share / 100]);
         let times = [median_ms, p99_ms, crowd_ms, cold_ms, cpu_ms].map(|time_ms| format!("{time_ms:>8.1}")).join(" | ");
-        println!("| {route:<52} | {times} | {reads:>6} | {:>7} |", bytes >> 10);
+        println!(
+            "| {route:<52} | {times} | {reads:>6} | {:>7} | {:>4} |",
+            bytes >> 10,
+            SAMPLED_ONE_IN.swap(1, Relaxed)
+        );
         Ok(())
     }
 
@@ -122,14 +133,26 @@ impl Store {
                     .replace("TIME", &format!("{}ms", random.random_range(500..5000)))
             };
             let is_repeated = !["ID", "SERVICE", "TIME", "VALUE"].iter().any(|word| route.contains(word));
-            let is_repeated = is_repeated || ["compare", "since="].iter().any(|word| route.contains(word));
+            let is_repeated = is_repeated || ["compare", "since=", "/query"].iter().any(|word| route.contains(word));
             (route, traces.iter().take(if is_repeated { REPEATS } else { SAMPLES }).map(&mut fill).collect())
         };
         Ok(ROUTES.map(&mut vary).into())
     }
 }
 
-const ROUTES: [&str; 36] = [
+fn escaped(path: &str) -> String {
+    let Some((route, query)) = path.split_once("?q=") else { return path.into() };
+    query.bytes().fold(format!("{route}?q="), |path, byte| format!("{path}%{byte:02x}"))
+}
+
+const ROUTES: [&str; 43] = [
+    r#"/api/v1/query?q={ .service.name = "SERVICE" && status = error && duration > 1ms }"#,
+    r#"/api/v1/query?q={ .service.name = "SERVICE" && duration > TIME }"#,
+    "/api/v1/query?q={ span.http.response.status_code = 418 }",
+    "/api/v1/query?q={ nestedSetParent < 0 } | quantile_over_time(duration, .99) by (.service.name, name)",
+    "/api/v1/query?q={ kind = server } | quantile_over_time(duration, .99) by (.service.name, name)",
+    r#"/api/v1/query?q={ .service.name = "SERVICE" && kind = server } | quantile_over_time(duration, .99) by (name)"#,
+    r#"/api/v1/query?q={ .service.name = "SERVICE" && duration > 20ms } > { duration > 10ms } | rate() by (name)"#,
     "/api/v1/traces/ID",
     "/api/v1/traces/ID/tree",
     "/api/traces/ID",
@@ -183,7 +206,9 @@ async fn main() -> Result<()> {
         store.make_sieves_and_locators().await?;
     }
     println!("{} segments. Times are in milliseconds", shelf.table.totals().segments);
-    println!("| route | median | p99 | slowest of {READERS} at once | after a restart | CPU | reads | kB read |");
+    println!(
+        "| route | median | p99 | slowest of {READERS} at once | after a restart | CPU | reads | kB read | one trace in |"
+    );
     for (route, paths) in &questions {
         store.measure(route, paths).await?;
     }

@@ -49,6 +49,10 @@ impl Backend for Nodes {
         Ok(read(&self.shelf.table))
     }
 
+    fn lanes(&self) -> usize {
+        LANES
+    }
+
     async fn locate(&self, keys: &[Fingerprint], runs: &[RunStamp]) -> Vec<Located> {
         join_all(runs.iter().map(async |&run| self.reader(run.number).locate(run, keys).await)).await
     }
@@ -83,6 +87,8 @@ impl Backend for Nodes {
             let number = if let [segment] = batch { segment.first_sequence } else { digest_number(batch) };
             shares.entry(number % NODES).or_default().extend(batch);
         }
+        // A TraceQL query keeps every node's lanes busy, so only one node's share of it is run.
+        shares.retain(|&node, _| node == 0 || task.effort() != Effort::Query);
         for (node, share) in shares {
             let (share, mut lanes) = (task.sift(&self.reader(node), &share), Vec::new());
             for lane in 0..LANES {

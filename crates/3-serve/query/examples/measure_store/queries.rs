@@ -1,5 +1,7 @@
 //! The CPU time of queries, with segments in memory and nothing decoded beforehand.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,11 +13,26 @@ use futures::executor::block_on;
 use reqpath_blobs::BlobId;
 use reqpath_records::{SECOND_NS, Trace};
 use reqpath_store::*;
+use reqpath_traceql::{Steps, parse};
 
 use crate::{Stored, timed};
 
 const SAMPLES: usize = 200;
 const CACHE_BYTES: usize = 512 << 20;
+const TRACEQL: [(&str, &str); 6] = [
+    ("slow errors of a service", r#"{ .service.name = "SERVICE" && status = error && duration > 1ms }"#),
+    ("a rare status", "{ span.http.response.status_code = 418 }"),
+    ("p99 by entry point", "{ nestedSetParent < 0 } | quantile_over_time(duration, .99) by (.service.name, name)"),
+    ("p99 by route", "{ kind = server } | quantile_over_time(duration, .99) by (.service.name, name)"),
+    (
+        "p99 of a service's routes",
+        r#"{ .service.name = "SERVICE" && kind = server } | quantile_over_time(duration, .99) by (name)"#,
+    ),
+    (
+        "slow calls of a service",
+        r#"{ .service.name = "SERVICE" && duration > 20ms } > { duration > 10ms } | rate() by (name)"#,
+    ),
+];
 
 #[async_trait]
 impl Source for Stored {
@@ -31,6 +48,11 @@ struct Local(Arc<Stored>);
 impl Backend for Local {
     async fn table<T: Send>(&self, read: impl for<'a> FnOnce(&'a SegmentTable) -> T + Send) -> Result<T, QueryError> {
         Ok(read(&self.0.table))
+    }
+
+    /// So that no metric samples.
+    fn lanes(&self) -> usize {
+        1_000
     }
 
     async fn run(&self, task: &Task, segments: Vec<Segment>) -> Outcome {
@@ -105,9 +127,38 @@ fn check_export(store: &impl Traces, traces: &[Trace]) -> Result<()> {
     Ok(())
 }
 
+/// As in `scripts/compare_stores`. The service is the tenth by its number of spans.
+fn measure_traceql(store: &impl Traces, traces: &[Trace]) -> Result<()> {
+    let (spans, mut counts) = (traces.iter().flat_map(|trace| &trace.spans), BTreeMap::<_, usize>::new());
+    spans.clone().for_each(|placed| *counts.entry(placed.span.instance.service()).or_default() += 1);
+    let mut services = Vec::from_iter(counts.into_iter().map(|(service, count)| (Reverse(count), service)));
+    services.sort_unstable();
+    let service = services[9.min(services.len() - 1)].1;
+    let starts_ns = spans.fold(Bounds::default(), |all, placed| all.union(Bounds::at(placed.start_ns)));
+    let steps = Steps { from_ns: starts_ns.min, until_ns: starts_ns.max + 1, step_ns: 15 * SECOND_NS };
+    for (name, text) in TRACEQL {
+        let (query, mut found) = (parse(&text.replace("SERVICE", service.as_str()), &[])?.query, 0);
+        report(name, 0..5, |_| {
+            let filter = Filter { query: Some(query.spans.clone()), ..Filter::default() };
+            found = match &query.metric {
+                None => block_on(store.search(&Search { filter, limit: 100, after: None }))?.traces.len() as u64,
+                Some(metric) => {
+                    let series =
+                        block_on(store.measure(&query, steps))?.tallies.into_series(metric, steps, 1, usize::MAX);
+                    series.0.iter().map(|series| series.spans).sum()
+                }
+            };
+            Ok(())
+        })?;
+        println!("{:<30} {found} found", "");
+    }
+    Ok(())
+}
+
 pub fn measure(stored: &Stored, traces: &[Trace]) -> Result<()> {
     let store = Engine::over(Local(Arc::new(stored.clone())));
     check_export(&store, traces)?;
+    measure_traceql(&store, traces)?;
     let samples = traces.iter().step_by(traces.len().div_ceil(SAMPLES));
     report("look-up", samples.clone(), |trace| {
         ensure!(block_on(store.trace(trace.id))?.is_some(), "a trace is missing");
