@@ -77,7 +77,7 @@ pub enum Effort {
     Scan,
     /// Keeps a core busy through all of its segments.
     Sum,
-    /// May do so too, at anyone's word, and so gives way to all other work.
+    /// A TraceQL query, which may do so too.
     Query,
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use axum::Json;
 use axum::extract::State;
+use axum::response::Response;
 use reqpath_records::Name;
 use reqpath_store::{About, OPERATION_GRAIN_NS, RollupQuery};
 use reqpath_traceql::{self as traceql, Expr, Field, Function, Metric, Named, Sampling, Spans, Steps, Test, Value};
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::USUAL_PERIOD;
+use crate::jaeger::declaring;
 use crate::problem::{Answer, Problem, Query};
 use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
@@ -56,7 +58,7 @@ impl Sources {
         let period = period.widened(OPERATION_GRAIN_NS);
         let (from_ns, until_ns) = (period.since_ns(), period.until_ns());
         let query = RollupQuery { from_ns, until_ns, about: About::Members, ..RollupQuery::default() };
-        let members = self.traces.rollup(&query).await?.noting(&Unread::default()).members;
+        let members = self.traces.rollup(&query).await?.whole()?.members;
         let keys = BTreeSet::from_iter(members.iter().flat_map(|cell| cell.member.labels()).map(|(key, _)| key));
         let labels = keys.into_iter().map(|key| Field::Label(key.into())).filter(|label| !label.is_usual_label());
         Ok(Field::all().chain(labels).collect())
@@ -69,9 +71,8 @@ impl Sources {
         of: Option<Spans>,
         period: Period,
     ) -> Result<Vec<Value<'static>>, Problem> {
-        let unread = Unread::default();
         if let (Field::Service | Field::Name, None) = (&field, &of) {
-            let operations = self.traces.operations_in(period).await?.noting(&unread);
+            let operations = self.traces.operations_in(period).await?.whole()?;
             let names = operations.iter().map(|it| if field == Field::Service { it.service } else { it.method });
             return Ok(BTreeSet::<Name>::from_iter(names).into_iter().take(VALUES_MAX).map(Value::from).collect());
         } else if field.kind().is_none_or(|kind| kind == traceql::Type::Duration) {
@@ -86,7 +87,9 @@ impl Sources {
         };
         let (from_ns, until_ns) = (period.since_ns(), period.until_ns());
         let steps = Steps { from_ns, until_ns, step_ns: until_ns - from_ns };
+        let unread = Unread::default();
         let series = self.measure(&query, steps, VALUES_MAX, &unread).await?.series;
+        unread.refuse()?;
         Ok(series.into_iter().flat_map(|series| series.labels).map(|(_, value)| value).collect())
     }
 }
@@ -102,12 +105,18 @@ pub(in crate::v1) async fn fields(State(sources): Shared, Query(query): Query<Fi
 
 /// Values that a field has, as a query writes them
 ///
-/// Up to 5,000. They come from a small sample, except for `name` and `resource.service.name`.
+/// Up to 5,000. They come from a small sample, except for `name` and `resource.service.name`. If traces may be
+/// missing, the header `Reqpath-Partial` says why.
 #[utoipa::path(get, path = "/api/v1/query/values", params(ValuesQuery),
     responses((status = OK, body = Vec<String>), (status = "default", body = Problem)))]
-pub(in crate::v1) async fn values(State(sources): Shared, Query(query): Query<ValuesQuery>) -> Answer<Vec<String>> {
-    let period = Period::asked(query.since, query.until, USUAL_PERIOD, sources.pulse().await?.now_ns)?;
+pub(in crate::v1) async fn values(
+    State(sources): Shared,
+    Query(query): Query<ValuesQuery>,
+) -> Result<Response, Problem> {
+    let pulse = sources.pulse().await?;
+    let period = Period::asked(query.since, query.until, USUAL_PERIOD, pulse.now_ns)?;
     let name = query.field.as_deref().unwrap_or("name");
     let field = Field::named(name).ok_or_else(|| Problem::invalid(format!("`{name}` is no field")))?;
-    Ok(Json(sources.values(field, None, period).await?.iter().map(Value::literal).collect()))
+    let values = Vec::from_iter(sources.values(field, None, period).await?.iter().map(Value::literal));
+    Ok(declaring(&pulse.coverage(period, None, &Unread::default()).partial_because, Json(values)))
 }
