@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { open, see, selectedCall } from "./support/browser.js";
+import { alter, open, see, selectedCall } from "./support/browser.js";
 import { asTrace, Recording, START_NS } from "./support/recording.js";
 import { view, writeLines } from "./support/reqpath.js";
 
@@ -211,4 +211,20 @@ test("the time that a timed-out service spent waiting is its callee's", async (t
   await see(page, "40 µs of its own");
   await page.keyboard.press("j");
   await see(page, "2 s of its own");
+});
+
+test("a call shows its SDK's spans, their exception and its link to logs", async (t) => {
+  const attributes = { "exception.type": "KeyError", "exception.stacktrace": MARKUP };
+  const span = { id: "1", trace_id: "2", depth: 0, offset_ns: 0, duration_ns: 9, failed: true, status_message: "" };
+  const sent = { ...span, name: "price", attributes: { sku: "A-7" } };
+  const prepare = (/** @type {import("playwright-core").Page} */ page) =>
+    alter(page, "traces/\\w+/tree", (tree) => {
+      tree.spans[0].sdk_spans = [{ ...sent, events: [{ name: "exception", offset_ns: 5, attributes }] }];
+      tree.spans[0].logs = "http://127.0.0.1/logs";
+      tree.other_sdk_spans = [{ ...sent, name: "stray", events: [] }];
+    });
+  const page = await open(t, addressOf(errors), { prepare });
+  assert.match(await selectedCall(page), /KeyError/);
+  for (const text of ["A-7", MARKUP, "stray"]) await see(page, text);
+  await page.locator('a[href="http://127.0.0.1/logs"]').waitFor();
 });

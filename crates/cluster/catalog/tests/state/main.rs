@@ -3,6 +3,7 @@
 mod budget;
 mod first_tables;
 mod hosts;
+mod parcels;
 mod releases;
 mod rig;
 mod settings;

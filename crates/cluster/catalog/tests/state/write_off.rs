@@ -9,7 +9,7 @@ use reqpath_segments::SegmentSummary;
 use crate::rig::Rig;
 
 impl Rig {
-    fn lose(&mut self, blob: BlobId) {
+    pub fn lose(&mut self, blob: BlobId) {
         let (node, added, damaged) = (NodeId(1), Vec::new(), Vec::new());
         self.apply(Command::Blobs(BlobCommand::Copies { node, added, damaged, lost: vec![blob] })).unwrap();
     }

@@ -1,0 +1,61 @@
+//! Which captured request an SDK's span goes under.
+
+use reqpath_otlp::proto::resource::v1::Resource;
+use reqpath_otlp::proto::trace::v1 as otlp;
+use reqpath_otlp::proto::trace::v1::span::SpanKind;
+use reqpath_otlp::sdk::{SdkSpan, place};
+use reqpath_otlp::text;
+use reqpath_records::{MILLISECOND_NS, Record, Span, SpanId, TraceContext, TraceId};
+
+fn captured(start_ms: i64, end_ms: i64, port: u16) -> Span {
+    let [start_ns, end_ns] = [start_ms, end_ms].map(|ms| ms * MILLISECOND_NS);
+    let record = format!(
+        r#"{{"id":"0000000000000001","host":"h","service":"web","instance":"i","kind":"server","method":"GET /","seq":1,
+        "start_ns":{start_ns},"end_ns":{end_ns},"local":"10.0.0.1:80","peer":"10.0.0.2:{port}","status":200,"error":false}}"#
+    );
+    serde_json::from_str::<Record>(&record).unwrap().span
+}
+
+/// It lasts from 101 to 109 ms.
+fn sent(kind: SpanKind, id: u64, parent: u64, port: Option<u16>) -> SdkSpan {
+    let span = otlp::Span {
+        trace_id: 7_u128.to_be_bytes().into(),
+        span_id: id.to_be_bytes().into(),
+        parent_span_id: parent.to_be_bytes().into(),
+        kind: kind.into(),
+        start_time_unix_nano: 101_000_000,
+        end_time_unix_nano: 109_000_000,
+        attributes: Vec::from_iter(port.map(|port| text("network.peer.port", port.to_string()))),
+        ..Default::default()
+    };
+    let resource = Resource { attributes: vec![text("service.name", "web")], ..Default::default() };
+    SdkSpan { resource: resource.into(), scope: Default::default(), span }
+}
+
+fn request_of(parent: u64, port: Option<u16>, captured: &[Span]) -> Option<usize> {
+    place(&[sent(SpanKind::Server, 1, parent, port)], &Vec::from_iter(captured))[0].request
+}
+
+#[test]
+fn a_header_decides_whatever_the_times() {
+    let mut with_header = captured(900, 950, 2);
+    with_header.facts.trace_context = TraceContext::new(Some(TraceId(7)), Some(SpanId(5)));
+    let both = [captured(100, 110, 1), with_header];
+    assert_eq!([5, 6].map(|parent| request_of(parent, Some(1), &both)), [Some(1), Some(0)]);
+}
+
+#[test]
+fn without_a_header_one_request_must_stand_out() {
+    let side_by_side = [captured(100, 110, 1), captured(100, 110, 2)];
+    assert_eq!([Some(2), Some(3), None].map(|port| request_of(0, port, &side_by_side)), [Some(1), None, None]);
+    let in_turn = [captured(80, 90, 1), captured(100, 110, 1), captured(111, 120, 1)];
+    assert_eq!([Some(1), None].map(|port| request_of(0, port, &in_turn)), [Some(1); 2]);
+}
+
+#[test]
+fn every_span_is_placed_once_even_in_a_cycle() {
+    let inner = |id, parent| sent(SpanKind::Internal, id, parent, None);
+    let spans = [inner(3, 2), sent(SpanKind::Server, 1, 0, None), inner(2, 1), inner(8, 9), inner(9, 8)];
+    let placed = place(&spans, &[&captured(100, 110, 1)]).into_iter().map(|it| (it.span, it.request, it.depth));
+    assert_eq!(Vec::from_iter(placed), [(1, Some(0), 0), (2, Some(0), 1), (0, Some(0), 2), (3, None, 0), (4, None, 1)]);
+}
