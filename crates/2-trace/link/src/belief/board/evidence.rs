@@ -42,6 +42,8 @@ const KEPT_NS_MAX: i64 = 19 * SECOND_NS;
 const KEPT_RATIO: f32 = 0.01;
 /// A pool's thread may have done one request since its last response, or steps of many.
 const UNPROVEN_THREAD: f32 = 0.5;
+/// If it is known to do steps of many, it still makes a better guess than timing does behind its queue.
+const MIXED_THREAD: f32 = 0.15;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Witness {
@@ -119,7 +121,6 @@ pub struct Evidence {
 impl Evidence {
     fn are_workers_serial(&self) -> bool {
         self.overtaking.part <= OVERTAKING_SHARE_MAX * self.overtaking.all
-            && !self.turns.as_ref().is_some_and(Turns::are_mixed)
     }
 }
 
@@ -301,10 +302,10 @@ impl Board {
     /// The most that its link can be rated, if its thread has named it.
     pub fn limit_by_thread(&self, call: Slot) -> f32 {
         let is_by_thread = self[call].name.is_some_and(|name| name.witness == Witness::Worker && name.error.is_some());
-        if is_by_thread && self.evidence.turns.as_ref().is_some_and(|it| !it.are_whole()) {
-            UNPROVEN_THREAD
-        } else {
-            1.0
+        match self.evidence.turns.as_ref().filter(|turns| is_by_thread && !turns.are_whole()) {
+            Some(turns) if turns.are_mixed() => MIXED_THREAD,
+            Some(_) => UNPROVEN_THREAD,
+            None => 1.0,
         }
     }
 
