@@ -24,6 +24,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Reads warn by the losses that traces are marked by](one-list-of-losses.md)
 - [Alibis for background work, and a process's record](track-record.md)
 - [Sure only in the worst case](worst-case-ratings.md)
+- [Second opinions, and what the search can spare](second-opinions.md)
 - [What the agent has not proved](unproven-spans.md)
 - [A CI whose verdicts do not depend on the machine](steady-ci.md)
 - [Choosing a request's traces together](families.md)
