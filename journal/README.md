@@ -83,6 +83,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Rating links by measured signs](matcher-rating.md)
 - [Why the real Java capture stays under 99%](matcher-real-java.md)
 - [A cheap matcher for settled processes](matcher-routine.md)
+- [What a request with no choice costs, and why the cheap matcher stays](plain-requests.md)
 - [A saturated process, and a ceiling on work](matcher-saturation.md)
 - [Requests of other shapes](matcher-shapes.md)
 - [Busy instances in a retry storm](matcher-storm.md)

@@ -34,6 +34,8 @@ const SEARCH_CHALLENGE_NS: i64 = 15 * SECOND_NS;
 const CHALLENGE_NS_MAX: i64 = 120 * SECOND_NS;
 /// The lead changes by this share of the calls, beyond so many standard deviations.
 const MARGIN: f32 = 0.002;
+/// The flow needs more against the cheap matcher. It costs five times as much, and is bolder on the same links.
+const FLOW_MARGIN: f32 = 0.015;
 const DEVIATIONS: f32 = 2.0;
 /// The search is not asked while this share of the recent calls have an observed parent.
 const OBSERVED_SHARE_MIN: f32 = 0.1;
@@ -135,6 +137,7 @@ impl Contest {
             accuracy: self.expected_accuracy(),
             calls: window.tally.linked_calls + window.tally.lone_calls,
             is_searching: !self.flow_leads && !self.search.is_routine(),
+            is_routine: !self.flow_leads && self.search.is_routine(),
             has_full_pool: !self.flow_leads && self.search.belief.has_full_pool(),
             has_evidence: self.flow_leads && self.has_evidence(VALUED_SHARE_KEPT_MIN),
         };
@@ -159,19 +162,23 @@ impl Contest {
         it.score.fade();
         it.score.note(&copy.fragments[earlier_fragments..], !flow_led);
         it.score.note(&window.fragments[before.fragments.len()..], flow_led);
-        let lead = if flow_led { -it.score.lead } else { it.score.lead } - MARGIN * it.score.calls;
+        let leads_cheaply = !flow_led && self.search.is_routine();
+        let margin = if leads_cheaply { FLOW_MARGIN } else { MARGIN };
+        let lead = if flow_led { -it.score.lead } else { it.score.lead } - margin * it.score.calls;
         let is_ahead = lead > if flow_led { 0.0 } else { DEVIATIONS } * it.score.squares.sqrt();
         // Behind a full pool the search stays sure after its count has slipped. The flow checks its own against the responses.
         // Nor can the search learn a call that lies in a buffer until the turn ends.
         let flow_wins = self.flow.as_ref().is_some_and(|flow| flow.has_proven_queue() || pipelines_well(flow));
         // The search adopts or loses the calls within waits, and a score would take minutes to show that.
-        let knower = self.flow.as_ref().filter(|flow| flow.knows_waits(flow_led));
+        // The cheap matcher is not given a process whose calls are being lost.
+        let knower = self.flow.as_ref().filter(|flow| flow.knows_waits(flow_led) && !leads_cheaply);
         let is_quiet = it.score.compared as i64 * QUIET_INTERVAL_NS <= now_ns - it.began_ns;
         // A search that is sure of the calls that the flow leaves alone has found their step, however quiet the process.
         let is_outdone = it.score.lead < -SHORTFALL_MAX * it.score.calls;
         let is_safe = is_quiet && !is_outdone || it.score.disputed.leaning_on(0.0, 1.0) < DISPUTED_SHARE_MAX;
         let knows_waits = knower.is_some();
-        let suits_flow = is_safe && knower.is_some_and(|flow| !flow.is_young());
+        let suits_flow =
+            is_safe && knower.is_some_and(|it| !it.is_young() && (flow_led || is_quiet || it.has_shown_waits()));
         let has_won = if suits_flow { !flow_led } else { is_ahead && it.score.compared >= CALLS_MIN };
         let has_won = has_won && self.is_challenger_fit();
         if flow_wins && !flow_led || !flow_wins && has_won {

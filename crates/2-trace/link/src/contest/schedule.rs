@@ -12,6 +12,8 @@ use crate::engine::Round;
 /// A leader that expects this much is not challenged. Nor is one that expects the second while its host is short of time.
 pub const CONTENT_MIN: f32 = 0.97;
 const HURRIED_CONTENT_MIN: f32 = 0.8;
+/// The cheap matcher has proved as good as the full search, so doubt above this is mostly the traffic's own.
+const ROUTINE_CONTENT_MIN: f32 = 0.92;
 /// With this many calls out at the start, a wrong leader would cost much before it knew.
 const CROWD_MIN: usize = 24;
 /// Likewise if most requests that are this old have no call out.
@@ -39,6 +41,7 @@ pub struct Leader {
     pub calls: u64,
     /// It is the full search, and not the cheap one or the flow.
     pub is_searching: bool,
+    pub is_routine: bool,
     pub has_full_pool: bool,
     /// Many of its recent calls have evidence, which the flow reads better.
     pub has_evidence: bool,
@@ -84,7 +87,8 @@ impl Schedule {
                 && leader.is_searching
                 && (calls() > CROWD_MIN || open.iter().filter(is_old).count() > 2 * calls())
         } else {
-            leader.accuracy < if is_hurried { HURRIED_CONTENT_MIN } else { CONTENT_MIN }
+            let least = if leader.is_routine { ROUTINE_CONTENT_MIN } else { CONTENT_MIN };
+            leader.accuracy < if is_hurried { HURRIED_CONTENT_MIN } else { least }
         };
         let is_spared = || match leader.has_evidence && is_busy(open) {
             true => leader.accuracy > BUSY_FAILING_MAX,
