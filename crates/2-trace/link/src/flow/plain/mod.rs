@@ -31,7 +31,7 @@ const SKIPPED_PER_SAMPLED: usize = 32;
 /// After a round in which under one span in so many was plain, so many rounds are not looked at.
 const PLAIN_ONE_IN: usize = 10;
 const REST_ROUNDS: u32 = 7;
-/// For this long after a call has found no parent, lying in one request ties none of its class to that.
+/// For this long after a call has found no parent, only requests whose calls are all observed skip the graph.
 const LONE_NS: u64 = 30 * SECOND_NS as u64;
 
 thread_local! {
@@ -52,14 +52,14 @@ impl Flow {
     /// Sends off the round's plain requests. Returns the other admitted spans, unless those are all.
     pub(super) fn sift(&mut self, window: &mut Window, round: Round) -> Option<Vec<Slot>> {
         let (now_ns, admitted) = (round.horizon.watermark_ns, &round.changes.admitted);
-        let round_ns = std::mem::replace(&mut self.plain.watermark_ns, now_ns)..now_ns;
+        let from_ns = std::mem::replace(&mut self.plain.watermark_ns, now_ns);
         self.plain.rest_rounds = self.plain.rest_rounds.saturating_sub(1);
         if admitted.is_empty() || self.plain.rest_rounds > 0 || round.horizon.is_final || self.counts_messages() {
             return None;
         }
         SORTING.with_borrow_mut(|sorting| {
-            self.sort(sorting, window, round, round_ns);
-            self.judge(sorting, window, admitted.len());
+            self.sort(sorting, window, round, from_ns..now_ns);
+            self.judge(sorting, window, admitted.len(), from_ns);
             sorting.hosts.iter().any(|host| host.ratings.is_some()).then(|| self.send_off_plain(sorting, window))
         })
     }
@@ -69,11 +69,15 @@ impl Flow {
         self.has_queue() || self.has_other_queue || self.is_pipelining() || self.queued.backlog.is_watching()
     }
 
-    fn judge(&mut self, sorting: &mut Sorting, window: &Window, spans: usize) {
+    fn judge(&mut self, sorting: &mut Sorting, window: &Window, spans: usize, from_ns: i64) {
+        // A call with no parent may be a late one of any request, which only the graph's ratings allow for.
+        let has_had_lone = self.model.classes.last_lone_ns().is_some_and(|ns| ns.abs_diff(from_ns) < LONE_NS);
+        let has_loose_calls = has_had_lone || window.loose_calls(from_ns).next().is_some();
         let (plain, mut plain_spans) = (&mut self.plain, 0);
         let is_sampled = plain.skipped > SKIPPED_PER_SAMPLED * spans;
         for host in sorting.hosts.iter_mut().filter(|host| host.is_plain) {
-            host.ratings = plain.shapes.ratings(host.shape()).filter(|_| !is_sampled);
+            let may_skip = !is_sampled && (host.is_observed() || !has_loose_calls);
+            host.ratings = plain.shapes.ratings(host.shape()).filter(|_| may_skip);
             plain_spans += 1 + host.calls as usize;
         }
         sorting.doubt_beside_odd_values();

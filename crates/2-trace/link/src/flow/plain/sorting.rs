@@ -6,7 +6,6 @@ use std::ops::Range;
 use reqpath_records::{Exchange, Kind, Span, SpanId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::LONE_NS;
 use super::shapes::Shape;
 use crate::engine::Round;
 use crate::flow::Flow;
@@ -46,9 +45,13 @@ pub struct Host {
 }
 
 impl Host {
+    pub fn is_observed(&self) -> bool {
+        self.calls > 0 && self.weakest == Tie::Observed
+    }
+
     /// A probe's word is as good for any method.
     pub fn shape(&self) -> Shape {
-        if self.calls > 0 && self.weakest == Tie::Observed {
+        if self.is_observed() {
             return 0;
         }
         FxBuildHasher.hash_one((self.method, self.classes, self.calls.min(COUNTED_CALLS_MAX)))
@@ -187,11 +190,9 @@ impl Flow {
             for rank in host.reach(unnamed) {
                 let (start_ns, call) = (unnamed[rank].0, &mut calls[unnamed[rank].1]);
                 let span = window.span(call.slot);
-                let may_be_lone =
-                    self.model.classes[call.class].lone_ns.is_some_and(|ns| ns.abs_diff(start_ns) < LONE_NS);
                 let is_named = span.facts.observed.is_some() && !self.is_blind;
                 let is_open = window.phase(call.slot) != Phase::Finished;
-                if holders[rank] > 1 || start_ns <= older_until_ns || may_be_lone || is_named || is_open {
+                if holders[rank] > 1 || start_ns <= older_until_ns || is_named || is_open {
                     host.is_plain = false;
                     break;
                 }
