@@ -17,12 +17,15 @@ Equal runs differed by 7%, and times are about 1.4 times those of a quiet machin
 | The flow passes over unchanged open spans and old anchors | −1.5% | −3%, with the row above | −0.01 |
 | A young graph is not made afresh if three calls in four are named | 2.4% fewer nodes | None | The same |
 | The passes skip look-ups that can find nothing | Not timed | −3% in a hurry | Identical fragments |
-| A settled search is challenged under 92%, and the flow needs a lead of 1.5% | | −15% | The same |
-| The flow takes a busy process for its waits only once it has left a call alone | | −15% | +0.01 |
+| The cheap matcher is challenged under 92%, and the flow needs a lead of 1.5% against it. The flow takes a busy process for its waits only once it has left a call alone | None | −6 to −14%, in three runs | The same |
 
 Six real recordings kept their links to 0.01 points through the first five rows, and one gained 0.2.
+With the contest's new budget, the storm on seed 7001, which was not tuned on, fell from 11.8 and 11.5 µs to 7.9 and 7.4. `marrowgate` fell from 9.0 to 7.7.
 
-## Why the storm stays at about 5 µs
+**The shortcut gave a wrong answer at first.** Once a process with probes began with the flow, drawn seed 9941 had 49 of 171 sure requests without their late call.
+The graph had agreed with their shape, as it gives such calls to nobody. But only its own ratings fall when calls find no parent. So beside such calls, only fully observed requests now skip it.
+
+## Why the storm stays far above 3 µs
 
 | ns for each of all spans, with fewer challenges and audits | | The floor |
 | --- | --- | --- |
@@ -46,6 +49,7 @@ That is 7.7 µs on this machine, from 10.8. The profile is flat: no function of 
 | Keeping open plain requests from the graph for a round (`d08204a1`) | 3% fewer nodes, for 45 lines |
 | Letting the search rest in idle rounds too | A process that moved in a haze lost 4 points, and a real recording 0.3. The likely cause is that its allowance is saved up in those rounds |
 | No scan for a call with a value, and a quarter as many lessons from such calls | About 3% less, and a slow crowd fell from 64 to 61% of its links |
+| That lead of 1.5% against the full search too | 28% off `marrowgate` in one run and 9% in another. But a slow crowd fell from 64 to 61%, and three tests of crowds lost sure requests |
 | Folding runs of named calls into one node | Only counted: at most 16% of the nodes, and the cheap ones |
 | Linking a crowd by its values alone | Not built. A key that turns hot would be surely wrong until the graph next returned |
 
@@ -61,6 +65,6 @@ It is 3,500 lines, and the only large part that could go. `4c96759b` switches it
 
 The last row showed the larger waste. A host in a hurry asks for no second opinions, and got more links right at a third of the cost.
 At full effort the flow won ten processes: by a lead of about 1% that came from its bolder ratings, or by background work within waits that they did not have.
-It then cost 25 to 100 µs a span where the cheap matcher costs 4. That led to the last two changes above. `auth` lost 0.4 points by them, and `ranking` gained 0.3.
+It then cost 25 to 100 µs a span where the cheap matcher costs 4. That led to the last change above. With the lead asked of both searches, `auth` lost 0.4 points and `ranking` gained 0.3.
 
 **Left.** The Go `planner` is a quarter of `marrowgate`'s cost. The cheap matcher would take a third as long, and lose 0.1 points of its links.
