@@ -1,8 +1,8 @@
 //! What is at the far end of a connection, as its calls have shown. A connection keeps its peer, whoever else is behind the address.
 
-use std::hash::BuildHasher;
+use std::hash::Hasher;
 
-use rustc_hash::FxBuildHasher;
+use rustc_hash::FxHasher;
 
 use crate::dense_map::DenseMap;
 use crate::side::Side;
@@ -24,7 +24,10 @@ pub(crate) struct Connection {
 impl Connection {
     #[inline]
     pub fn of(span: &Side) -> Self {
-        Connection { ends: FxBuildHasher.hash_one((span.local, span.peer)), seq: span.seq }
+        let mut hasher = FxHasher::default();
+        [span.local, span.peer].into_iter().for_each(|end| hasher.write_u128(u128::from_ne_bytes(end.octets)));
+        hasher.write_u32(u32::from(span.local.port) << 16 | u32::from(span.peer.port));
+        Connection { ends: hasher.finish(), seq: span.seq }
     }
 
     fn goes_on_in(self, other: Connection) -> bool {
@@ -77,7 +80,8 @@ impl<T: Copy> Connections<T> {
 
     #[inline(always)]
     pub fn warm(&self, span: &Side, depth: Depth) {
-        self.0.iter().for_each(|generation| generation.warm(Connection::of(span).ends, depth));
+        let ([newer, older], ends) = (&self.0, Connection::of(span).ends);
+        _ = (newer.warm(ends, depth), older.warm(ends, depth));
     }
 
     fn find(generations: &[DenseMap<u64, (T, u32)>], connection: Connection) -> Option<T> {

@@ -4,10 +4,10 @@
 //! name's hash, the control bytes and the entry in turn. Here names are hashed by address, and both steps of a look-up
 //! can be [asked for ahead](crate::warm). The entries' order depends on the calls alone, so a seed still replays.
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::{Hash, Hasher};
 
 use reqpath_records::{Instance, Name};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::FxHasher;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::warm::{Depth, warm, warm_from};
@@ -21,30 +21,35 @@ pub(crate) trait Key: Copy + Eq {
 }
 
 impl Key for Name {
+    #[inline(always)]
     fn identity(self) -> impl Hash {
         self.as_ptr()
     }
 }
 
 impl Key for Instance {
+    #[inline(always)]
     fn identity(self) -> impl Hash {
         self.as_ptr()
     }
 }
 
 impl Key for [Name; 2] {
+    #[inline(always)]
     fn identity(self) -> impl Hash {
         (self[0].as_ptr(), self[1].as_ptr())
     }
 }
 
 impl Key for [u8; 16] {
+    #[inline(always)]
     fn identity(self) -> impl Hash {
         u128::from_be_bytes(self)
     }
 }
 
 impl Key for u64 {
+    #[inline(always)]
     fn identity(self) -> impl Hash {
         self
     }
@@ -52,7 +57,9 @@ impl Key for u64 {
 
 #[inline(always)]
 fn hash_of(key: impl Key) -> u32 {
-    let hash = FxBuildHasher.hash_one(key.identity());
+    let mut hasher = FxHasher::default();
+    key.identity().hash(&mut hasher);
+    let hash = hasher.finish();
     // Linear probing needs better mixing than that hash has.
     ((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32
 }
@@ -122,7 +129,7 @@ impl<K: Key, V> DenseMap<K, V> {
         self.find(key).map(|(_, place)| place)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn at(&mut self, place: usize) -> &mut V {
         &mut self.entries[place].value
     }
@@ -139,8 +146,16 @@ impl<K: Key, V> DenseMap<K, V> {
 
     #[inline(always)]
     pub fn get_or_insert_with(&mut self, key: K, make: impl FnOnce() -> V) -> &mut V {
-        let place = self.place_of(key).unwrap_or_else(|| self.push(key, make()));
+        let place = self.place_or_insert_with(key, make);
         self.at(place)
+    }
+
+    #[inline(always)]
+    pub fn place_or_insert_with(&mut self, key: K, make: impl FnOnce() -> V) -> usize {
+        match self.place_of(key) {
+            Some(place) => place,
+            None => self.push(key, make()),
+        }
     }
 
     #[inline]

@@ -4,7 +4,6 @@ mod kept;
 mod repair;
 
 use reqpath_failure::Sharing;
-use reqpath_records::wire::{Reader, Writer};
 use reqpath_records::{
     Callee, Cause, DoubtCause, Fragment, HostProgress, Kind, Linked, Name, Parentless, REQUEST_NS_MAX, Rating, Reason,
     SECOND_NS, Span, SpanId,
@@ -26,7 +25,7 @@ use crate::routes::RouteKey;
 use crate::shelf::{Answer, Held, Label, Marks, Shelf};
 use crate::tree::PackedTree;
 use crate::warm::{CHUNK, Depth, warm, warm_first, warm_in_depth};
-use crate::wire::{Core, Glossary, PieceParts, Written, read_delivery};
+use crate::wire::{Core, Glossary, PieceParts, Sheet, read_delivery};
 
 /// No ancestor stays open this long, so a fragment that is still unclaimed is part of a cycle.
 const UNCLAIMED_NS_MAX: i64 = REQUEST_NS_MAX + 60 * SECOND_NS;
@@ -36,6 +35,7 @@ const FRAGMENT_BYTES_TYPICAL: usize = 160;
 /// Of each step of each host, this many teach the habits.
 const SAMPLED_FRAGMENTS: usize = 16;
 const SPARE_BUFFERS_MAX: usize = 1024;
+const OWN_PIECE_BYTES_KEPT: usize = 64 << 10;
 const SWEEP_EVERY_NS: i64 = 30 * SECOND_NS;
 
 #[derive(Default)]
@@ -51,7 +51,7 @@ pub(crate) struct Gatherer {
     /// Emptied buffers of trees. The latest are still in the cache.
     spare_buffers: Vec<Vec<u8>>,
     /// Room to write a root's piece in.
-    own_piece: Writer,
+    own_piece: Sheet,
     pub habits: Habits,
     pub losses: Losses,
     pub hushes: Hushes,
@@ -63,11 +63,11 @@ pub(crate) struct Gatherer {
     /// Only in a cluster.
     pub kept: Option<Kept>,
     /// Of the step that is being accepted.
-    serials: Vec<u32>,
+    serials: Vec<(u64, u32)>,
     repairs: Repairs,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Notes {
     gaps: Vec<Reason>,
     cause: Option<Cause>,
@@ -187,7 +187,10 @@ impl Gatherer {
         let to_cluster_ns = |ns: i64| ns.saturating_sub(offset_ns).min(fleet.now_ns.saturating_add(SECOND_NS));
         let stride = linked.fragments.len() / SAMPLED_FRAGMENTS + 1;
         self.serials.clear();
+        let mut next_sample = 0;
         for (index, fragment) in linked.fragments.iter().enumerate() {
+            let is_sampled = index == next_sample;
+            next_sample += if is_sampled { stride } else { 0 };
             linked.fragments.get(index + 2 * FRAGMENTS_AHEAD).into_iter().for_each(warm);
             if let Some(Fragment::Request { calls, .. }) = linked.fragments.get(index + FRAGMENTS_AHEAD) {
                 warm_first(calls, FRAGMENTS_AHEAD);
@@ -197,11 +200,14 @@ impl Gatherer {
                 _ => None,
             };
             let intact = if let Some(Doubt::Slight(probability)) = doubt { probability } else { 1.0 };
-            let exposure = blind_spots.map(|spots| spots.exposure(fragment, &self.habits)).unwrap_or_default();
-            let home = self.hold(fragment, linked.is_flush, [intact, exposure.chance_of_none()], offset_ns, post);
-            exposure.kinds().for_each(|kind| self.note(home, Some(Gap::BlindSpot(kind, host).into()), None));
+            let exposure = blind_spots.map(|spots| spots.exposure(fragment, &self.habits));
+            let in_sight = exposure.as_ref().map_or(1.0, |it| it.chance_of_none());
+            let home = self.hold(fragment, linked.is_flush, [intact, in_sight], offset_ns, post);
+            if let Some(exposure) = &exposure {
+                exposure.kinds().for_each(|kind| self.note(home, Some(Gap::BlindSpot(kind, host).into()), None));
+            }
             self.note(home, linked.is_undated.then(|| Gap::Late.into()), None);
-            self.serials.push(home.serial);
+            self.serials.push((fragment.head().ordinal, home.serial));
             if let Fragment::Lone { call, why: Parentless::Background | Parentless::Unproven } = fragment {
                 let gap = unseen_parent(call, uncovered, &self.habits).filter(|_| !call.is_blind_mark());
                 self.note(home, gap.map(Into::into), None);
@@ -223,7 +229,7 @@ impl Gatherer {
                 self.shelf.get(home).expect("it was just added").label.unanswered += 1;
             } else if let Some(gap) = gap {
                 self.note(home, request.end_ns.map(|_| gap.into()), None);
-            } else if index % stride == 0 && doubt.is_none() && !exposure.is_untypical {
+            } else if is_sampled && doubt.is_none() && !exposure.is_some_and(|it| it.is_untypical) {
                 self.habits.learn(Conduct::of(request, calls, fleet));
             }
         }
@@ -307,39 +313,53 @@ impl Gatherer {
         let has_request = marks.contains(Marks::HAS_REQUEST);
         let home = Home { place: post.place, serial: self.shelf.next_serial() };
         let (end_ns, head_number) = (head.last_ns().saturating_sub(offset_ns), u32::from(!has_request));
-        self.shelf.add(head_number as usize + calls.len(), marks, |out| {
-            let (mut previous, mut head_shared_bytes) = (None, None);
-            let spans = [(head, inference)]
-                .into_iter()
-                .chain(calls.iter().map(|it| (&it.span, Some((it.confidence, &it.runners_up[..])))));
-            for (number, (span, inference)) in (head_number..).zip(spans) {
-                let start = out.0.len();
-                let Written { base, shared_bytes, pairing } = post.encoder.write_core(span, out);
-                let core = start..out.0.len();
+        self.shelf.add(
+            head_number as usize + calls.len(),
+            marks,
+            #[inline(always)]
+            |out| {
+                let (mut span, mut inference, mut calls) = (head, inference, calls.iter());
                 // A request's rating stands for those of its links.
-                let cause = inference.filter(|_| number == head_number).and_then(|(rating, _)| rating.cause());
-                post.encoder.write_details(
-                    span,
-                    inference.map(|(rating, others)| (rating.get(), others)),
-                    cause,
-                    previous.get_or_insert(base),
-                    out,
-                );
-                post.stub(Core { span, pairing, bytes: &out.0[core] }, Spot { home, span: number }, end_ns);
-                head_shared_bytes.get_or_insert(shared_bytes);
-            }
-            head_shared_bytes.unwrap_or(0)
-        });
+                let mut cause = inference.and_then(|(rating, _)| rating.cause());
+                let (mut previous, mut head_shared_bytes, mut number) = (None, None, head_number);
+                loop {
+                    let start = out.len();
+                    let core = post.encoder.write_core(span, out);
+                    let rated = inference.map(|(rating, others)| (rating.get(), others));
+                    post.encoder.write_details(
+                        (span, &core),
+                        rated,
+                        cause.take(),
+                        previous.get_or_insert(core.base),
+                        out,
+                    );
+                    let text = out.text(start);
+                    post.stub(
+                        Core { span, pairing: core.pairing, text, length: core.length },
+                        Spot { home, span: number },
+                        end_ns,
+                    );
+                    let shared_bytes = *head_shared_bytes.get_or_insert(core.shared_bytes);
+                    let Some(call) = calls.next() else { return shared_bytes };
+                    (span, inference, number) = (&call.span, Some((call.confidence, &call.runners_up[..])), number + 1);
+                }
+            },
+        );
         self.spans += 1 + calls.len();
         self.note(home, gap.map(Into::into), cause);
         home
     }
 
-    #[inline]
+    #[inline(always)]
     fn note(&mut self, home: Home, gap: Option<Reason>, cause: Option<Cause>) {
-        if (gap.is_some() || cause.is_some())
-            && let Some(held) = self.shelf.get(home)
-        {
+        if gap.is_some() || cause.is_some() {
+            self.add_notes(home, gap, cause);
+        }
+    }
+
+    #[cold]
+    fn add_notes(&mut self, home: Home, gap: Option<Reason>, cause: Option<Cause>) {
+        if let Some(held) = self.shelf.get(home) {
             held.label.marks |= Marks::HAS_NOTES;
             let notes = self.notes.entry(home.serial).or_default();
             notes.gaps.extend(gap.filter(|gap| !notes.gaps.contains(gap)));
@@ -447,8 +467,9 @@ impl Gatherer {
         };
         let (marks, [place, slot], round) = (label.marks, label.root, label.round);
         label.marks |= Marks::SENT;
-        let notes = marks.contains(Marks::HAS_NOTES).then(|| self.notes.get(&home.serial).cloned()).flatten();
-        let Notes { gaps, cause, callees } = notes.unwrap_or_default();
+        let notes = if marks.contains(Marks::HAS_NOTES) { self.notes.get(&home.serial) } else { None };
+        let (gaps, cause, callees) =
+            notes.map_or((&[][..], None, &[][..]), |it| (&it.gaps[..], it.cause, &it.callees[..]));
         let root = match marks.contains(Marks::ROOT) {
             true => Root {
                 place: post.place,
@@ -461,7 +482,7 @@ impl Gatherer {
             },
             false => Root { place, slot },
         };
-        for (call, callee) in callees {
+        for &(call, callee) in callees {
             match marks.contains(Marks::ROOT) {
                 true => self.trees[root.slot as usize].callees.push((call, callee)),
                 false => post.callee(root.place, CalleeNote::ForTree { slot: root.slot, call, callee }),
@@ -473,15 +494,14 @@ impl Gatherer {
             }
         }
         let spans = &spans[usize::from(label.shared_bytes) * usize::from(marks.contains(Marks::TWIN))..];
-        let piece = PieceParts { home, marks, gaps: &gaps, answers, spans };
+        let piece = PieceParts { home, marks, gaps, answers, spans };
         self.spans -= piece.span_count();
         if marks.contains(Marks::ROOT) {
             // Not by post, since it must come before all that it has claimed.
             let mut own = std::mem::take(&mut self.own_piece);
-            own.0.clear();
+            own.clear(OWN_PIECE_BYTES_KEPT);
             piece.write(&mut own);
-            let delivery = read_delivery(home.place, &mut Reader(&own.0));
-            self.take_delivery(root.slot, &delivery.expect("it was just written"));
+            self.take_delivery(root.slot, &read_delivery(home.place, &mut own.text(0)));
             self.own_piece = own;
         } else {
             post.deliver(root, &piece);

@@ -18,10 +18,12 @@ pub(crate) fn place(seat: Seat, shard: usize) -> u32 {
     u32::from(seat.0) * LANES as u32 + shard as u32
 }
 
+#[inline]
 pub(crate) fn seat_at(place: u32) -> Seat {
     Seat((place / LANES as u32) as u16)
 }
 
+#[inline]
 pub(crate) fn shard_at(place: u32) -> usize {
     place as usize % LANES
 }
@@ -35,11 +37,13 @@ pub(crate) struct Home {
 }
 
 impl Home {
+    #[inline]
     pub fn number(self) -> u64 {
         u64::from(self.place) << 32 | u64::from(self.serial)
     }
 
     /// Sums of these tell sets of homes apart, but for one chance in 2^64.
+    #[inline(always)]
     pub fn fingerprint(self) -> u64 {
         xxh3_64(&self.number().to_le_bytes())
     }
@@ -130,6 +134,7 @@ impl Beyond {
         }
     }
 
+    #[inline]
     pub fn partner(self) -> Option<Home> {
         if let Beyond::Partner(home) = self { Some(home) } else { None }
     }
@@ -166,6 +171,7 @@ pub(crate) struct Delivery<'a> {
 /// A few letters, decoded.
 #[derive(Default)]
 pub(crate) struct Mail<'a> {
+    pub letters: usize,
     /// Until they are [unpacked](Self::unpack_stubs), by when their sites are in the cache.
     pub raw_stubs: Vec<RawStub<'a>>,
     pub stubs: Vec<Stub>,
@@ -191,11 +197,11 @@ impl Mail<'_> {
 
     #[inline]
     pub fn is_full(&self) -> bool {
-        let stubs = self.raw_stubs.len() + self.sealed_calls.len();
-        stubs + self.verdicts.len() + self.claims.len() + self.deliveries.len() >= MAIL_LETTERS
+        self.letters >= MAIL_LETTERS
     }
 
     pub fn clear(&mut self) {
+        self.letters = 0;
         self.stubs.clear();
         self.raw_stubs.clear();
         self.sealed_calls.clear();
@@ -217,23 +223,28 @@ impl SeqHash {
         SeqHash((mixed ^ (mixed >> 32)).wrapping_mul(0xd6e8_feb8_6659_fd93))
     }
 
+    #[inline]
     pub fn sector(self) -> usize {
         self.pick(48, SECTORS)
     }
 
+    #[inline]
     pub fn lane(self) -> usize {
         self.pick(32, LANES)
     }
 
     /// For a hash table, which uses the low bits.
+    #[inline]
     pub fn bucket(self) -> usize {
         (self.0 ^ self.0 >> 29) as usize
     }
 
+    #[inline]
     pub fn is_one_in(self, calls: usize) -> bool {
         self.pick(16, calls) == 0
     }
 
+    #[inline]
     fn pick(self, lowest_bit: u32, choices: usize) -> usize {
         (usize::from((self.0 >> lowest_bit) as u16) * choices) >> 16
     }

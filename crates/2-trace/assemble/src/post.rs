@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use reqpath_records::wire::Writer;
 use reqpath_records::{Seat, Span, View};
 
 use crate::mail::{CalleeNote, Claim, LANES, Root, SeqHash, Spot, Standing, Verdict, seat_at, shard_at};
 use crate::wire::letters::Lane;
-use crate::wire::{Core, Encoder, PieceParts};
+use crate::wire::{Core, Encoder, PieceParts, Sheet, Written};
 
 /// What a backlog made a lane grow beyond this is given back.
 const LANE_BYTES_KEPT: usize = 64 << 10;
@@ -27,17 +26,17 @@ impl Default for Outbox {
 
 impl Outbox {
     /// Those that hold any letters, with their numbers.
-    pub fn lanes(&self) -> impl Iterator<Item = (usize, &[u8])> {
-        self.lanes.iter().map(Lane::bytes).enumerate().filter(|(_, letters)| !letters.is_empty())
+    pub fn lanes(&self) -> impl Iterator<Item = (usize, &Sheet)> {
+        self.lanes.iter().map(Lane::letters).enumerate().filter(|(_, letters)| !letters.is_empty())
     }
 
     pub fn bytes(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.bytes().len()).sum()
+        self.lanes.iter().map(|lane| lane.letters().len()).sum()
     }
 
     /// `shards` is how many the recipient has, or zero if that is not known yet.
     pub fn clear(&mut self, shards: usize) {
-        self.lanes.iter_mut().filter(|lane| !lane.bytes().is_empty()).for_each(|lane| lane.clear(LANE_BYTES_KEPT));
+        self.lanes.iter_mut().filter(|lane| !lane.letters().is_empty()).for_each(|lane| lane.clear(LANE_BYTES_KEPT));
         let mut ways = (0..if shards == 0 { LANES } else { shards }).cycle();
         self.ways = self.ways.map(|_| ways.next().expect("it is endless") as u8);
     }
@@ -51,7 +50,7 @@ pub(crate) struct Post {
     /// For letters to seats that are lost.
     void: Lane,
     /// Room to write one in.
-    core: Writer,
+    core: Sheet,
     pub encoder: Encoder,
     /// The stubs and fragments that it has sent again, since this was last taken.
     pub resent: u64,
@@ -79,6 +78,7 @@ impl Post {
         &self.outboxes[usize::from(seat.0)]
     }
 
+    #[inline(always)]
     pub fn outbox_mut(&mut self, seat: Seat) -> &mut Outbox {
         &mut self.outboxes[usize::from(seat.0)]
     }
@@ -93,7 +93,7 @@ impl Post {
         self.view.joins_since[SeqHash::of(seq).sector()] > since_view
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn stub(&mut self, core: Core, spot: Spot, fragment_end_ns: i64) {
         self.lane_to_join(core.span).stub(core, Standing::Held(spot, fragment_end_ns));
     }
@@ -102,43 +102,43 @@ impl Post {
     pub fn stubs<'a>(&mut self, spans: impl IntoIterator<Item = &'a Span>, standing: Standing) {
         let mut core = std::mem::take(&mut self.core);
         for span in spans {
-            core.0.clear();
-            let pairing = self.encoder.write_core(span, &mut core).pairing;
-            self.lane_to_join(span).stub(Core { span, pairing, bytes: &core.0 }, standing);
+            core.clear(LANE_BYTES_KEPT);
+            let Written { pairing, length, .. } = self.encoder.write_core(span, &mut core);
+            self.lane_to_join(span).stub(Core { span, pairing, text: core.text(0), length }, standing);
         }
         self.core = core;
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn verdict(&mut self, verdict: Verdict) {
-        self.lane_to(verdict.to.home.place).verdict(&verdict);
+        self.lane_to(verdict.to.home.place).verdict(verdict);
     }
 
     pub fn callee(&mut self, place: u32, note: CalleeNote) {
         self.lane_to(place).callee(note);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn claim(&mut self, claim: Claim) {
         self.lane_to(claim.fragment.place).claim(claim);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn deliver(&mut self, root: Root, piece: &PieceParts) {
         self.lane_to(root.place).delivery(root.slot, piece);
     }
 
-    #[inline]
+    #[inline(always)]
     fn lane_to_join(&mut self, span: &Span) -> &mut Lane {
         let hash = SeqHash::of(span.seq);
         let Outbox { lanes, ways } = self.outbox_mut(self.view.joiners[hash.sector()]);
         &mut lanes[usize::from(ways[hash.lane()])]
     }
 
-    #[inline]
+    #[inline(always)]
     fn lane_to(&mut self, place: u32) -> &mut Lane {
         if self.is_lost(place) {
-            self.void.clear(0);
+            self.void.clear(LANE_BYTES_KEPT);
             return &mut self.void;
         }
         &mut self.outbox_mut(seat_at(place)).lanes[shard_at(place)]

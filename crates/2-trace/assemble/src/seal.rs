@@ -79,8 +79,6 @@ struct SplitOff {
     cause: Cause,
 }
 
-const WAS_CHECKED: &str = "its message's checksum was right";
-
 impl<'a> Layout<'a> {
     fn lay_out(&mut self) {
         while let Some(fragment) = self.open.last_mut() {
@@ -92,7 +90,7 @@ impl<'a> Layout<'a> {
                 self.open.truncate(self.open.len() - 1);
             } else {
                 let call = self.spans.len();
-                let beyond = calls.read_into(&mut self.spans, Some(head)).expect(WAS_CHECKED);
+                let beyond = calls.read_into(&mut self.spans, Some(head));
                 let times = fragment.placement.times(&self.spans[call].span);
                 if let Some(times) = times.filter(|&times| is_inside(times, &self.spans[head])) {
                     (self.spans[call].start_ns, self.spans[call].end_ns) = times;
@@ -113,7 +111,7 @@ impl<'a> Layout<'a> {
         if piece.is_empty() {
             return self.reasons.append(&mut piece.gaps);
         }
-        let beyond_head = piece.read_into(&mut self.spans, call).expect(WAS_CHECKED);
+        let beyond_head = piece.read_into(&mut self.spans, call);
         self.enter(index, beyond_head, call);
     }
 

@@ -99,7 +99,7 @@ impl Shard {
                 read(&mut mail, std::mem::replace(&mut view, parcel.view), false);
             }
             while parcel.unread_bytes() > 0 {
-                parcel.read(place, &mut mail).expect("their message's checksum was right");
+                parcel.read(place, &mut mail);
                 if mail.is_full() {
                     read(&mut mail, view, false);
                 }

@@ -4,10 +4,10 @@
 //! run of bytes, and its serial number is its address. One that stays long keeps its block, which is why blocks are small.
 
 use bytemuck::{Pod, Zeroable};
-use reqpath_records::wire::Writer;
 
 use crate::mail::{Beyond, Home, Verdict};
-use crate::warm::{warm_from, warm_room};
+use crate::warm::{warm_ahead, warm_from};
+use crate::wire::{ROOM, Sheet};
 
 const BLOCK_BYTES: usize = 4 << 10;
 /// Fragments begin at multiples of this.
@@ -29,7 +29,7 @@ struct Block {
     first_serial: u32,
     /// Its fragments, and one more while it is being filled.
     users: u32,
-    bytes: Writer,
+    bytes: Sheet,
     /// The first sweep that saw it.
     swept_ns: Option<i64>,
 }
@@ -85,18 +85,22 @@ pub(crate) struct Answer {
 impl Answer {
     pub const NONE: Answer = Answer { beyond: [0; 2], state: 0 };
 
+    #[inline]
     pub fn of(verdict: &Verdict) -> Self {
         Answer { beyond: verdict.beyond.pack(), state: 1 + u8::from(verdict.is_twin) }
     }
 
+    #[inline]
     pub fn has_come(&self) -> bool {
         self.state != 0
     }
 
+    #[inline]
     pub fn is_twin(&self) -> bool {
         self.state == 2
     }
 
+    #[inline]
     pub fn callee(&self) -> Option<Home> {
         Beyond::unpack(self.beyond).partner()
     }
@@ -112,24 +116,29 @@ impl Label {
     /// Of a fragment that waits for its caller to claim it again.
     pub const NO_ROOT: [u32; 2] = [u32::MAX; 2];
 
+    #[inline]
     pub fn is_ready_to_leave(&self) -> bool {
         let knows_where =
             self.marks.contains(Marks::ROOT) || self.marks.contains(Marks::CLAIMED) && { self.root } != Self::NO_ROOT;
         self.unanswered == 0 && knows_where && !self.marks.contains(Marks::SENT)
     }
 
+    #[inline]
     pub fn is_unclaimed(&self) -> bool {
         !self.marks.intersects(Marks::ROOT | Marks::CLAIMED)
     }
 
+    #[inline]
     pub fn span_count(&self) -> usize {
         usize::from(self.marks.contains(Marks::HAS_REQUEST)) + self.calls as usize
     }
 
+    #[inline]
     fn answer_bytes(&self) -> usize {
         self.calls as usize * size_of::<Answer>()
     }
 
+    #[inline]
     fn total_bytes(&self) -> usize {
         (size_of::<Label>() + self.answer_bytes() + self.span_bytes as usize).next_multiple_of(UNIT_BYTES)
     }
@@ -144,20 +153,21 @@ impl Default for Shelf {
 }
 
 impl Shelf {
+    #[inline]
     pub fn next_serial(&self) -> u32 {
-        self.first_serial + (self.blocks[self.position(self.first_serial)].bytes.0.len() / UNIT_BYTES) as u32
+        self.first_serial + (self.blocks[self.position(self.first_serial)].bytes.len() / UNIT_BYTES) as u32
     }
 
     /// `write` adds the fragment's spans, and returns its label's `shared_bytes`.
-    #[inline]
-    pub fn add(&mut self, calls: usize, marks: Marks, write: impl FnOnce(&mut Writer) -> u8) {
+    #[inline(always)]
+    pub fn add(&mut self, calls: usize, marks: Marks, write: impl FnOnce(&mut Sheet) -> u8) {
         let position = self.position(self.first_serial);
         let Block { users, bytes, .. } = &mut self.blocks[position];
-        let start = bytes.0.len();
+        let start = bytes.len();
         let spans_start = start + size_of::<Label>() + calls * size_of::<Answer>();
-        bytes.0.resize(spans_start, 0);
+        bytes.skip(spans_start - start);
         let shared_bytes = write(bytes);
-        let (calls, span_bytes) = (calls as u32, (bytes.0.len() - spans_start) as u32);
+        let (calls, span_bytes) = (calls as u32, (bytes.len() - spans_start) as u32);
         let label = Label {
             calls,
             span_bytes,
@@ -169,23 +179,27 @@ impl Shelf {
             shared_bytes,
             marks,
         };
-        bytes.0[start..][..size_of::<Label>()].copy_from_slice(bytemuck::bytes_of(&label));
-        bytes.fixed(0, start + label.total_bytes() - bytes.0.len());
-        warm_room(&bytes.0);
+        let (label_bytes, answers) = bytes.content_mut()[start..spans_start].split_at_mut(size_of::<Label>());
+        *bytemuck::from_bytes_mut(label_bytes) = label;
+        if calls > 0 {
+            bytemuck::cast_slice_mut(answers).fill(Answer::NONE);
+        }
+        bytes.skip(start + label.total_bytes() - bytes.len());
+        warm_ahead(bytes.end());
         *users += 1;
-        if bytes.0.len() + FRAGMENT_BYTES_TYPICAL_MAX > BLOCK_BYTES {
+        if bytes.len() + FRAGMENT_BYTES_TYPICAL_MAX > BLOCK_BYTES {
             self.close_block();
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&mut self, home: Home) -> Option<Held<'_>> {
         let (position, offset) = (self.position(home.serial), offset(home.serial));
         let block = &mut self.blocks[position];
         if block.first_serial != home.serial - home.serial % BLOCK_UNITS {
             return None;
         }
-        let (label, rest) = block.bytes.0.get_mut(offset..)?.split_at_mut_checked(size_of::<Label>())?;
+        let (label, rest) = block.bytes.content_mut().get_mut(offset..)?.split_at_mut_checked(size_of::<Label>())?;
         let label: &mut Label = bytemuck::from_bytes_mut(label);
         let (answers, rest) = rest.split_at_mut(label.answer_bytes());
         let spans = &rest[..label.span_bytes as usize];
@@ -194,7 +208,7 @@ impl Shelf {
 
     #[inline]
     pub fn warm(&self, home: Home, bytes: usize) {
-        if let Some(first) = self.blocks[self.position(home.serial)].bytes.0.get(offset(home.serial)) {
+        if let Some(first) = self.blocks[self.position(home.serial)].bytes.content().get(offset(home.serial)) {
             warm_from(first, bytes);
         }
     }
@@ -215,10 +229,10 @@ impl Shelf {
     pub fn sweep(&mut self, now_ns: i64, age_ns: i64) -> Vec<u32> {
         self.close_block();
         let mut serials = Vec::new();
-        for block in self.blocks.iter_mut().filter(|block| !block.bytes.0.is_empty()) {
+        for block in self.blocks.iter_mut().filter(|block| !block.bytes.is_empty()) {
             let is_old = now_ns.saturating_sub(*block.swept_ns.get_or_insert(now_ns)) > age_ns;
             let mut offset = 0;
-            while let Some(label) = block.bytes.0.get(offset..offset + size_of::<Label>()).filter(|_| is_old) {
+            while let Some(label) = block.bytes.content().get(offset..offset + size_of::<Label>()).filter(|_| is_old) {
                 serials.push(block.first_serial + (offset / UNIT_BYTES) as u32);
                 offset += bytemuck::from_bytes::<Label>(label).total_bytes();
             }
@@ -254,13 +268,14 @@ impl Shelf {
             self.first_serial = self.first_serial.wrapping_add(BLOCK_UNITS);
             let (first_serial, position) = (self.first_serial, self.position(self.first_serial));
             if self.blocks[position].users == 0 {
-                let bytes = Writer(Vec::with_capacity(BLOCK_BYTES));
+                let bytes = Sheet::of_bytes(BLOCK_BYTES + 2 * ROOM);
                 return self.blocks[position] = Block { first_serial, users: 1, bytes, swept_ns: None };
             }
         }
     }
 }
 
+#[inline]
 fn offset(serial: u32) -> usize {
     (serial % BLOCK_UNITS) as usize * UNIT_BYTES
 }
@@ -274,7 +289,7 @@ mod tests {
     fn add(shelf: &mut Shelf, spans: &[u8]) -> Home {
         let home = Home { place: 0, serial: shelf.next_serial() };
         shelf.add(spans.len() % 3, Marks::empty(), |out| {
-            out.0.extend_from_slice(spans);
+            out.extend(spans);
             0
         });
         home

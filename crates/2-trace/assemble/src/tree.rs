@@ -1,15 +1,15 @@
 //! All the fragments of one trace, as the bytes that were delivered to its root.
 
-use bytes::Buf;
 use reqpath_records::{Callee, Cause, Seats, SpanId};
-use rustc_hash::FxHashMap;
 
 use crate::Clocks;
 use crate::mail::{Delivery, Home, seat_at};
 use crate::warm::{warm, warm_in_depth, warm_room};
-use crate::wire::{Glossaries, Piece, partners_in};
+use crate::wire::{Glossaries, Piece, ROOM, Text, partners_in};
 
-const TREE_BYTES_TYPICAL: usize = 2 << 10;
+const TREE_BYTES_TYPICAL: usize = 4 << 10;
+const HEADER_BYTES: usize = 12;
+const TAKEN: u32 = u32::MAX;
 
 /// Where a sealed trace came from. It may be committed only while none of its sources is lost.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -30,8 +30,10 @@ pub(crate) struct PackedTree {
     /// Of the calls that stay apart from theirs.
     pub callees: Vec<(SpanId, Callee)>,
     pub spans: usize,
-    /// Each after its home and its length. The root's is first, and the rest are in any order.
+    /// Each after its home and its length. The root's is first, and the rest are in any order. Once all have come there
+    /// is room after them.
     pieces: Vec<u8>,
+    piece_count: usize,
     /// The fingerprints of the homes claimed, less those delivered. A count would not do, since a callee can overtake
     /// its caller and make up for it.
     awaited: u64,
@@ -39,8 +41,8 @@ pub(crate) struct PackedTree {
 
 /// The pieces of some whole trees. Their spans stay encoded until they are read.
 pub(crate) struct Pieces<'a> {
-    /// By tree and home: indexes into `all`, until they are taken.
-    places: FxHashMap<(u32, u64), Option<u32>>,
+    /// Probed linearly. Each has a home, its tree's number plus one, and an index into `all` until that is taken.
+    places: Vec<(Home, u32, u32)>,
     pub all: Vec<Piece<'a>>,
 }
 
@@ -55,6 +57,7 @@ impl PackedTree {
             callees: Vec::new(),
             spans: 0,
             pieces: empty_buffer,
+            piece_count: 0,
             awaited,
         }
     }
@@ -66,28 +69,33 @@ impl PackedTree {
     }
 
     pub fn abandon(&mut self) {
-        (self.is_abandoned, self.spans, self.pieces) = (true, 0, Vec::new());
+        (self.is_abandoned, self.spans, self.piece_count, self.pieces) = (true, 0, 0, Vec::new());
     }
 
     pub fn origin(&self) -> Origin {
-        let sources = self.pieces().map(|(home, ..)| seat_at((home >> 32) as u32)).collect();
+        let sources = self.pieces().map(|(home, ..)| seat_at(home.place)).collect();
         Origin { root: self.root, round: self.round, sources }
     }
 
     /// Every piece but the root's was claimed by another, so this covers those that have come and those that have not.
     pub fn claims_any(&self, is_lost: impl Fn(Home) -> bool) -> bool {
-        let callees = |(_, piece, _)| partners_in(piece).expect("its message's checksum was right");
-        self.pieces().flat_map(callees).any(is_lost)
+        self.pieces().flat_map(|(_, piece, _)| partners_in(piece)).any(is_lost)
     }
 
     /// Each piece's home, its bytes, and those together with all that follow.
-    fn pieces(&self) -> impl Iterator<Item = (u64, &[u8], &[u8])> {
+    #[inline(always)]
+    fn pieces(&self) -> impl Iterator<Item = (Home, &[u8], Text<'_>)> {
         let mut rest = &self.pieces[..];
-        std::iter::from_fn(move || {
-            let (home, length) = (rest.try_get_u64_le().ok()?, rest.get_u32_le() as usize);
-            let all = rest;
-            Some((home, rest.split_off(..length)?, all))
-        })
+        (0..self.piece_count).map(
+            #[inline(always)]
+            move |_| {
+                let (header, onward) = rest.split_first_chunk::<HEADER_BYTES>().expect("it was written here");
+                let [place, serial, length]: [u32; 3] = bytemuck::cast(*header);
+                let piece;
+                (piece, rest) = onward.split_at(length as usize);
+                (Home { place, serial }, piece, Text(onward))
+            },
+        )
     }
 
     /// Where the next piece will go.
@@ -102,9 +110,13 @@ impl PackedTree {
         if self.pieces.is_empty() && !self.is_whole() {
             self.pieces.reserve(TREE_BYTES_TYPICAL);
         }
-        self.pieces.extend_from_slice(&delivery.home.number().to_le_bytes());
-        self.pieces.extend_from_slice(&(delivery.piece.len() as u32).to_le_bytes());
+        let header = [delivery.home.place, delivery.home.serial, delivery.piece.len() as u32];
+        self.pieces.extend_from_slice(&bytemuck::cast::<_, [u8; HEADER_BYTES]>(header));
         self.pieces.extend_from_slice(delivery.piece);
+        self.piece_count += 1;
+        if self.is_whole() {
+            self.pieces.resize(self.pieces.len() + ROOM, 0);
+        }
     }
 
     pub fn warm(&self) {
@@ -119,18 +131,15 @@ impl PackedTree {
 impl<'a> Pieces<'a> {
     /// Also warms their sites and their hosts' clocks, which laying out would wait for one at a time.
     pub fn open(trees: &'a [PackedTree], glossaries: &'a Glossaries, clocks: &Clocks) -> Self {
-        let capacity = trees.iter().map(|tree| tree.spans / 2 + 2).sum();
-        let mut places = FxHashMap::with_capacity_and_hasher(capacity, Default::default());
-        let mut all = Vec::with_capacity(capacity);
-        for (number, tree) in (0..).zip(trees) {
-            for (home, _, onward) in tree.pieces() {
-                let index = Some(all.len() as u32);
-                let piece =
-                    Piece::open(onward, glossaries.at((home >> 32) as u32)).expect("its message's checksum was right");
+        let count: usize = trees.iter().map(|tree| tree.piece_count).sum();
+        let mut places = vec![(Home { place: 0, serial: 0 }, 0, TAKEN); (2 * count).next_power_of_two()];
+        let mut all = Vec::with_capacity(count + 1);
+        for (number, tree) in (1..).zip(trees) {
+            for (home, _, text) in tree.pieces() {
+                let (index, place) = (all.len() as u32, Self::place(&mut places, number, home));
                 // A fragment that is claimed twice answers once with an empty piece, which may come first or second.
-                let place = places.entry((number, home)).or_insert(index);
-                if !all.push_mut(piece).is_empty() {
-                    *place = index;
+                if !all.push_mut(Piece::open(text, glossaries.at(home.place))).is_empty() || place.1 == 0 {
+                    *place = (home, number, index);
                 }
             }
         }
@@ -138,26 +147,36 @@ impl<'a> Pieces<'a> {
         Pieces { places, all }
     }
 
+    /// That of the piece, or else a free one.
+    #[inline(always)]
+    fn place(places: &mut [(Home, u32, u32)], number: u32, home: Home) -> &mut (Home, u32, u32) {
+        let (mask, mut at) = (places.len() - 1, home.fingerprint() as usize);
+        while places[at & mask].1 != 0 && (places[at & mask].0, places[at & mask].1) != (home, number) {
+            at = at.wrapping_add(1);
+        }
+        &mut places[at & mask]
+    }
+
     /// Gives each piece's index at most once.
-    #[inline]
+    #[inline(always)]
     pub fn take(&mut self, tree: u32, home: Home) -> Option<usize> {
-        self.places.get_mut(&(tree, home.number()))?.take().map(|index| index as usize)
+        let index = std::mem::replace(&mut Self::place(&mut self.places, tree + 1, home).2, TAKEN);
+        (index != TAKEN).then_some(index as usize)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use reqpath_records::wire::{Reader, Writer};
     use reqpath_records::{Instance, Kind, Span};
 
     use super::*;
     use crate::shelf::Marks;
-    use crate::wire::{Encoder, PieceParts, read_delivery};
+    use crate::wire::{Encoder, PieceParts, Sheet, read_delivery};
 
     #[test]
     fn a_fragment_that_is_claimed_twice_gives_its_spans_whichever_answer_comes_first() {
         let (home, mut glossaries) = (Home { place: 0, serial: 1 }, Glossaries::default());
-        let (mut encoder, mut core) = (Encoder::default(), Writer::default());
+        let (mut encoder, mut core) = (Encoder::default(), Sheet::default());
         encoder.write_core(
             &Span::new(SpanId(1), Instance::named("a", "a", "a"), Kind::Server, "GET".into(), 0),
             &mut core,
@@ -166,11 +185,12 @@ mod tests {
         for answers in [[Marks::empty(), Marks::HAS_REQUEST], [Marks::HAS_REQUEST, Marks::empty()]] {
             let mut tree = PackedTree::new(Home { place: 0, serial: 0 }, 0, None, Vec::new());
             for marks in answers {
-                let spans = if marks.is_empty() { &[][..] } else { &core.0 };
-                let mut out = Writer::default();
+                let spans = if marks.is_empty() { &[][..] } else { core.content() };
+                let mut out = Sheet::default();
                 PieceParts { home, marks, gaps: &[], answers: &[], spans }.write(&mut out);
-                tree.add(&read_delivery(0, &mut Reader(&out.0)).unwrap());
+                tree.add(&read_delivery(0, &mut out.text(0)));
             }
+            tree.pieces.extend([0; ROOM]);
             let trees = [tree];
             let mut pieces = Pieces::open(&trees, &glossaries, &Clocks::default());
             let index = pieces.take(0, home).unwrap();

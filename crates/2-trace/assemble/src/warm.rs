@@ -60,6 +60,12 @@ pub(crate) fn warm_from<T: ?Sized>(value: &T, bytes: usize) {
     prefetch_read_data::<_, NEAREST_CACHE>(start.wrapping_add(bytes.saturating_sub(1)));
 }
 
+/// For a buffer that is gone through in small steps, of which this is the next.
+#[inline(always)]
+pub(crate) fn warm_ahead(next: *const u8) {
+    prefetch_read_data::<_, NEAREST_CACHE>(next.wrapping_add(ROOM_BYTES));
+}
+
 /// Asks for the room that a buffer will grow into next, since a write to cold memory holds up the reads behind it.
 #[inline(always)]
 pub(crate) fn warm_room(buffer: &[u8]) {

@@ -4,36 +4,58 @@ use reqpath_records::{ClockAnchor, FormerClock, Linked, Name, Span};
 use smallvec::SmallVec;
 
 use crate::dense_map::DenseMap;
-use crate::warm::{CHUNK, Depth, warm, warm_first, warm_in_depth};
+use crate::warm::{CHUNK, Depth, warm, warm_in_depth};
 
-const ORDINALS_PER_KEPT: u64 = 64;
-/// The processor fetches the rest of a longer list by itself.
-const WARMED_ITEMS_MAX: usize = 16;
+const PAGE_ORDINALS: u64 = u64::BITS as u64;
 
 #[derive(Default)]
 pub(crate) struct Kept(DenseMap<Name, OfHost>);
 
 #[derive(Default)]
 struct OfHost {
-    /// Their heads' ordinals, and their serial numbers.
-    fragments: Vec<(u64, u32)>,
+    /// In order. A host's ordinals lie close together, but for those of a few long requests.
+    pages: Vec<Page>,
+    /// Fragments whose heads have the ordinal of an earlier one that is kept, as where spans are not numbered.
+    twins: Vec<(u64, u32)>,
     /// The offsets that dated them. The host's present clock may differ, after a step or a leap of cluster time.
     clocks: SmallVec<[FormerClock; 1]>,
+}
+
+/// The serial numbers of the fragments whose heads have some neighbouring ordinals.
+struct Page {
+    number: u64,
+    /// A bit for each that has one.
+    heads: u64,
+    serials: Box<[u32; PAGE_ORDINALS as usize]>,
 }
 
 impl Kept {
     /// For [`add`](Self::add), at depths 0 to 2.
     #[inline(always)]
     pub fn warm(&self, host: Name, depth: Depth) {
-        self.0.warm_through(host, depth).and_then(|it| it.fragments.last()).into_iter().for_each(warm);
+        self.0.warm_through(host, depth).and_then(|it| it.pages.last()).into_iter().for_each(warm);
     }
 
-    /// With a serial number for each of the step's fragments.
-    pub fn add(&mut self, linked: &Linked, serials: &[u32], offset_ns: i64) {
-        let ordinals = || linked.fragments.iter().map(|fragment| fragment.head().ordinal);
-        let Some(until_ordinal) = ordinals().max().map(|last| last.saturating_add(1)) else { return };
-        let OfHost { fragments, clocks } = self.0.get_or_default(linked.progress.host);
-        fragments.extend(ordinals().zip(serials.iter().copied()));
+    /// With the head's ordinal and the serial number of each of the step's fragments.
+    pub fn add(&mut self, linked: &Linked, serials: &[(u64, u32)], offset_ns: i64) {
+        let Some(until_ordinal) = serials.iter().map(|it| it.0).max().map(|last| last.saturating_add(1)) else {
+            return;
+        };
+        let OfHost { pages, twins, clocks } = self.0.get_or_default(linked.progress.host);
+        let mut place = pages.len();
+        for &(ordinal, serial) in serials {
+            let (number, bit) = (ordinal / PAGE_ORDINALS, ordinal % PAGE_ORDINALS);
+            if pages.get(place).is_none_or(|page| page.number != number) {
+                place = pages.binary_search_by_key(&number, |page| page.number).unwrap_or_else(|place| {
+                    pages.insert(place, Page { number, heads: 0, serials: Box::new([0; _]) });
+                    place
+                });
+            }
+            match &mut pages[place] {
+                page if page.heads >> bit & 1 == 1 => twins.push((ordinal, serial)),
+                page => (page.heads, page.serials[bit as usize]) = (page.heads | 1 << bit, serial),
+            }
+        }
         match clocks.last_mut().filter(|last| last.offset_ns.abs_diff(offset_ns) < ClockAnchor::STEP_NS_MIN as u64) {
             Some(last) => *last = FormerClock { until_ordinal: last.until_ordinal.max(until_ordinal), offset_ns },
             None => {
@@ -50,29 +72,23 @@ impl Kept {
             warm_in_depth!([0, 1], chunk, |(host, _), depth| self.0.warm(*host, depth));
             by_place.extend(chunk.iter().filter_map(|(host, ordinals)| Some((self.0.place_of(*host)?, &ordinals[..]))));
         }
-        by_place.sort_unstable_by_key(|&(place, _)| place);
-        let (mut serials, mut set) = (Vec::new(), OrdinalSet::default());
-        for chunk in Vec::from_iter(by_place.chunk_by(|one, next| one.0 == next.0)).chunks(CHUNK) {
-            for &(place, ordinals) in chunk.iter().copied().flatten() {
-                warm_first(&self.0.at(place).fragments, WARMED_ITEMS_MAX);
-                warm_first(ordinals, WARMED_ITEMS_MAX);
-            }
-            for lists in chunk {
-                let of_host = self.0.at(lists[0].0);
-                set.fill(&of_host.fragments, lists.iter().flat_map(|&(_, ordinals)| ordinals).copied());
-                of_host.take(&set, &mut serials);
-            }
+        by_place.sort_by_key(|&(place, _)| place);
+        let (mut serials, mut taken) = (Vec::new(), Vec::new());
+        for lists in by_place.chunk_by(|one, next| one.0 == next.0) {
+            self.0.at(lists[0].0).take(lists.iter().map(|&(_, ordinals)| ordinals), &mut taken, &mut serials);
         }
         serials
     }
 
     /// Those that have any fragment.
     pub fn hosts(&self) -> impl Iterator<Item = Name> {
-        self.0.iter().filter(|(_, it)| !it.fragments.is_empty()).map(|(host, _)| host)
+        self.0.iter().filter(|(_, it)| !it.pages.is_empty()).map(|(host, _)| host)
     }
 
     pub fn serials(&self) -> impl Iterator<Item = u32> {
-        self.0.values().flat_map(|it| &it.fragments).map(|&(_, serial)| serial)
+        self.0.values().flat_map(|it| {
+            it.pages.iter().flat_map(|page| page.serials_of(page.heads)).chain(it.twins.iter().map(|twin| twin.1))
+        })
     }
 
     /// The one that dated the fragment with this head.
@@ -83,63 +99,50 @@ impl Kept {
 
     /// Gives back the room of hosts that have gone, or that had a backlog.
     pub fn sweep(&mut self) {
-        self.0.retain(|_, OfHost { fragments, .. }| {
-            fragments.shrink_to(4 * fragments.len());
-            !fragments.is_empty()
+        self.0.retain(|_, OfHost { pages, .. }| {
+            pages.shrink_to(4 * pages.len());
+            !pages.is_empty()
         });
     }
 }
 
-impl OfHost {
-    fn take(&mut self, sealed: &OrdinalSet, serials: &mut Vec<u32>) {
-        let (kept, mut counts) = (&mut self.fragments, [0, serials.len()]);
-        serials.resize(serials.len() + kept.len(), 0);
-        // Which are sealed cannot be predicted, so each is written to both lists, and one of them grows.
-        for index in 0..kept.len() {
-            let (ordinal, serial) = kept[index];
-            let is_sealed = sealed.contains(ordinal);
-            (kept[counts[0]], serials[counts[1]]) = ((ordinal, serial), serial);
-            counts = [counts[0] + usize::from(!is_sealed), counts[1] + usize::from(is_sealed)];
-        }
-        kept.truncate(counts[0]);
-        serials.truncate(counts[1]);
-        if kept.is_empty() {
-            self.clocks.clear();
-        }
+impl Page {
+    #[inline(always)]
+    fn serials_of(&self, mut heads: u64) -> impl Iterator<Item = u32> {
+        std::iter::from_fn(move || {
+            let bit = std::num::NonZeroU64::new(heads)?.trailing_zeros();
+            heads &= heads - 1;
+            Some(self.serials[bit as usize])
+        })
     }
 }
 
-/// Ordinals lie close together, but for those of a few long requests.
-#[derive(Default)]
-struct OrdinalSet {
-    first: u64,
-    /// A bit for each from `first` on.
-    near: Vec<u64>,
-    far: Vec<u64>,
-}
-
-impl OrdinalSet {
-    /// It can then be asked about the ordinals of these fragments.
-    fn fill(&mut self, kept: &[(u64, u32)], ordinals: impl Iterator<Item = u64>) {
-        let (OrdinalSet { first, near, far }, reach) = (self, ORDINALS_PER_KEPT * kept.len() as u64);
-        *first = kept.iter().map(|it| it.0).max().unwrap_or(0).saturating_sub(reach);
-        near.clear();
-        near.resize(reach as usize / 64 + 1, 0);
-        far.clear();
-        for ordinal in ordinals {
-            match ordinal.checked_sub(*first).and_then(|at| Some((near.get_mut((at / 64) as usize)?, at % 64))) {
-                Some((word, bit)) => *word |= 1 << bit,
-                None => far.push(ordinal),
+impl OfHost {
+    /// `taken` is room for a word for each page.
+    fn take<'a>(&mut self, sealed: impl Iterator<Item = &'a [u64]>, taken: &mut Vec<u64>, serials: &mut Vec<u32>) {
+        let OfHost { pages, twins, clocks } = self;
+        let find = |number| pages.binary_search_by_key(&number, |page| page.number).ok();
+        taken.clear();
+        taken.resize(pages.len(), 0);
+        for run in
+            sealed.flat_map(|ordinals| ordinals.chunk_by(|one, next| one / PAGE_ORDINALS == next / PAGE_ORDINALS))
+        {
+            if let Some(place) = find(run[0] / PAGE_ORDINALS) {
+                warm(&*pages[place].serials);
+                taken[place] |= run.iter().fold(0, |bits, ordinal| bits | 1 << (ordinal % PAGE_ORDINALS));
             }
         }
-        far.sort_unstable();
-    }
-
-    #[inline]
-    fn contains(&self, ordinal: u64) -> bool {
-        match ordinal.checked_sub(self.first) {
-            Some(at) => self.near[(at / 64) as usize] >> (at % 64) & 1 == 1,
-            None => self.far.binary_search(&ordinal).is_ok(),
+        let is_taken = |ordinal: u64| {
+            find(ordinal / PAGE_ORDINALS).is_some_and(|place| taken[place] >> (ordinal % PAGE_ORDINALS) & 1 == 1)
+        };
+        serials.extend(twins.extract_if(.., |twin| is_taken(twin.0)).map(|twin| twin.1));
+        for (page, &bits) in pages.iter_mut().zip(&*taken) {
+            serials.extend(page.serials_of(page.heads & bits));
+            page.heads &= !bits;
+        }
+        pages.retain(|page| page.heads != 0);
+        if pages.is_empty() {
+            clocks.clear();
         }
     }
 }

@@ -41,7 +41,7 @@ impl Gatherer {
 
     fn repair_fragment(&mut self, home: Home, since_view: u64, glossary: &Glossary, post: &mut Post) {
         let Some(Held { label, answers, spans }) = self.shelf.get(home) else { return };
-        let spans = read_spans(spans, glossary).expect("it was written here");
+        let spans = read_spans(spans, glossary);
         let (mut again, mut has_changed) = (Vec::new(), false);
         for (number, span) in (u32::from(!label.marks.contains(Marks::HAS_REQUEST))..).zip(&spans) {
             let (partner_is_lost, has_no_partner) = match number.checked_sub(1) {
@@ -93,7 +93,7 @@ impl Gatherer {
         let numbers = u32::from(!label.marks.contains(Marks::HAS_REQUEST))..=answers.len() as u32;
         let was_resent = |number: &u32| self.repairs.resent.contains_key(&(home.serial, *number));
         if numbers.clone().any(|number| was_resent(&number)) {
-            let spans = read_spans(spans, glossary).expect("it was written here");
+            let spans = read_spans(spans, glossary);
             post.stubs(numbers.zip(&spans).filter(|(number, _)| was_resent(number)).map(|it| it.1), Standing::Sealed);
         }
     }
@@ -136,8 +136,8 @@ impl Gatherer {
         mail.verdicts.retain(|verdict| !was_resent(verdict.to));
         let is_lost = |home: Home| post.is_lost(home.place);
         let void: Vec<_> = mail.verdicts.extract_if(.., |it| it.beyond.partner().is_some_and(is_lost)).collect();
-        let callees = |piece| partners_in(piece).expect("its message's checksum was right");
-        let broken = mail.deliveries.iter().filter(|(_, delivery)| callees(delivery.piece).into_iter().any(is_lost));
+        let broken =
+            mail.deliveries.iter().filter(|(_, delivery)| partners_in(delivery.piece).into_iter().any(is_lost));
         for slot in Vec::from_iter(broken.map(|&(slot, _)| slot)) {
             self.abandon(slot, post);
         }
@@ -147,7 +147,7 @@ impl Gatherer {
                 spot.span.checked_sub(1).map_or(label.is_unclaimed(), |call| !answers[call as usize].has_come());
             if waits {
                 let index = spot.span as usize - usize::from(!label.marks.contains(Marks::HAS_REQUEST));
-                let spans = read_spans(spans, glossary).expect("it was written here");
+                let spans = read_spans(spans, glossary);
                 self.send_again(spot, &spans[index], self.standing(spot, &spans[0]), post);
             }
         }

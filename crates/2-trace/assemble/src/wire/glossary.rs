@@ -2,20 +2,17 @@
 
 use std::hash::Hash;
 
-use reqpath_records::{DecodeError, Exchange, Facts, Form, Instance, Kind, Labels, Name, Seat, Seats, Span};
+use reqpath_records::{Exchange, Facts, Form, Instance, Kind, Labels, Name, Seat, Seats, Span};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
-use super::Result;
 use super::span::{Base, ports};
 use crate::dense_map::{DenseMap, Key};
 use crate::mail::{seat_at, shard_at};
 use crate::roles::Roles;
 use crate::side::Pairing;
 use crate::warm::{Depth, warm_interned};
-
-const UNDEFINED: DecodeError = DecodeError::Malformed("a span uses a number that was not defined");
 
 /// The values of a site's first span, which its others mostly share.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -65,23 +62,27 @@ type Use = (Name, Kind, Name);
 type SiteKey = (Instance, Kind, Option<Labels>);
 
 impl Key for Use {
+    #[inline(always)]
     fn identity(self) -> impl Hash {
         (self.0.as_ptr(), self.1, self.2.as_ptr())
     }
 }
 
 impl Key for SiteKey {
+    #[inline(always)]
     fn identity(self) -> impl Hash {
         (self.0.as_ptr(), self.1, self.2.map(|labels| labels.name().as_ptr()))
     }
 }
 
 impl Key for Form {
+    #[inline(always)]
     fn identity(self) -> impl Hash {
         self
     }
 }
 
+#[inline(always)]
 fn use_of(span: &Span) -> Use {
     (span.instance.service(), span.kind, span.method)
 }
@@ -121,19 +122,19 @@ impl Glossary {
         }
     }
 
-    #[inline]
-    pub(super) fn site(&self, number: u64) -> Result<&(Name, Site)> {
-        self.sites.get(number as usize).ok_or(UNDEFINED)
+    #[inline(always)]
+    pub(super) fn site(&self, number: u64) -> &(Name, Site) {
+        &self.sites[number as usize]
     }
 
-    #[inline]
-    pub(super) fn form(&self, number: u64) -> Result<&Form> {
-        self.forms.get(number as usize).ok_or(UNDEFINED)
+    #[inline(always)]
+    pub(super) fn form(&self, number: u64) -> &Form {
+        &self.forms[number as usize]
     }
 
-    #[inline]
-    pub(super) fn method(&self, number: u64) -> Result<Name> {
-        self.methods.get(number as usize).copied().ok_or(UNDEFINED)
+    #[inline(always)]
+    pub(super) fn method(&self, number: u64) -> &Name {
+        &self.methods[number as usize]
     }
 }
 
@@ -158,7 +159,7 @@ impl Glossaries {
         (0..).zip(&mut self.0).filter(|(seat, _)| !seats.contains(Seat(*seat))).for_each(|(_, lost)| lost.clear());
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn at(&self, place: u32) -> &Glossary {
         &self.0[usize::from(seat_at(place).0)][shard_at(place)]
     }
@@ -170,12 +171,20 @@ const JUST_USED: i64 = i64::MAX;
 #[derive(Default)]
 pub(crate) struct Encoder {
     sites: Numbers<SiteKey, Usual>,
-    /// With whether the name alone may say that a span is no call.
-    methods: Numbers<Use, bool>,
+    /// The latest of each kind, and its place. A linker gives each process's fragments together.
+    latest_sites: [Option<(SiteKey, usize)>; 2],
+    methods: Numbers<Use, Method>,
     forms: Numbers<Form, ()>,
     log: Log,
     /// How many entries had been made when each seat was last told.
     told: FxHashMap<Seat, u64>,
+}
+
+struct Method {
+    /// The name alone may say that a span is no call.
+    is_reserved: bool,
+    /// That of its latest span since the last sweep, with its number unless it is empty.
+    form: (Form, Option<u32>),
 }
 
 struct Numbers<K, V> {
@@ -191,13 +200,20 @@ impl<K, V> Default for Numbers<K, V> {
 }
 
 impl<K: Key, V> Numbers<K, V> {
+    /// The place holds until the next sweep.
     #[inline(always)]
-    fn get_or_define(&mut self, key: K, define: impl FnOnce(u32) -> V) -> (u32, &V) {
-        let (number, used_ns, value) = self.by_key.get_or_insert_with(key, || {
+    fn place_or_define(&mut self, key: K, define: impl FnOnce(u32) -> V) -> usize {
+        let place = self.by_key.place_or_insert_with(key, || {
             let number = self.taken.insert(()) as u32;
             (number, JUST_USED, define(number))
         });
-        *used_ns = JUST_USED;
+        self.by_key.at(place).1 = JUST_USED;
+        place
+    }
+
+    #[inline(always)]
+    fn at(&mut self, place: usize) -> (u32, &mut V) {
+        let (number, _, value) = self.by_key.at(place);
         (*number, value)
     }
 
@@ -242,40 +258,74 @@ impl Encoder {
         self.methods.by_key.warm(use_of(span), depth - 1);
     }
 
-    #[inline]
-    pub(super) fn method_of(&mut self, span: &Span) -> (u32, Pairing) {
+    /// Its place and its number.
+    #[inline(always)]
+    pub(super) fn method_of(&mut self, span: &Span) -> (usize, u32, Pairing) {
         let key = use_of(span);
-        let (number, &is_reserved) = self.methods.get_or_define(key, |number| {
-            self.log.add(Entry::Method(number, key, !span.opaque));
-            Span { opaque: true, facts: Facts::default(), ..*span }.exchange() != Exchange::Call
-        });
-        (number, if is_reserved || span.facts.exchange.is_some() { Pairing::of(span) } else { Pairing::Usual })
+        let place = self.methods.place_or_define(
+            key,
+            #[cold]
+            |number| {
+                self.log.add(Entry::Method(number, key, !span.opaque));
+                let is_reserved = Span { opaque: true, facts: Facts::default(), ..*span }.exchange() != Exchange::Call;
+                Method { is_reserved, form: Default::default() }
+            },
+        );
+        let (number, &mut Method { is_reserved, .. }) = self.methods.at(place);
+        (place, number, if is_reserved || span.facts.exchange.is_some() { Pairing::of(span) } else { Pairing::Usual })
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn site_of(&mut self, span: &Span) -> (u32, &Usual) {
+        let place = match self.latest_sites[span.kind as usize] {
+            Some(((instance, _, labels), place)) if instance == span.instance && labels == span.facts.labels => place,
+            _ => self.find_site(span),
+        };
+        let (number, usual) = self.sites.at(place);
+        (number, usual)
+    }
+
+    #[inline(never)]
+    fn find_site(&mut self, span: &Span) -> usize {
         let key @ (instance, kind, labels) = site_key_of(span);
-        self.sites.get_or_define(key, |number| {
+        let place = self.sites.place_or_define(key, |number| {
             let (address, server_port) = (span.local.octets, ports(span)[1]);
             let usual = Usual { address, server_port, status: span.status, base: Base::of(span) };
             self.log.add(Entry::Site(number, Site { instance, kind, usual, labels }));
             usual
-        })
+        });
+        self.latest_sites[kind as usize].insert((key, place)).1
     }
 
+    /// For a span of the method at that place. `None` if it is empty.
     #[inline(always)]
-    pub(super) fn form_number(&mut self, form: Form) -> u32 {
-        self.forms.get_or_define(form, |number| self.log.add(Entry::Form(number, form))).0
+    pub(super) fn form_number(&mut self, method: usize, form: Form) -> Option<u32> {
+        let Encoder { methods, forms, log, .. } = self;
+        let (_, Method { form: latest, .. }) = methods.at(method);
+        if latest.0 != form {
+            let number = |form| {
+                let place = forms.place_or_define(form, |number| log.add(Entry::Form(number, form)));
+                forms.at(place).0
+            };
+            *latest = (form, Some(form).filter(|form| !form.is_empty()).map(number));
+        }
+        latest.1
     }
 
     /// The entries that the seat has not been told yet.
     pub fn news_for(&mut self, seat: Seat) -> Vec<Entry> {
         let (told, entries) = (self.told.insert(seat, self.log.made).unwrap_or(0), &self.log.entries);
+        if told == self.log.made {
+            return Vec::new();
+        }
         entries[entries.partition_point(|it| it.0 < told)..].iter().map(|it| it.1).collect()
     }
 
     /// Frees the numbers that no sweep has found used since `stale_ns`.
     pub fn sweep(&mut self, now_ns: i64, stale_ns: i64) {
+        // Whatever is used from now on must be looked up, and so marked, again.
+        self.latest_sites = [None; 2];
+        self.methods.by_key.values_mut().for_each(|(.., method)| method.form = Default::default());
         self.sites.sweep(now_ns, stale_ns);
         self.methods.sweep(now_ns, stale_ns);
         self.forms.sweep(now_ns, stale_ns);

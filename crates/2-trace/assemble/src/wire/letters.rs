@@ -1,17 +1,17 @@
 //! One lane of mail, as a run of letters. Each opens with a number that holds its kind and one small field.
 
-use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{DecodeError, Endpoint, Kind, SEATS, SpanId};
+use reqpath_records::{Endpoint, Kind, Name, SEATS, SpanId};
 
+use super::pen::Address;
 use super::piece::read_delivery;
-use super::span::{ReadCore, read_core};
+use super::span::{ReadCore, Shared, read_endpoint};
 use super::{
-    Core, Glossary, PieceParts, Result, read_beyond, read_change, read_rare, read_serial, skip_unknown, write_beyond,
-    write_change, write_rare, write_serial,
+    Core, Eye, Glossary, Pen, PieceParts, Sheet, Text, encode_rare, read_beyond, read_rare, read_serial, write_beyond,
+    write_serial,
 };
 use crate::mail::{Beyond, CalleeNote, Claim, Home, LANES, Mail, Root, Spot, Standing, Stub, Verdict};
 use crate::side::{Pairing, Side};
-use crate::warm::{warm, warm_room};
+use crate::warm::{warm, warm_ahead};
 
 const STUB: u64 = 0;
 /// Its field says which it is. A later build's is followed by its length.
@@ -47,98 +47,120 @@ struct Latest {
 
 #[derive(Default)]
 pub(crate) struct Lane {
-    out: Writer,
+    out: Sheet,
     latest: Latest,
 }
 
+#[inline(always)]
+fn open_letter(kind: u64, field: u32, pen: &mut Pen) {
+    pen.number(u64::from(field) << KIND_BITS | kind);
+}
+
 impl Lane {
-    pub fn bytes(&self) -> &[u8] {
-        &self.out.0
+    #[inline]
+    pub fn letters(&self) -> &Sheet {
+        &self.out
     }
 
     pub fn clear(&mut self, bytes_kept: usize) {
-        self.out.0.clear();
-        self.out.0.shrink_to(bytes_kept);
+        self.out.clear(bytes_kept);
         self.latest = Latest::default();
     }
 
-    #[inline]
-    fn open_letter(&mut self, kind: u64, field: u32) {
-        warm_room(&self.out.0);
-        self.out.number(u64::from(field) << KIND_BITS | kind);
-    }
-
     /// Only a call's id is ever needed, as a cause.
-    #[inline]
-    pub fn stub(&mut self, Core { span, pairing, bytes }: Core, standing: Standing) {
-        let (kind, field) = match standing {
-            Standing::Held(spot, _) => (STUB, spot.span),
-            Standing::Open => (OTHER, OPEN_STUB),
-            Standing::Sealed => (OTHER, SEALED_STUB),
-        };
-        if span.facts.real_peer.is_some() || pairing != Pairing::Usual {
-            self.open_letter(OTHER, FACTS);
-            self.out.flags([pairing == Pairing::Connect, pairing == Pairing::OneSided, span.facts.real_peer.is_some()]);
-            span.facts.real_peer.into_iter().for_each(|peer| self.out.endpoint(peer));
-        }
-        self.open_letter(kind, field);
+    #[inline(always)]
+    pub fn stub(&mut self, Core { span, pairing, text, length }: Core, standing: Standing) {
         let Lane { out, latest } = self;
-        out.0.extend_from_slice(bytes);
-        write_change(span.start_ns / START_UNIT_NS, &mut latest.start, out);
-        if span.kind == Kind::Client {
-            write_change(span.id.0 as i64, &mut latest.call_id, out);
-        }
-        if let Standing::Held(spot, fragment_end_ns) = standing {
-            write_change(spot.home.serial.into(), &mut latest.serial, out);
-            write_change(fragment_end_ns >> FRAGMENT_END_SHIFT, &mut latest.fragment_end, out);
-        }
+        warm_ahead(out.end());
+        out.write(
+            #[inline(always)]
+            |pen| {
+                if span.facts.real_peer.is_some() || pairing != Pairing::Usual {
+                    open_letter(OTHER, FACTS, pen);
+                    pen.flags([
+                        pairing == Pairing::Connect,
+                        pairing == Pairing::OneSided,
+                        span.facts.real_peer.is_some(),
+                    ]);
+                    if let Some(Endpoint { octets, port }) = span.facts.real_peer {
+                        pen.address(octets);
+                        pen.put(port.to_le_bytes(), 2);
+                    }
+                }
+                match standing {
+                    Standing::Held(spot, _) => open_letter(STUB, spot.span, pen),
+                    Standing::Open => open_letter(OTHER, OPEN_STUB, pen),
+                    Standing::Sealed => open_letter(OTHER, SEALED_STUB, pen),
+                }
+                pen.copy(text, length);
+                pen.change(span.start_ns / START_UNIT_NS, &mut latest.start);
+                if span.kind == Kind::Client {
+                    pen.change(span.id.0 as i64, &mut latest.call_id);
+                }
+                if let Standing::Held(spot, fragment_end_ns) = standing {
+                    pen.change(spot.home.serial.into(), &mut latest.serial);
+                    pen.change(fragment_end_ns >> FRAGMENT_END_SHIFT, &mut latest.fragment_end);
+                }
+            },
+        );
     }
 
-    #[inline]
-    pub fn verdict(&mut self, verdict: &Verdict) {
-        let has_notes = verdict.gap.is_some() || verdict.cause.is_some();
-        let plain_kind = if verdict.is_twin { VERDICT_OF_TWIN } else { VERDICT };
-        self.open_letter(if has_notes { VERDICT_WITH_NOTES } else { plain_kind }, verdict.to.span);
-        write_serial(verdict.to.home, &mut self.out);
-        match verdict.to.span {
-            0 => self.out.number(verdict.beyond.pack()[0].into()),
-            _ => write_beyond(verdict.beyond, &mut self.out),
-        }
+    #[inline(always)]
+    pub fn verdict(&mut self, Verdict { to, beyond, is_twin, gap, cause }: Verdict) {
+        let has_notes = gap.is_some() || cause.is_some();
+        let plain_kind = if is_twin { VERDICT_OF_TWIN } else { VERDICT };
+        warm_ahead(self.out.end());
+        self.out.write(
+            #[inline(always)]
+            |pen| {
+                open_letter(if has_notes { VERDICT_WITH_NOTES } else { plain_kind }, to.span, pen);
+                write_serial(to.home, pen);
+                match to.span {
+                    0 => pen.number(beyond.pack()[0].into()),
+                    _ => write_beyond(beyond.pack(), pen),
+                }
+            },
+        );
         if has_notes {
-            write_rare(&(verdict.gap, verdict.cause), &mut self.out);
+            self.out.extend(&encode_rare(&(gap, cause)));
         }
     }
 
     #[cold]
     pub fn callee(&mut self, note: CalleeNote) {
-        let mut body = Writer::default();
-        write_rare(&note, &mut body);
-        self.open_letter(OTHER, CALLEE);
-        self.out.number(body.0.len() as u64);
-        self.out.0.append(&mut body.0);
+        let body = encode_rare(&note);
+        self.out.write(|pen| (open_letter(OTHER, CALLEE, pen), pen.number(body.len() as u64)));
+        self.out.extend(&body);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn claim(&mut self, Claim { fragment, caller, round, root, is_twin }: Claim) {
-        self.open_letter(if is_twin { CLAIM_OF_TWIN } else { CLAIM }, root.slot);
-        self.out.number(u64::from(round) << PLACE_BITS | u64::from(root.place));
-        write_serial(fragment, &mut self.out);
-        write_change(caller.serial.into(), &mut self.latest.caller_serial, &mut self.out);
+        warm_ahead(self.out.end());
+        self.out.write(
+            #[inline(always)]
+            |pen| {
+                open_letter(if is_twin { CLAIM_OF_TWIN } else { CLAIM }, root.slot, pen);
+                pen.number(u64::from(round) << PLACE_BITS | u64::from(root.place));
+                write_serial(fragment, pen);
+                pen.change(caller.serial.into(), &mut self.latest.caller_serial);
+            },
+        );
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn delivery(&mut self, slot: u32, piece: &PieceParts) {
-        self.open_letter(DELIVERY, slot);
+        warm_ahead(self.out.end());
+        self.out.write(|pen| open_letter(DELIVERY, slot, pen));
         piece.write(&mut self.out);
     }
 }
 
 /// One lane of one shard's letters, as it is read.
 pub(crate) struct Parcel<'a> {
-    input: Reader<'a>,
+    text: Text<'a>,
+    /// How many of the text's bytes follow the letters.
+    room: usize,
     latest: Latest,
-    /// For the next stub.
-    facts: JoinFacts,
     /// The sender's place and glossary.
     from: u32,
     glossary: &'a Glossary,
@@ -146,97 +168,122 @@ pub(crate) struct Parcel<'a> {
     pub view: u64,
 }
 
+#[inline(always)]
+fn read_opening(eye: &mut Eye) -> (u64, u32) {
+    let opening = eye.number();
+    (opening & ((1 << KIND_BITS) - 1), (opening >> KIND_BITS) as u32)
+}
+
 impl<'a> Parcel<'a> {
-    pub fn new(letters: &'a [u8], from: u32, glossary: &'a Glossary, view: u64) -> Self {
-        Parcel { input: Reader(letters), latest: Latest::default(), facts: JoinFacts::default(), from, glossary, view }
+    /// The letters are the text's first `length` bytes.
+    pub fn new((text, length): (Text<'a>, usize), from: u32, glossary: &'a Glossary, view: u64) -> Self {
+        Parcel { text, room: text.0.len() - length, latest: Latest::default(), from, glossary, view }
     }
 
     pub fn unread_bytes(&self) -> usize {
-        self.input.0.len()
+        self.text.0.len() - self.room
     }
 
     /// Reads until the parcel is empty or the mail is full. `to` is the reader's place.
-    pub fn read(&mut self, to: u32, mail: &mut Mail<'a>) -> Result<()> {
-        let input = &mut Reader(self.input.0);
-        while !input.0.is_empty() && !mail.is_full() {
-            let opening = input.number()?;
-            let (kind, field) = (opening & ((1 << KIND_BITS) - 1), (opening >> KIND_BITS) as u32);
+    pub fn read(&mut self, to: u32, mail: &mut Mail<'a>) {
+        let (mut text, from) = (self.text, self.from);
+        while text.0.len() > self.room && !mail.is_full() {
+            warm_ahead(text.0.as_ptr());
+            mail.letters += 1;
+            let (kind, field) = text.read(read_opening);
             match kind {
-                OTHER if field == CALLEE => {
-                    let length = input.narrow()?;
-                    mail.callees.push(read_rare(&mut Reader(input.take(length)?))?);
-                }
-                OTHER if field > FACTS => skip_unknown(input)?,
-                OTHER if field == FACTS => self.facts = JoinFacts::read(input)?,
-                OTHER if field == SEALED_STUB => mail.sealed_calls.push(self.read_stub(input, None)?.unpack()),
-                STUB | OTHER => mail.raw_stubs.push(self.read_stub(input, (kind == STUB).then_some(field))?),
+                STUB => mail.raw_stubs.push(self.read_stub(&mut text, Some(field))),
                 VERDICT | VERDICT_OF_TWIN | VERDICT_WITH_NOTES => {
-                    let to = Spot { home: read_serial(to, input)?, span: field };
-                    let beyond = if field == 0 { Beyond::unpack([input.narrow()?, 0]) } else { read_beyond(input)? };
-                    let (gap, cause) = if kind == VERDICT_WITH_NOTES { read_rare(input)? } else { (None, None) };
-                    mail.verdicts.push(Verdict { to, beyond, is_twin: kind == VERDICT_OF_TWIN, gap, cause });
+                    let (to, beyond) = text.read(
+                        #[inline(always)]
+                        |eye| {
+                            let to = Spot { home: read_serial(to, eye), span: field };
+                            (to, if field == 0 { Beyond::unpack([eye.number() as u32, 0]) } else { read_beyond(eye) })
+                        },
+                    );
+                    let is_twin = kind == VERDICT_OF_TWIN;
+                    let verdict = mail.verdicts.push_mut(Verdict { to, beyond, is_twin, gap: None, cause: None });
+                    if kind == VERDICT_WITH_NOTES {
+                        (verdict.gap, verdict.cause) = read_rare(&mut text);
+                    }
                 }
-                CLAIM | CLAIM_OF_TWIN => {
-                    let (round, place) =
-                        input.narrow().map(|it: u32| ((it >> PLACE_BITS) as u8, it % (1 << PLACE_BITS)))?;
-                    let root = Root { place, slot: field };
-                    let fragment = read_serial(to, input)?;
-                    let caller =
-                        Home { place: self.from, serial: read_change(&mut self.latest.caller_serial, input)? as u32 };
-                    mail.claims.push(Claim { fragment, caller, round, root, is_twin: kind == CLAIM_OF_TWIN });
-                }
-                DELIVERY => mail.deliveries.push((field, read_delivery(self.from, input)?)),
-                _ => return Err(DecodeError::Malformed("a letter is of an unknown kind")),
+                CLAIM | CLAIM_OF_TWIN => mail.claims.push(text.read(
+                    #[inline(always)]
+                    |eye| {
+                        let (round_and_place, fragment) = (eye.number() as u32, read_serial(to, eye));
+                        let root = Root { place: round_and_place % (1 << PLACE_BITS), slot: field };
+                        let caller = Home { place: from, serial: eye.change(&mut self.latest.caller_serial) as u32 };
+                        let round = (round_and_place >> PLACE_BITS) as u8;
+                        Claim { fragment, caller, round, root, is_twin: kind == CLAIM_OF_TWIN }
+                    },
+                )),
+                DELIVERY => mail.deliveries.push((field, read_delivery(from, &mut text))),
+                _ => text = self.read_other(text, field, mail),
             }
         }
-        self.input.0 = input.0;
-        Ok(())
+        self.text = text;
+    }
+
+    /// The text is passed on by value, so that the caller can keep it in registers.
+    #[inline(never)]
+    fn read_other(&mut self, mut text: Text<'a>, mut field: u32, mail: &mut Mail<'a>) -> Text<'a> {
+        if field > FACTS {
+            let length = text.read(Eye::number) as usize;
+            let mut body = Text(text.take(length));
+            mail.callees.extend((field == CALLEE).then(|| read_rare::<CalleeNote>(&mut body)));
+            return text;
+        }
+        let (mut kind, mut pairing, mut real_peer) = (OTHER, Pairing::Usual, None);
+        if field == FACTS {
+            (kind, field) = text.read(|eye| {
+                let [is_connect, is_one_sided, has_real_peer] = eye.flags();
+                pairing = if is_one_sided {
+                    Pairing::OneSided
+                } else if is_connect {
+                    Pairing::Connect
+                } else {
+                    pairing
+                };
+                real_peer = has_real_peer.then(|| read_endpoint(eye));
+                read_opening(eye)
+            });
+        }
+        let stub = RawStub { pairing, real_peer, ..self.read_stub(&mut text, (kind == STUB).then_some(field)) };
+        match (kind, field) {
+            (OTHER, SEALED_STUB) => mail.sealed_calls.push(stub.unpack()),
+            _ => mail.raw_stubs.push(stub),
+        }
+        text
     }
 
     #[inline(always)]
-    fn read_stub(&mut self, input: &mut Reader, held_as: Option<u32>) -> Result<RawStub<'a>> {
-        let core = read_core(input, self.glossary, None)?;
-        warm(core.site);
-        let (start_ns, id) = self.latest.read_start_and_id(input, core.is_call())?;
-        let (spot, fragment_end_ns) = match held_as {
-            Some(number) => self.latest.read_standing(input, self.from, number).map(|(spot, ns)| (Some(spot), ns))?,
-            None => (None, 0),
-        };
-        Ok(RawStub { core, facts: std::mem::take(&mut self.facts), start_ns, id, spot, fragment_end_ns })
+    fn read_stub(&mut self, text: &mut Text<'a>, held_as: Option<u32>) -> RawStub<'a> {
+        let Parcel { latest, from, glossary, .. } = self;
+        text.read(
+            #[inline(always)]
+            |eye| {
+                let (method, core) = (glossary.method(eye.number()), ReadCore::read(Shared::read(eye), eye, glossary));
+                _ = (warm(method), warm(core.site));
+                let start_ns = eye.change(&mut latest.start).wrapping_mul(START_UNIT_NS);
+                let id = SpanId(if core.is_call() { eye.change(&mut latest.call_id) as u64 } else { 0 });
+                let (mut spot, mut fragment_end_ns) = (None, 0);
+                if let Some(span) = held_as {
+                    spot =
+                        Some(Spot { home: Home { place: *from, serial: eye.change(&mut latest.serial) as u32 }, span });
+                    fragment_end_ns = eye.change(&mut latest.fragment_end) << FRAGMENT_END_SHIFT;
+                }
+                RawStub { core, method, pairing: Pairing::Usual, real_peer: None, start_ns, id, spot, fragment_end_ns }
+            },
+        )
     }
 }
 
-/// Those facts of a span that bear on its join.
-#[derive(Clone, Copy, Default)]
-struct JoinFacts {
-    pairing: Pairing,
-    real_peer: Option<Endpoint>,
-}
-
-impl JoinFacts {
-    #[inline(always)]
-    fn read(input: &mut Reader) -> Result<Self> {
-        let [is_connect, is_one_sided, has_real_peer] = input.flags()?;
-        let pairing = if is_one_sided {
-            Pairing::OneSided
-        } else if is_connect {
-            Pairing::Connect
-        } else {
-            Pairing::Usual
-        };
-        let real_peer = if has_real_peer {
-            Some(Endpoint { octets: input.address()?, port: input.fixed(2)? as u16 })
-        } else {
-            None
-        };
-        Ok(JoinFacts { pairing, real_peer })
-    }
-}
-
-/// A stub that has been read, without a look at its site.
+/// A stub that has been read, without a look at its site or its method.
 pub(crate) struct RawStub<'a> {
     core: ReadCore<'a>,
-    facts: JoinFacts,
+    method: &'a Name,
+    pairing: Pairing,
+    real_peer: Option<Address<'a>>,
     start_ns: i64,
     id: SpanId,
     spot: Option<Spot>,
@@ -246,26 +293,13 @@ pub(crate) struct RawStub<'a> {
 impl RawStub<'_> {
     #[inline(always)]
     pub fn seq(&self) -> u32 {
-        self.core.seq()
+        self.core.shared.seq
     }
 
     #[inline(always)]
     pub fn unpack(&self) -> Stub {
-        let &RawStub { facts: JoinFacts { pairing, real_peer }, start_ns, id, spot, fragment_end_ns, .. } = self;
-        Stub { span: Side { id, pairing, real_peer, ..self.core.side(start_ns) }, spot, fragment_end_ns }
-    }
-}
-
-impl Latest {
-    #[inline(always)]
-    fn read_start_and_id(&mut self, input: &mut Reader, is_call: bool) -> Result<(i64, SpanId)> {
-        let start_ns = read_change(&mut self.start, input)?.wrapping_mul(START_UNIT_NS);
-        Ok((start_ns, SpanId(if is_call { read_change(&mut self.call_id, input)? as u64 } else { 0 })))
-    }
-
-    #[inline(always)]
-    fn read_standing(&mut self, input: &mut Reader, place: u32, span: u32) -> Result<(Spot, i64)> {
-        let home = Home { place, serial: read_change(&mut self.serial, input)? as u32 };
-        Ok((Spot { home, span }, read_change(&mut self.fragment_end, input)? << FRAGMENT_END_SHIFT))
+        let &RawStub { method, pairing, real_peer, start_ns, id, spot, fragment_end_ns, .. } = self;
+        let real_peer = real_peer.map(|it| Endpoint { octets: it.octets(), port: it.port() });
+        Stub { span: Side { id, pairing, real_peer, ..self.core.side(*method, start_ns) }, spot, fragment_end_ns }
     }
 }

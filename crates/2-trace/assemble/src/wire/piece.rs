@@ -1,11 +1,10 @@
 //! A fragment on its way to its root. Its spans are copied as they were encoded at its home.
 
-use reqpath_records::wire::{Reader, Writer};
-use reqpath_records::{DoubtCause, Name, PlacedSpan, Reason, Span};
+use reqpath_records::{DoubtCause, Name, PlacedSpan, Reason};
 
 use super::glossary::Site;
-use super::span::{Base, peek_site, read_core, read_details};
-use super::{Glossary, Result, read_beyond, read_rare, read_serial, write_beyond, write_rare, write_serial};
+use super::span::{Base, ReadCore, Shared, peek_site, read_details};
+use super::{Eye, Glossary, Sheet, Text, encode_rare, read_beyond, read_rare, read_serial, write_beyond, write_serial};
 use crate::mail::{Beyond, Delivery, Home};
 use crate::shelf::{Answer, Marks};
 use crate::warm::warm_from;
@@ -31,19 +30,20 @@ impl PieceParts<'_> {
     }
 
     /// Without its home's place, which the recipient knows.
-    #[inline]
-    pub fn write(&self, out: &mut Writer) {
-        write_serial(self.home, out);
+    #[inline(always)]
+    pub fn write(&self, out: &mut Sheet) {
         let flags = u64::from(self.marks.contains(Marks::HAS_REQUEST)) * HAS_REQUEST
             + u64::from(!self.gaps.is_empty()) * HAS_GAPS
             + u64::from(self.marks.contains(Marks::TWIN)) * IS_TWIN;
-        out.number((self.answers.len() as u64) << FLAG_BITS | flags);
+        out.write(|pen| (write_serial(self.home, pen), pen.number((self.answers.len() as u64) << FLAG_BITS | flags)));
         if !self.gaps.is_empty() {
-            write_rare(self.gaps, out);
+            out.extend(&encode_rare(self.gaps));
         }
-        out.number(self.spans.len() as u64);
-        out.0.extend_from_slice(self.spans);
-        self.answers.iter().for_each(|answer| write_beyond(Beyond::unpack(answer.beyond), out));
+        out.write(|pen| pen.number(self.spans.len() as u64));
+        out.extend(self.spans);
+        for answer in self.answers {
+            out.write(|pen| write_beyond(answer.beyond, pen));
+        }
     }
 }
 
@@ -52,40 +52,40 @@ struct Outline<'a> {
     flags: u64,
     calls: usize,
     gaps: Vec<Reason>,
-    /// The input from the first span on.
-    spans: &'a [u8],
+    /// From the first span on.
+    spans: Text<'a>,
 }
 
 impl<'a> Outline<'a> {
     #[inline(always)]
-    fn read(input: &mut Reader<'a>) -> Result<Self> {
-        let flags = input.number()?;
-        let gaps = if flags & HAS_GAPS != 0 { read_rare(input)? } else { Vec::new() };
-        let (length, spans) = (input.narrow()?, input.0);
-        input.take(length)?;
-        Ok(Outline { flags, calls: (flags >> FLAG_BITS) as usize, gaps, spans })
+    fn read(text: &mut Text<'a>) -> Self {
+        let flags = text.read(Eye::number);
+        let gaps = if flags & HAS_GAPS != 0 { read_rare(text) } else { Vec::new() };
+        let (length, spans) = (text.read(Eye::number), *text);
+        text.take(length as usize);
+        Outline { flags, calls: (flags >> FLAG_BITS) as usize, gaps, spans }
     }
 }
 
 /// `from` is the place of the piece's home.
 #[inline(always)]
-pub(crate) fn read_delivery<'a>(from: u32, input: &mut Reader<'a>) -> Result<Delivery<'a>> {
-    let home = read_serial(from, input)?;
-    let all = input.0;
-    let Outline { flags, calls, .. } = Outline::read(input)?;
+pub(crate) fn read_delivery<'a>(from: u32, text: &mut Text<'a>) -> Delivery<'a> {
+    let home = text.read(|eye| read_serial(from, eye));
+    let all = text.0;
+    let Outline { flags, calls, .. } = Outline::read(text);
     let mut balance = home.fingerprint().wrapping_neg();
     for _ in 0..calls {
-        balance = balance.wrapping_add(read_beyond(input)?.partner().map_or(0, Home::fingerprint));
+        balance = balance.wrapping_add(text.read(read_beyond).partner().map_or(0, Home::fingerprint));
     }
-    let (span_count, piece) = (usize::from(flags & HAS_REQUEST != 0) + calls, &all[..all.len() - input.0.len()]);
-    Ok(Delivery { home, balance, span_count, piece })
+    let (span_count, piece) = (usize::from(flags & HAS_REQUEST != 0) + calls, &all[..all.len() - text.0.len()]);
+    Delivery { home, balance, span_count, piece }
 }
 
 /// Where the callees are that a delivered piece has claimed.
-pub(crate) fn partners_in(piece: &[u8]) -> Result<Vec<Home>> {
-    let input = &mut Reader(piece);
-    let beyonds = (0..Outline::read(input)?.calls).map(|_| read_beyond(input));
-    beyonds.filter_map(|beyond| beyond.map(Beyond::partner).transpose()).collect()
+pub(crate) fn partners_in(piece: &[u8]) -> Vec<Home> {
+    let padded = Text::pad(piece);
+    let text = &mut Text(&padded);
+    (0..Outline::read(text).calls).filter_map(|_| text.read(read_beyond).partner()).collect()
 }
 
 /// A delivered piece, which gives up its spans one at a time: the head, then its calls.
@@ -94,11 +94,10 @@ pub(crate) struct Piece<'a> {
     /// Why the span that was read last is in doubt, if it is the head.
     pub doubt: DoubtCause,
     /// Those that describe the next span.
-    flags: u64,
-    unread_spans: usize,
-    /// Runs on past the piece, since the last few bytes of a slice are slow to read.
-    spans: Reader<'a>,
-    beyonds: Reader<'a>,
+    flags: u8,
+    unread_spans: u32,
+    spans: Text<'a>,
+    beyonds: Text<'a>,
     glossary: &'a Glossary,
     previous: Option<Base>,
     head_site: Option<&'a (Name, Site)>,
@@ -106,20 +105,20 @@ pub(crate) struct Piece<'a> {
 
 impl<'a> Piece<'a> {
     #[inline(always)]
-    pub fn open(bytes: &'a [u8], glossary: &'a Glossary) -> Result<Self> {
-        let mut input = Reader(bytes);
-        let Outline { flags, calls, gaps, spans } = Outline::read(&mut input)?;
-        let unread_spans = usize::from(flags & HAS_REQUEST != 0) + calls;
-        let head_site =
-            (unread_spans > 0).then(|| peek_site(Reader(spans), glossary, flags & IS_TWIN != 0)).transpose()?;
-        // The site of its calls was mostly numbered next.
-        head_site.into_iter().for_each(|site| warm_from(site, 2 * size_of_val(site)));
-        let spans = Reader(spans);
-        let doubt = DoubtCause::Timing;
-        Ok(Piece { gaps, doubt, flags, unread_spans, spans, beyonds: input, glossary, previous: None, head_site })
+    pub fn open(mut text: Text<'a>, glossary: &'a Glossary) -> Self {
+        let Outline { flags, calls, gaps, spans } = Outline::read(&mut text);
+        let unread_spans = u32::from(flags & HAS_REQUEST != 0) + calls as u32;
+        let head_site = if unread_spans > 0 { Some(peek_site(spans, glossary, flags & IS_TWIN != 0)) } else { None };
+        if let Some(site) = head_site {
+            // The site of its calls was mostly numbered next.
+            warm_from(site, 2 * size_of_val(site));
+        }
+        let (doubt, flags) = (DoubtCause::Timing, flags as u8);
+        Piece { gaps, doubt, flags, unread_spans, spans, beyonds: text, glossary, previous: None, head_site }
     }
 
     /// The answer to a claim that came too late is empty from the start.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.unread_spans == 0
     }
@@ -132,34 +131,45 @@ impl<'a> Piece<'a> {
 
     /// One with no spans.
     pub fn emptied(&self) -> Self {
-        Piece { gaps: Vec::new(), unread_spans: 0, spans: Reader(&[]), beyonds: Reader(&[]), ..*self }
+        Piece { gaps: Vec::new(), unread_spans: 0, ..*self }
     }
 
     /// Appends the next span with no times, and returns what lies beyond it. A twin's `parent` is its caller.
-    pub fn read_into(&mut self, trace: &mut Vec<PlacedSpan>, parent: Option<usize>) -> Result<Beyond> {
-        let (flags, mut input) = (std::mem::take(&mut self.flags), Reader(self.spans.0));
-        let twin: Option<&Span> = parent.filter(|_| flags & IS_TWIN != 0).map(|caller| &trace[caller].span);
-        let core = read_core(&mut input, self.glossary, twin)?;
-        let beyond = if flags & HAS_REQUEST != 0 { Beyond::Nothing } else { read_beyond(&mut self.beyonds)? };
-        let (parent, unobserved_beyond) = (parent.map(|parent| parent as u32), beyond == Beyond::Unobserved);
+    pub fn read_into(&mut self, trace: &mut Vec<PlacedSpan>, parent: Option<usize>) -> Beyond {
+        let (flags, mut text, glossary) = (u64::from(std::mem::take(&mut self.flags)), self.spans, self.glossary);
+        let caller = parent.filter(|_| flags & IS_TWIN != 0);
+        let (method, core) = text.read(
+            #[inline(always)]
+            |eye| {
+                let (method, shared) = match caller {
+                    Some(caller) => (trace[caller].span.method, Shared::of_twin(&trace[caller].span)),
+                    None => (*glossary.method(eye.number()), Shared::read(eye)),
+                };
+                (method, ReadCore::read(shared, eye, glossary))
+            },
+        );
+        let beyond = if flags & HAS_REQUEST != 0 { Beyond::Nothing } else { self.beyonds.read(read_beyond) };
+        let (parent, unobserved_beyond) = (parent.map(|parent| parent as u32), matches!(beyond, Beyond::Unobserved));
         // Unlike `push`, this makes room first, so the span is built where it stays.
-        trace.extend(std::iter::once_with(|| PlacedSpan {
-            span: core.span(),
-            parent,
-            start_ns: 0,
-            end_ns: None,
-            inference: None,
-            unobserved_beyond,
-            callee: None,
-        }));
-        let placed = trace.last_mut().expect("it was just added");
-        (placed.inference, self.doubt) = read_details(
-            &mut input,
-            self.glossary,
-            self.previous.get_or_insert(core.site.usual.base),
-            &mut placed.span,
-        )?;
-        (self.spans, self.unread_spans) = (input, self.unread_spans - 1);
-        Ok(beyond)
+        trace.extend(std::iter::once_with(
+            #[inline(always)]
+            || PlacedSpan {
+                span: core.span(method),
+                parent,
+                start_ns: 0,
+                end_ns: None,
+                inference: None,
+                unobserved_beyond,
+                callee: None,
+            },
+        ));
+        let (placed, earlier) = trace.split_last_mut().expect("it was just added");
+        if let Some(caller) = caller {
+            placed.span.peer.octets = earlier[caller].span.local.octets;
+        }
+        let previous = self.previous.get_or_insert(core.site.usual.base);
+        (placed.inference, self.doubt) = read_details(&mut text, glossary, previous, &mut placed.span);
+        (self.spans, self.unread_spans) = (text, self.unread_spans - 1);
+        beyond
     }
 }

@@ -6,7 +6,7 @@ use reqpath_records::{DoubtCause, Linked, Rating, SECOND_NS, SECTORS, Seat, Span
 
 use super::envelope::{Envelope, LETTERS, NEWS, Part};
 use super::span::{Base, read_details};
-use super::{Encoder, Glossary};
+use super::{Encoder, Eye, Glossary, Sheet};
 use crate::Assembler;
 
 const RECORDED: &[u8] = include_bytes!("format-3.bin");
@@ -100,15 +100,18 @@ fn parts_and_letters_that_a_later_build_adds_are_passed_over() {
 
 #[test]
 fn so_is_a_field_that_it_adds_to_a_span() {
-    let (span, mut out) = (call(5)[0], Writer::default());
-    Encoder::default().write_details(&span, None, None, &mut Base::default(), &mut out);
+    let (span, mut encoder, mut out) = (call(5)[0], Encoder::default(), Sheet::default());
+    let core = encoder.write_core(&span, &mut Sheet::default());
+    encoder.write_details((&span, &core), None, None, &mut Base::default(), &mut out);
     // The fifth flag, above the bit that gives their length.
-    out.0[0] |= 1 << 5;
-    out.text("a new field");
-    out.number(42);
-    let (input, mut read) = (&mut Reader(&out.0), Span { start_ns: 0, end_ns: Some(9000), req_bytes: 0, ..call(0)[0] });
-    read_details(input, &Glossary::default(), &mut Base::default(), &mut read).unwrap();
-    assert_eq!((read.id, read.end_ns, read.req_bytes, input.number()), (span.id, span.end_ns, 7, Ok(42)));
+    out.content_mut()[0] |= 1 << 5;
+    let mut more = Writer::default();
+    more.text("a new field");
+    more.number(42);
+    out.extend(&more.0);
+    let (text, mut read) = (&mut out.text(0), Span { start_ns: 0, end_ns: Some(9000), req_bytes: 0, ..call(0)[0] });
+    read_details(text, &Glossary::default(), &mut Base::default(), &mut read);
+    assert_eq!((read.id, read.end_ns, read.req_bytes, text.read(Eye::number)), (span.id, span.end_ns, 7, 42));
 }
 
 #[test]
