@@ -110,6 +110,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [The names of departed pods](freeing-names.md)
 - [Completeness by declared coverage](coverage.md)
 - [Assembly in a large fleet](cohorts.md)
+- [Rows, forms and one check for each letter](assembly-rows.md)
 
 ## The pipeline
 
