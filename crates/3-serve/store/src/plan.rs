@@ -2,7 +2,7 @@
 
 use reqpath_blobs::NewBlob;
 use reqpath_records::Name;
-use reqpath_segments::SEGMENT_BYTES;
+use reqpath_segments::{SEGMENT_BYTES, SMALL_COMMITS_MERGED_MIN};
 
 use crate::{Bounds, Run, Segment, SegmentCommand, SegmentSummary, SegmentTable};
 
@@ -203,7 +203,9 @@ fn plan_merges(segments: &[Segment], limits: &Limits, need: Need, jobs: &mut Vec
         // A run grows only while what follows it may still reach its level.
         let (thin, level) = class(&run[0]);
         let has_ended = runs.peek().map(|next| class(&next[0])).is_some_and(|next| next.0 == thin && next.1 > level);
-        if level < u8::MAX {
+        let is_large_commit = |next: &&[Segment]| next[0].level == 0 && next[0].is_large();
+        let is_stray = level == 0 && run.len() < SMALL_COMMITS_MERGED_MIN && runs.peek().is_some_and(is_large_commit);
+        if level < u8::MAX && !(is_stray && matches!(need, Need::Usual)) {
             let ready = groups(run, limits).filter(|(inputs, full)| inputs.len() > 1 && (*full || has_ended));
             jobs.extend(ready.map(|(inputs, _)| job(Action::Merge, inputs)));
         }

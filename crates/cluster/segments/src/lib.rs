@@ -22,7 +22,7 @@ pub use corrupt::Corrupt;
 pub use cursor::ExportCursor;
 pub use history::Past;
 pub use retention_clock::RetentionClock;
-pub use runs::{RUN_SEQUENCES, Run};
+pub use runs::{RUN_SEQUENCES, Run, SMALL_COMMITS_MERGED_MIN};
 pub use slow_traces::SlowTraces;
 pub use span_table::{Source, SpanClass, SpanRow, SpanTable, run};
 pub use summary::{Bounds, Coverage, SegmentSummary};

@@ -12,6 +12,8 @@ use crate::{Bounds, Coverage, Segment};
 
 /// Nine seconds of six nodes' commits.
 pub const RUN_SEQUENCES: u64 = 256;
+/// Among large commits, merging fewer small ones than this would hardly shorten the list.
+pub const SMALL_COMMITS_MERGED_MIN: usize = 8;
 /// Fewer are smaller as they are.
 const PACKED_SEGMENTS_MIN: usize = 4;
 
@@ -25,7 +27,7 @@ pub struct Run {
     pub sealed_ns: Bounds,
     /// The greatest of its segments'.
     pub thinned_at: Option<u64>,
-    /// Two neighbours are small and of one level.
+    /// Enough neighbours are small and of one level.
     pub may_merge: bool,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_sparse: bool,
@@ -56,9 +58,10 @@ impl Run {
             self.listed = Arc::new(Listed::Plain(self.segments().collect()));
         }
         let Listed::Plain(segments) = Arc::make_mut(&mut self.listed) else { unreachable!("it was just unpacked") };
-        let is_like = |last: &Segment| last.level == segment.level && !last.is_large() && !segment.is_large();
+        let is_like = |other: &&Segment| other.level == segment.level && !other.is_large() && !segment.is_large();
+        let others_needed = if segment.level == 0 { SMALL_COMMITS_MERGED_MIN - 1 } else { 1 };
+        self.may_merge |= segments.iter().rev().take_while(is_like).nth(others_needed - 1).is_some();
         self.has_sparse |= segment.is_sparse();
-        self.may_merge |= segments.last().is_some_and(is_like);
         segments.push(segment);
         (self.segment_count, self.bytes) = (self.segment_count + 1, self.bytes + segment.summary.bytes);
         self.coverage = self.coverage.union(segment.summary.coverage);

@@ -336,3 +336,17 @@ fn large_commits_are_merged_only_if_their_dictionaries_make_a_span_dear_and_half
         assert_eq!([jobs_within(2 * 256 - 1), jobs_within(2 * 256)], [jobs, 0]);
     }
 }
+
+#[test]
+fn a_few_small_commits_among_large_ones_are_left_alone() {
+    for (small, jobs) in [(7, 0), (8, 16)] {
+        let mut table = SegmentTable::default();
+        for number in 0..256 {
+            let bytes = if number % 16 < small { 200_000 } else { 300_000 };
+            let summary = SegmentSummary { bytes, ..SegmentSummary::default() };
+            table.add_published(BlobId { number, ..BlobId::default() }, summary, START_NS);
+        }
+        assert_eq!(plan(&table, START_NS, &NO_LIMITS).len(), jobs);
+        assert_eq!(table.runs().any(|run| run.may_merge), jobs > 0);
+    }
+}
