@@ -10,7 +10,7 @@ use reqpath_assemble::Origin;
 use reqpath_records::{MILLISECOND_NS, SpanId, Trace, TraceId};
 use reqpath_segments::SpanTable;
 use rustc_hash::FxHashSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use self::lot_size::{LOT_SPANS_MAX, LotSize};
 use crate::receipt::Causes;
@@ -21,18 +21,27 @@ const PART_SPANS_MAX: usize = 250_000;
 const QUEUED_SPANS_MAX: usize = 2 * LOT_SPANS_MAX;
 const QUEUED_FOR_MAX: Duration = Duration::from_secs(3);
 const OVER_A_LOT_QUEUED_FOR_MAX: Duration = Duration::from_secs(1);
+const RETRY_AFTER: Duration = Duration::from_millis(1);
 
 /// Traces between the assembler and their commit.
 #[derive(Default)]
-pub(crate) struct SealQueue(Mutex<Queued>);
+pub(crate) struct SealQueue {
+    /// Held for a whole step's traces, so no task may block on it. It is taken before `queued`.
+    parts: Mutex<Parts>,
+    queued: Mutex<Queued>,
+}
 
 #[derive(Default)]
-struct Queued {
-    parts: VecDeque<Part>,
-    /// How many of the first part's traces have gone into lots.
+struct Parts {
+    list: VecDeque<Part>,
+    /// How many of the first one's traces have gone into lots.
     taken: usize,
     /// Empty, for the next part.
     spare: SpanTable,
+}
+
+#[derive(Default)]
+struct Queued {
     spans: usize,
     added: VecDeque<Added>,
     lot_size: LotSize,
@@ -78,27 +87,37 @@ impl Queued {
         self.added.front().map_or(Duration::ZERO, |added| added.at.elapsed())
     }
 
+    fn note_taken(&mut self, lot: &Lot) {
+        self.spans -= lot.parts.iter().map(|part| part.table.rows().len()).sum::<usize>();
+        let mut traces = lot.parts.iter().map(|part| part.origins.len()).sum();
+        while let Some(taken) = self.added.pop_front_if(|added| added.traces_left <= traces) {
+            traces -= taken.traces_left;
+        }
+        self.added.front_mut().into_iter().for_each(|added| added.traces_left -= traces);
+    }
+}
+
+impl Parts {
     fn add(&mut self, trace: &Trace, origin: Origin) {
         let has_room = |part: &Part| part.table.rows().len() < PART_SPANS_MAX || part.origins.last() == Some(&origin);
-        if !self.parts.back().is_some_and(has_room) {
-            self.parts.push_back(Part { table: std::mem::take(&mut self.spare), origins: Vec::new() });
+        if !self.list.back().is_some_and(has_room) {
+            self.list.push_back(Part { table: std::mem::take(&mut self.spare), origins: Vec::new() });
         }
-        let part = self.parts.back_mut().expect("one has room");
+        let part = self.list.back_mut().expect("one has room");
         part.table.push(trace);
         part.origins.push(origin);
-        self.spans += trace.spans.len();
     }
 
     /// Whole trees of the first part, until they have so many spans.
     fn take_part(&mut self, spans_wanted: usize) -> Option<Part> {
-        let (first @ Part { table, origins }, start) = (self.parts.front()?, self.taken);
+        let (first @ Part { table, origins }, start) = (self.list.front()?, self.taken);
         let (mut end, mut spans) = (start, 0);
         while end < origins.len() && (spans < spans_wanted || origins[end] == origins[end - 1]) {
             (end, spans) = (end + 1, spans + table.rows_of(end).len());
         }
-        (self.spans, self.taken) = (self.spans - spans, end % origins.len());
+        self.taken = end % origins.len();
         let copy = (end - start < origins.len()).then(|| first.select(start..end));
-        let emptied = self.parts.pop_front_if(|first| end == first.origins.len());
+        let emptied = self.list.pop_front_if(|first| end == first.origins.len());
         emptied.iter().for_each(|part| self.spare = SpanTable::sized_like(&part.table));
         copy.or(emptied)
     }
@@ -109,46 +128,53 @@ impl SealQueue {
     pub fn push(&self, mut traces: Vec<Trace>, origins: Vec<Origin>, horizon_ns: i64) {
         make_distinct(traces.iter_mut().map(|trace| &mut trace.id));
         if !traces.is_empty() {
-            let mut queued = self.0.lock();
+            let mut parts = self.parts.lock();
+            traces.iter().zip(origins).for_each(|(trace, origin)| parts.add(trace, origin));
+            let (spans, mut queued) = (traces.iter().map(|trace| trace.spans.len()).sum::<usize>(), self.queued.lock());
+            queued.spans += spans;
             queued.added.push_back(Added { at: Instant::now(), horizon_ns, traces_left: traces.len() });
-            traces.iter().zip(origins).for_each(|(trace, origin)| queued.add(trace, origin));
         }
     }
 
     pub fn spans(&self) -> usize {
-        self.0.lock().spans
+        self.queued.lock().spans
     }
 
     /// The horizon at which the first of them was assembled.
     pub fn oldest_horizon_ns(&self) -> Option<i64> {
-        self.0.lock().added.front().map(|added| added.horizon_ns)
+        self.queued.lock().added.front().map(|added| added.horizon_ns)
     }
 
     pub fn is_backed_up(&self) -> bool {
-        let queued = self.0.lock();
+        let queued = self.queued.lock();
         let wait_max = if queued.spans > queued.lot_size.spans { OVER_A_LOT_QUEUED_FOR_MAX } else { QUEUED_FOR_MAX };
         queued.spans > QUEUED_SPANS_MAX || queued.waited() > wait_max
     }
 
     /// A lot of this many spans took that long to write.
     pub fn note_written(&self, spans: usize, took: Duration) {
-        self.0.lock().lot_size.note(spans, took);
+        self.queued.lock().lot_size.note(spans, took);
     }
 
-    pub fn take(&self) -> Lot {
-        let (queued, mut lot, mut count) = (&mut *self.0.lock(), Lot::default(), 0);
-        let mut spans_left = queued.lot_size.spans;
+    pub async fn take(&self) -> Lot {
+        loop {
+            if let Some(lot) = self.try_take() {
+                return lot;
+            }
+            sleep(RETRY_AFTER).await;
+        }
+    }
+
+    fn try_take(&self) -> Option<Lot> {
+        let (mut parts, mut lot) = (self.parts.try_lock()?, Lot::default());
+        let mut spans_left = self.queued.lock().lot_size.spans;
         while spans_left > 0
-            && let Some(part) = queued.take_part(spans_left)
+            && let Some(part) = parts.take_part(spans_left)
         {
-            (count, spans_left) = (count + part.origins.len(), spans_left.saturating_sub(part.table.rows().len()));
-            lot.parts.push(part);
+            spans_left = spans_left.saturating_sub(lot.parts.push_mut(part).table.rows().len());
         }
-        while let Some(taken) = queued.added.pop_front_if(|added| added.traces_left <= count) {
-            count -= taken.traces_left;
-        }
-        queued.added.front_mut().into_iter().for_each(|added| added.traces_left -= count);
-        lot
+        self.queued.lock().note_taken(&lot);
+        Some(lot)
     }
 }
 
