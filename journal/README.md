@@ -147,6 +147,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 ## Storage and queries
 
 - [Compaction](compaction.md)
+- [From a sealed tree to its commit](commits-from-rows.md)
 - [A default budget that does not fall](default-budget.md)
 - [Export: pages with a cursor, pulled by the client](export.md)
 - [Finding a request by an id, with no time given](finding-by-id.md)
