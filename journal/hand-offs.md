@@ -99,3 +99,27 @@ ASP.NET Core begins a trace for each request, and its calls carry that id. The f
 | The same as a `chain` | 85.0% | 22.5% |
 
 `shares` was as good as any, and the matcher audits it by timing. Three quarters of the misses with the slow callee were in the first two seconds, and most were in fan-outs. With 50 users it got 97%.
+
+A later matcher got 89.3% and 91.3% on two services, over 8 s from the crowd's arrival. The agent's groups were exact for all but one of about 2,000 requests in the second, but the matcher split one fan-out in four, mostly in the first second.
+So what is missing is in the matcher, which weighs `shares` against timing. That was not changed.
+
+## Services in other idioms
+
+`Bookings` in Java, .NET and Ruby was written before it was run, and its figures are in [the guide](../docs/guide/probes.md#measured). Of nine services, seven held 97% on chains, loops, waits and fan-outs at both loads.
+
+| Miss | Cause |
+| --- | --- |
+| Ruby, 91% at first | The probe on `fork` was [not attached](old-machines.md), and a helper's helper did not work for the first starter. Both were mended at once, so this service is no longer unseen |
+| `sendAsync` from Netty's loop, 81 to 95% | Calls that are answered before their fan-out has been joined, as above. In one run at a load average of about 300, 5.9% of the calls had a wrong observed parent and 0.35% were surely wrong. Two more runs had none, and it was not traced |
+| An executor, 76 and 86% in two of four runs | In the one that was examined, every route lost its links at one moment, and had them again 1.9 s later. No link was wrong. The rule may have lost its credit, or a starved agent been slow to describe a class. It was not traced |
+
+Joins and latches work where a pool's thread writes the call itself, since the task's birth names the request. They fail with `HttpClient.send` in the task, probably since the second walk finds no task that a waiter or a birth names. .NET has no births at all.
+
+## Erlang
+
+A scheduler's running process and its parent are two reads, and need no uprobe. The prototype found the offset of the first by comparing four schedulers. The agent compares the first normal, dirty CPU and dirty I/O ones, so it needs no more than one.
+
+The first try found no offset for the parent. It read a million entries of a table that has a quarter of that, and took what lay beyond for processes. The table's length is now read too.
+
+Saturated, links went from 2.2% to 97.2% with all six shapes. A fan-out in a connection's first request is still left to timing, since nothing has yet shown its parent to be a connection's process.
+The prototype's rule for `httpc`, with a uprobe on every message, was not built.

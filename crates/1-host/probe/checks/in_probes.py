@@ -13,10 +13,14 @@ from harness import sandbox
 from harness.sandbox import run
 from relays import Lab, served
 
-WARM_UP_S, SECONDS, USERS, PERIOD_US = 8, 6, 500, 100
+WARM_UP_S, SECONDS, USERS, PERIOD_US = 12, 8, 500, 1000
 SHAPES = ["chain", "loop", "fan", "wait"]
 # The kernel's functions that call the programs of tracepoints, and those that handle a uprobe's trap.
-PARTS = {"tracepoints": r"bpf_trace_run|__bpf_trace_", "uprobes": r"uprobe|exc_int3|exc_debug"}
+PARTS = {
+    "at tracepoints": r"bpf_trace_run|__bpf_trace_",
+    "of that in walks": r"bpf_prog_\w+_heap_",
+    "at uprobes": r"uprobe|exc_int3|exc_debug",
+}
 
 
 def main() -> None:
@@ -29,14 +33,17 @@ def main() -> None:
     users = lab.start_users(USERS, 3600, SHAPES)
     time.sleep(WARM_UP_S)
     recording = ("-e", "cpu-clock", "-c", 1000 * PERIOD_US, "-g", "--kernel-callchains", "-p", relay.child.pid)
+    # A descriptor and a buffer for each thread on each core would be too many.
+    options = ("--quiet", "--per-thread", "--mmap-pages=32", "--no-buildid", "--no-bpf-event")
     # The window opens once `perf` has found every thread.
     counting = f"wc -l <{relay.log}; sleep {SECONDS}; wc -l <{relay.log}"
-    counts = run("perf", "record", "--quiet", *recording, "-o", samples, "--", "sh", "-c", counting).split()
+    counts = run("perf", "record", *options, *recording, "-o", samples, "--", "sh", "-c", counting).split()
     calls = int(counts[1]) - int(counts[0])
     users.child.terminate()
     served(users)
-    agent.stop()
+    # The kernel names its programs only while they are loaded.
     stacks = run("perf", "script", "-i", samples, "-F", "tid,ip,sym").split("\n\n")
+    agent.stop()
     parts = {name: sum(bool(re.search(frames, stack)) for stack in stacks) for name, frames in PARTS.items()}
     figures = (f"{PERIOD_US * count / calls:.1f} µs {name}" for name, count in {"in all": len(stacks), **parts}.items())
     print(f"{sys.argv[1]}: {calls} calls, each", ", ".join(figures))

@@ -15,8 +15,8 @@ main([Client]) ->
     timer:sleep(infinity).
 
 churn() ->
-    code:purge(calendar),
-    {module, _} = code:load_file(calendar),
+    code:purge(mochiweb_html),
+    {module, _} = code:load_file(mochiweb_html),
     lists:foreach(fun erlang:garbage_collect/1, processes()),
     file:write(persistent_term:get(log), "churned\n"),
     timer:sleep(100),
