@@ -54,6 +54,12 @@ impl Tally {
         Self::open_with(&path, note_path(Name::new(&path.to_string_lossy()).stable_hash()))
     }
 
+    /// The same, but it waits for each write however long that takes. It is for a simulation, whose result must not
+    /// depend on the real disk's speed.
+    pub fn open_patient(folder: &Path) -> io::Result<Tally> {
+        Ok(Tally { errands: Errands::start(Duration::MAX)?.into(), ..Self::open(folder)? })
+    }
+
     /// While the disk takes no write, the record is kept at `spare`, in memory that outlasts the process.
     fn open_with(path: &Path, spare: Option<PathBuf>) -> io::Result<Tally> {
         let entry = spare.as_deref().and_then(read).or_else(|| read(path)).unwrap_or_default();

@@ -13,7 +13,7 @@ use crate::cluster::Ingest;
 use crate::rig::{ROOMY, Rig, batch, wait_ms};
 
 async fn boot(rig: &Rig, folder: &TempDir) -> (Arc<Shipper>, Arc<Tally>) {
-    let tally = Arc::new(Tally::open(folder.path()).unwrap());
+    let tally = Arc::new(Tally::open_patient(folder.path()).unwrap());
     (rig.try_boot_with(ROOMY, Some(tally.clone())).await.unwrap(), tally)
 }
 
@@ -386,7 +386,7 @@ fn a_disk_whose_every_write_is_overdue_still_gets_the_backlog() {
 fn batches_that_never_reached_the_disk_are_not_taken_for_damaged() {
     run(1, |world| async move {
         let (rig, folder) = (Rig::new(world), TempDir::new().unwrap());
-        let tally = Arc::new(Tally::open(folder.path()).unwrap());
+        let tally = Arc::new(Tally::open_patient(folder.path()).unwrap());
         let shipper = rig.try_boot_with(1 << 20, Some(tally.clone())).await.unwrap();
         rig.ingest().unable_to_commit = true;
         // More than one segment's worth is missed.
@@ -430,7 +430,7 @@ fn a_kill_while_the_present_goes_ahead_of_a_backlog_loses_and_doubles_nothing() 
     for seed in 0..40 {
         overtakings += run(seed, |world| async move {
             let (rig, folder, mut made) = (Rig::new(world.clone()), TempDir::new().unwrap(), 0);
-            let tally = Arc::new(Tally::open(folder.path()).unwrap());
+            let tally = Arc::new(Tally::open_patient(folder.path()).unwrap());
             let shipper = rig.try_boot_with(1 << 20, Some(tally.clone())).await.unwrap();
             rig.ingest().commit_time = Duration::from_millis(200);
             // These are open until the kill.

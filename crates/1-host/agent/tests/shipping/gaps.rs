@@ -41,7 +41,7 @@ impl Scene {
 
     async fn start(&mut self) -> Arc<Shipper> {
         self.earlier_ns = self.reached_ns;
-        let tally = Arc::new(Tally::open(self.folder.path()).unwrap());
+        let tally = Arc::new(Tally::open_patient(self.folder.path()).unwrap());
         self.rig.try_boot_with(ROOMY, Some(tally)).await.unwrap()
     }
 
