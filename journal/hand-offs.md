@@ -115,6 +115,22 @@ So what is missing is in the matcher, which weighs `shares` against timing. That
 
 Joins and latches work where a pool's thread writes the call itself, since the task's birth names the request. They fail with `HttpClient.send` in the task, probably since the second walk finds no task that a waiter or a birth names. .NET has no births at all.
 
+## The cost in the agent
+
+Alternating rounds cannot show 10 µs in a JVM's 500, so the relay's own stacks were sampled. In µs a call:
+
+| | Prototype | The agent | Share of the service's time |
+| --- | --- | --- | --- |
+| Puma | 1 to 2 | 18 | 3% |
+| ASP.NET Core | 5 to 7 | 26 | 8% |
+| Netty | 10 to 19 | 25 | 10% |
+| Virtual threads | 4 to 8 | 32 | 6% |
+| An executor | 11 to 17 | 33 | 7% |
+| `sendAsync` | 15 to 22 | 62 | 8% |
+
+The prototype's figures hold only its own programs. The agent's also hold the events of every read and write, the hooks on every system call, and the uprobes' traps. Puma has no walk, so those are probably most of its 18.
+The walks could not be told apart, as `perf` gave the programs no names. Runs beside other agents, at ten times the rate of samples, gave up to 154 µs; they measured those agents too.
+
 ## Erlang
 
 A scheduler's running process and its parent are two reads, and need no uprobe. The prototype found the offset of the first by comparing four schedulers. The agent compares the first normal, dirty CPU and dirty I/O ones, so it needs no more than one.

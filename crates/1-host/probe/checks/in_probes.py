@@ -16,11 +16,7 @@ from relays import Lab, served
 WARM_UP_S, SECONDS, USERS, PERIOD_US = 12, 8, 500, 1000
 SHAPES = ["chain", "loop", "fan", "wait"]
 # The kernel's functions that call the programs of tracepoints, and those that handle a uprobe's trap.
-PARTS = {
-    "at tracepoints": r"bpf_trace_run|__bpf_trace_",
-    "of that in walks": r"bpf_prog_\w+_heap_",
-    "at uprobes": r"uprobe|exc_int3|exc_debug",
-}
+PARTS = {"at tracepoints": r"bpf_trace_run|__bpf_trace_", "at uprobes": r"uprobe|exc_int3|exc_debug"}
 
 
 def main() -> None:
@@ -41,7 +37,6 @@ def main() -> None:
     calls = int(counts[1]) - int(counts[0])
     users.child.terminate()
     served(users)
-    # The kernel names its programs only while they are loaded.
     stacks = run("perf", "script", "-i", samples, "-F", "tid,ip,sym").split("\n\n")
     agent.stop()
     parts = {name: sum(bool(re.search(frames, stack)) for stack in stacks) for name, frames in PARTS.items()}
