@@ -5,19 +5,19 @@
 From sealing on, a span cost about 3.5 µs at a fifth of `production`, and 170 bytes between nodes. Encoding took 1.8 µs of that, and merging 1.2.
 A sketch with 64-byte rows, which committed only what had been decided and encoded once in 5 s, took 0.35 µs.
 
-Figures are ns of one thread's CPU for a span, from `measure_path`, in the dev profile without debug assertions. The 32-core machine had a load of 60 to 120, so like runs differ by 20% and all are about twice a quiet machine's.
+Figures are ns of one thread's CPU for a span, from `measure_path`, in the dev profile without debug assertions. The 32-core machine had a load of 60 to 120, so like runs differ by 20% and a quiet machine's would be lower.
 **A fifth** is `production --probes --scale 0.2`, and **full** has all 2,400 hosts. Their load is thinned until one member's commits have the size of one node's among six: 21,000 and 108,000 spans.
 
 ## What was built
 
-| Change, each on top of the last | A fifth | Full |
+| Encoding, in three runs side by side | A fifth | Full |
 | --- | --- | --- |
-| Before: encoding | 1,940; 2,050 | 1,510; 1,850 |
-| The packer drops constants first, and a form takes 56 bytes | 1,570; 1,760; 1,860 | 1,680; 1,700; 1,750 |
-| **Rows.** Making them, and encoding from them | 1,060; 1,220; 1,230 | 810; 1,160 |
-| Contexts that vary are numbered densely, rows are prefetched, and one-byte values are pushed | 1,090; 1,160; 1,170; 1,200 | 1,020; 1,130; 1,320 |
+| Before | 1,870; 1,950; 2,030 | 1,880; 1,940; 1,970 |
+| The packer drops constants first, and a form takes 56 bytes | 1,710; 1,710; 1,830 | 1,760; 1,800; 1,830 |
+| **Rows:** making them, and encoding from them | 1,110; 1,120; 1,160 | 1,050; 1,140; 1,170 |
 
-The last step is within the noise. The others give the same digests of traces read back and of roll-ups, at the same size to 0.3%.
+With the rows came three small changes: contexts that vary are numbered densely, rows are prefetched, and one-byte values are pushed. Together they are within the noise: 1,060 before and 1,090 after at a fifth, in one pair of runs.
+Rows give the same digests of traces read back and of roll-ups, at the same size to 0.3%.
 
 **Rows.** A trace becomes rows of 112 bytes in the assembler's step, while it is still in the cache, and is freed there. A row has two numbers: its *source* (instance, labels, address) and its *class* (operation, outcome, form).
 The body, the index, the roll-ups and the receipt each work out what they need once for a source or a class, and then index arrays. A roll-up's cells are one array, and their histograms are made at the end.
@@ -41,19 +41,19 @@ A commit would record only parents and doubts, in about 5 bytes a span, and its 
 
 | A fifth, with a commit every | 100 ms | 200 ms | 1 s | 5 s | Full: 200 ms | 1.4 s |
 | --- | --- | --- | --- | --- | --- | --- |
-| Encoding, one run each | 1,200 | 960 | 880 | 1,280 | 1,040 | 690 |
+| Encoding from rows | 1,200 | 840; 920; 930 | 670; 720; 750 | 600; 620; 650 | 840; 890; 910 | 680; 680 |
 | Bytes a span | 26.9 | 23.6 | 18.7 | 16.6 | 20.2 | 17.1 |
 
-I had expected half of the time to be each commit's dictionary and roll-ups. It is a third at most: half a million rows and their values leave the cache, and that takes the gain back.
+I had expected half of the time to be each commit's dictionary and roll-ups. It is a third at a fifth, and under a quarter at full size. A first run gave 1,280 for 5 s, while its shell had a low priority.
 
 | Design | CPU, against 1,150 ns | Bytes between nodes, at a fifth and full | Against it |
 | --- | --- | --- | --- |
 | Commit, then merge, as before | 950 more at a fifth | About 110; 44 | |
 | **Commit once, and never merge** | | 51; 44 | A quarter more disk at a fifth, while the budget has room |
-| Skeletons | 0 to 350 less, and about 100 more for the skeleton | 43; 43, by estimate | Packs must outlive their skeletons, also in backups and write-offs. A lost node leaves 5 s of final traces that nobody can read until its heir has built them again. Exports' cursors assume one segment for each commit |
+| Skeletons | 300 less at a fifth and about 220 at full size, and an estimated 100 more for the skeleton | 43; 43, by estimate | Packs must outlive their skeletons, also in backups and write-offs. A lost node leaves 5 s of final traces that nobody can read until its heir has built them again. Exports' cursors assume one segment for each commit |
 | A plain commit, and one encoding in 5 s from memory | About the same | 130, by estimate | |
 
-So skeletons would save 1 to 2% of a node's time and 8 bytes at a fifth, and nothing certain at full size, for the riskiest change to the promises. With none, there is nothing to rebuild a trace from, and no such test.
+So skeletons would save under 1% of a node's time here and 8 bytes at a fifth, and less at full size, besides some reading of roll-ups. That is too little for the riskiest change to the promises. With none, there is nothing to rebuild a trace from, and no such test.
 
 Splicing small parts in a merge, without making their spans, had gained 28% of a merge in an earlier trial. It took 500 lines, and only quiet clusters merge now, so it was left out. Merges use the rows, and take 690 to 770 ns.
 

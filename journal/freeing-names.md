@@ -32,6 +32,7 @@ It is the only option that can never give a wrong name, serves every kind of nam
 - Files are made ahead, off the path of any span. Without one, the heap and its limit serve as before.
 
 `names_beyond_the_heaps_share_lie_in_files_and_are_neither_refused_nor_changed` takes more names than that limit, with no growth of the heap.
+A real node took 210,000 pods with names of 900 bytes in 30 s, made four files, and exported every name right. It also held 5 GB meanwhile, against 4.5 GB before this change: about 21 kB for each pod that was just active, which is not its name and was not traced. No soak was run.
 
 ## Not solved
 
