@@ -13,14 +13,17 @@ use axum::http::Uri;
 use axum::http::header::RETRY_AFTER;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use reqpath_records::SECOND_NS;
 use rustc_hash::FxHashMap;
+use serde::Deserialize;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
-use crate::Problem;
 use crate::isolation::fault;
+use crate::{Length, Moment, Period, Problem, wall_ns};
 
-/// They add up a whole period, and their answers depend on nothing but the address.
+/// They add up a whole period, and their answers depend on nothing but the address. The first three are views of
+/// the present, unless they are asked for more.
 const SUMMING_ROUTES: [&str; 7] = [
     "/api/v1/overview",
     "/api/v1/map",
@@ -32,11 +35,13 @@ const SUMMING_ROUTES: [&str; 7] = [
 ];
 /// At the peak each keeps some cores of every node busy, so more at once would finish no sooner.
 const AT_ONCE: usize = 4;
+const SHORT_MAX: Length = Length(5 * 60 * SECOND_NS);
 /// A turn that came later would leave too little of a client's patience for the answer.
 const WAIT_MAX: Duration = Duration::from_secs(8);
 
 pub(crate) struct Crowd {
-    turns: Semaphore,
+    /// For short questions, and for long ones.
+    turns: [Semaphore; 2],
     questions: parking_lot::Mutex<FxHashMap<Uri, Weak<Question>>>,
 }
 
@@ -50,7 +55,7 @@ struct Question {
 
 impl Default for Crowd {
     fn default() -> Self {
-        Crowd { turns: Semaphore::new(AT_ONCE), questions: Default::default() }
+        Crowd { turns: [AT_ONCE; 2].map(Semaphore::new), questions: Default::default() }
     }
 }
 
@@ -62,6 +67,25 @@ impl Crowd {
         questions.insert(address.clone(), Arc::downgrade(&question));
         question
     }
+}
+
+/// Whether a question adds up more than a few minutes, or counts its traces anew. Those take turns and threads of their
+/// own, so that they hold up no view of the present.
+pub(crate) fn is_long(route: &MatchedPath, address: &Uri) -> bool {
+    #[derive(Deserialize)]
+    struct Reach {
+        since: Option<Moment>,
+        until: Option<Moment>,
+        #[serde(default)]
+        label: Vec<String>,
+    }
+    let is_short = |Reach { since, until, label }| {
+        let period = Period::asked(since, until, SHORT_MAX, wall_ns());
+        label.is_empty() && period.is_ok_and(|it| it.until_ns() - it.since_ns() <= SHORT_MAX.0 + SECOND_NS)
+    };
+    let is_view = SUMMING_ROUTES[..3].contains(&route.as_str());
+    SUMMING_ROUTES.contains(&route.as_str())
+        && !(is_view && serde_html_form::from_str(address.query().unwrap_or_default()).is_ok_and(is_short))
 }
 
 pub(crate) async fn share(
@@ -79,7 +103,8 @@ pub(crate) async fn share(
     if let Some((_, answer)) = last_answer.as_ref().filter(|(number, _)| *number >= first_fresh) {
         return answer.clone().map(Body::from);
     }
-    let Ok(_turn) = timeout_at(deadline, crowd.turns.acquire()).await else {
+    let turns = &crowd.turns[usize::from(is_long(&route, request.uri()))];
+    let Ok(_turn) = timeout_at(deadline, turns.acquire()).await else {
         let problem = Problem::unavailable("too many readers are asking different questions; try again");
         return ([(RETRY_AFTER, WAIT_MAX.as_secs())], problem).into_response();
     };
@@ -130,8 +155,15 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn different_questions_take_turns_and_the_rest_are_turned_away() {
         let routes = routes();
-        let answers = join_all((0..50).map(|reader| ask(&routes, 0, reader))).await;
+        let answers = join_all((0..50).map(|reader| ask(&routes, 0, 10 + reader))).await;
         assert_eq!(answers, Vec::from_iter((0..50).map(|reader| Some(reader / 4 * 900).filter(|&ms| ms < 8_000))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_last_minute_does_not_wait_for_questions_about_days() {
+        let routes = routes();
+        let days = join_all((0..50).map(|reader| ask(&routes, 0, 1_440 + reader)));
+        assert_eq!(tokio::join!(days, ask(&routes, 100, 1)).1, Some(100));
     }
 
     #[tokio::test(start_paused = true)]

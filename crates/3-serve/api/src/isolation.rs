@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 
 use crate::Problem;
+use crate::crowd::is_long;
 
 /// Of all large answers that their readers have yet to take.
 const UNSENT_BYTES_MAX: usize = 512 << 20;
@@ -31,6 +32,8 @@ const BULKY_AT_ONCE: usize = 16;
 
 /// Not those of queries' tasks, whose deadlines would pass while a large answer is encoded.
 pub(crate) static THREADS: LazyLock<Runtime> = LazyLock::new(|| reading_threads("answer"));
+/// A [long question](is_long) computes for seconds on end.
+static LONG_THREADS: LazyLock<Runtime> = LazyLock::new(|| reading_threads("long-answer"));
 
 #[derive(Clone)]
 pub(crate) struct Room {
@@ -53,7 +56,8 @@ pub(crate) async fn isolate(
     let _turn = if BULKY_ROUTES.contains(&route.as_str()) { room.turns.acquire().await.ok() } else { None };
     // Dropping the set ends the task, so a reader that leaves costs nothing more.
     let mut answering = JoinSet::new();
-    answering.spawn_on(next.run(request), THREADS.handle());
+    let threads = if is_long(&route, request.uri()) { &LONG_THREADS } else { &THREADS };
+    answering.spawn_on(next.run(request), threads.handle());
     let (head, body) = answering.join_next().await.and_then(Result::ok).ok_or_else(fault)?.into_parts();
     let body = axum::body::to_bytes(body, usize::MAX).await.map_err(|_| fault())?;
     Ok(Response::from_parts(head, room.charge(body)?))

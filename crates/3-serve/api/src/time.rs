@@ -156,7 +156,10 @@ impl Period {
             return (self, step_ns);
         }
         let grain_ns = reqpath_store::round_grain_ns(step_ns);
-        (Period { since_ms: self.widened(grain_ns).since_ms, ..self }, ((step_ns - 1) / grain_ns + 1) * grain_ns)
+        let step_ns = ((step_ns - 1) / grain_ns + 1) * grain_ns;
+        // The longer step may be a rounder one.
+        let grain_ns = Some(reqpath_store::round_grain_ns(step_ns)).filter(|it| step_ns % it == 0).unwrap_or(grain_ns);
+        (Period { since_ms: self.widened(grain_ns).since_ms, ..self }, step_ns)
     }
 
     /// Out to the next multiples of the grain.

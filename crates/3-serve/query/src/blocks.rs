@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::saved::{BLOCKS, Saved};
 use crate::warm::{is_keeper, keeper_of};
-use crate::worker::{FAILED, Request, TASK_LIMIT};
+use crate::worker::{Request, TASK_LIMIT};
 use crate::{ClusterTraces, Node};
 
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -69,7 +69,7 @@ impl Node {
     ) -> Result<Summed, String> {
         let mut sum = Summed::default();
         for block in blocks {
-            let slot = self.sum_slots.acquire().await.map_err(|_| FAILED)?;
+            let slot = self.slot_for(&task).await;
             task.sum_block(&self.reader, block, &mut sum).await?;
             drop(slot);
             if sum.blocks.last() != Some(&block.number) {

@@ -164,7 +164,7 @@ impl Cluster {
         let (node, scan_patience) = (&self.0, SCAN_PATIENCE + PATIENCE_PER_SEGMENT * segments.len() as u32);
         let (patience, budget) = match task.effort() {
             Effort::LookUp => (LOOK_UP_PATIENCE, &node.look_up_budget),
-            Effort::Scan | Effort::Sum | Effort::Query => (PATIENCE_MAX.min(scan_patience), &node.scan_budget),
+            _ => (PATIENCE_MAX.min(scan_patience), &node.scan_budget),
         };
         // This node's id stands for all the others.
         let ask = |id| match id == peer.id {

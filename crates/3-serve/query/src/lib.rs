@@ -38,6 +38,7 @@ pub fn start(platform: Platform, blobs: Blobs, catalog: Catalog, tasks: &mut Joi
         reader: Reader::new(Arc::new(worker::BlobSource(blobs.clone(), platform.disk.clone())), cache_bytes),
         task_slots: Semaphore::new(TASKS_MAX),
         sum_slots: Semaphore::new(platform.machine.cores().div_ceil(2)),
+        short_sum_slots: Semaphore::new((platform.machine.cores() / 2).max(1)),
         look_up_budget: Budget::default(),
         scan_budget: Budget::default(),
         // A counter that appears only with its first event hides that event from `increase`.
@@ -66,6 +67,7 @@ struct Node {
     task_slots: Semaphore,
     /// Keeps long sums from taking the cores that ingest needs.
     sum_slots: Semaphore,
+    short_sum_slots: Semaphore,
     look_up_budget: Budget,
     scan_budget: Budget,
     /// By number, those that it was asked for in vain. Their files may be damaged.

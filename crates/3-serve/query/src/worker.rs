@@ -12,6 +12,7 @@ use reqpath_records::Fingerprint;
 use reqpath_store::{BlockStamp, Effort, OUT_OF_TIME, Outcome, RunStamp, Segment, Source, Task};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Handle, Runtime};
+use tokio::sync::SemaphorePermit;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 
@@ -147,6 +148,14 @@ impl Node {
         THREADS.get_or_init(|| reading_threads("query")).handle().clone()
     }
 
+    pub(crate) async fn slot_for(&self, task: &Task) -> Option<SemaphorePermit<'_>> {
+        match task.effort() {
+            Effort::Sum | Effort::Query => self.sum_slots.acquire().await.ok(),
+            Effort::ShortSum => self.short_sum_slots.acquire().await.ok(),
+            Effort::LookUp | Effort::Scan => None,
+        }
+    }
+
     /// Yields between segments, so that look-ups get their turn.
     async fn run_lane(self: Arc<Self>, task: Task, segments: Vec<Segment>, deadline: Instant) -> Outcome {
         let mut outcome = Outcome::default();
@@ -155,10 +164,7 @@ impl Node {
                 continue;
             }
             let run = async {
-                let _slot = match task.effort() {
-                    Effort::Sum | Effort::Query => self.sum_slots.acquire().await.ok(),
-                    Effort::LookUp | Effort::Scan => None,
-                };
+                let _slot = self.slot_for(&task).await;
                 task.run(&self.reader, batch, &mut outcome).await;
             };
             let in_time = async { Instant::now() < deadline && timeout_at(deadline, run).await.is_ok() };

@@ -24,6 +24,8 @@ const DISTANCES_MS: [i64; 3] = [24 * 3_600_000, 4 * 3_600_000, 30 * 60_000];
 const DISTANT_MS: i64 = 40_000;
 /// Each consumer at rest takes an inquest of its own.
 const RESTING_MAX: usize = 8;
+/// The watch's looks of one round share what is open.
+const ROUND_OF_LOOKS: Duration = Duration::from_secs(1);
 
 /// Which requests are asked about.
 #[derive(Clone, Default)]
@@ -34,8 +36,8 @@ pub(super) struct Scope {
     pub fronts: Vec<String>,
     /// The earlier steps end here, and not where the period begins.
     pub usual_until_ms: Option<i64>,
-    /// What was open so long ago will do for the present.
-    pub present_age_max: Duration,
+    /// Much the same is asked every few seconds.
+    pub is_repeated: bool,
     /// Of all roll-ups that were read for them.
     pub unread: Unread,
 }
@@ -57,10 +59,10 @@ impl Scope {
     }
 
     pub async fn rollup(&self, sources: &Sources, query: RollupQuery) -> Result<Rollup, Problem> {
-        let Scope { entry_service, entry_method, labels, fronts, unread, .. } = self.clone();
+        let Scope { entry_service, entry_method, labels, fronts, is_repeated, unread, .. } = self.clone();
         Ok(sources
             .traces
-            .rollup(&RollupQuery { entry_service, entry_method, labels, fronts, ..query })
+            .rollup(&RollupQuery { entry_service, entry_method, labels, fronts, is_repeated, ..query })
             .await?
             .noting(&unread))
     }
@@ -160,10 +162,14 @@ impl Inquest {
         pulse: &Pulse,
     ) -> Result<Self, Problem> {
         let stored = pulse.observed(stored.unwrap_or(period));
-        let (queries, samples) = queries(period, scope.usual_until_ms, stored);
+        let (mut queries, samples) = queries(period, scope.usual_until_ms, stored);
+        queries.iter_mut().for_each(|it| it.sampled_like_ns = Some([period.since_ns(), period.until_ns()]));
         scope.fronts = sources.fronts.lock().clone();
-        let present =
-            OptionFuture::from(pulse.is_present(period).then(|| sources.present(pulse, scope.present_age_max)));
+        let present = OptionFuture::from(
+            pulse
+                .is_present(period)
+                .then(|| sources.present(pulse, if scope.is_repeated { ROUND_OF_LOOKS } else { Duration::ZERO })),
+        );
         let mut everything = Scope { entry_service: None, entry_method: None, labels: Vec::new(), ..scope.clone() };
         let (rollups, present) = tokio::join!(everything.rollups(sources, &queries), present);
         let lacks_open_requests = matches!(present, Some(None));

@@ -1,7 +1,5 @@
 //! What is failing or slow in a period, against the time before it.
 
-use std::time::Duration;
-
 use axum::Json;
 use axum::extract::State;
 use futures::future::OptionFuture;
@@ -24,8 +22,6 @@ use crate::reads::Unread;
 use crate::sources::{Shared, Sources};
 use crate::{Moment, Period};
 
-/// The watch's looks of one round share what is open.
-const ROUND_OF_LOOKS: Duration = Duration::from_secs(1);
 const CHART_STEPS_MAX: i64 = 120;
 const FAILURE_GROUPS_MAX: usize = 100;
 const SLOWDOWNS_MAX: usize = 50;
@@ -117,7 +113,7 @@ pub(super) async fn overview(State(sources): Shared, Query(query): Query<Overvie
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Asker {
     Reader,
-    /// It asks every few seconds, so single instances are left out. With `usual_until_ms`, the period is held against the
+    /// It asks every few seconds, so entries and single instances are left out. With `usual_until_ms`, the period is held against the
     /// time before that, and not the time just before itself.
     Watch {
         usual_until_ms: Option<i64>,
@@ -145,14 +141,13 @@ pub(crate) async fn overview_of(sources: &Sources, query: OverviewQuery, asker: 
     let OverviewQuery { entry_service, entry_method, .. } = query.clone();
     let mut scope =
         Scope { entry_service, entry_method, labels: Label::pairs(&query.label), usual_until_ms, ..Scope::default() };
-    if asker != Asker::Reader {
-        scope.present_age_max = ROUND_OF_LOOKS;
-    }
+    scope.is_repeated = asker != Asker::Reader;
     // Requests that hang are in no trace, so the time since the newest one is judged too.
     let watched = stored.and_then(|stored| pulse.observed(stored).overlap(asked)).unwrap_or(asked);
     let inquest = Inquest::hold(sources, &mut scope, watched, stored, &pulse).await?;
     let tally = async |period| {
-        let requests = scope.rollup(sources, whole(period, false)).await?;
+        let requests =
+            scope.rollup(sources, RollupQuery { without_entries: scope.is_repeated, ..whole(period, false) }).await?;
         Ok::<_, Problem>(Tally { seconds: seconds_covered(&requests, stored), requests })
     };
     let (now, before, chart) = tokio::try_join!(

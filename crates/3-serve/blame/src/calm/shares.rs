@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use reqpath_records::{Member, Name, Trouble};
 use reqpath_store::{Requests, Rollup};
+use rustc_hash::FxHashMap;
 
 use super::{Sign, Unusual};
 use crate::change::{Change, Contrast, Measure, Sample, quantile};
@@ -90,13 +91,17 @@ impl Evidence {
     /// that. `rollups` are of members, and follow each other on the timeline.
     pub fn odd_instance(&self, rollups: &[Rollup]) -> Option<Unusual> {
         let (length, mut first) = (self.timeline.seconds.len(), 0);
-        let mut services = BTreeMap::<Name, BTreeMap<Member, Vec<Requests>>>::new();
+        let (none, mut members) = (Requests::default(), FxHashMap::default());
+        let mut services = BTreeMap::<Name, BTreeMap<Member, Vec<&Requests>>>::new();
         for rollup in rollups {
-            for cell in &rollup.members {
-                let steps = services.entry(cell.member.instance.service()).or_default().entry(cell.member);
-                steps.or_insert_with(|| vec![Requests::default(); length])[first + cell.step] += &cell.requests;
+            for cells in rollup.members.chunk_by(|one, next| one.member == next.member) {
+                let steps = members.entry(cells[0].member).or_insert_with(|| vec![&none; length]);
+                cells.iter().for_each(|cell| steps[first + cell.step] = &cell.requests);
             }
             first += rollup.steps.len();
+        }
+        for (member, steps) in members {
+            services.entry(member.instance.service()).or_default().insert(member, steps);
         }
         services.retain(|service, members| {
             let flow = self.served.get(service).filter(|_| members.len() > 1);
@@ -107,9 +112,9 @@ impl Evidence {
         Some(Unusual { entry: None, sign })
     }
 
-    fn odd_among(&self, service: Name, members: &BTreeMap<Member, Vec<Requests>>, test: ShareTest) -> Option<Sign> {
+    fn odd_among(&self, service: Name, members: &BTreeMap<Member, Vec<&Requests>>, test: ShareTest) -> Option<Sign> {
         let mut all = vec![Requests::default(); self.timeline.seconds.len()];
-        members.values().for_each(|steps| all.iter_mut().zip(steps).for_each(|(sum, more)| *sum += more));
+        members.values().for_each(|steps| all.iter_mut().zip(steps).for_each(|(sum, &more)| *sum += more));
         let usual_ns = quantile(all.iter().filter(|it| it.count() > 0).map(|it| it.load().p90_ns as f64), TENTH)?;
         let limit_ns = DOUBLED * usual_ns + MILD_NS;
         // Retries may get past all errors of an instance.
@@ -124,7 +129,7 @@ impl Evidence {
             let of_all: Measure = all.iter().map(|it| Sample::count(bad(it), it.count() as f64)).collect();
             members.iter().find_map(|(member, steps)| {
                 let counted = |it: &Requests| Sample::count(bad(it), it.count() as f64);
-                let own: Measure = steps.iter().map(counted).collect();
+                let own: Measure = steps.iter().copied().map(counted).collect();
                 // A new instance has its service's past.
                 let past = (0..all.len()).map(|it| if own.at(it).exposure > 0.0 { own.at(it) } else { of_all.at(it) });
                 let contrast @ Contrast { hot, .. } = test.rise_over(&own, &past.collect())?;

@@ -145,7 +145,7 @@ fn escaped(path: &str) -> String {
     query.bytes().fold(format!("{route}?q="), |path, byte| format!("{path}%{byte:02x}"))
 }
 
-const ROUTES: [&str; 43] = [
+const ROUTES: [&str; 44] = [
     r#"/api/v1/query?q={ .service.name = "SERVICE" && status = error && duration > 1ms }"#,
     r#"/api/v1/query?q={ .service.name = "SERVICE" && duration > TIME }"#,
     "/api/v1/query?q={ span.http.response.status_code = 418 }",
@@ -173,6 +173,7 @@ const ROUTES: [&str; 43] = [
     "/api/v1/compare?by=slow",
     "/api/v1/compare?by=failed",
     "/api/v1/overview?label=zone=zone-a",
+    "/api/v1/overview?label=zone=zone-a&since=15m",
     "/api/traces?service=SERVICE",
     "/api/v3/trace-summaries",
     "/api/v1/overview",
@@ -202,7 +203,7 @@ async fn main() -> Result<()> {
     let store = Store::new(&shelf, false);
     let mut questions = store.questions(&mut SmallRng::seed_from_u64(1)).await?;
     questions.retain(|(route, _)| only.is_empty() || only.iter().any(|word| route.contains(word)));
-    if questions.iter().any(|(route, _)| !route.contains("since=")) {
+    if questions.iter().any(|(route, _)| !route.contains("since=") && !route.contains("overview")) {
         store.make_sieves_and_locators().await?;
     }
     println!("{} segments. Times are in milliseconds", shelf.table.totals().segments);

@@ -81,6 +81,12 @@ pub enum QueryError {
     Unavailable(String),
 }
 
+impl From<crate::format::Corrupt> for QueryError {
+    fn from(cause: crate::format::Corrupt) -> Self {
+        QueryError::Unavailable(cause.to_string())
+    }
+}
+
 /// Why an answer may lack something.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Partial {

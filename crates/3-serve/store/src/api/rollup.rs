@@ -41,6 +41,12 @@ pub struct RollupQuery {
     /// Count members anew too. They are then all those of the traces that pass through the labels, of any service.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub from_traces: bool,
+    /// A sample need be no denser than that of this range, with which it is compared.
+    #[serde(skip)]
+    pub sampled_like_ns: Option<[i64; 2]>,
+    /// Much the same is asked every few seconds. Without entries, it is then answered from running sums.
+    #[serde(skip)]
+    pub is_repeated: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -238,12 +238,6 @@ impl Figures {
         sorts.iter().map(|&sort| self.answers[sort as usize]).sum()
     }
 
-    pub fn add_to_tail(&mut self, duration_ns: f64, spans: f64) {
-        let buckets = (0..).take_while(|&bucket| bucket_from_ns(bucket) <= duration_ns).count();
-        self.tail.resize(self.tail.len().max(buckets), 0.0);
-        self.tail[..buckets].iter_mut().for_each(|count| *count += spans);
-    }
-
     pub fn tail_classes(&self) -> usize {
         self.tail.len().div_ceil(CLASS_BUCKETS)
     }

@@ -63,11 +63,17 @@ pub(crate) fn write_page(value: &impl Serialize, rest: &[u8]) -> Vec<u8> {
 }
 
 pub(crate) fn read_page<T: DeserializeOwned>(page: &[u8]) -> Result<(T, &[u8]), Corrupt> {
+    let (plain, rest) = unpack_page(page)?;
+    Ok((postcard::from_bytes(&plain).map_err(Corrupt::new)?, rest))
+}
+
+/// Its value is still to be decoded.
+pub(crate) fn unpack_page(page: &[u8]) -> Result<(Vec<u8>, &[u8]), Corrupt> {
     let ((plain_bytes, packed_bytes), page) = postcard::take_from_bytes::<(u32, u32)>(page).map_err(Corrupt::new)?;
     let (packed, rest) = page.split_at_checked(packed_bytes as usize).ok_or(Corrupt::BAD_REFERENCE)?;
     let plain =
         DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(packed, plain_bytes as usize)).map_err(Corrupt::new)?;
-    Ok((postcard::from_bytes(&plain).map_err(Corrupt::new)?, rest))
+    Ok((plain, rest))
 }
 
 /// Confidences are rounded down to steps of 0.1%, as their distance from certainty, which is most often zero.

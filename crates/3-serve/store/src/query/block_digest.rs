@@ -49,7 +49,7 @@ impl Task {
             digests.push(digest);
         }
         sum.blocks.push(stamp.number);
-        let add = |digest: &Arc<Digest>| add_digest(digest, &Scope::Window(window), &mut sum.outcome.cells);
+        let add = |digest: &Arc<Digest>| add_digest(digest, &Scope::Window(window), &mut sum.outcome.sum.cells);
         digests.iter().try_for_each(add).map_err(|cause| cause.to_string())
     }
 }

@@ -208,7 +208,7 @@ impl<B: Backend> Engine<B> {
                 return Err(unavailable(sum));
             }
         }
-        Ok(block_digest::encode(stamp, &sum.cells))
+        Ok(block_digest::encode(stamp, &sum.sum.into_cells()?))
     }
 }
 

@@ -10,6 +10,8 @@ use crate::rollup::{Cells, Scope, Window};
 use crate::{Committed, Filter, QueryError, RollupQuery, Segment, SegmentTable};
 
 const SEGMENTS_MAX: usize = 4_096;
+/// Fewer are mostly too new to have digests.
+const DIGESTED_FROM: usize = 1_024;
 /// Of a merged segment that is partly counted. Its roll-ups cannot be parted, so the rest of its traces are read.
 const REST_SPANS_MAX: usize = 200_000;
 /// A count that began further back would show old traffic as a sudden flood.
@@ -47,7 +49,7 @@ impl<B: Backend> Engine<B> {
                     outcome = rest;
                 }
             }
-            let task = Task(Work::Rollup(window));
+            let task = Task(Work::Rollup(Window { reads_once: segments.len() < DIGESTED_FROM, ..window }));
             let mut read = self.backend.run(&task, segments.clone()).await;
             if !read.unread.is_empty() {
                 // Some of a segment may have been added before it failed.
@@ -63,7 +65,7 @@ impl<B: Backend> Engine<B> {
         };
         let (outcome, Range { start, end: next }) = self.insist(attempt).await?;
         let unread = outcome.unread.iter().map(|it| it.first_sequence.max(start)..(it.last_sequence + 1).min(next));
-        Ok(Committed { rollup: all_time.answer(&outcome.cells, None), next, unread: unread.collect() })
+        Ok(Committed { rollup: all_time.answer(&outcome.sum, None)?, next, unread: unread.collect() })
     }
 
     /// With the first commit that it leaves out.
@@ -81,7 +83,7 @@ impl<B: Backend> Engine<B> {
         };
         let traces = outcome.traces.drain(..).filter(|&(sequence, _)| sequence < next);
         let cells = Cells::counted(&traces.map(|(_, trace)| trace).collect(), true);
-        outcome.cells.add_cells(&cells, &Scope::Window(window));
+        outcome.sum.cells.add_cells(&cells, &Scope::Window(window));
         (outcome, next)
     }
 }

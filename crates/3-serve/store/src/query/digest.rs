@@ -258,7 +258,12 @@ impl Reader {
                 try_join_all(reads).await?.iter().try_for_each(|rollups| rollups.add_to(&mut cells, &scope))?;
             }
         } else {
-            add_digest(&*self.digest(run, Kind::Rollups(detail, Grain::Whole)).await?, &scope, &mut cells)?;
+            let finer = if matches!((detail, grain), (Detail::Operations, Grain::Total)) {
+                Grain::AnyEntry
+            } else {
+                Grain::Whole
+            };
+            add_digest(&*self.digest(run, Kind::Rollups(detail, finer)).await?, &scope, &mut cells)?;
         }
         Ok(cells
             .encode()

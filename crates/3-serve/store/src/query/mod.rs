@@ -16,6 +16,7 @@ mod plan;
 mod reader;
 mod recount;
 mod row_check;
+mod running;
 mod sample;
 mod sieve;
 mod task;
@@ -34,6 +35,7 @@ use crate::rollup::Window;
 use crate::*;
 use blocks::Tree;
 use directory::Directory;
+use running::RunningSums;
 use task::{ANSWER_SPANS_MAX, EFFECTS_MAX, Work};
 
 pub use blocks::{BlockStamp, Summed, round_grain_ns, settled_blocks};
@@ -102,11 +104,12 @@ pub trait Backend: Send + Sync + 'static {
 pub struct Engine<B> {
     backend: B,
     directory: Mutex<Directory>,
+    running: futures::lock::Mutex<RunningSums>,
 }
 
 impl<B: Backend> Engine<B> {
     pub fn over(backend: B) -> Self {
-        Engine { backend, directory: Mutex::default() }
+        Engine { backend, directory: Mutex::default(), running: Default::default() }
     }
 
     pub fn backend(&self) -> &B {
@@ -336,20 +339,24 @@ impl<B: Backend> Traces for Engine<B> {
 
     async fn rollup(&self, query: &RollupQuery) -> Result<Rollup, QueryError> {
         let window = Window::new(query)?;
+        if let Some(rollup) = self.running_sum(&window).await? {
+            return Ok(rollup);
+        }
         let attempt = || async {
             if !window.is_recounted() {
                 let tree = self.backend.table(|table| Tree::around(table, window.start_ns())).await?;
                 return Ok((self.sum_tree(&tree, &window).await, None));
             }
-            let runs = self.backend.table(|table| Task(Work::Rollup(window.clone())).select(table)).await?;
-            let strides = Strides::new(&runs, &window);
+            let select =
+                |table: &SegmentTable| (Task(Work::Rollup(window.clone())).select(table), Strides::new(table, &window));
+            let (runs, strides) = self.backend.table(select).await?;
             let relatives = self.relatives(&query.labels, window.query.from_ns, window.query.until_ns).await?;
             let shortfall = strides.shortfall(&runs, relatives.partial);
             let task = Task(Work::Rollup(Window { strides, relatives: relatives.ids, ..window.clone() }));
             Ok((self.run_in_rounds(&task, runs).await, shortfall))
         };
         let (outcome, shortfall) = self.insist(attempt).await?;
-        Ok(window.answer(&outcome.cells, outcome.partial().or(shortfall)))
+        window.answer(&outcome.sum, outcome.partial().or(shortfall))
     }
 
     async fn committed(&self, from: Option<u64>, until: u64) -> Result<crate::Committed, QueryError> {

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::reader::{OpenSegment, ReadError, are_near};
 use crate::format::rows::{ROWS_PER_PAGE, Selection};
 use crate::rollup::{Cells, Scope, Window};
-use crate::{Bounds, Filter, Partial, Run, Segment};
+use crate::{Bounds, Filter, Partial, Run, Segment, SegmentTable};
 
 /// About two million spans, which take a core one second.
 const BYTES_MAX: u64 = 32 << 20;
@@ -29,10 +29,16 @@ pub(super) fn bytes_in<'a>(runs: impl Iterator<Item = &'a Run>, start_ns: Bounds
 }
 
 impl Strides {
-    pub fn new(runs: &[Run], window: &Window) -> Self {
-        let overlapping = runs.iter().filter(|run| run.coverage.start_ns.overlaps(window.start_ns()));
+    pub fn new(table: &SegmentTable, window: &Window) -> Self {
+        let like = window.query.sampled_like_ns.map(|[min, max]| Strides::over(table, Bounds { min, max }));
+        let own = Strides::over(table, window.start_ns());
+        like.filter(|it| it.traces > own.traces).unwrap_or(own)
+    }
+
+    fn over(table: &SegmentTable, start_ns: Bounds) -> Self {
+        let overlapping = table.runs().filter(|run| run.coverage.start_ns.overlaps(start_ns));
         let segments: u64 = overlapping.map(|run| u64::from(run.segment_count)).sum();
-        let traces = (bytes_in(runs.iter(), window.start_ns()) as u64).div_ceil(BYTES_MAX).max(1);
+        let traces = (bytes_in(table.runs(), start_ns) as u64).div_ceil(BYTES_MAX).max(1);
         let commits = segments.div_ceil(SEGMENTS_MAX).clamp(1, traces);
         Strides { commits, traces: traces.next_multiple_of(commits) }
     }

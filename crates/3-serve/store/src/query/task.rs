@@ -16,7 +16,7 @@ use super::ties::{TieQuery, Ties};
 use crate::format::draft::sorted;
 use crate::format::index::{Field, Term, Terms};
 use crate::format::rows::{Row, Selection};
-use crate::rollup::{Cells, Window};
+use crate::rollup::{Cells, Summands, Window};
 use crate::{
     Bounds, Coverage, Filter, KeyQuery, Operation, Partial, Run, SearchCursor, Segment, SegmentTable, TraceSummary,
 };
@@ -77,6 +77,8 @@ pub enum Effort {
     Scan,
     /// Keeps a core busy through all of its segments.
     Sum,
+    /// The same for a few minutes, such as the present, which must not wait for the sums of days.
+    ShortSum,
     /// A TraceQL query, which may do so too.
     Query,
 }
@@ -92,7 +94,8 @@ pub struct Outcome {
     /// How many a sample was drawn from.
     #[serde(default)]
     pub(super) passed: u64,
-    pub(super) cells: Cells,
+    #[serde(rename = "cells")]
+    pub(crate) sum: Summands,
     #[serde(default)]
     pub(super) ties: Vec<Ties>,
     #[serde(default, skip_serializing_if = "Tallies::is_empty")]
@@ -137,7 +140,7 @@ impl Outcome {
         self.traces.extend(other.traces);
         self.summaries.extend(other.summaries);
         self.passed += other.passed;
-        self.cells.merge(other.cells);
+        self.sum.merge(other.sum);
         self.ties.extend(other.ties);
         self.tallies.merge(other.tallies);
         (self.opening_ns, self.reading_ns) = (self.opening_ns + other.opening_ns, self.reading_ns + other.reading_ns);
@@ -194,6 +197,7 @@ impl Task {
     pub fn effort(&self) -> Effort {
         match &self.0 {
             Work::LookUp(ids) if ids.len() == 1 => Effort::LookUp,
+            Work::Rollup(window) if window.is_short() => Effort::ShortSum,
             Work::Rollup(_) | Work::Operations(_) => Effort::Sum,
             Work::Measure(_) | Work::Search { filter: Filter { query: Some(_), .. }, .. } => Effort::Query,
             _ => Effort::Scan,
@@ -270,7 +274,9 @@ impl Task {
     /// Cuts segments into the batches that `run` takes. Each is one segment, or a run that is read through a digest.
     pub fn batches<'a>(&self, segments: &'a [Segment]) -> Vec<&'a [Segment]> {
         match &self.0 {
-            Work::Rollup(window) if !window.is_recounted() => digestible_batches(segments, window.first_fresh_run),
+            Work::Rollup(window) if !window.is_recounted() && !window.reads_once => {
+                digestible_batches(segments, window.first_fresh_run)
+            }
             &Work::Operations(first_fresh_run) => digestible_batches(segments, first_fresh_run),
             _ => segments.chunks(1).collect(),
         }
@@ -348,7 +354,7 @@ impl Task {
             Work::Ties(query) => query.visit(open, &mut outcome.ties).await,
             Work::Sample { filter, limit } => self.sample(open, &filter.plan(), *limit, outcome).await,
             Work::Measure(measurement) => measurement.visit(open, outcome).await,
-            Work::Rollup(window) if window.is_recounted() => window.recount(open, &mut outcome.cells).await,
+            Work::Rollup(window) if window.is_recounted() => window.recount(open, &mut outcome.sum.cells).await,
             Work::Search { filter, limit, after } => self.search(open, &filter.plan(), *limit, *after, outcome).await,
             Work::Rollup(_) | Work::Operations(_) => self.sum(reader, &[*segment], outcome).await,
         }
@@ -357,11 +363,11 @@ impl Task {
     /// Adds the roll-ups or the operations. If a digest fails, nothing of it is added.
     async fn sum(&self, reader: &Reader, batch: &[Segment], outcome: &mut Outcome) -> Result<(), ReadError> {
         match (&self.0, batch) {
-            (Work::Rollup(window), [_]) => reader.roll_up(batch, window, &mut outcome.cells).await?,
+            (Work::Rollup(window), [_]) => reader.roll_up(batch, window, &mut outcome.sum.cells).await?,
             (Work::Rollup(window), _) => {
                 let mut cells = Cells::default();
                 reader.roll_up(batch, window, &mut cells).await?;
-                outcome.cells.merge(cells);
+                outcome.sum.cells.merge(cells);
             }
             _ => {
                 let seen_ns = batch.iter().fold(Bounds::default(), |all, it| all.union(it.summary.coverage.start_ns));

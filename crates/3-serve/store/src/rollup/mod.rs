@@ -4,7 +4,9 @@ mod calls;
 mod count;
 mod members;
 mod pages;
+mod slices;
 mod spread;
+mod summands;
 mod sums;
 mod tallies;
 mod tally;
@@ -19,13 +21,16 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bounds, OPERATION_GRAIN_NS, Operation, TraceSummary};
+use pages::KnownMembers;
 use tally::Tally;
 
 pub use calls::Calls;
 pub(crate) use count::Counter;
 pub use members::{MemberStep, Requests, VersionStep};
 pub(crate) use pages::Page;
+pub(crate) use slices::{Slices, slices_of};
 pub use spread::{Spread, Spreads};
+pub(crate) use summands::Summands;
 pub(crate) use window::Window;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,6 +107,7 @@ enum Fact {
 #[derive(Clone, Default)]
 pub(crate) struct Cells {
     groups: FxHashMap<Group, FxHashMap<Fact, Tally>>,
+    known_members: KnownMembers,
 }
 
 impl Origin {
@@ -199,7 +205,7 @@ impl Cells {
     pub fn shifted(&self, by_s: i64) -> Cells {
         let groups =
             self.groups.iter().map(|(group, it)| (Group { second: group.second + by_s, ..*group }, it.clone()));
-        Cells { groups: groups.collect() }
+        Cells { groups: groups.collect(), ..Cells::default() }
     }
 
     /// For cells that were counted from one trace in so many.
@@ -208,9 +214,36 @@ impl Cells {
     }
 
     pub fn add_cells(&mut self, other: &Cells, scope: &Scope) {
-        for (group, more) in other.groups.iter().filter_map(|(&group, more)| Some((scope.regroup(group)?, more))) {
-            let facts = self.groups.entry(group).or_default();
-            more.iter().for_each(|(&fact, tally)| facts.entry(fact).or_default().merge(tally));
+        other.pour(scope, self);
+    }
+
+    fn pour(&self, scope: &Scope, sink: &mut impl Sink) {
+        for (group, facts) in self.groups.iter().filter_map(|(&group, facts)| Some((scope.regroup(group)?, facts))) {
+            let mut add = sink.group(group, facts.len());
+            facts.iter().for_each(|(fact, tally)| add(fact, tally));
+        }
+    }
+}
+
+/// What cells are added to.
+trait Sink {
+    /// Gives what takes so many cells of this group. A group or a cell may come several times.
+    fn group(&mut self, group: Group, cells: usize) -> impl FnMut(&Fact, &Tally);
+
+    fn known_members(&mut self) -> &mut KnownMembers;
+}
+
+impl Sink for Cells {
+    fn known_members(&mut self) -> &mut KnownMembers {
+        &mut self.known_members
+    }
+
+    fn group(&mut self, group: Group, cells: usize) -> impl FnMut(&Fact, &Tally) {
+        let facts = self.groups.entry(group).or_default();
+        facts.reserve(cells.saturating_sub(facts.len()));
+        move |fact, tally| match facts.get_mut(fact) {
+            Some(sum) => sum.merge(tally),
+            None => _ = facts.insert(*fact, tally.clone()),
         }
     }
 }

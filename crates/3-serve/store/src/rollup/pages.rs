@@ -4,15 +4,16 @@ use std::borrow::Cow;
 use std::cmp::Reverse;
 
 use crate::figures::{Beyond, Site};
-use bytes::Bytes;
 use reqpath_records::{Instance, Kind, Labels, Member, Name, TraceId};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Cells, Detail, Fact, Group, Scope, Tally};
+use super::{Cells, Detail, Fact, Group, Scope, Sink, Tally};
 use crate::Bounds;
 use crate::format::names::Names;
 use crate::format::packing::{Codes, Numbering, Packer, Unpacker};
-use crate::format::{Corrupt, read_page, write_page};
+use crate::format::{Corrupt, unpack_page, write_page};
 
 /// A page ends with the group that reaches this many cells.
 const PAGE_CELLS: usize = 30_000;
@@ -22,17 +23,18 @@ const VALUES_PER_CELL: usize = 16;
 pub(crate) type Page = (Detail, Bounds, Vec<u8>);
 
 #[derive(Serialize, Deserialize)]
-struct Directory {
+struct Directory<'a> {
     codes: Codes,
     names: Names,
-    facts: Vec<StoredFact>,
+    #[serde(borrow)]
+    facts: Vec<StoredFact<'a>>,
     /// Each with the end of its cells.
     groups: Vec<(Group, u32)>,
 }
 
 /// Most facts are about spans, and these are much quicker to read with numbers for their names.
 #[derive(Serialize, Deserialize)]
-enum StoredFact {
+enum StoredFact<'a> {
     Spans {
         service: u32,
         method: u32,
@@ -43,14 +45,39 @@ enum StoredFact {
     /// A fleet has thousands, which are passed over unread unless their service is wanted.
     Member {
         service: u32,
-        name: Cow<'static, str>,
-        labels: String,
-        host: Cow<'static, str>,
+        #[serde(borrow)]
+        name: Cow<'a, str>,
+        #[serde(borrow)]
+        labels: Cow<'a, str>,
+        #[serde(borrow)]
+        host: Cow<'a, str>,
     },
 }
 
+/// The members that a sum has met, by a hash of their texts. Each page names thousands, and nearly all again.
+#[derive(Clone, Default)]
+pub(super) struct KnownMembers {
+    by_hash: FxHashMap<u128, Member>,
+    text: Vec<u8>,
+}
+
+impl KnownMembers {
+    fn get(&mut self, texts @ [service, name, labels, host]: [&str; 4]) -> Member {
+        self.text.clear();
+        for text in texts {
+            self.text.extend_from_slice(text.as_bytes());
+            // No text has this byte.
+            self.text.push(0xff);
+        }
+        *self.by_hash.entry(xxh3_128(&self.text)).or_insert_with(|| {
+            let instance = Instance::named(host, service, name);
+            Member { instance, labels: Labels::from_stored_text(labels, instance.name()) }
+        })
+    }
+}
+
 #[derive(Clone, Copy)]
-enum Field {
+pub(super) enum Field {
     Cells,
     Fact,
     Count,
@@ -76,47 +103,39 @@ impl Cells {
         encode_pages(groups.collect(), &known.list, |cell| cell.0, |cell, packer| put_tally(packer, cell.1))
     }
 
-    /// Groups outside the scope are passed over unread.
     pub fn add_page(&mut self, page: &[u8], scope: &Scope) -> Result<(), Corrupt> {
-        let (directory, bytes) = read_page::<Directory>(page)?;
-        let known = directory.facts.iter().map(|fact| fact.resolve(&directory.names, scope));
-        let known: Vec<Option<Fact>> = known.collect::<Result<_, _>>()?;
-        let (mut start, mut tally) = (0, Tally::default());
-        for &(group, end) in &directory.groups {
-            let cells = bytes.get(std::mem::replace(&mut start, end as usize)..).ok_or(Corrupt::BAD_REFERENCE)?;
-            let Some(group) = scope.regroup(group) else { continue };
-            let (facts, mut values) = (self.groups.entry(group).or_default(), directory.codes.unpack(cells));
-            for _ in 0..values.get(Field::Cells as u32).min(known.len() as i64) {
-                let fact = *values.pick(Field::Fact as u32, &known)?;
-                get_tally(&mut values, &mut tally);
-                fact.into_iter().for_each(|fact| facts.entry(fact).or_default().merge(&tally));
-            }
+        pour_page(page, scope, self)
+    }
+}
+
+/// Groups outside the scope are passed over unread.
+pub(super) fn pour_page(page: &[u8], scope: &Scope, sink: &mut impl Sink) -> Result<(), Corrupt> {
+    let (plain, bytes) = unpack_page(page)?;
+    let directory: Directory = postcard::from_bytes(&plain).map_err(Corrupt::new)?;
+    let known = directory.facts.iter().map(|fact| fact.resolve(&directory.names, scope, sink.known_members()));
+    let known: Vec<Option<Fact>> = known.collect::<Result<_, _>>()?;
+    let (mut start, mut tally) = (0, Tally::default());
+    for &(group, end) in &directory.groups {
+        let cells = bytes.get(std::mem::replace(&mut start, end as usize)..).ok_or(Corrupt::BAD_REFERENCE)?;
+        let Some(group) = scope.regroup(group) else { continue };
+        let mut values = directory.codes.unpack(cells);
+        let count = (values.get(Field::Cells as u32) as usize).min(known.len());
+        let mut add = sink.group(group, count);
+        for _ in 0..count {
+            let fact = values.pick(Field::Fact as u32, &known)?;
+            get_tally(&mut values, &mut tally);
+            fact.iter().for_each(|fact| add(fact, &tally));
         }
-        Ok(())
     }
+    Ok(())
 }
 
-/// Between nodes they travel as pages too, which are several times quicker than cells with their fields' names.
-impl Serialize for Cells {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(self.encode().into_iter().map(|(.., page)| Bytes::from(page)))
-    }
-}
-
-impl<'de> Deserialize<'de> for Cells {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (pages, mut cells) = (Vec::<Bytes>::deserialize(deserializer)?, Cells::default());
-        pages.iter().try_for_each(|page| cells.add_page(page, &Scope::Everything)).map_err(serde::de::Error::custom)?;
-        Ok(cells)
-    }
-}
-
-impl StoredFact {
+impl StoredFact<'_> {
     fn new(fact: Fact, names: &mut Numbering<Name>) -> Self {
         if let Fact::Member(Member { instance, labels }) = fact {
             let (service, labels) = (names.number(instance.service()), Labels::stored_text(labels, instance.name()));
             let [name, host] = [instance.name(), instance.host()].map(|name| name.as_str().into());
-            return StoredFact::Member { service, name, labels, host };
+            return StoredFact::Member { service, name, labels: labels.into(), host };
         }
         let Fact::Spans(Site { service, method, kind, beyond }) = fact else { return StoredFact::Other(fact) };
         let (service, method) = (names.number(service), names.number(method));
@@ -125,7 +144,7 @@ impl StoredFact {
     }
 
     /// `None` if it is outside the scope.
-    fn resolve(&self, names: &Names, scope: &Scope) -> Result<Option<Fact>, Corrupt> {
+    fn resolve(&self, names: &Names, scope: &Scope, members: &mut KnownMembers) -> Result<Option<Fact>, Corrupt> {
         let fact = match *self {
             StoredFact::Other(fact) => fact,
             StoredFact::Spans { service, method, kind, beyond } => Fact::Spans(Site {
@@ -136,8 +155,7 @@ impl StoredFact {
             }),
             StoredFact::Member { service, .. } if !scope.wants_service(names.text(service)?) => return Ok(None),
             StoredFact::Member { service, ref name, ref labels, ref host } => {
-                let instance = Instance::new(Name::new(host), names.get(service)?, Name::new(name));
-                Fact::Member(Member { instance, labels: Labels::from_stored_text(labels, instance.name()) })
+                Fact::Member(members.get([names.text(service)?, name, labels, host]))
             }
         };
         Ok(Some(fact).filter(|fact| scope.wants(fact)))
@@ -212,7 +230,7 @@ pub(super) fn put_tally(packer: &mut Packer, tally: &Tally) {
     }
 }
 
-fn get_tally(values: &mut Unpacker, tally: &mut Tally) {
+pub(super) fn get_tally(values: &mut Unpacker, tally: &mut Tally) {
     let mut get = |field: Field| values.get(field as u32) as u64;
     tally.count = get(Field::Count);
     tally.failed = get(Field::Failed);

@@ -15,21 +15,21 @@ use crate::*;
 pub(super) struct Sums {
     counts: Vec<Step>,
     requests: Vec<Tally>,
-    entries: BTreeMap<Operation, Tally>,
-    loose: BTreeMap<Operation, Tally>,
+    entries: FxHashMap<Operation, Tally>,
+    loose: FxHashMap<Operation, Tally>,
     /// By site and reason: all of them, and the count in each step.
-    failures: BTreeMap<(Site, Name), (Tally, Vec<f64>)>,
+    failures: FxHashMap<(Site, Name), (Tally, Vec<f64>)>,
     sites: FxHashMap<Site, Vec<(Tally, Figures)>>,
-    served: BTreeMap<[Name; 2], Tally>,
-    reaches: BTreeMap<Site, u64>,
-    statuses: BTreeMap<(Site, u16), u64>,
-    listeners: BTreeMap<Listener, Vec<f64>>,
-    failed_connections: BTreeMap<Listener, Vec<f64>>,
+    served: FxHashMap<[Name; 2], Tally>,
+    reaches: FxHashMap<Site, u64>,
+    statuses: FxHashMap<(Site, u16), u64>,
+    listeners: FxHashMap<Listener, Vec<f64>>,
+    failed_connections: FxHashMap<Listener, Vec<f64>>,
     relays: BTreeMap<Name, bool>,
     gaps: BTreeMap<Reason, u64>,
     key_checks: BTreeMap<NonZeroU32, u64>,
-    members: FxHashMap<(Member, usize), Requests>,
-    versions: Vec<VersionStep>,
+    members: FxHashMap<Member, Vec<MemberStep>>,
+    versions: BTreeMap<(Name, Name, usize), u64>,
     processes: BTreeSet<(Member, i64)>,
 }
 
@@ -93,11 +93,18 @@ impl Sums {
             Fact::Listens(listener) => {
                 self.listeners.entry(listener).or_insert_with(|| vec![0.0; steps])[step] += count
             }
-            Fact::Member(member) => self.members.entry((member, step)).or_default().add_tally(group.origin, tally),
+            Fact::Member(member) => {
+                let cells = self.members.entry(member).or_default();
+                let place = cells.partition_point(|it| it.step < step);
+                if cells.get(place).is_none_or(|it| it.step != step) {
+                    cells.insert(place, MemberStep { member, step, requests: Requests::default() });
+                }
+                cells[place].requests.add_tally(group.origin, tally);
+            }
             Fact::Process(member, started_s) => _ = self.processes.insert((member, started_s)),
             Fact::KeyCheck(check) => *self.key_checks.entry(check).or_default() += tally.count,
             Fact::Version(service, version) => {
-                self.versions.push(VersionStep { service, version, step, requests: tally.count });
+                *self.versions.entry((service, version, step)).or_default() += tally.count
             }
             Fact::Status(site, status) => *self.statuses.entry((site, status)).or_default() += tally.count,
             Fact::Gap(reason) => *self.gaps.entry(reason).or_default() += tally.count,
@@ -121,26 +128,21 @@ impl Sums {
         &mut self.sites.entry(site).or_insert_with(|| vec![Default::default(); self.counts.len()])[step]
     }
 
-    pub fn answer(mut self, from_ns: i64, step_ns: i64, partial: Option<Partial>) -> Rollup {
-        let cell = |((member, step), requests)| MemberStep { member, step, requests };
-        let mut members = Vec::from_iter(self.members.drain().map(cell));
-        members.sort_unstable_by_key(|it| (it.member, it.step));
-        self.versions.sort_unstable();
-        let step = |step: usize| Step { requests: self.requests[step].load(), ..self.counts[step].clone() };
+    pub fn answer(self, from_ns: i64, step_ns: i64, partial: Option<Partial>) -> Rollup {
+        let version = |((service, version, step), requests)| VersionStep { service, version, step, requests };
         let (services, calls) = self.graph();
-        let entries = self.entries.iter().map(|(&entry, tally)| (entry, Spread(tally.clone()))).collect();
+        let step = |step: usize| Step { requests: self.requests[step].load(), ..self.counts[step].clone() };
+        let [entries, loose] = [self.entries, self.loose].map(by_key);
         let served = self.served.into_iter().map(|(edge, tally)| (edge, Spread(tally))).collect();
         let figures = |(all, mut figures): (Tally, Figures)| {
-            all.latency.values_ns().for_each(|(value_ns, count)| figures.add_to_tail(value_ns, count));
+            figures.tail = all.latency.tail();
             (Figures { spans: all.count as f64, durations: all.latency.durations(), ..figures }, Spread(all))
         };
-        let mut sites = Vec::from_iter(self.sites);
-        sites.sort_unstable_by_key(|&(site, _)| site);
         let by_step = |(site, steps): (Site, Vec<_>)| {
             let (figures, spreads) = steps.into_iter().map(figures).unzip();
             ((site, figures), (site, spreads))
         };
-        let (sites, spreads) = sites.into_iter().map(by_step).unzip();
+        let (sites, spreads) = by_key(self.sites).into_iter().map(by_step).unzip();
         let accusation = |((site, reason), (all, steps)): (_, (Tally, _))| Accusation {
             site,
             reason,
@@ -149,36 +151,41 @@ impl Sums {
             steps,
             examples: all.examples.iter().map(|(_, id)| id.0).collect(),
         };
-        let mut failures: Vec<_> = self.failures.into_iter().map(accusation).collect();
+        let mut failures: Vec<_> = by_key(self.failures).into_iter().map(accusation).collect();
         failures.sort_by(|a, b| b.weight.total_cmp(&a.weight));
         Rollup {
             from_ns,
             step_ns,
             steps: (0..self.counts.len()).map(step).collect(),
-            entries: busiest_first(&self.entries),
-            loose: busiest_first(&self.loose),
+            entries: busiest_first(&entries),
+            loose: busiest_first(&loose),
             failures,
             gaps: Vec::from_iter(self.gaps),
             key_checks: Vec::from_iter(self.key_checks),
             sheet: Sheet {
                 sites,
-                listeners: Vec::from_iter(self.listeners),
-                failed_connections: Vec::from_iter(self.failed_connections),
+                listeners: by_key(self.listeners),
+                failed_connections: by_key(self.failed_connections),
                 relays: Vec::from_iter(self.relays),
-                reaches: Vec::from_iter(self.reaches),
+                reaches: by_key(self.reaches),
             },
             services,
             calls: Calls(calls),
-            spreads: Spreads { sites: spreads, entries, served, statuses: self.statuses },
-            members,
+            spreads: Spreads {
+                sites: spreads,
+                entries: entries.into_iter().map(|(entry, tally)| (entry, Spread(tally))).collect(),
+                served,
+                statuses: BTreeMap::from_iter(self.statuses),
+            },
+            members: by_key(self.members).into_iter().flat_map(|(_, cells)| cells).collect(),
             processes: Vec::from_iter(self.processes),
-            versions: self.versions,
+            versions: self.versions.into_iter().map(version).collect(),
             partial,
         }
     }
 
     fn graph(&self) -> (Vec<ServiceLoad>, BTreeMap<Site, Tally>) {
-        let (mut services, mut calls) = (BTreeMap::<_, Tally>::new(), BTreeMap::<_, Tally>::new());
+        let (mut services, mut calls) = (FxHashMap::<_, Tally>::default(), FxHashMap::<_, Tally>::default());
         for (site, steps) in self.sites.iter().filter(|(site, _)| !site.is_mark()) {
             let sum = match site.kind {
                 Kind::Server => services.entry(site.service).or_default(),
@@ -186,13 +193,20 @@ impl Sums {
             };
             steps.iter().for_each(|(tally, _)| sum.merge(tally));
         }
-        (services.into_iter().map(|(service, all)| ServiceLoad { service, load: all.load() }).collect(), calls)
+        let services = by_key(services).into_iter().map(|(service, all)| ServiceLoad { service, load: all.load() });
+        (services.collect(), BTreeMap::from_iter(calls))
     }
 }
 
-fn busiest_first(roots: &BTreeMap<Operation, Tally>) -> Vec<Entry> {
+fn by_key<Key: Ord, Value>(map: FxHashMap<Key, Value>) -> Vec<(Key, Value)> {
+    let mut list = Vec::from_iter(map);
+    list.sort_unstable_by(|one, other| one.0.cmp(&other.0));
+    list
+}
+
+fn busiest_first(roots: &[(Operation, Tally)]) -> Vec<Entry> {
     let mut entries: Vec<_> =
-        roots.iter().map(|(&operation, tally)| Entry { operation, requests: tally.load() }).collect();
+        roots.iter().map(|&(operation, ref tally)| Entry { operation, requests: tally.load() }).collect();
     entries.sort_by_key(|entry| std::cmp::Reverse(entry.requests.count));
     entries
 }

@@ -1,8 +1,9 @@
 //! Counts that add up.
 
 use std::cmp::Reverse;
+use std::sync::LazyLock;
 
-use crate::figures::Durations;
+use crate::figures::{Durations, TAIL_FROM_NS};
 use reqpath_records::TraceId;
 
 use crate::Load;
@@ -70,6 +71,7 @@ pub(crate) struct Histogram {
 }
 
 const BUCKET_SHIFT: u32 = 21;
+const TAIL_BUCKET: usize = ((((TAIL_FROM_NS / 1000.0) as f32).to_bits() - ONE_BITS) >> BUCKET_SHIFT) as usize;
 const ONE_BITS: u32 = 1_f32.to_bits();
 
 #[inline]
@@ -89,7 +91,7 @@ impl Histogram {
     /// The counts of these buckets, after making room for them.
     fn window(&mut self, first_bucket: u8, buckets: usize) -> &mut [u64] {
         if self.counts.is_empty() {
-            self.counts.reserve(16);
+            self.counts.reserve(if buckets > 1 { buckets } else { 8 });
             self.first_bucket = first_bucket;
         } else if first_bucket < self.first_bucket {
             self.counts.splice(..0, std::iter::repeat_n(0, (self.first_bucket - first_bucket).into()));
@@ -112,11 +114,23 @@ impl Histogram {
 
     pub fn durations(&self) -> Durations {
         let mut sums = Durations { ns: self.sum_us as f64 * 1000.0, ..Durations::default() };
-        for (value_ns, count) in self.values_ns() {
-            sums +=
-                Durations { count, ns: 0.0, squares: count * value_ns * value_ns, logarithms: count * value_ns.ln() };
+        for (&(value_ns, logarithm), &count) in MIDDLES[self.first_bucket.into()..].iter().zip(&self.counts) {
+            let count = count as f64;
+            sums += Durations { count, ns: 0.0, squares: count * value_ns * value_ns, logarithms: count * logarithm };
         }
         sums
+    }
+
+    /// As [`Figures::tail`](crate::figures::Figures::tail), whose buckets are the last of these.
+    pub fn tail(&self) -> Vec<f64> {
+        let used = self.counts.iter().rposition(|&count| count > 0).map_or(0, |last| last + 1);
+        let (first, mut longer) = (usize::from(self.first_bucket), 0);
+        let mut tail = vec![0.0; (first + used).saturating_sub(TAIL_BUCKET)];
+        for (place, sum) in tail.iter_mut().enumerate().rev() {
+            longer += (TAIL_BUCKET + place).checked_sub(first).map_or(0, |at| self.counts[at]);
+            *sum = longer as f64;
+        }
+        tail
     }
 
     /// The value of this rank, counted from one.
@@ -130,8 +144,12 @@ impl Histogram {
     }
 }
 
-/// The point of a bucket that is least wrong.
-fn middle_ns(bucket: usize) -> f64 {
+/// For each bucket: the point that is least wrong, and its logarithm.
+static MIDDLES: LazyLock<[(f64, f64); 256]> = LazyLock::new(|| {
     let edge_us = |bucket: usize| f64::from(f32::from_bits(ONE_BITS + ((bucket.min(255) as u32) << BUCKET_SHIFT)));
-    2000.0 / (1.0 / edge_us(bucket) + 1.0 / edge_us(bucket + 1))
+    std::array::from_fn(|bucket| 2000.0 / (1.0 / edge_us(bucket) + 1.0 / edge_us(bucket + 1))).map(|ns| (ns, ns.ln()))
+});
+
+fn middle_ns(bucket: usize) -> f64 {
+    MIDDLES[bucket.min(255)].0
 }

@@ -3,10 +3,14 @@
 use reqpath_records::{Name, SECOND_NS, TraceId};
 use serde::{Deserialize, Serialize};
 
+use super::pages::KnownMembers;
 use super::sums::Sums;
-use super::{Cells, Detail, Group, Origin};
+use super::{Detail, Fact, Group, Origin, Sink, Summands, Tally};
 use crate::query::Strides;
 use crate::*;
+
+/// It takes in the watch's longest look, with its baseline.
+const SHORT_NS_MAX: i64 = 450 * SECOND_NS;
 
 /// A query with its steps laid on the grain.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,6 +31,9 @@ pub(crate) struct Window {
     /// Whether the asking node can read the counts of statuses. One of the earlier release says nothing.
     #[serde(default)]
     pub knows_statuses: bool,
+    /// Its segments will not be asked for again, so digests of them would not pay.
+    #[serde(default)]
+    pub reads_once: bool,
 }
 
 impl Window {
@@ -59,6 +66,7 @@ impl Window {
             relatives: Vec::new(),
             digested: None,
             knows_statuses: true,
+            reads_once: false,
         })
     }
 
@@ -66,7 +74,32 @@ impl Window {
     pub fn for_digest(detail: Detail, step_ns: i64) -> Self {
         let query = RollupQuery { until_ns: i64::MAX, step_ns, ..RollupQuery::default() };
         let (steps, first_fresh_run, strides, relatives) = Default::default();
-        Window { query, steps, first_fresh_run, strides, relatives, digested: Some(detail), knows_statuses: true }
+        Window {
+            query,
+            steps,
+            first_fresh_run,
+            strides,
+            relatives,
+            digested: Some(detail),
+            knows_statuses: true,
+            reads_once: false,
+        }
+    }
+
+    /// Of all entries together, with each detail at its own grain. It has cells, but no answer.
+    pub fn for_slices(from_ns: i64, until_ns: i64, first_fresh_run: u64) -> Self {
+        let (step_ns, operations, without_entries) = (REQUEST_GRAIN_NS, true, true);
+        let query = RollupQuery { from_ns, until_ns, step_ns, operations, without_entries, ..RollupQuery::default() };
+        Window { query, first_fresh_run, digested: None, ..Window::for_digest(Detail::Requests, step_ns) }
+    }
+
+    pub fn is_short(&self) -> bool {
+        (self.reads_once || self.query.until_ns - self.query.from_ns <= SHORT_NS_MAX) && !self.is_recounted()
+    }
+
+    /// Whether sums of all entries together can answer it.
+    pub fn is_of_any_entry(&self) -> bool {
+        self.query.about == About::Traces && self.query.without_entries && !self.is_recounted() && !self.needs_entries()
     }
 
     /// Whether a step begins or ends inside one of the cells that these times have at this grain.
@@ -127,15 +160,40 @@ impl Window {
         ((time_ns - self.query.from_ns) / self.query.step_ns) as usize
     }
 
-    pub fn answer(&self, cells: &Cells, partial: Option<Partial>) -> Rollup {
-        let mut sums = Sums::new(self.steps);
-        for (group, facts) in &cells.groups {
-            let is_request = match group.origin {
-                Origin::Relayed(service, _) => self.query.fronts.iter().any(|front| front == service.as_str()),
-                origin => origin == Origin::Request,
-            };
-            facts.iter().for_each(|(&fact, tally)| sums.add(group, is_request, self.step_of(group), fact, tally));
-        }
-        sums.answer(self.query.from_ns, self.query.step_ns, partial)
+    pub fn answer(&self, summands: &Summands, partial: Option<Partial>) -> Result<Rollup, QueryError> {
+        let mut answer = self.begin_answer();
+        summands.pour(&mut answer)?;
+        Ok(answer.finish(partial))
+    }
+
+    pub(super) fn begin_answer(&self) -> Answer<'_> {
+        Answer { window: self, sums: Sums::new(self.steps), known_members: KnownMembers::default() }
+    }
+}
+
+pub(super) struct Answer<'a> {
+    window: &'a Window,
+    sums: Sums,
+    known_members: KnownMembers,
+}
+
+impl Answer<'_> {
+    pub fn finish(self, partial: Option<Partial>) -> Rollup {
+        self.sums.answer(self.window.query.from_ns, self.window.query.step_ns, partial)
+    }
+}
+
+impl Sink for Answer<'_> {
+    fn known_members(&mut self) -> &mut KnownMembers {
+        &mut self.known_members
+    }
+
+    fn group(&mut self, group: Group, _: usize) -> impl FnMut(&Fact, &Tally) {
+        let is_request = match group.origin {
+            Origin::Relayed(service, _) => self.window.query.fronts.iter().any(|front| front == service.as_str()),
+            origin => origin == Origin::Request,
+        };
+        let step = self.window.step_of(&group);
+        move |fact, tally| self.sums.add(&group, is_request, step, *fact, tally)
     }
 }

@@ -10,6 +10,7 @@ mod labels;
 mod queries;
 mod retention;
 mod rollups;
+mod running;
 mod slow_store;
 mod traceql;
 mod traffic;
