@@ -167,8 +167,9 @@ impl Case<'_> {
             |party| BTreeSet::from_iter(self.fleet.entries_reaching(party).iter().map(|it| (it.0, it.1.method)));
         let own_routes = routes(culprit.party);
         let others = findings.iter().filter(|other| {
-            // A little of a trouble always stays with the services that pass it on.
-            let is_echo = culprit.has_passed(other.culprit.party) && other.weight() < SLIGHT * harm.weight();
+            // A little of a trouble always stays with the services that pass it on, and a queue holds up whoever is near it.
+            let is_near = culprit.has_passed(other.culprit.party) || culprit.fault == Fault::Slow;
+            let is_echo = is_near && other.weight() < SLIGHT * harm.weight();
             other.culprit.party != culprit.party
                 && other.culprit.is_sure()
                 && !is_echo
