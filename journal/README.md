@@ -154,6 +154,7 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Labels, releases, and comparing two sets of requests](labels-and-comparing.md)
 - [Six hours and 14 days in the catalog](long-retention.md)
 - [Overviews of days, and fifty readers](long-overviews.md)
+- [What queries and the watch cost](running-sums.md)
 - [Retention as a setting of the cluster](retention-setting.md)
 - [Roll-ups for the first view](rollups.md)
 - [Queries over 13,000 segments](searching.md)

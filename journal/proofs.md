@@ -152,12 +152,15 @@ Every proof that does not rest on the harmed traces takes the harm to have one c
 | 1300000 | The same | 0 | 0 | 0 | 2 | 17,803 of 17,856 | 22,709 of 39,648 |
 | 1400000 | The same | 0 | 0 | 0 | 3 | 19,312 of 19,392 | 22,916 of 38,859 |
 | 1500000 | All five | 1 scene | 0 | 0 | 1 | 18,042 of 18,144 | 22,614 of 39,662 |
+| 1600000 | The same | 0 | 0 | 0 | 2 | 19,837 of 19,920 | 22,533 of 38,730 |
 
 **The cost** is 71 sure overviews, or 0.3% of them. Incidents that end within 40 s of their harm fell from 286 to 255 of 1,739. The recorded shop keeps its 16 headlines and its one hedge; its 42 live incidents were not staged again.
 
+On a live `production`, a slow database with 99% of the failures was then hedged for a service with almost none. So a slow culprit, like any whose trouble passes through the rival, stays sure unless that has a twentieth of its harm.
+
 **What still fails.** The test also forbids late ends, so none of these runs passed it. In the three that were traced, the other fault kept harming the incident's entry, and left the records of an open breaker. Ending those would take the guess that the fallback refuses.
 In seed 1500462 the only faulty service is surely named for the 9 to 23 ms that retries of its errors add. That is true, but the judge takes under 100 ms for no harm, and lets such a fault be named only for its failed calls. The judge was kept: retries of under 100 ms each now withhold the all-clear, and name nobody for their time.
-And 6,000 scenes bound the rate of the other wrong answers only at about 1 in 2,000.
+And 8,000 scenes bound the rate of the other wrong answers only at about 1 in 2,700.
 
 ## Reviews of the changed tests
 
