@@ -192,3 +192,33 @@ A second reader, a model, found the filters' check as strict. The look-ups no lo
 The check wanted it at the acknowledgement, and failed when a publisher of the same address sent 1.6 ms later. By the manual, work goes on to its last call. It may now end with a call of the same process that began after the delivery.
 A second reader, a model, agreed that the old check was wrong. It also asked that no pause before that call be over 250 ms, which the check now demands.
 That replacement was wrong too, and failed the first time that the case came again: work ends 10 µs after its last call, and the check now asks for just that.
+
+## A second reading from `6c1aaaa1` to `7e8a008e`
+
+By a model that wrote none of these changes. It only read them, and ran nothing. It left out `.ci/checks/accuracy` and the linker's tests.
+Where a fallback was taken, floors on the share that is sure or proven could fall. No floor on right answers that `6c1aaaa1` had fell, and no bound on wrong ones rose. `bench`'s checks and the workloads are unchanged.
+
+| Weaker | What no check shows now | Mend |
+| --- | --- | --- |
+| Two simulations of a lost checkpoint became one | They contradicted each other, so one had to go. But the wait of ten minutes is now tested only in the catalog, on a list of groups that the test supplies. If the pipeline left `holds_spans_of` empty, a checkpoint with the only copy of some spans would be given up after 45 s | In `faults`' `write_off.rs`, lose a checkpoint that holds a long request. The feed must be kept after 540 s, and trimmed after 660 s |
+| `.ci/checks/kernels` no longer patches the BTF of 6.1 | It is stricter in running the probes' tests. But 6.1 now loads the programs for system calls, so only 6.12 verifies the four on the sockets' tracepoints, which 6.3 to 6.11 load too | After the tests, patch the BTF as before and run `verify` again |
+| The tests of restarts for names went with the restarts | `departed_names.rs` supplies its own files. Nothing shows that a node makes one | A test of `add_file_if_wanted` in `node/src/name_files.rs`, with room and without |
+| Overlapping calls on an old TLS connection leave 3 or 5 marks, where they left 2 | Either count passes in each of the three cases | In `opaque.rs`, give each case its count |
+| A consumer's `sure_of_singles` and `sure_of_named` are 1 if there is no such call | The first was 0. A floor now passes if its selection is empty | In `workloads.rs`, keep 0 for single calls, and give scenes that have none a floor of 0. Ask for a named call where the workload has values |
+| The export's test of a shared call keeps only attributes that begin with `reqpath.f` | It also showed that the span has no `reqpath.incomplete`, `reqpath.notes` or `reqpath.caused_by` | In `otlp/src/convert.rs`, keep those three too |
+
+| Accepted | Why |
+| --- | --- |
+| Letters have format 3 at every level, and the recording of format 2 is gone | `0bafb08d` has level 4 and this release 5. Both give seats to nodes of one level, and change all seats in one view. A node takes letters only from the seats in its view, and none is stored. Earlier builds of level 5 cannot be mixed with this one, but none is a release |
+| Stored formats | Every fixture of a release is still there, and still read |
+| What is new below level 5 | Dormant books, spans from SDKs, the link to logs, witnesses, trace contexts in segments, stored counts of statuses and the shared summary wait for level 5. Queries in TraceQL go under a name that earlier nodes refuse, and recounted statuses only to nodes that ask for them. The other new fields are tagged, and skipped. Only `.ci/checks/upgrade` shows that `0bafb08d` reads what the new encoder of segments writes |
+| Work on an MQTT message ends 10 µs after a call | As exact as before, and the bound of 250 ms on pauses is new |
+| `disks_hold_no_blob` passes over files from before the store | The nodes have had no span by then, and blobs rightly go to their disks until all have the store. Every later file still fails the check |
+| Unknown protocols: 35% proven for 60%, and plain turns are proven only after 32 others | The fallback's cost. The excuse for false spans is gone, and a new test bounds the doubt before those turns |
+| Consumers' and helpers' floors on sure links | The fallbacks' cost. Floors on right links rose, and one bound on wrong links fell to 0 |
+| A node that is cut off gives its final traces | The promise changed. The trace must be exact, an absent one is still refused, and a search must say that it is stale |
+| Sparse commits are merged only once half the budget is used | The policy changed. The three cases stay, and are tested on both sides of that bound |
+| The probes' tests share one loaded set | The list must still be empty as each begins |
+| The floors of `.ci/checks/hand-offs` | Five rose and none fell. The new case `bookings-puma` was written with 97%, got 97.7% in its first run, and was given 90%. That is more room than one run calls for |
+| The shipping simulation waits for each write of the tally | Only the real disk's speed is taken out. The simulated disk's faults and the assertions stay |
+| Four expected failures became plain tests, and others moved or follow new types | Their assertions are the same |
