@@ -170,6 +170,26 @@ fn a_lost_checkpoint_that_holds_no_span_is_replaced_within_a_minute_with_no_orde
 }
 
 #[test]
+fn one_that_holds_a_long_requests_spans_is_waited_for_and_pins_packs_for_ten_minutes_at_most() {
+    let mut scenario = prompt(65, &[]);
+    scenario.set_many_long_requests();
+    scenario.options.seconds = Some(60.0);
+    let script = async |rig: &Rig| {
+        sleep(20 * SECOND).await;
+        lose(rig, &path_of_a_checkpoint(rig).await?).await?;
+        let catalog = rig.cluster.any().catalog().context("it is down")?;
+        let position = catalog.read(|state| state.feed.end());
+        let is_kept = || catalog.read(|state| state.feed.since(position).is_some());
+        sleep(540 * SECOND).await;
+        ensure!(is_kept(), "it was not waited for");
+        sleep(120 * SECOND).await;
+        ensure!(!is_kept(), "the feed is not trimmed");
+        Ok(())
+    };
+    scenario.run_with(script).unwrap();
+}
+
+#[test]
 fn a_repeat_after_a_lost_checkpoint_puts_no_span_in_two_traces() {
     let script = async |rig: &Rig| {
         sleep(WARM).await;
