@@ -78,10 +78,8 @@ impl Score {
         let is_sure = |call: &Span| call.facts.observed_by == Some(Rule::Message);
         let singles = script.single_calls();
         let is_single = |call: &Span| call.req_bytes > 30 && singles.contains(&call.id);
-        let sure_among = |is_so: &dyn Fn(&Span) -> bool| match share(is_so) {
-            0.0 => 1.0,
-            all => share(&|it| is_so(it) && is_sure(it)) / all,
-        };
+        let sure_among =
+            |is_so: &dyn Fn(&Span) -> bool| share(&|it| is_so(it) && is_sure(it)) / share(is_so).max(f64::MIN_POSITIVE);
         let chance = |call: &Span| call.facts.observed_chance.map_or(0.998, |it| f64::from(it.percent()) / 100.0);
         let band = |least: f64| {
             let within = || calls.iter().filter(|call| is_sure(call) && chance(call) >= least);
@@ -201,7 +199,7 @@ impl Workload {
         for score in (1..=3).map(|seed| self.score(seed)) {
             assert!(score.surely_wrong <= 0.03, "sure links are wrong: {score:?}");
             assert!(score.right >= right_min && score.sure_of_singles >= sure_min, "{score:?}");
-            assert!(score.sure_of_named == 1.0, "shared values leave too few sure: {score:?}");
+            assert!(self.named.is_none() || score.sure_of_named == 1.0, "shared values leave too few sure: {score:?}");
         }
     }
 }
