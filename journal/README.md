@@ -205,6 +205,8 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 ## Speed
 
 - [Where the time goes](where-the-time-goes.md)
+- [Giving a seat work by what it gets done](slow-machines.md), not merged
+- [What a node's waking, files and calls cost](waking.md)
 - [What broke at full load](full-load.md)
 - [What a span costs outside linking and assembly](node-overheads.md)
 - [What `reconstruct` costs besides matching](reconstruct-cost.md)
