@@ -177,7 +177,8 @@ mod tests {
     #[test]
     fn a_request_that_waited_for_a_shared_call_is_not_the_first_failure() {
         let mut attributes = span(&failed_with_shared_call(), 0).attributes;
-        attributes.retain(|it| it.key.starts_with("reqpath.f"));
+        let verdicts = ["failed_with", "first_failure", "incomplete", "notes", "caused_by"];
+        attributes.retain(|it| it.key.strip_prefix("reqpath.").is_some_and(|key| verdicts.contains(&key)));
         assert_eq!(attributes, [text("reqpath.failed_with", "0000000000000008")]);
     }
 
