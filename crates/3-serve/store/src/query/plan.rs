@@ -18,6 +18,8 @@ pub(crate) struct Plan {
     pub(super) row: RowCheck,
     /// `None` if the index and the row decide.
     pub(super) detail: Option<Detail>,
+    /// Some span's status code must pass each. A part's dictionary lists its codes.
+    pub(super) code_tests: Vec<Test>,
 }
 
 /// A trace must have one of these.
@@ -54,7 +56,7 @@ impl Plan {
         clauses.iter_mut().for_each(Clause::tidy);
         clauses.sort_by_key(|clause| clause.breadth);
         let detail = decided_by.is_none().then(|| spans.detail());
-        Plan { spans, start_ns, clauses, row: RowCheck::All(checks), detail }
+        Plan { code_tests: code_tests(&spans), spans, start_ns, clauses, row: RowCheck::All(checks), detail }
     }
 
     /// Checks all but what only the index or the spans can tell.
@@ -281,6 +283,18 @@ impl Needs {
             }
             _ => Needs::ANYTHING,
         }
+    }
+}
+
+fn code_tests(spans: &Spans) -> Vec<Test> {
+    let of_code = |conjunct: &Expr| match conjunct {
+        Expr::Test(Field::HttpCode | Field::OtherCode, test @ Test::Compare(..)) => Some(test.clone()),
+        _ => None,
+    };
+    match spans {
+        Spans::Filter(condition) => condition.conjuncts().into_iter().filter_map(of_code).collect(),
+        Spans::All(parts) | Spans::Pipeline(parts) => parts.iter().flat_map(code_tests).collect(),
+        _ => Vec::new(),
     }
 }
 

@@ -9,7 +9,7 @@ use futures::future::try_join;
 use parking_lot::Mutex;
 use reqpath_blobs::BlobId;
 use reqpath_records::{Fingerprint, Name, Trace};
-use reqpath_traceql::Detail;
+use reqpath_traceql::{Detail, Test, Value};
 
 use super::cache::Cache;
 use super::plan::{Clause, Plan};
@@ -357,6 +357,22 @@ impl OpenSegment<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Leaves out the rows of parts that lack a status code which the plan needs. Each part's rows are neighbours.
+    pub async fn with_needed_codes(&self, plan: &Plan, rows: Vec<Row>) -> Result<Vec<Row>, ReadError> {
+        if plan.code_tests.is_empty() {
+            return Ok(rows);
+        }
+        let mut kept = Vec::new();
+        for of_part in rows.chunk_by(|a, b| a.part == b.part) {
+            let dictionary = self.dictionary(self.head.part(of_part[0].part)?).await?;
+            let is_met = |test: &Test| dictionary.status_codes().any(|code| test.passes(&Value::Int(code.into())));
+            if plan.code_tests.iter().all(is_met) {
+                kept.extend_from_slice(of_part);
+            }
+        }
+        Ok(kept)
     }
 
     async fn bodies(&self, rows: &[Row]) -> Result<Bodies, ReadError> {

@@ -500,7 +500,7 @@ async fn newest_admitted(
 /// The rows whose traces pass the check of their spans.
 async fn admitted(open: &OpenSegment<'_>, plan: &Plan, mut rows: Vec<Row>) -> Result<Vec<Row>, ReadError> {
     rows.sort_by_key(|row| (row.part, row.body.start));
-    let mut admitted = Vec::new();
+    let (rows, mut admitted) = (open.with_needed_codes(plan, rows).await?, Vec::new());
     let check = |row: &Row, trace: &Trace| admitted.extend(plan.admits_spans(trace).then(|| row.clone()));
     open.visit(&rows, plan.detail.unwrap_or(Detail::Whole), check).await?;
     Ok(admitted)

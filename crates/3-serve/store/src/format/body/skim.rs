@@ -67,6 +67,13 @@ impl Operation {
     }
 }
 
+impl Dictionary {
+    /// Of all spans of its part, with repeats.
+    pub fn status_codes(&self) -> impl Iterator<Item = u16> {
+        self.shapes.iter().flatten().map(|shape| shape.status)
+    }
+}
+
 impl Skimmer {
     /// For a trace in which no span failed.
     pub fn root(&mut self, summary: &TraceSummary) -> &Trace {
