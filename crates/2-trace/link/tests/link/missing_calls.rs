@@ -95,7 +95,7 @@ fn in_the_first_seconds() {
 /// Its first requests leave before any call that they lack could show. Calls of requests from before the capture count as lost for seconds.
 #[test]
 fn a_cold_crowd_is_sure_from_its_third_second_or_later_if_the_capture_began_amid_it() {
-    for (first_second, from_second, percent) in [(0.0, 2.0, 90.0), (-1.0, 6.0, 68.0)] {
+    for (first_second, from_second, percent) in [(0.0, 2.0, 90.0), (-1.0, 2.0, 0.0), (-1.0, 6.0, 68.0)] {
         let scene = |process: &mut Process| {
             process.gap_ms = 0.4;
             serve_shop(process, 300.0, first_second..from_second + 1.0);

@@ -470,7 +470,7 @@ fn a_late_jobs_second_call_is_neither_surely_anothers_nor_sure_background_work()
         let (all, sure) = (seconds.clone().count(), seconds.filter(is_sure));
         let (sure, wrong) = (sure.clone().count(), sure.filter(|call| !outcome.is_right(call.id)).count());
         let disowned = percent_disowned(&process, &outcome, "users", 5.0);
-        assert!(50 * wrong <= sure, "{wrong} of {sure} sure links are wrong, among {all}");
+        assert!(wrong == 0 || 50 * wrong < sure, "{wrong} of {sure} sure links are wrong, among {all}");
         assert!(disowned < 1.0, "{disowned}% pass for background work");
     }
 }
