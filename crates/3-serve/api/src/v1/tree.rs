@@ -24,7 +24,7 @@ pub struct TraceView {
     /// When `spans[0]` began, in Unix nanoseconds as text. Offsets count from it.
     pub start_ns: String,
     pub start_ms: i64,
-    /// The probability that the trace has exactly the right spans and links, where that was estimated.
+    /// The probability that the trace has exactly the right spans and links, where that was estimated. It covers the traces that it caused.
     pub confidence: Option<f32>,
     /// What lowered that most.
     #[serde(default)]
@@ -250,6 +250,10 @@ impl TraceView {
             shared_call: failure.shared_call.map(|span| SharedCallView { span, trace: None, place: None }),
             culprit: None,
         });
+        // A trace is sealed without the work that outlives it, so its own confidence says nothing of that.
+        let caused = caused_parts(&spans, index_of[&(0, 0)]);
+        let rated = Vec::from_iter(caused.filter_map(|part| Some((family[part].confidence?, family[part].doubt))));
+        let doubt = rated.iter().min_by(|a, b| a.0.total_cmp(&b.0)).map_or(asked.doubt, |it| it.1);
         let all_spans: usize = family.iter().map(|trace| trace.spans.len()).sum();
         TraceView {
             id: asked.id,
@@ -257,8 +261,8 @@ impl TraceView {
             root: index_of[&(0, 0)],
             start_ns: origin_ns.to_string(),
             start_ms: origin_ns.div_euclid(MILLISECOND_NS),
-            confidence: asked.confidence,
-            doubt: asked.doubt.map(|it| ReasonView { code: it.word().into(), explanation: it.explanation().into() }),
+            confidence: asked.confidence.map(|_| rated.iter().map(|it| it.0).product()),
+            doubt: doubt.map(|it| ReasonView { code: it.word().into(), explanation: it.explanation().into() }),
             first_failure,
             other_sdk_spans: Vec::new(),
             sdk_spans_left_out: None,
@@ -300,6 +304,15 @@ fn reading_order(family: &[Trace], deliveries: &Deliveries) -> Vec<(At, Option<u
         order.push((at, parent));
     }
     order
+}
+
+/// The part that begins at `root`, and those that it caused. A consumer's work has its message's confidence instead.
+fn caused_parts(spans: &[SpanView], root: usize) -> impl Iterator<Item = usize> {
+    let mut is_below = vec![false; spans.len()];
+    spans.iter().enumerate().filter_map(move |(index, span)| {
+        is_below[index] = index == root || span.link != Link::Queued && span.parent.is_some_and(|it| is_below[it]);
+        (index == root || is_below[index] && span.link == Link::Caused).then_some(span.part)
+    })
 }
 
 /// The asked trace with the parts that it waited for, each cut off where its parent gave up, and each span's place in `order`.

@@ -1,5 +1,5 @@
 use reqpath_api::v1::{Link, Selection};
-use reqpath_records::{Cause, MILLISECOND_NS, Trace, TraceId};
+use reqpath_records::{Cause, DoubtCause, MILLISECOND_NS, Trace, TraceId};
 
 use crate::scene::{hop, play};
 use crate::support::{Cluster, Request, START_NS, Server, client, traffic};
@@ -38,6 +38,26 @@ async fn a_chain_of_causes_is_one_tree_from_any_of_its_traces() {
             [3, 6].map(|at| (tree.spans[at].link, tree.spans[at].parent)),
             [(Link::Caused, Some(1)), (Link::Caused, Some(4))]
         );
+    }
+}
+
+#[tokio::test]
+async fn a_tree_is_no_surer_than_the_work_that_its_trace_caused() {
+    let rated = |number: u64, confidence, doubt| Trace {
+        confidence: Some(confidence),
+        doubt,
+        ..Request { at_ms: 5 * number as i64, ..Request::USUAL }.trace(number)
+    };
+    let first = rated(1, 1.0, None);
+    let second = caused_by(rated(2, 0.25, Some(DoubtCause::SharedWorkers)), &first);
+    let third = caused_by(rated(3, 0.5, Some(DoubtCause::Timing)), &second);
+    let traces = [first, second, third];
+    let client = client(&[&Server::with(&traces, Cluster::default()).await.url]);
+    let expected = [(0.125, "shared_workers"), (0.125, "shared_workers"), (0.5, "timing")];
+    for (trace, (confidence, doubt)) in traces.iter().zip(expected) {
+        let tree = client.tree(trace.id).await.unwrap();
+        assert!((tree.confidence.unwrap() - confidence).abs() < 0.01, "{:?}", tree.confidence);
+        assert_eq!(tree.doubt.unwrap().code, doubt);
     }
 }
 
