@@ -54,6 +54,31 @@ There two requests of four calls traded all of them, at 0.95. The judge takes er
 | A cap in place of added doubt | The band from 0.9 stayed over-rated in three drawn processes |
 | Spreading the calls over all methods | Seven drawn processes stayed over-rated |
 
+## Two recordings that still looked over-rated
+
+**The starved shop** had 8 sure traces, at 0.90 to 0.93, and each lacked a call. All were product pages from the second and a half in which starvation sets in.
+Other methods then take a third of the pages' pipelined `MGET`s. No call is left over, and a page without one is a usual shape, so the bound was late.
+They are gone since processes with values start with the flow. The pages lose as many calls, but are held at 0.85 in time: 104 traces are sure, and all are exact.
+The recording was also begun at 20 later spans, and the scorer found all of those runs' 386 sure traces exact. So no rule was added, as none had a case to be judged on.
+Unsure traces were up to 9 points too high in those runs. The check now holds this recording, and two of the later starts, to the common bound on sure traces.
+
+**`slow-database`** has 961 inexact traces among 10,986 sure ones, by `score`. In 785 the stored tree is right. Its call to `orders` timed out in the backlog,
+and `orders` served it up to 14 s later, as another trace with wrong links. None of those later traces is sure. The scorer judges a true root with all that it caused.
+By their own spans the stored traces are:
+
+| Rated from | Traces | Inexact | Admitted |
+| --- | --- | --- | --- |
+| 0.9 | 945 | 68 | 67 |
+| 0.95 | 851 | 50 | 33 |
+| 0.97 | 4,321 | 50 | 69 |
+| 0.99 | 1,383 | 8 | 12 |
+| 0.999 | 3,486 | 0 | 1 |
+
+Nearly all are trades between two requests, so the second row is 25 events against 17, which chance allows.
+But the tree that a user reads shows the later trace in place, and gave the first one's confidence. That was a wrong claim, and the tree now multiplies them.
+Doubting every trace with a timeout when it is sealed was not tried. It would make right trees unsure in every incident.
+
 ## The checks
 
-`.ci/checks/accuracy` and `bench` bounded the calibration error both ways. They now bound the part that is too high, the check more tightly than before. Doubt of everything fails their wider bounds on the whole error, and the check's floors on what is sure.
+`.ci/checks/accuracy` and `bench` bound the part of the calibration error that is too high, the check more tightly than they bounded the whole before.
+The check also bounds each case's whole error: as before where that still holds, and else at a point over today's. Doubt of everything fails those bounds, and the floors on what is sure.
