@@ -67,3 +67,7 @@ TMPDIR=/dev/shm scripts/bench-pinned 6 4 --worst-day --probes --scale 0.2 --seed
 | 9911, while the host withheld 610 and 490 CPU seconds | 28,100; 35,000 | 50; 65% | 98.89; 98.77% | 42; 21 s | 30 of 30; 44 of 45 | Both fail |
 
 So a span costs 5 to 12% more, on the two fair seeds. The late traces of seed 6207 follow the leader's loss, and were not traced. Each of the newer runs declared just one incident, the true one.
+
+## The next question
+
+With the first work on speed, how far is the worst day from passing at full size, on 12 machines of 8 cores? One machine cannot say, since it runs only a fifth of the fleet.
