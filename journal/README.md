@@ -160,6 +160,8 @@ the [manual](../docs/README.md) describes today's. [`bugs/`](bugs) has a file fo
 - [Queries over 13,000 segments](searching.md)
 - [The format of stored traces](segment-format.md)
 - [Queries while the disk budget thins their range](thinning.md)
+- [One query language over segments that are packed by trace](traceql.md)
+- [SDKs' spans are kept apart, and joined when a trace is read](sdk-spans.md)
 
 ## Blame and the UI
 
