@@ -672,11 +672,11 @@ fn overlapping_calls_on_an_old_tls_connection_give_no_span_until_they_take_turns
         // The first may be lost, and one that was listed as open has no end.
         durations_ms.retain(|ms| *ms > 1);
         assert_eq!((durations_ms, found.unseen("multiplexed_connections")), (vec![7], 1), "after {lead_ms} ms");
-        // Each end has one for the pause in a request, and may have an earlier one for calls that were taken back.
+        // Each end has one for the pause in a request, and an earlier one for calls that were taken back.
         let marks = found.select(|span| span.is_blind_mark());
         // The client has one more for the first call that is passed over, with its wait.
         let waits = marks.iter().filter(|mark| mark.last_ns() > mark.start_ns).count();
-        assert!(waits == 1 && [3, 5].contains(&marks.len()), "{marks:?}");
+        assert_eq!((marks.len(), waits), (5, 1), "after {lead_ms} ms: {marks:?}");
         assert!(lead_ms > 0 || marks[0].start_ns == recording.packets[0].time_ns, "{marks:?}");
     }
 }
