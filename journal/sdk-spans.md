@@ -8,7 +8,7 @@ The price is that these spans are not searched or exported, and their parents ar
 ## Joining
 
 Ids were stored only as keyed hashes, which find a request but cannot be shown or exported. Those of W3C and B3 are random, so a span now keeps them as they are. That makes every span 24 bytes larger in memory.
-A span without them is stored as before. Two runs of one program of `measure_path` differed by up to 18% in a step on the busy machine, so a cost of a few percent would not have shown there.
+A span without them is stored as before. Four pairs of runs of `measure_path` gave 4,570 to 4,930 ns a span before and 4,530 to 4,720 ns after, so any cost is below that noise. Linking and memory were not measured.
 
 A request that fails before it sends any header has its id only in the SDK. It is found by its caller's port, its status and its times, and is left unplaced unless one request stands out.
 
