@@ -346,6 +346,7 @@ impl<'a> LoneSpan<'a> {
             _ if let Some(host) = self.absent_claimant() => self.fleet.coverage.blame(host),
             _ if self.may_be_forgotten() || self.may_have_outlived_its_call() || !self.is_due() => apart(),
             _ if self.may_have_passed_for_outside() || self.other_claimant_behind().is_some() => apart(),
+            _ if self.may_be_older_than_it_seems() => apart(),
             Some(owner) if !is_call && self.may_send_again(owner) => apart(),
             None if !self.is_contested() => Gap::PeerUnproven(None),
             owner if is_call => Gap::CalleeMissing(owner),
@@ -575,6 +576,13 @@ impl<'a> LoneSpan<'a> {
             || ended_ns < view_ns && self.misses_namesake(self.span.instance.host())
             || is_late && given_up_ns < fleet.horizon_ns.saturating_sub(GAP_KEPT_NS)
             || self.was_unknown() && (ended_ns < view_ns || deadline_ns < fleet.horizon_ns)
+    }
+
+    /// Cluster time may have leapt in the outage before this view. A span from before the leap can be dated after it, while
+    /// its other side keeps the earlier date, and is forgotten as the horizon catches up.
+    fn may_be_older_than_it_seems(&self) -> bool {
+        let [view_ns, view_horizon_ns] = self.fleet.view_began_ns();
+        self.ended_ns() < view_ns && view_horizon_ns.saturating_add(GAP_KEPT_NS) < view_ns
     }
 
     /// Nothing waits for a host before its first contact, and what is let go as outside is soon forgotten.
