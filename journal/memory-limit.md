@@ -21,7 +21,7 @@ Freed memory stayed with the allocator, though its delay was short. The backlog 
 | --- | --- |
 | Count bytes in every structure, and budget them | Not built. Matchers have dozens, and the count would miss what the allocator keeps |
 | Stop linking above a resident size | Not built. Freed memory stays resident and is used again, so a node could wait for ever with a heap that is half empty |
-| **Stop while the resident size is high and growing** | Taken. Above 85% it stops anyway, and the second lane is dropped |
+| **Stop while the resident size is high and growing** | Taken. Above 75% it stops anyway, and the second lane is dropped |
 | Tune the allocator by the lag, as before | Dropped. It made each span of an overload dearer on machines with memory to spare: page faults and `madvise` were 9.5% of 16 nodes' time |
 
 Pressure travels in pulses, since one seat's spans fill the others' assemblers. Reads that the page cache can serve no longer take a thread, a node near its limit collects once a second, and caches are shares of the limit.
@@ -43,3 +43,8 @@ In the simulation, where memory is a fixed third plus the spans that are held, a
 - At 450 MiB the main lane alone did not fit while it linked the overload's own seconds. Matchers and deadlines hold some seconds of whatever traffic they are given, however slowly they are given it. The only ways down lose links or part traces.
 - The changes were not measured one by one, and no run had a real cgroup's limit.
 - Queries have limits of their own.
+
+## The thresholds
+
+They were first 65 and 85%, and the simulated overload peaked at 94 to 95% of its limit. After the work on speed it peaked at 102%; which change did that was not traced.
+So what is under way when growth stops can be over a third of the limit, and both are now ten points lower.

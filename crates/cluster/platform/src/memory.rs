@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 /// Growth stops here. The rest is for what is under way, here and on the other nodes.
-const SHORT_PERCENT: u64 = 65;
-const CRITICAL_PERCENT: u64 = 85;
+const SHORT_PERCENT: u64 = 55;
+const CRITICAL_PERCENT: u64 = 75;
 /// Growth is a rise by one in so many parts of the limit within this time.
 const GROWTH: (u64, Duration) = (200, Duration::from_secs(1));
 
