@@ -1,6 +1,6 @@
 # Giving a seat work by what it gets done
 
-**Built, and not merged.** It is on the branch `tried/scale-seat-speeds`, until [a fault test's failure](#why-it-is-not-merged) is understood. "Now" below means that branch.
+**Built, and not merged.** It is the commit `41b0a3d6`, and stays out until [a fault test's failure](#why-it-is-not-merged) is understood. "Now" below means that commit.
 
 **Problem.** On 16 machines, one that lost half of its processors [made 90% of requests late](where-the-time-goes.md), while the others idled. Hosts did not move during a backlog, and no node is set aside
 while all are behind. So once a slow node had caused a backlog, nothing could end it.

@@ -82,3 +82,4 @@ Doubting every trace with a timeout when it is sealed was not tried. It would ma
 
 `.ci/checks/accuracy` and `bench` bound the part of the calibration error that is too high, the check more tightly than they bounded the whole before.
 The check also bounds each case's whole error: as before where that still holds, and else at a point over today's. Doubt of everything fails those bounds, and the floors on what is sure.
+That attempt is `df255682`.
