@@ -40,6 +40,8 @@ const OBSERVED_SHARE_MIN: f32 = 0.1;
 const OBSERVED_MEMORY_CALLS: f32 = 50.0;
 /// A cold process starts with the flow if this share of its calls share a value, or if probes watch it.
 const VALUED_SHARE_MIN: f32 = 0.5;
+/// It keeps the flow down to this share, since fewer values are rare in a crowd.
+const VALUED_SHARE_KEPT_MIN: f32 = 0.05;
 /// It must also have had so many calls in about two rounds, among its first so many. A quieter one costs little in either engine,
 /// and the flow takes its timers' first ticks for lost calls.
 const BRISK_CALLS_MIN: f32 = 16.0;
@@ -134,7 +136,7 @@ impl Contest {
             calls: window.tally.linked_calls + window.tally.lone_calls,
             is_searching: !self.flow_leads && !self.search.is_routine(),
             has_full_pool: !self.flow_leads && self.search.belief.has_full_pool(),
-            has_evidence: self.flow_leads && self.has_evidence(),
+            has_evidence: self.flow_leads && self.has_evidence(VALUED_SHARE_KEPT_MIN),
         };
         self.schedule.is_due(leader, round) && !self.is_fixed && !self.needs_flow()
     }
@@ -227,8 +229,8 @@ impl Contest {
         !self.is_fixed && !self.audit.is_overruled() && self.observed.leaning_on(0.0, 1.0) > OBSERVED_SHARE_MIN
     }
 
-    fn has_evidence(&self) -> bool {
-        self.valued.all >= BRISK_CALLS_MIN && self.valued.leaning_on(0.0, 1.0) > VALUED_SHARE_MIN
+    fn has_evidence(&self, share_min: f32) -> bool {
+        self.valued.all >= BRISK_CALLS_MIN && self.valued.leaning_on(0.0, 1.0) > share_min
     }
 
     /// Says so once, in the round in which a cold process shows it.
@@ -239,7 +241,7 @@ impl Contest {
             self.valued.add(1.0, (is_probed || call.shares.is_some()).into());
         }
         let is_new = self.search.belief.model.is_cold() && window.tally.linked_calls < FIRST_CALLS;
-        is_new && !self.is_fixed && !self.has_flow_led && self.has_evidence()
+        is_new && !self.is_fixed && !self.has_flow_led && self.has_evidence(VALUED_SHARE_MIN)
     }
 
     fn give_to_flow(&mut self, window: &mut Window) {

@@ -40,7 +40,7 @@ pub struct Leader {
     /// It is the full search, and not the cheap one or the flow.
     pub is_searching: bool,
     pub has_full_pool: bool,
-    /// Most of its recent calls have evidence, which the flow reads better.
+    /// Many of its recent calls have evidence, which the flow reads better.
     pub has_evidence: bool,
 }
 
