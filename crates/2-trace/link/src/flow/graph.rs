@@ -207,6 +207,9 @@ pub struct Edge {
     pub messages: [f32; 2],
     pub first_arc: Id,
     pub arcs: u8,
+    /// Copied from its ends, so that passing a message loads neither: by side their first stances, and its source's `guess`.
+    pub first_stances: [Id; 2],
+    pub guess: f32,
     pub belief: f32,
     /// Its weight, times the agreement of the labels at its ends.
     pub flow: f32,
@@ -218,6 +221,11 @@ pub struct Edge {
 }
 
 impl Edge {
+    #[inline]
+    pub fn stance(&self, arc: Arc, side: usize) -> Id {
+        self.first_stances[side] + usize::from(arc.stances[side])
+    }
+
     #[inline]
     pub fn arc_ids(&self) -> Range<Id> {
         self.first_arc..self.first_arc + usize::from(self.arcs)
@@ -324,7 +332,9 @@ impl Graph {
     pub fn add_edge(&mut self, edge: Edge) {
         let (id, arcs) = (self.edges.next_id(), (self.arcs.next_id() - edge.first_arc) as u8);
         let next = [PAST, FUTURE].map(|side| std::mem::replace(&mut self.nodes[edge.ends[1 - side]].edges[side], id));
-        self.edges.push(Edge { next, arcs, ..edge });
+        let (first_stances, guess) =
+            (edge.ends.map(|id| self.nodes[id].first_stance), self.nodes[edge.ends[PAST]].guess);
+        self.edges.push(Edge { next, arcs, first_stances, guess, ..edge });
     }
 
     pub fn list(&self, head: ListId) -> impl Iterator<Item = Id> {

@@ -17,6 +17,7 @@ pub const STOP: f32 = 9.1e-6;
 const HUMILITY: f32 = 8.1e-5;
 /// Messages go round short loops and count twice, so an edge's rivals are heard only to this power.
 const RIVALRY: f32 = 0.72;
+const FAINT_MAX: f32 = 0.03;
 /// A smaller change of belief is not passed on. A change of labels counts for this much of one.
 const TOLERANCE: f32 = 0.067;
 const LABEL_CHANGE_WORTH: f32 = 0.23;
@@ -41,6 +42,13 @@ struct Unlabelled {
     vague: Weights,
     /// From the future, chains that are still under way.
     open: Weights,
+}
+
+/// One over the rivals' share, as far as it is heard. Most edges are faint, and for those three terms of the series are exact.
+#[inline(always)]
+fn heard(rivals: f32) -> f32 {
+    let own = 1.0 - rivals;
+    if own < FAINT_MAX { 1.0 + RIVALRY * own * (1.0 + 0.5 * (1.0 + RIVALRY) * own) } else { rivals.powf(-RIVALRY) }
 }
 
 impl Graph {
@@ -122,11 +130,25 @@ impl Graph {
     /// An arc's weight, times how well the labels at its ends agree.
     #[inline(always)]
     pub fn flow(&self, edge: &Edge, arc: Arc) -> f32 {
-        let [source, target] = edge.ends.map(|id| &self.nodes[id]);
-        let (from, to) = (self.stance(source, arc.stances[PAST]), self.stance(target, arc.stances[FUTURE]));
-        let (past, mut agreement) = (&self.labels[edge.ends[PAST]][PAST], from.mass * to.lost + from.live * to.open);
-        for Label { request, weight, .. } in self.labels[edge.ends[FUTURE]][FUTURE].in_stance(arc.stances[FUTURE]) {
-            agreement += weight * (past.get(request, arc.stances[PAST].into()) + from.unknown * source.guess);
+        self.flow_between(edge, arc, [PAST, FUTURE].map(|side| &self.labels[edge.ends[side]][side]))
+    }
+
+    /// Of all its arcs.
+    #[inline(always)]
+    fn total_flow(&self, edge: &Edge) -> f32 {
+        let (labels, mut total) = ([&self.labels[edge.ends[PAST]][PAST], &self.labels[edge.ends[FUTURE]][FUTURE]], 0.0);
+        for arc in edge.arc_ids() {
+            total += self.flow_between(edge, self.arcs[arc], labels);
+        }
+        total
+    }
+
+    #[inline(always)]
+    fn flow_between(&self, edge: &Edge, arc: Arc, [past, future]: [&Labels; 2]) -> f32 {
+        let (from, to) = (&self.stances[edge.stance(arc, PAST)], &self.stances[edge.stance(arc, FUTURE)]);
+        let mut agreement = from.mass * to.lost + from.live * to.open;
+        for Label { request, weight, .. } in future.in_stance(arc.stances[FUTURE]) {
+            agreement += weight * (past.get(request, arc.stances[PAST].into()) + from.unknown * edge.guess);
         }
         arc.weight * agreement
     }
@@ -150,7 +172,7 @@ impl Graph {
         }
         self.change_edges(id, SIDE, |graph, edge| {
             let old = &graph.edges[edge];
-            let flow = change.map_or(old.flow, |_| old.arc_ids().map(|arc| graph.flow(old, graph.arcs[arc])).sum());
+            let flow = if change.is_some() { graph.total_flow(old) } else { old.flow };
             graph.edges[edge].flow = flow;
             total += flow * graph.edges[edge].messages[SIDE];
         });
@@ -162,8 +184,7 @@ impl Graph {
         self.change_edges(id, SIDE, |graph, edge| {
             let edge = &mut graph.edges[edge];
             let bid = edge.flow * edge.messages[SIDE];
-            edge.messages[1 - SIDE] =
-                (per_total / ((total - bid + rest) * per_total).max(HUMILITY).powf(RIVALRY)).min(1e18);
+            edge.messages[1 - SIDE] = (per_total * heard(((total - bid + rest) * per_total).max(HUMILITY))).min(1e18);
             let earlier = std::mem::replace(&mut edge.belief, bid * per_total);
             if (edge.belief - earlier).abs() + change.unwrap_or(0.0) * edge.belief > TOLERANCE {
                 graph.stale[edge.ends[SIDE]][1 - SIDE] = true;
@@ -292,16 +313,14 @@ impl Flow {
         }
         sum.summands.clear();
         for (_, edge) in graph.edges_of(node, SIDE) {
-            let other = edge.ends[SIDE];
+            let labels = &graph.labels[edge.ends[SIDE]][SIDE];
             for arc in edge.arc_ids().map(|arc| graph.arcs[arc]) {
                 let (own, weight) =
                     (usize::from(arc.stances[1 - SIDE]) % STANCES_MAX, arc.weight * edge.messages[SIDE]);
-                let theirs = graph.stance(&graph.nodes[other], arc.stances[SIDE]);
+                let theirs = &graph.stances[edge.stance(arc, SIDE)];
                 it.vague[own] += weight * if SIDE == PAST { theirs.unknown } else { theirs.lost };
                 it.open[own] += if SIDE == PAST { 0.0 } else { weight * theirs.open };
-                for label in
-                    graph.labels[other][SIDE].in_stance(arc.stances[SIDE]).filter(|it| it.request <= node.newest)
-                {
+                for label in labels.in_stance(arc.stances[SIDE]).filter(|it| it.request <= node.newest) {
                     sum.add(Label { stance: own, weight: weight * label.weight, ..label });
                 }
             }

@@ -195,7 +195,12 @@ impl Zoom {
         (bin_start_ns(self.first_bin + PEAK_BINS) - bin_start_ns(self.first_bin)) / BINS as f32
     }
 
+    #[inline]
     fn place(&self, gap_ns: f32) -> Option<usize> {
+        // Most gaps miss the peak, and are spared the division.
+        if bin(gap_ns).wrapping_sub(self.first_bin) >= PEAK_BINS {
+            return None;
+        }
         let place = (gap_ns - bin_start_ns(self.first_bin)) / self.width_ns();
         (0.0..BINS as f32).contains(&place).then_some(place as usize)
     }
