@@ -65,6 +65,11 @@ impl Intake {
         Intake { awaited: Vec::new(), events: VecDeque::new(), last_ns: 0, ..self }
     }
 
+    /// Those whose end it has yet to take in.
+    pub fn awaited_slots(&self) -> impl Iterator<Item = Slot> {
+        self.awaited.iter().map(|it| it.ticket.slot)
+    }
+
     /// The probes' silence says nothing of such a call. Nor do they see a connection's first exchanges.
     pub fn is_unprobed(&self, call: &Span) -> bool {
         self.knows_writes && call.facts.start_lag_us.is_none() && call.exchange() == Exchange::Call && !call.failed()

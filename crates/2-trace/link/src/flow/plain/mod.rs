@@ -21,9 +21,10 @@ use super::Flow;
 use super::rating::Record;
 use super::ring::NONE;
 use crate::engine::Round;
-use crate::window::{Slot, Window};
+use crate::horizon::TRAILING_NS;
+use crate::window::{Changes, Phase, Slot, Window};
 pub use shapes::Shapes;
-use sorting::{Sorting, Tie};
+use sorting::{Host, Sorting, Tie};
 pub use spell::Spell;
 
 /// So many spans skip the graph for each of a round that it gets whole.
@@ -31,6 +32,8 @@ const SKIPPED_PER_SAMPLED: usize = 32;
 /// After a round in which under one span in so many was plain, so many rounds are not looked at.
 const PLAIN_ONE_IN: usize = 10;
 const REST_ROUNDS: u32 = 7;
+/// With more open, some are nearly sure to need the graph.
+const DEFERRED_MAX: usize = 16;
 /// For this long after a call has found no parent, lying in one request ties none of its class to that.
 const LONE_NS: u64 = 30 * SECOND_NS as u64;
 
@@ -42,26 +45,63 @@ thread_local! {
 #[derive(Default)]
 pub struct Plain {
     pub shapes: Shapes,
-    watermark_ns: i64,
+    /// The spans that the graph has not been given yet. It has had, or done without, all that began before `sorted_ns`.
+    pub deferred: Vec<Slot>,
+    sorted_ns: i64,
     /// Since the graph last had a whole round.
     skipped: usize,
     rest_rounds: u32,
 }
 
 impl Flow {
-    /// Sends off the round's plain requests. Returns the other admitted spans, unless those are all.
-    pub(super) fn sift(&mut self, window: &mut Window, round: Round) -> Option<Vec<Slot>> {
-        let (now_ns, admitted) = (round.horizon.watermark_ns, &round.changes.admitted);
-        let round_ns = std::mem::replace(&mut self.plain.watermark_ns, now_ns)..now_ns;
+    /// Sends off the round's plain requests. Returns what is left for the graph, unless that is the round as it came.
+    pub(super) fn sift(&mut self, window: &mut Window, round: Round) -> Option<Changes> {
+        let Round { changes, horizon, .. } = round;
+        let round_ns = std::mem::replace(&mut self.plain.sorted_ns, horizon.watermark_ns)..horizon.watermark_ns;
+        let with_deferred = (!self.plain.deferred.is_empty()).then(|| {
+            let mut admitted = std::mem::take(&mut self.plain.deferred);
+            admitted.sort_unstable();
+            let closed = changes.closed.iter().copied().filter(|slot| admitted.binary_search(slot).is_err()).collect();
+            admitted.sort_by_key(|&slot| window.span(slot).start_ns);
+            admitted.extend(&changes.admitted);
+            Changes { admitted, closed }
+        });
+        let changes = with_deferred.as_ref().unwrap_or(changes);
         self.plain.rest_rounds = self.plain.rest_rounds.saturating_sub(1);
-        if admitted.is_empty() || self.plain.rest_rounds > 0 || round.horizon.is_final || self.counts_messages() {
-            return None;
+        if changes.admitted.is_empty() || self.plain.rest_rounds > 0 || horizon.is_final || self.counts_messages() {
+            return with_deferred;
         }
         SORTING.with_borrow_mut(|sorting| {
-            self.sort(sorting, window, round, round_ns);
-            self.judge(sorting, window, admitted.len());
-            sorting.hosts.iter().any(|host| host.ratings.is_some()).then(|| self.send_off_plain(sorting, window))
+            self.sort(sorting, window, Round { changes, ..round }, round_ns);
+            let is_sampled = self.judge(sorting, window, changes.admitted.len());
+            let mut admitted = self.send_off_plain(sorting, window);
+            if !is_sampled {
+                self.defer(sorting, &mut admitted, window, round);
+            }
+            Some(Changes { admitted, closed: changes.closed.clone() })
         })
+    }
+
+    /// Keeps the requests that are plain so far for the next round, if the graph could still take them in order of time then.
+    fn defer(&mut self, sorting: &Sorting, others: &mut Vec<Slot>, window: &mut Window, round: Round) {
+        let is_young = |host: &&Host| host.is_plain && !host.is_whole && round.changes.admitted.contains(&host.slot);
+        if sorting.hosts.iter().filter(|host| !host.is_whole).nth(DEFERRED_MAX).is_some() {
+            return;
+        }
+        let Some(from_ns) = sorting.hosts.iter().filter(is_young).map(|host| host.start_ns - TRAILING_NS).min() else {
+            return;
+        };
+        let calls = sorting.calls.iter().filter(|call| sorting.hosts.get(call.host).is_some_and(|host| !host.is_whole));
+        let calls = calls.filter(|call| is_young(&&sorting.hosts[call.host])).map(|call| call.slot);
+        let deferred = Vec::from_iter(sorting.hosts.iter().filter(is_young).map(|host| host.slot).chain(calls));
+        let is_earlier = |slot| window.phase(slot) != Phase::Open && window.span(slot).last_ns() < from_ns;
+        if self.intake.awaited_slots().all(is_earlier)
+            && others.iter().all(|it| is_earlier(*it) || deferred.contains(it))
+        {
+            others.retain(|slot| !deferred.contains(slot));
+            deferred.iter().for_each(|&slot| window.note_wanted(slot, 1.0));
+            (self.plain.deferred, self.plain.sorted_ns) = (deferred, from_ns - 1);
+        }
     }
 
     /// Whether it follows a queue or an order in which each message has a place.
@@ -69,19 +109,21 @@ impl Flow {
         self.has_queue() || self.has_other_queue || self.is_pipelining() || self.queued.backlog.is_watching()
     }
 
-    fn judge(&mut self, sorting: &mut Sorting, window: &Window, spans: usize) {
+    /// Says whether the graph gets the whole round.
+    fn judge(&mut self, sorting: &mut Sorting, window: &Window, spans: usize) -> bool {
         let (plain, mut plain_spans) = (&mut self.plain, 0);
         let is_sampled = plain.skipped > SKIPPED_PER_SAMPLED * spans;
-        for host in sorting.hosts.iter_mut().filter(|host| host.is_plain) {
+        for host in sorting.hosts.iter_mut().filter(|host| host.is_plain && host.is_whole) {
             host.ratings = plain.shapes.ratings(host.shape()).filter(|_| !is_sampled);
             plain_spans += 1 + host.calls as usize;
         }
         sorting.doubt_beside_odd_values();
-        for host in sorting.hosts.iter().filter(|host| host.is_plain && host.ratings.is_none()) {
+        for host in sorting.hosts.iter().filter(|host| host.is_plain && host.is_whole && host.ratings.is_none()) {
             plain.shapes.await_check(window.span(host.slot).id, host.shape(), host.id_sum);
         }
         plain.skipped = if is_sampled { 0 } else { plain.skipped };
         plain.rest_rounds = if spans > PLAIN_ONE_IN * (plain_spans + PLAIN_ONE_IN) { REST_ROUNDS } else { 0 };
+        is_sampled
     }
 
     fn send_off_plain(&mut self, sorting: &Sorting, window: &mut Window) -> Vec<Slot> {

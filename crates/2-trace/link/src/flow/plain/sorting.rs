@@ -34,7 +34,9 @@ pub struct Host {
     pub slot: Slot,
     pub start_ns: i64,
     end_ns: i64,
+    /// So far, and for good if it `is_whole`: no more of its calls can come.
     pub is_plain: bool,
+    pub is_whole: bool,
     /// A hash of its method, and a bit for each class of its calls with its tie.
     method: u64,
     classes: u64,
@@ -55,9 +57,8 @@ impl Host {
     }
 
     fn tie(&mut self, call: &Span, class: Class, tie: Tie) {
-        self.is_plain &= self.start_ns <= call.start_ns
-            && call.end_ns.is_some_and(|end_ns| end_ns <= self.end_ns)
-            && is_ordinary(call);
+        self.is_plain &=
+            self.start_ns <= call.start_ns && call.end_ns.unwrap_or(i64::MAX) <= self.end_ns && is_ordinary(call);
         self.classes |= 1 << (FxBuildHasher.hash_one((class, tie)) % 64);
         self.weakest = if tie < self.weakest { tie } else { self.weakest };
         (self.calls, self.id_sum) = (self.calls + 1, self.id_sum.wrapping_add(call.id.0));
@@ -73,9 +74,14 @@ impl Host {
 
 /// Failures, messages and calls after a response all have rules of their own.
 fn is_ordinary(span: &Span) -> bool {
-    span.error == Some(false)
+    span.error == span.end_ns.and(Some(false))
         && span.facts.exchange.is_none_or(|it| it == Exchange::Call)
         && span.facts.observed_as.is_none()
+}
+
+/// It is open, or has finished with an end.
+fn is_in_sight(slot: Slot, window: &Window) -> bool {
+    window.phase(slot) == if window.span(slot).end_ns.is_some() { Phase::Finished } else { Phase::Open }
 }
 
 pub struct NewCall {
@@ -103,7 +109,10 @@ impl Sorting {
     /// A value that several requests hold names the newest. If that one looks odd, any other may lack the call.
     pub fn doubt_beside_odd_values(&mut self) {
         let Sorting { hosts, calls, valued, .. } = self;
-        valued.retain(|&(_, call)| hosts[calls[call].host].is_plain && hosts[calls[call].host].ratings.is_none());
+        valued.retain(|&(_, call)| {
+            let host = &hosts[calls[call].host];
+            host.is_plain && host.is_whole && host.ratings.is_none()
+        });
         valued.sort_unstable();
         for host in hosts.iter_mut().filter(|_| !valued.is_empty()) {
             host.ratings = host.ratings.filter(|_| host.reach(valued).is_empty());
@@ -141,15 +150,27 @@ impl Flow {
                 continue;
             }
             let (start_ns, end_ns) = (span.start_ns, span.end_ns.unwrap_or(i64::MAX));
-            let is_within =
-                round_ns.start.saturating_add(TRAILING_NS) < start_ns && end_ns < round_ns.end - TRAILING_NS;
-            let is_plain = is_within && window.phase(slot) == Phase::Finished && is_ordinary(span);
+            let is_new = round_ns.start.saturating_add(TRAILING_NS) < start_ns && start_ns <= round_ns.end;
+            let is_plain = is_new && is_ordinary(span) && is_in_sight(slot, window);
+            let is_whole = end_ns < round_ns.end - TRAILING_NS;
             by_id.insert(span.id, (hosts.len(), Tie::Observed));
             by_id
                 .extend(span.facts.observed.filter(|_| !self.is_blind).map(|call| (call, (hosts.len(), Tie::Claimed))));
             let (method, weakest) = (FxBuildHasher.hash_one(span.method), Tie::Observed);
             let (classes, calls, id_sum, ratings) = Default::default();
-            hosts.push(Host { slot, start_ns, end_ns, is_plain, method, classes, weakest, calls, id_sum, ratings });
+            hosts.push(Host {
+                slot,
+                start_ns,
+                end_ns,
+                is_plain,
+                is_whole,
+                method,
+                classes,
+                weakest,
+                calls,
+                id_sum,
+                ratings,
+            });
         }
         for (place, call) in calls.iter_mut().enumerate() {
             let span = window.span(call.slot);
@@ -166,7 +187,7 @@ impl Flow {
             };
             (call.host, call.tie) = (host, tie);
             hosts[host].tie(span, call.class, tie);
-            hosts[host].is_plain &= window.phase(call.slot) == Phase::Finished;
+            hosts[host].is_plain &= is_in_sight(call.slot, window);
             valued.extend((tie == Tie::Value).then_some((span.start_ns, place)));
             by_id.extend(names_calls.then_some((span.id, (host, tie))));
         }
@@ -190,8 +211,12 @@ impl Flow {
                 let may_be_lone =
                     self.model.classes[call.class].lone_ns.is_some_and(|ns| ns.abs_diff(start_ns) < LONE_NS);
                 let is_named = span.facts.observed.is_some() && !self.is_blind;
-                let is_open = window.phase(call.slot) != Phase::Finished;
-                if holders[rank] > 1 || start_ns <= older_until_ns || may_be_lone || is_named || is_open {
+                if holders[rank] > 1
+                    || start_ns <= older_until_ns
+                    || may_be_lone
+                    || is_named
+                    || !is_in_sight(call.slot, window)
+                {
                     host.is_plain = false;
                     break;
                 }
