@@ -354,10 +354,10 @@ impl Holders {
                 let is_long = f32::from(pause_ns(request, &[]) >= PAUSE_NS_MIN);
                 let has_paused = f32::from(pause_ns(request, calls) >= PAUSE_NS_MIN);
                 for key in keys_of(request) {
-                    self.methods.entry(key).and_modify(|it| {
+                    if let Some(it) = self.methods.get_mut(&key) {
                         it.paused.add_fading(1.0, has_paused, MEMORY_COUNT);
                         it.long.add_fading(1.0, is_long, MEMORY_COUNT);
-                    });
+                    }
                 }
             }
         }
@@ -366,7 +366,7 @@ impl Holders {
             |(_, class): &(&Name, &Class)| class.holders.values().any(|it| it.beliefs.iter().sum::<f32>() > 0.01);
         let suspects = Vec::from_iter(self.classes.iter().filter(is_suspect).take(NAMES_MAX));
         let unplaced = Vec::from_iter(suspects.iter().copied().filter(|it| self.of(*it.0).is_none()));
-        for fragment in fragments {
+        for fragment in if suspects.is_empty() { &mut [] } else { fragments } {
             if let Fragment::Request { request, calls, confidence } = fragment
                 && let [Some(own), Some(any)] = keys_of(request).map(|key| self.methods.get_key_value(&key))
             {
@@ -388,10 +388,10 @@ impl Holders {
         let earlier = Share { all: (round_ns.start - self.watched_ns.start) as f32, part: 0.0 };
         self.methods.values_mut().for_each(|requests| requests.open_ns.clear());
         for (spans, is_open) in [(finished, false), (open, true)] {
-            for request in spans.iter().filter(|span| span.kind == Kind::Server && !span.is_blind_mark()) {
+            for request in spans.iter().filter(|span| span.kind == Kind::Server) {
                 let Range { start, end } = times_ns(request);
                 let end = if is_open { round_ns.end } else { end };
-                if end - start < PAUSE_NS_MIN {
+                if end - start < PAUSE_NS_MIN || request.is_blind_mark() {
                     continue;
                 }
                 for key in keys_of(request) {

@@ -124,7 +124,9 @@ impl Claims {
         let earlier = self.held.len();
         self.stake(window, first, horizon.watermark_ns, TWIN_GAPS * gap_ns);
         for slot in window.unobserved_calls().take_while(|_| !self.held.is_empty()) {
-            self.calls.entry(window.span(slot).id).and_modify(|call| call.wanted = window.wanted(slot));
+            if let Some(call) = self.calls.get_mut(&window.id(slot)) {
+                call.wanted = window.wanted(slot);
+            }
         }
         self.settle(&window.fragments[first..], earlier, horizon.watermark_ns);
         self.release(window, horizon);
@@ -143,7 +145,8 @@ impl Claims {
             return;
         }
         let (shortfalls, is_crowd) = (self.record.shortfalls(), is_crowd(window));
-        let (mut fragments, mut staked) = (std::mem::take(&mut window.fragments), Vec::new());
+        let mut fragments = std::mem::take(&mut window.fragments);
+        let mut staked = Vec::with_capacity(fragments.len() - first);
         for fragment in &mut fragments[first..] {
             let mut claims = Vec::new();
             if let Fragment::Request { request, calls, confidence } = fragment {
@@ -186,9 +189,12 @@ impl Claims {
             staked.push(claims);
         }
         let mut has_claims = staked.iter().map(|claims| !claims.is_empty());
-        let claimants = Vec::from_iter(fragments.extract_if(first.., |_| has_claims.next() == Some(true)));
-        let claimants = claimants.into_iter().zip(staked.into_iter().filter(|claims| !claims.is_empty()));
-        self.held.extend(claimants.map(|(fragment, claims)| Claimant { fragment, claims, whole: 1.0 }));
+        let claimants = fragments.extract_if(first.., |_| has_claims.next() == Some(true));
+        let earlier = self.held.len();
+        self.held.extend(claimants.map(|fragment| Claimant { fragment, claims: Vec::new(), whole: 1.0 }));
+        for (claimant, claims) in self.held[earlier..].iter_mut().zip(staked.into_iter().filter(|it| !it.is_empty())) {
+            claimant.claims = claims;
+        }
         window.fragments = fragments;
     }
 

@@ -80,6 +80,8 @@ pub struct LooseCalls {
     by_start: Vec<Loose>,
     /// Places in that list.
     by_end: Vec<usize>,
+    /// The shortest of those. Most pauses are shorter still.
+    shortest_ns: i64,
     /// The others, by start.
     strays: Vec<Loose>,
 }
@@ -91,12 +93,14 @@ impl LooseCalls {
         let lost = window.fragments[first_fragment..].iter().filter(is_lost).map(|it| (it.head(), 0.0));
         let spans = window.unobserved_calls().map(|slot| (window.span(slot), window.wanted(slot))).chain(lost);
         let calls = spans.filter(|(it, _)| it.end_ns.is_some() && it.facts.observed.is_none());
-        let mut by_start = Vec::from_iter(calls.map(|(call, wanted)| Loose::of(call, wanted)));
+        let mut by_start = Vec::with_capacity(window.unobserved_calls().count());
+        by_start.extend(calls.map(|(call, wanted)| Loose::of(call, wanted)));
         by_start.sort_unstable_by_key(|call| (call.start_ns, call.id));
         let strays = by_start.extract_if(.., |call| call.wanted < CLAIMED_MAX).collect();
         let mut by_end = Vec::from_iter(0..by_start.len());
-        by_end.sort_by_key(|&place| by_start[place].end_ns);
-        LooseCalls { by_start, by_end, strays }
+        by_end.sort_unstable_by_key(|&place| (by_start[place].end_ns, place));
+        let shortest_ns = by_start.iter().map(|call| call.end_ns - call.start_ns).fold(i64::MAX, i64::min).max(1);
+        LooseCalls { by_start, by_end, shortest_ns, strays }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -110,7 +114,9 @@ impl LooseCalls {
             let from_ns = std::mem::replace(busy_ns, end_ns.max(*busy_ns));
             Some((clamp_time(from_ns), clamp_time(start_ns)))
         });
-        pauses_ns.filter(|it| it.0 < it.1).flat_map(|(from_ns, until_ns)| self.within(from_ns, until_ns))
+        pauses_ns
+            .filter(|it| it.1 - it.0 >= self.shortest_ns)
+            .flat_map(|(from_ns, until_ns)| self.within(from_ns, until_ns))
     }
 
     /// Those within a request that no other wants.
@@ -180,7 +186,7 @@ pub struct Rivals {
 
 impl Rivals {
     pub fn of(window: &Window) -> Self {
-        let (mut inputs_ns, mut outputs_ns) = (Vec::new(), Vec::new());
+        let [mut inputs_ns, mut outputs_ns] = [(); 2].map(|()| Vec::with_capacity(window.len()));
         for span in window.unreleased().map(|slot| window.span(slot)) {
             let (starts_ns, ends_ns) = match span.kind {
                 Kind::Server => (&mut inputs_ns, &mut outputs_ns),

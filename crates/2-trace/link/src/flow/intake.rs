@@ -223,8 +223,10 @@ impl Flow {
         node.is_in_transaction = Bracket::of(span.method).map_or(goes_on, |it| it == Bracket::Begin);
         node.is_unprobed = self.intake.is_unprobed(span);
         let id = self.add_node(node);
-        self.names.note(span.id, id, None);
         self.observe_call(id, span);
+        if self.graph.nodes[id].observed.cause.is_none() {
+            self.names.note(span.id, id, None);
+        }
         self.note_need(id);
         let is_named = node.clues.naming > 0 || self.graph.nodes[id].is_anchor;
         self.named.add_fading(1.0, is_named.into(), NAMED_MEMORY_CALLS);

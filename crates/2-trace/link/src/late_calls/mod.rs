@@ -188,9 +188,7 @@ impl LateCalls {
                     self.watched_until_ns = self.watermark_ns + WATCH_NS;
                 }
                 Fragment::Request { calls, .. } if !self.callees.is_empty() => {
-                    calls
-                        .iter()
-                        .for_each(|call| _ = self.callees.entry(call.span.method).and_modify(Callee::note_awaited));
+                    calls.iter().for_each(|call| _ = self.callees.get_mut(&call.span.method).map(Callee::note_awaited));
                 }
                 _ => {}
             }

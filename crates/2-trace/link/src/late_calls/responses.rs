@@ -56,7 +56,10 @@ impl Responses {
 
     pub fn forget_before(&mut self, at_ns: i64) {
         let [least, most] = [RESPONSES.end, RESPONSES.start].map(|kept| self.recent.len().saturating_sub(kept));
-        for response in self.recent.drain(..self.place_of(at_ns).clamp(least, most)) {
+        // The search would touch many cold lines, and mostly finds nothing old.
+        let has_old = most > 0 && self.recent.front().is_some_and(|first| first.at_ns < at_ns);
+        let old = if has_old { self.place_of(at_ns) } else { 0 };
+        for response in self.recent.drain(..old.clamp(least, most)) {
             self.known_from_ns = response.at_ns;
             self.counts.entry(response.kind).and_modify(|count| *count -= 1);
         }
