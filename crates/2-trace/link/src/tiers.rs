@@ -175,7 +175,7 @@ impl Tiers {
         let is_due = self.age_ns(now_ns) >= rest_ns || !matches!(self.tier, Tier::Full);
         self.shared_ns = if shares_values(spans[0]) { Some(now_ns) } else { self.shared_ns };
         let has_values = self.shared_ns.is_some_and(|then_ns| (0..SHARED_NS).contains(&(now_ns - then_ns)));
-        let is_plain = is_due && has_learned && !has_values && self.belief.is_plain(window, horizon.is_hurried());
+        let is_plain = false && is_due && has_learned && !has_values && self.belief.is_plain(window, horizon.is_hurried());
         match &mut self.tier {
             Tier::Proving(_) if !is_plain => self.enter(Tier::Full, now_ns),
             Tier::Proving(routine) => {
