@@ -6,6 +6,7 @@
 
 mod bursts;
 mod guesses;
+mod rare_pauses;
 mod riders;
 mod twins;
 mod values;
@@ -21,6 +22,7 @@ use crate::share::Share;
 use crate::window::Window;
 use bursts::Bursts;
 use guesses::Guess;
+use rare_pauses::RarePauses;
 use riders::Riders;
 use twins::Twins;
 use values::Values;
@@ -109,6 +111,7 @@ pub struct TrackRecord {
     first_calls: FxHashMap<Name, [f32; 2]>,
     twins: Twins,
     riders: Riders,
+    rare_pauses: RarePauses,
     bursts: Bursts,
     values: Values,
     worst_case: WorstCase,
@@ -214,6 +217,9 @@ impl TrackRecord {
             }
         }
         self.values.doubt([finished, open], &mut window.fragments[first..], watermark_ns);
+        if self.has_called {
+            self.rare_pauses.doubt(window, first, watermark_ns);
+        }
         self.worst_case.bound(window, first, watermark_ns, kept);
     }
 

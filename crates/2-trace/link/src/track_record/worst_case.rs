@@ -49,6 +49,9 @@ const STRAYS_PER_JOB_MAX: f32 = 0.5;
 /// So it is if many links of its class are in doubt, since a request's call may have taken the tick's place.
 const ALIBI_DOUBT_MAX: f32 = 0.02;
 const ALIBI_PRIOR_LINKS: f32 = 30.0;
+/// A request with a call more than its like admits only part of the chance that it is another's.
+const SURPLUS_PER_DOUBT: f32 = 3.0;
+const SHAPES_MAX: usize = 16 * NAMES_MAX;
 const FAILED_MAX: usize = 4096;
 
 #[derive(Default)]
@@ -69,6 +72,8 @@ struct Class {
     links: f32,
     /// Its inferred calls in the request at hand.
     run: u32,
+    /// The same, in the mean over the requests that have any.
+    runs: Share,
 }
 
 impl Class {
@@ -139,6 +144,9 @@ pub struct WorstCase {
     lacking: Share,
     /// Each one's part of those requests.
     methods: FxHashMap<Name, f32>,
+    /// The calls that unsure requests may have too many, and the requests by method and count of calls.
+    surplus: f32,
+    shapes: FxHashMap<(Name, usize), f32>,
     is_probed: bool,
     /// The latest requests that failed. A call that outlives one is cut off, and shows no habit of late calls.
     failed: FxHashSet<SpanId>,
@@ -164,7 +172,10 @@ impl WorstCase {
                     self.bound_links(calls, *confidence);
                     let requests = self.methods[&request.method].max(METHOD_SHARE_MIN * self.lacking.all);
                     let lacks = (self.lacking.part + undecided - FREE_CALLS) / (requests + PRIOR_COUNT);
-                    lower(confidence, DoubtCause::LoneCalls, lacks - FREE_PER_REQUEST);
+                    // Those that lose a call to another's surplus look alike, and may be few of their method.
+                    let alike = self.shapes[&(request.method, calls.len())].max(METHOD_SHARE_MIN * self.lacking.all);
+                    let gave = (self.surplus - FREE_CALLS) / (alike + PRIOR_COUNT);
+                    lower(confidence, DoubtCause::LoneCalls, lacks.max(gave) - FREE_PER_REQUEST);
                 }
                 Fragment::Detached { call, .. } => self.bound_links(std::slice::from_mut(call), Rating::CERTAIN),
                 Fragment::Lone { call, why: why @ Parentless::Background } if is_unexplained(call) => {
@@ -194,7 +205,7 @@ impl WorstCase {
     }
 
     fn fade(&mut self, kept: f32) {
-        if self.classes.len().max(self.methods.len()) > NAMES_MAX {
+        if self.classes.len().max(self.methods.len()) > NAMES_MAX || self.shapes.len() > SHAPES_MAX {
             *self = WorstCase::default();
         }
         if self.failed.len() > FAILED_MAX {
@@ -208,23 +219,27 @@ impl WorstCase {
         shares.for_each(|share| share.fade_down_to(kept, memory));
         let kept = kept.max(memory / self.lacking.all).min(1.0);
         self.lacking.fade(kept);
-        self.methods.values_mut().for_each(|requests| *requests *= kept);
+        self.surplus *= kept;
+        self.methods.values_mut().chain(self.shapes.values_mut()).for_each(|requests| *requests *= kept);
     }
 
     fn note(&mut self, fragment: &Fragment) {
         match fragment {
-            Fragment::Request { request, calls, .. } => {
+            Fragment::Request { request, calls, confidence } => {
                 self.lacking.add(1.0, 0.0);
                 self.requests += 1.0;
                 *self.methods.entry(request.method).or_default() += 1.0;
+                *self.shapes.entry((request.method, calls.len())).or_default() += 1.0;
                 for call in calls {
                     let class = self.classes.entry(call.span.method).or_default();
                     class.note_link(call, false);
                     self.is_probed |= class.is_observed;
                     if is_inferred(&call.span) {
+                        class.run += u32::from(call.span.shares.is_none());
                         self.lacking.add(0.0, class.adopted(self.is_probed && call.span.shares.is_none()));
                     }
                 }
+                self.note_surplus(calls, *confidence);
             }
             Fragment::Detached { call, cause, .. } => {
                 let is_late = !self.failed.contains(cause);
@@ -248,6 +263,22 @@ impl WorstCase {
                 self.lacking.add(0.0, lost * of_requests);
             }
             Fragment::Lone { .. } | Fragment::Unmatched { .. } => {}
+        }
+    }
+
+    /// Each class's `run` must have been counted.
+    fn note_surplus(&mut self, calls: &[Call], request: Rating) {
+        let mut surplus = 0.0;
+        for call in calls.iter().filter(|call| is_inferred(&call.span) && call.span.shares.is_none()) {
+            let class = self.classes.entry(call.span.method).or_default();
+            let run = std::mem::take(&mut class.run) as f32;
+            if run > 0.0 {
+                class.runs.add_fading(1.0, run, MEMORY_COUNT);
+                surplus += (run - class.runs.leaning_on(0.0, 0.0)).max(0.0);
+            }
+        }
+        if request.get() < crate::rating::stake::SURE_MIN {
+            self.surplus += surplus.min(1.0) * (SURPLUS_PER_DOUBT * (1.0 - request.get())).min(1.0);
         }
     }
 

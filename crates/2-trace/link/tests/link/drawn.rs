@@ -20,9 +20,9 @@ const CLASSES: [&str; 4] = ["token", "query", "stock", "price"];
 /// Most others have probes that miss one class of calls.
 const HARD_SEEDS: [u64; 12] = [46, 1013, 1033, 1035, 1049, 1059, 1091, 1113, 1130, 1149, 1159, 1184];
 /// In these the errors fall on one method, or a request's calls keep a timer's rhythm.
-const UNEVEN_SEEDS: [u64; 20] = [
+const UNEVEN_SEEDS: [u64; 23] = [
     5002, 5019, 5039, 5050, 5060, 5115, 9054, 9101, 9191, 9365, 9420, 9446, 9596, 9710, 9920, 9941, 20165, 21159,
-    22097, 22203,
+    22097, 22203, 71047, 71316, 71770,
 ];
 const REQUESTS_MAX: f64 = 3000.0;
 
