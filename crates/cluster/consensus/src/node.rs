@@ -102,7 +102,7 @@ impl Node {
         node.spawn(node.log.clone().keep_writing(node.platform.clone()));
         node.spawn(node.clone().live());
         node.spawn(node.clone().watch_for_lapses());
-        node.start_queues();
+        node.start_queues(kind.entry_spacing);
         node
     }
 

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::collections::BTreeSet;
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::EntryPayload;
@@ -24,6 +25,9 @@ pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static 
     type Reply: Serialize + DeserializeOwned + Send;
     /// What this release can follow. Nodes tell it to each other even while they cannot follow the log.
     const LEVEL: u32 = 0;
+
+    /// Commands that come within this time of an entry share the next. Each entry wakes every member several times.
+    const ENTRY_SPACING: Duration = Duration::ZERO;
 
     fn apply(&mut self, at: Applied, command: Self::Command) -> Self::Reply;
 
@@ -119,13 +123,14 @@ pub fn read_snapshot<S: State>(snapshot: &[u8]) -> Result<(Applied, S), Unreadab
 #[derive(Clone, Copy)]
 pub(crate) struct Kind {
     pub level: u32,
+    pub entry_spacing: Duration,
     new: fn() -> Box<dyn Opaque>,
     decode: fn(&[u8]) -> Result<Image, Unreadable>,
 }
 
 impl Kind {
     pub fn of<S: State>() -> Self {
-        Self { level: S::LEVEL, new: || Box::new(S::default()), decode: decode::<S> }
+        Self { level: S::LEVEL, entry_spacing: S::ENTRY_SPACING, new: || Box::new(S::default()), decode: decode::<S> }
     }
 
     pub fn empty(self) -> Image {

@@ -14,6 +14,8 @@ impl reqpath_consensus::State for State {
     type Command = Command;
     type Reply = Result<Reply, Rejection>;
     const LEVEL: u32 = crate::LEVEL;
+    /// A trace waits for three commits, each half of this on average.
+    const ENTRY_SPACING: std::time::Duration = std::time::Duration::from_millis(20);
 
     fn apply(&mut self, at: Applied, command: Command) -> Self::Reply {
         if !self.has_moved_on {

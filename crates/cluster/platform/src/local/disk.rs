@@ -208,7 +208,9 @@ impl Disk for LocalDisk {
     }
 
     async fn space(&self) -> io::Result<(u64, u64)> {
-        let blocks = self.at("", |_, root| Ok(rustix::fs::statvfs(root)?)).await?;
+        let ask = |_: &Folder, root: &Path| Ok(rustix::fs::statvfs(root)?);
+        // It is asked before every blob, and a local file system has the counts in memory.
+        let blocks = if self.0.page_cache.is_some() { ask(&self.0, &self.0.root) } else { self.at("", ask).await }?;
         Ok((blocks.f_bavail * blocks.f_frsize, blocks.f_blocks * blocks.f_frsize))
     }
 }
