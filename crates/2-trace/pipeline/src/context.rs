@@ -45,6 +45,8 @@ pub(crate) struct Context {
 pub(crate) struct Busy {
     /// Summed over threads.
     pub linking: Stopwatch,
+    /// The same with its waits for a thread.
+    pub linking_or_queued: Stopwatch,
     pub assembling: Stopwatch,
     pub encoding: Stopwatch,
 }

@@ -24,6 +24,8 @@ const FIRST_STEP_EFFORT: f32 = 0.4;
 const BATCH_NS: i64 = 250 * MILLISECOND_NS;
 /// Costs are means over about this much of a host's traffic.
 const MEMORY_NS: f32 = 2e9;
+/// The same for the costs by which hosts are moved. Those of two seconds differ by half for no lasting reason.
+const USUAL_MEMORY_NS: f32 = 15e9;
 /// What a span costs the cluster besides its linking.
 const OTHER_COST_NS: f32 = 2_000.0;
 /// A host that computes for this much of its traffic's time is behind through no fault of its node.
@@ -106,11 +108,13 @@ pub(crate) struct Pace {
     computed_ns: f32,
     spans: f32,
     covered_ns: f32,
+    /// Sums that fade slowly: of the cost in all stages, and of the time that was covered.
+    usual_ns: (f32, f32),
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Pace { effort: 1.0, took_ns: 0.0, computed_ns: 0.0, spans: 0.0, covered_ns: 0.0 }
+        Pace { effort: 1.0, took_ns: 0.0, computed_ns: 0.0, spans: 0.0, covered_ns: 0.0, usual_ns: (0.0, 0.0) }
     }
 }
 
@@ -122,11 +126,14 @@ impl Pace {
         self.computed_ns = self.computed_ns * kept + computed.as_nanos() as f32;
         self.spans = self.spans * kept + spans as f32;
         self.covered_ns = self.covered_ns * kept + covered_ns as f32;
+        let kept = (-(covered_ns as f32) / USUAL_MEMORY_NS).exp();
+        let cost_ns = took.as_nanos() as f32 + spans as f32 * OTHER_COST_NS;
+        self.usual_ns = (self.usual_ns.0 * kept + cost_ns, self.usual_ns.1 * kept + covered_ns as f32);
     }
 
-    /// How many cores the host's traffic keeps busy, in all stages.
+    /// How many cores the host's traffic usually keeps busy, in all stages.
     pub fn cores(&self) -> f32 {
-        (self.took_ns + self.spans * OTHER_COST_NS) / self.covered_ns.max(BATCH_NS as f32)
+        self.usual_ns.0 / self.usual_ns.1.max(BATCH_NS as f32)
     }
 
     /// The share of one thread that its linking takes.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use reqpath_blobs::BUCKET;
 use reqpath_catalog::{Command, Join, LEVEL, PULSE_INTERVAL, ProposeError, Pulse, Rejection, Standing};
-use reqpath_platform::{NodeId, Pressure, PressureGauge};
+use reqpath_platform::{NodeId, PressureGauge};
 use reqpath_records::SECOND_NS;
 use tokio::time::Instant;
 
@@ -19,28 +19,43 @@ const PROBE_LIMIT: Duration = Duration::from_millis(400);
 const CONGESTED_LEAD_NS: i64 = 3 * SECOND_NS;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 
-/// The share of the last window in which the busiest stage was computing.
+/// What the last window was like.
 struct Load {
     since: Instant,
-    busy_times: [Duration; 3],
-    percent: u8,
+    times: [Duration; 4],
+    busy_percent: u8,
+    strain_percent: u8,
+    gauge: PressureGauge,
 }
 
 impl Load {
-    fn measure(&mut self, context: &Context) -> u8 {
-        let (window, busy_times) = (self.since.elapsed(), context.busy_times());
+    fn new(context: &Context) -> Self {
+        let gauge = PressureGauge::default();
+        Load { since: Instant::now(), times: Self::times(context), busy_percent: 0, strain_percent: 0, gauge }
+    }
+
+    fn times(context: &Context) -> [Duration; 4] {
+        let [linking, assembling, encoding] = context.busy_times();
+        [context.busy.linking_or_queued.total() / context.cores() as u32, linking, assembling, encoding]
+    }
+
+    /// Gives the parts of a standing that tell of it.
+    fn measure(&mut self, context: &Context) -> Standing {
+        let window = self.since.elapsed();
         if window >= LOAD_WINDOW {
-            let busiest = busy_times.iter().zip(self.busy_times).map(|(&now, before)| now - before).max();
-            let percent = (100.0 * busiest.unwrap_or_default().div_duration_f64(window)) as u8;
-            *self = Load { since: Instant::now(), busy_times, percent };
+            let before = std::mem::replace(&mut self.times, Self::times(context));
+            let [queued, stages @ ..]: [u8; 4] =
+                std::array::from_fn(|at| (100.0 * (self.times[at] - before[at]).div_duration_f64(window)) as u8);
+            self.busy_percent = stages.into_iter().fold(0, u8::max);
+            (self.since, self.strain_percent) = (Instant::now(), self.busy_percent.max(queued).min(100));
         }
-        self.percent
+        let memory = self.gauge.note(context.platform.machine.memory());
+        Standing { busy_percent: self.busy_percent, strain_percent: self.strain_percent, memory, ..Standing::default() }
     }
 }
 
 pub(crate) async fn run(context: Arc<Context>, current: CurrentStay, address: String, url: String) {
-    let mut load = Load { since: Instant::now(), busy_times: context.busy_times(), percent: 0 };
-    let mut gauge = PressureGauge::default();
+    let mut load = Load::new(&context);
     loop {
         let (node, incarnation, stay) = (context.node, context.incarnation(), current.get());
         let mut cannot_reach = if stay.is_some() { context.exchange.cannot_reach() } else { probe(&context).await };
@@ -52,8 +67,7 @@ pub(crate) async fn run(context: Arc<Context>, current: CurrentStay, address: St
             applied_index: applied.index,
             applied_ns: applied.time_ns,
             cannot_reach,
-            work: stay
-                .map(|stay| standing(&stay, load.measure(&context), gauge.note(context.platform.machine.memory()))),
+            work: stay.map(|stay| standing(&stay, load.measure(&context))),
         };
         let outcome = context.catalog.propose(Command::Pulse(pulse)).await;
         // The controller must not take it for a node of the release that it ran before.
@@ -71,7 +85,7 @@ pub(crate) async fn run(context: Arc<Context>, current: CurrentStay, address: St
     }
 }
 
-fn standing(Stay { main, express }: &Stay, busy_percent: u8, memory: Pressure) -> Standing {
+fn standing(Stay { main, express }: &Stay, load: Standing) -> Standing {
     let Assembled { view, horizon_ns, slowest_ns, .. } = *main.assembled.lock();
     let express = express.lock().as_ref().map(|lane| (lane.channel(), lane.flow.lock().pacing.clone()));
     let (exchange, is_filling) = (&main.context.exchange, main.context.exchange.is_filling());
@@ -85,13 +99,12 @@ fn standing(Stay { main, express }: &Stay, busy_percent: u8, memory: Pressure) -
         seat: main.seat,
         linked_ns: horizon_ns,
         view,
-        busy_percent,
         is_filling,
-        memory,
         throttled,
         takes_until_ns,
         main: pacing,
         express,
+        ..load
     }
 }
 

@@ -125,6 +125,9 @@ pub struct Standing {
     pub view: u64,
     /// How much of the time its busiest stage computes.
     pub busy_percent: u8,
+    /// The same with the time that its work waits for a thread.
+    #[serde(default)]
+    pub strain_percent: u8,
     /// Its deliveries queue on most of its links.
     #[serde(default)]
     pub is_filling: bool,

@@ -1,11 +1,13 @@
-//! Spreads items of known cost over seats by their cores, moving few.
+//! Spreads items of known cost over seats by their capacities, moving few.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use reqpath_records::Seat;
 
-/// So that small costs keep their precision when they are divided by a seat's cores.
-const SCALE: u64 = 1000;
+/// So that small costs keep their precision when they are divided by a seat's capacity.
+const SCALE: u64 = 1000 * CORE;
+/// The capacity of one core.
+pub(super) const CORE: u64 = 1000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Item<Name> {
@@ -23,7 +25,7 @@ pub(super) struct Spread<Name> {
 
 struct Load<Name> {
     seat: Seat,
-    cores: u64,
+    capacity: u64,
     cost: u64,
     /// Those that may move.
     items: BTreeSet<(u64, Name)>,
@@ -31,14 +33,14 @@ struct Load<Name> {
 
 impl<Name> Load<Name> {
     fn per_core(&self, added: u64) -> u64 {
-        (self.cost + added) * SCALE / self.cores
+        (self.cost + added) * SCALE / self.capacity
     }
 }
 
 impl<Name: Copy + Ord> Spread<Name> {
-    /// `takers` are the seats that take work, each with its cores.
+    /// `takers` are the seats that take work, each with its capacity.
     pub fn of(takers: &[(Seat, u64)], items: impl Iterator<Item = Item<Name>>) -> Self {
-        let load = |&(seat, cores)| (seat, Load { seat, cores, cost: 0, items: BTreeSet::new() });
+        let load = |&(seat, capacity)| (seat, Load { seat, capacity, cost: 0, items: BTreeSet::new() });
         let (mut loads, mut homeless) = (BTreeMap::from_iter(takers.iter().map(load)), Vec::new());
         for Item { name, seat, cost, is_pinned } in items {
             match loads.get_mut(&seat) {
@@ -68,10 +70,10 @@ impl<Name: Copy + Ord> Spread<Name> {
     /// that has one.
     fn take_from_busiest(&mut self) -> Option<(u64, Name)> {
         let lightest = self.loads.iter().min_by_key(|load| load.per_core(0))?;
-        let (cost, cores) = (lightest.cost, lightest.cores);
+        let (cost, capacity) = (lightest.cost, lightest.capacity);
         let spare = |load: &Load<Name>| {
             let limit = load.per_core(0) * 97 / 100;
-            let fits = |item: &&(u64, Name)| (cost + item.0) * SCALE / cores < limit;
+            let fits = |item: &&(u64, Name)| (cost + item.0) * SCALE / capacity < limit;
             load.items.first().filter(fits).and_then(|_| load.items.iter().rfind(fits).copied())
         };
         let givers = self.loads.iter_mut().filter_map(|load| Some((spare(load)?, load)));
@@ -81,8 +83,9 @@ impl<Name: Copy + Ord> Spread<Name> {
         Some(item)
     }
 
-    /// The cost on each core of the busiest seat.
-    pub fn peak(&self) -> u64 {
-        self.loads.iter().map(|load| load.per_core(0) / SCALE).max().unwrap_or(0)
+    /// The cost on each core of the idlest seat, and of the busiest.
+    pub fn range(&self) -> (u64, u64) {
+        let costs = self.loads.iter().map(|load| load.per_core(0) * CORE / SCALE);
+        (costs.clone().min().unwrap_or(0), costs.max().unwrap_or(0))
     }
 }

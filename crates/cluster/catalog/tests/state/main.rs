@@ -7,6 +7,7 @@ mod releases;
 mod rig;
 mod settings;
 mod slices;
+mod speeds;
 mod spools;
 mod views;
 mod write_off;

@@ -178,6 +178,16 @@ fn hosts_move_when_measured_costs_are_uneven_and_then_stay() {
 }
 
 #[test]
+fn a_dear_host_stays_if_moving_cheap_ones_does_nearly_as_well() {
+    let mut rig = Rig::with_nodes(2);
+    let [one, other, cheap @ ..] = rig.hosts_of::<8>(1);
+    rig.costs = [dear([one, other], 300_000, false), dear(cheap, 80_000, false)].concat();
+    rig.run(16_000, &[1, 2], |_| {});
+    assert_eq!([one, other].map(|host| rig.owner(host)), [Some(1); 2]);
+    assert_eq!(cheap.map(|host| rig.owner(host)), [Some(2); 6]);
+}
+
+#[test]
 fn hosts_do_not_move_again_until_the_last_move_has_had_time_to_show() {
     let mut rig = Rig::with_nodes(2);
     let (first, second) = (rig.hosts_of::<2>(1), rig.hosts_of::<2>(2));

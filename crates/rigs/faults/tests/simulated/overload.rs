@@ -193,3 +193,21 @@ fn an_overload_and_its_backlog_stay_inside_a_limit_of_memory() {
     println!("{unlimited}% and {limited}%");
     assert!(unlimited > 125 && limited < 100);
 }
+
+/// No node is set aside while all have a backlog, and this one keeps them all from working theirs off.
+#[test]
+fn a_node_that_loses_over_half_of_its_processor_is_given_less_work() {
+    let (scenario, mut began_ns) = (crowded(Limits { bandwidth: None, processor: Some(1.1e6) }), 0);
+    let (_, history) = survive_with(&scenario, async |rig| {
+        began_ns = rig.history.now_ns();
+        sleep(5 * SECOND).await;
+        rig.fleet.uplink.set_cut(true);
+        sleep(8 * SECOND).await;
+        rig.fleet.uplink.set_cut(false);
+        rig.cluster.servers[4].host.capacity.limit_processor(Some(0.45e6));
+        Ok(())
+    });
+    let (late, all) = crate::present::marked(&history, began_ns, 30..60, &["late"]);
+    println!("{} of {all} are late", late.len());
+    assert!(late.len() * 100 < all * 15, "with its full share, 45% are late for as long as the load lasts");
+}
