@@ -82,4 +82,17 @@ Doubting every trace with a timeout when it is sealed was not tried. It would ma
 
 `.ci/checks/accuracy` and `bench` bound the part of the calibration error that is too high, the check more tightly than they bounded the whole before.
 The check also bounds each case's whole error: as before where that still holds, and else at a point over today's. Doubt of everything fails those bounds, and the floors on what is sure.
+
+## Three later seeds
+
+3 of 1,500 fresh drawn processes had requests rated too high. None left strays that the bounds counted.
+
+| Seeds | What happened | Bound |
+|---|---|---|
+| 71047, 71316 | Requests adopted another's call as a repeat of their own. They were unsure, but those that lacked it were sure | Each method and count of calls bears all such surplus calls. At the adopter's own doubt 71316 stayed, so it counts three times |
+| 71770 | Probes missed a call between two rare pauses, and a job makes the same call | A request is unsure if it pauses three times as long as its method's mean, and a lone call lies in a pause |
+
+Of the right requests, links and background calls of seeds 0 to 59, 49, 88 and 25% are now sure. Of 600 fresh seeds, 72549 is still rated too high, so the rate has not been shown to fall.
+
+Not landed: with both bounds, `marrowgate`'s sure and exact traces are 8.5%, under the accuracy check's floor of 20. Which bound costs that was not measured. The likely one is the rare pause, since its jobs share their classes with requests. Next, try it only for requests that probes saw.
 That attempt is `df255682`.
