@@ -54,7 +54,7 @@ So there are three things to do, in this order: give a seat work by what it gets
 
 ## What the mends of wrong answers cost
 
-No work on speed has landed. `0bafb08d` and `0b755a54` ran in turn on a 32-core AMD EPYC virtual machine that ran nothing else, each with its own `bench`:
+Before any work on speed, `0bafb08d` and `0b755a54` ran in turn on a 32-core AMD EPYC virtual machine that ran nothing else, each with its own `bench`:
 
 ```sh
 TMPDIR=/dev/shm scripts/bench-pinned 6 4 --worst-day --probes --scale 0.2 --seed 9923
@@ -68,6 +68,29 @@ TMPDIR=/dev/shm scripts/bench-pinned 6 4 --worst-day --probes --scale 0.2 --seed
 
 So a span costs 5 to 12% more, on the two fair seeds. The late traces of seed 6207 follow the leader's loss, and were not traced. Each of the newer runs declared just one incident, the true one.
 
-## The next question
+## Twelve machines
 
 With the first work on speed, how far is the worst day from passing at full size, on 12 machines of 8 cores? One machine cannot say, since it runs only a fifth of the fleet.
+
+**It fails, with 93 to 96% in time.** That is one run of `84ab1624` with `--probes` on seed 6102, on twelve nodes and five generators. The figures are the ranges of the five parts' last lines, since their files were not kept.
+
+| | |
+| --- | --- |
+| Spans per CPU second | 52,200 |
+| In time | 93.3 to 95.6% |
+| Time to final, p50 and p99 | 3.7 to 4.1 s, and 12 to 15 s |
+| Links right | 97.7 to 99.1% |
+| Queries | In each part one got no answer, or more, and one took over 2 s |
+| The eleven lasting nodes, in seconds 10 to 110 | 18 to 33% idle, 16 to 19% in the kernel, and 0 to 10% taken by their hosts |
+
+No node was much slower than the others, so this does not compare with the run on 16. The median of 4 s came with a quarter of the processors idle on average, so the incident's peak or a wait limits it, and not the sum of the work. Which of them was not traced.
+Six machines need about 2.4 times this speed.
+
+## An independent check of the promises
+
+A model that wrote none of the code ran `6a0b7c69` five times, with its own agents, readers and checker, while nodes and sites were killed, paused, cut off and emptied. Two runs had a witness, and two a memory limit.
+All 714,159 spans were stored once, all 1,323 acknowledged OTLP requests came back whole, and promises 1 to 4 held. Its checker caught nine planted faults. It did not try promise 5, power losses, clocks or retention.
+For up to 1.7 s after a cut heals, an export or the status can answer with `Reqpath-Stale` in place of 503.
+
+The fault simulation then found one wrong reason. After an outage with a leap of a day, a call kept its earlier date, and was sealed apart and forgotten. Its request was dated after the leap, and said `caller_missing`.
+A span from before a view whose horizon was over two minutes behind now denies no call.
