@@ -68,6 +68,13 @@ TMPDIR=/dev/shm scripts/bench-pinned 6 4 --worst-day --probes --scale 0.2 --seed
 
 So a span costs 5 to 12% more, on the two fair seeds. The late traces of seed 6207 follow the leader's loss, and were not traced. Each of the newer runs declared just one incident, the true one.
 
+## After the first work on speed
+
+`9bed387f` ran beside `0bafb08d` in the same way, on new seeds: 60,900, 68,200 and 65,800 spans per CPU second, against 39,200, 41,900 and a starved 27,800. It passed all three runs, and the release none.
+The first of those release runs had a backlog, which makes its spans dearer. Against its best run above, on another seed, the gain is a third.
+
+**On seed 3301 the busy instances' links fell from 97.5 to 93.9%,** while they rose on the other two. That was not traced. The first suspect is that [a crowd now starts with the flow and stays there](second-opinions.md).
+
 ## Twelve machines
 
 With the first work on speed, how far is the worst day from passing at full size, on 12 machines of 8 cores? One machine cannot say, since it runs only a fifth of the fleet.
