@@ -211,8 +211,9 @@ class Comparison:
         for work, answer_ns in zip(works, answers("dstport"), strict=True):
             end_ns = work["end_ns"]
             own = [it for it in calls if it["instance"] == work["instance"] and it["start_ns"] >= work["start_ns"]]
-            # One that made that call ends a turn after it, and one that waited behind another message ends with it.
-            ends_ns = {(it.get("end_ns") or it["start_ns"]) + turn_ns for it in own for turn_ns in (0, TURN_NS)}
+            # Only one that has made no call, and waits behind another message, may end without a turn.
+            turns_ns = [TURN_NS] if any(it.get("observed") == work["id"] for it in own) else [0, TURN_NS]
+            ends_ns = {(it.get("end_ns") or it["start_ns"]) + turn_ns for it in own for turn_ns in turns_ns}
             is_last = end_ns == answer_ns or (end_ns > answer_ns and end_ns in ends_ns)
             expect(is_last, True, f"the work that was acknowledged at {answer_ns} ends at {end_ns}")
             # It does not go on across a pause.
